@@ -129,7 +129,8 @@ async fn list_entries(repair: &Repair, job: Job) -> (Vec<IndexEntry>, bool) {
     (entries, has_more)
 }
 
-/// The replicas in `range` and, while the peer is leaving, its saves that are not handed off.
+/// The replicas and announced own records in `range` and, while the peer is leaving, its saves
+/// that are not handed off.
 async fn list_handoff_entries(
     repair: &Repair,
     range: AddressRange,
@@ -141,14 +142,21 @@ async fn list_handoff_entries(
     }
     let timestamp_limit = repair.membership.get_timestamp_limit();
     let (store, departure) = (repair.store.clone(), repair.get_departure());
+    let is_replica = repair.slice.create_replica_filter();
     let list_entries = move || {
+        let is_announced =
+            |entry: &IndexEntry| is_replica(entry) && { entry.timestamp } <= timestamp_limit;
         let is_pending = |entry: &IndexEntry| match (Store::get_origin(entry), &departure) {
             (Origin::Own, Some(departure)) => {
                 !store.is_write_pending(&entry.id) && !departure.is_handed_off(&entry.id)
             }
             _ => is_deliverable_replica(entry, timestamp_limit),
         };
-        (index.iter_range(range).filter(is_pending).take(max_count)).collect()
+        let entries = index.iter_range(range);
+        (entries
+            .filter(|it| is_pending(it) || is_announced(it))
+            .take(max_count))
+        .collect()
     };
     repair.executor().run_compute_job(list_entries).await
 }
@@ -285,11 +293,11 @@ async fn offer_records(
 async fn record_deliveries(repair: &Repair, deliveries: &Confirmations, range: AddressRange) {
     let (index, ids) = (repair.store.get_index(), deliveries.list_ids());
     let ranges = deliveries.list_delivered_ranges(range);
+    let is_replica = repair.slice.create_replica_filter();
     let remove_omitted = move || {
         let mut delivered = RingMap::from_iter(ranges.into_iter().map(|part| (part, ())));
         for entry in index.iter_range(range) {
-            if Store::get_origin(&entry) == Origin::Replica && ids.binary_search(&entry.id).is_err()
-            {
+            if is_replica(&entry) && ids.binary_search(&entry.id).is_err() {
                 delivered.remove(AddressRange::new(entry.id.address(), 1));
             }
         }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lumen_completeness::{Claim, Lineage};
-use lumen_core::{AddressRange, Chunk, IdPrefix, Timestamp};
+use lumen_completeness::{Announcement, Claim, Lineage};
+use lumen_core::{AddressRange, Chunk, IdPrefix, PeerId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 pub use super::known_holders::KnownHolders;
@@ -118,6 +118,9 @@ pub struct Acceptance {
     /// Whether both sides know [`Frame::Progress`].
     #[serde(default)]
     pub supports_progress: bool,
+    /// The handoffs in the range that the responder knows of, with their senders. Only in a cross-check.
+    #[serde(default)]
+    pub announcements: Vec<(PeerId, Announcement)>,
 }
 
 /// Why a responder declines a round.

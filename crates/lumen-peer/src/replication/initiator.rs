@@ -438,6 +438,8 @@ impl Initiator<'_> {
     ) -> Result<Acceptance, SyncError> {
         (request.known_holders)
             .restore_holders(&mut acceptance.claims, &acceptance.holder_indices)?;
+        (self.replication.slice)
+            .inherit_announcements(std::mem::take(&mut acceptance.announcements));
         // A complete peer without a claim clock dates its claims by network time, which a check has awaited.
         let uses_network_time = matches!(self.purpose, Purpose::CrossCheck { .. })
             && acceptance

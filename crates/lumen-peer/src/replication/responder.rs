@@ -107,6 +107,11 @@ async fn serve_round(
             .slice
             .handle_event(Event::OpenLineagesReceived(lineages));
     }
+    // A handoff that ends after the snapshot has delivered records that the round omits.
+    let announcements = match request.purpose {
+        Purpose::CrossCheck { .. } => replication.slice.list_announcements(request.range),
+        _ => Vec::new(),
+    };
     let version = replication.slice.get_version();
     let slice_range = replication.slice.get_slice().range();
     request.is_low_on_space |= is_low_on_space(replication);
@@ -146,6 +151,7 @@ async fn serve_round(
     }
     let claim_time = replication.slice.get_claim_time();
     let mut acceptance = Acceptance {
+        announcements,
         holder_indices: Vec::new(),
         machine_id: is_handoff.then(|| replication.config.machine_id.clone()),
         chunks: session.get_chunks_since(version),

@@ -12,12 +12,12 @@ use std::time::Duration;
 use futures::{Stream, StreamExt, stream};
 use lumen_core::ranges::split_at_boundaries;
 use lumen_core::{Address, AddressRange, PeerId};
-use lumen_store::{Origin, Store};
 use lumen_sync::RegionIndex;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::SliceManager;
+use super::manager::Withdrawal;
 use super::protocol::{request_handoff_state, send_announcement};
 use super::resizing::UPDATE_INTERVAL;
 use crate::membership::{Freshness, PeerRecord};
@@ -65,6 +65,26 @@ impl SliceManager {
     pub fn is_announcing(&self) -> bool {
         self.is_announcing.load(Ordering::Relaxed)
     }
+
+    /// The received and inherited announcements that overlap `range`, with their senders.
+    pub fn list_announcements(&self, range: AddressRange) -> Vec<(PeerId, Announcement)> {
+        let completeness = &self.lock_state().completeness;
+        (completeness
+            .list_announcements(self.get_monotonic_time())
+            .into_iter())
+        .map(|(sender_id, announcement, _)| (sender_id, announcement))
+        .chain(completeness.list_inherited_announcements())
+        .filter(|(_, announcement)| announcement.range.overlaps(range))
+        .collect()
+    }
+
+    /// Takes over another holder's [`Self::list_announcements`].
+    pub fn inherit_announcements(&self, announcements: Vec<(PeerId, Announcement)>) {
+        if !announcements.is_empty() {
+            self.handle_event(Event::AnnouncementsInherited(announcements));
+            self.verification_request.notify_one();
+        }
+    }
 }
 
 pub(super) async fn run_announcement_loop(slice: Arc<SliceManager>) {
@@ -91,26 +111,50 @@ pub(super) async fn run_announcement_loop(slice: Arc<SliceManager>) {
 
 /// The holder's side: while announcements withhold answers, asks their senders whether they still
 /// apply. A partition can lose a cancellation, and a restarted sender has forgotten its recipients.
+/// Inherited announcements have no other end, so they are verified also without a read.
 pub(super) async fn run_verification_loop(slice: Arc<SliceManager>) {
     loop {
-        slice.verification_request.notified().await;
-        let mut due =
+        let inherited = (slice.lock_state().completeness).list_inherited_announcements();
+        let received =
             (slice.lock_state().completeness).list_announcements(slice.get_monotonic_time());
-        due.retain(|(.., age)| *age >= VERIFICATION_INTERVAL);
-        let verifications: Vec<_> = (due.into_iter())
-            .map(|(sender_id, announcement, _)| {
-                verify_announcement(&slice, sender_id, announcement)
+        let verifications: Vec<_> = (received.into_iter())
+            .filter(|(.., age)| *age >= VERIFICATION_INTERVAL)
+            .map(|(sender_id, announcement, _)| (sender_id, announcement, false))
+            .chain(inherited.iter().map(|&(id, it)| (id, it, true)))
+            .map(|(sender_id, announcement, is_inherited)| {
+                verify_announcement(&slice, sender_id, announcement, is_inherited)
             })
             .collect();
-        let verifications = stream::iter(verifications).buffer_unordered(CONCURRENT_LOOKUP_COUNT);
-        tokio::join!(biased; verifications.collect::<()>(), sleep(VERIFICATION_INTERVAL));
+        if !verifications.is_empty() {
+            let verifications =
+                stream::iter(verifications).buffer_unordered(CONCURRENT_LOOKUP_COUNT);
+            tokio::join!(biased; verifications.collect::<()>(), sleep(VERIFICATION_INTERVAL));
+        }
+        if inherited.is_empty() {
+            slice.verification_request.notified().await;
+        }
     }
 }
 
-async fn verify_announcement(slice: &SliceManager, sender_id: PeerId, announcement: Announcement) {
-    if let Some(sender) = slice.membership.find_peer(sender_id).await
-        && let Ok(false) = request_handoff_state(slice, &sender, announcement.range).await
-    {
+async fn verify_announcement(
+    slice: &SliceManager,
+    sender_id: PeerId,
+    announcement: Announcement,
+    is_inherited: bool,
+) {
+    let has_ended = if sender_id == slice.identity.peer_key.peer_id() {
+        !has_undelivered_replicas(slice, announcement.range).await
+    } else {
+        match slice.membership.try_find_peer(sender_id).await {
+            Ok(Some(sender)) => {
+                let state = request_handoff_state(slice, &sender, announcement.range).await;
+                matches!(state, Ok(false))
+            }
+            Ok(None) => is_inherited,
+            Err(_) => false,
+        }
+    };
+    if has_ended {
         slice.handle_event(Event::HandoffFinished(sender_id, announcement));
     }
 }
@@ -161,6 +205,12 @@ async fn announce_until_delivered(slice: &SliceManager, announcer: &Announcer) {
             send_announcements(slice, announcer, stream::iter(peers), &addresses).await;
         }
         if addresses.is_empty() {
+            let mut state = slice.lock_state();
+            // The gaps between the delivered replicas remain, and would include later own records.
+            if state.withdrawal_count == withdrawal_count {
+                state.undelivered_ranges = RingMap::default();
+                slice.persistence_request.notify_one();
+            }
             return announcer.recipients.lock().clear();
         }
         sleep(if is_announced {
@@ -225,12 +275,13 @@ async fn list_undelivered_addresses(slice: &SliceManager) -> Vec<Address> {
 /// matter, because this peer's network time may be wrong.
 fn iter_replica_addresses(
     index: &RegionIndex,
-    ranges: &RingMap<()>,
+    ranges: &RingMap<Withdrawal>,
     bounds: AddressRange,
 ) -> impl Iterator<Item = Address> {
     (ranges.iter_range(bounds))
-        .flat_map(|(range, ())| index.iter_range(range))
-        .filter(|entry| Store::get_origin(entry) == Origin::Replica)
+        .flat_map(|(range, withdrawal)| {
+            (index.iter_range(range)).filter(|entry| withdrawal.includes_entry(entry))
+        })
         .map(|entry| entry.id.address())
 }
 
@@ -269,8 +320,11 @@ async fn send_announcements(
         .for_each_concurrent(CONCURRENT_REQUEST_COUNT, |peer| async move {
             let peer_id = peer.peer_id();
             let range = compute_enclosing_range(addresses, peer.slice.range());
+            // A later record can come from a new process, which may have lost the announcement.
             let acknowledged_range = (announcer.recipients.lock().get(&peer_id))
-                .map_or(Some(AddressRange::EMPTY), |(_, range)| *range);
+                .map_or(Some(AddressRange::EMPTY), |(recipient, range)| {
+                    range.filter(|_| recipient.version >= peer.version)
+                });
             if acknowledged_range == Some(range) {
                 return;
             }
@@ -278,11 +332,14 @@ async fn send_announcements(
                 .recipients
                 .lock()
                 .insert(peer_id, (peer.clone(), None));
+            let was_reconciled = (slice.lock_state().undelivered_ranges)
+                .iter_range(range)
+                .all(|(_, withdrawal)| withdrawal.was_reconciled);
             let announcement = Announcement {
                 process_id: announcer.process_id,
                 sequence_number: announcer.sequence_number.fetch_add(1, Ordering::Relaxed),
                 range,
-                was_reconciled: false,
+                was_reconciled,
             };
             if send_announcement(slice, &peer, announcement).await.is_ok() {
                 announcer

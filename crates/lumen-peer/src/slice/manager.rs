@@ -1,6 +1,8 @@
 //! Feeds [`Completeness`] with the neighborhood, the store's damage and the results of rounds, and
 //! performs its actions.
 
+mod stored_handoffs;
+
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
@@ -13,10 +15,12 @@ use lumen_core::{
     Address, AddressRange, Chunk, ChunkState, RING_LENGTH, RingMap, Slice, Timestamp,
 };
 use lumen_store::{Origin, Store, StoreError};
+use lumen_sync::IndexEntry;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
+use self::stored_handoffs::StoredHandoffs;
 use super::advertisement::{extend_slice, is_partial_promotion};
 use super::persistence::{PersistedState, Sizing};
 use crate::membership::Neighborhood;
@@ -29,6 +33,31 @@ pub(crate) struct SliceVersion {
     pub sequence_number: Version,
     /// The [`SliceManager::get_monotonic_time`].
     pub time: Duration,
+}
+
+/// How a range with undelivered replicas has left the slice.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Withdrawal {
+    /// Whether this peer has held the range. Own records then count as replicas, because it can have
+    /// acknowledged them to another peer that the same records were submitted to.
+    pub includes_own_records: bool,
+    /// See [`lumen_completeness::Announcement::was_reconciled`].
+    pub was_reconciled: bool,
+}
+
+impl Withdrawal {
+    pub fn includes_entry(self, entry: &IndexEntry) -> bool {
+        self.includes_own_records || Store::get_origin(entry) == Origin::Replica
+    }
+}
+
+/// Whether `entry` is a replica, or an own record that `undelivered_ranges` counts as one.
+fn is_replica(entry: &IndexEntry, undelivered_ranges: &RingMap<Withdrawal>) -> bool {
+    let withdrawal = undelivered_ranges.get(entry.id.address());
+    withdrawal
+        .copied()
+        .unwrap_or_default()
+        .includes_entry(entry)
 }
 
 pub(crate) struct SliceState {
@@ -46,7 +75,7 @@ pub(crate) struct SliceState {
     /// The addresses that are withdrawn as soon as that is safe, and possibly uncovered ones.
     pub surplus_range: AddressRange,
     /// The ranges outside the slice whose replicas may be on too few holders.
-    pub undelivered_ranges: RingMap<()>,
+    pub undelivered_ranges: RingMap<Withdrawal>,
     /// The slice before the withdrawals that are not announced yet. It stays advertised.
     pub unannounced_range: AddressRange,
     /// The number of withdrawals that have needed an announcement.
@@ -69,6 +98,8 @@ pub(crate) struct SliceManager {
     pub(super) verification_request: Notify,
     pub(super) persistence_request: Notify,
     persistence_lock: tokio::sync::Mutex<()>,
+    /// The content of `handoffs.state`.
+    stored_handoffs: tokio::sync::Mutex<StoredHandoffs>,
 }
 
 deref_to_services!(SliceManager);
@@ -87,7 +118,8 @@ impl SliceManager {
                 .update_range(AddressRange::FULL, clear_records);
         }
         let own_id = services.identity.peer_key.peer_id();
-        let state = SliceState {
+        let stored_handoffs = StoredHandoffs::load(&services.environment).await?;
+        let mut state = SliceState {
             completeness: Completeness::new(
                 own_id,
                 services.config.machine_id.clone(),
@@ -107,6 +139,7 @@ impl SliceManager {
             has_disk_failed: false,
             view: None,
         };
+        stored_handoffs.restore_state(&mut state);
         let manager = Self {
             services,
             state: Mutex::new(state),
@@ -118,6 +151,7 @@ impl SliceManager {
             verification_request: Notify::new(),
             persistence_request: Notify::new(),
             persistence_lock: Default::default(),
+            stored_handoffs: stored_handoffs.into(),
         };
         if is_store_lost {
             manager.persist_state().await?;
@@ -146,6 +180,8 @@ impl SliceManager {
             };
             (persisted, self.store.get_reported_damage_count())
         };
+        // The stored slice is the only other sign that own records may be replicas.
+        self.persist_handoffs().await?;
         persisted.store(&self.environment).await?;
         // Until the claims record the damage, the store reports it again at each start.
         self.store.acknowledge_damage(damage_count);
@@ -191,12 +227,19 @@ impl SliceManager {
 
     /// The part of `range` that another peer's check must compare.
     pub fn find_compared_range(&self, range: AddressRange) -> AddressRange {
-        (self.lock_state().completeness).find_compared_range(range, |part| self.has_replica(part))
+        let state = self.lock_state();
+        (state.completeness).find_compared_range(range, |part| self.has_replica(&state, part))
     }
 
-    fn has_replica(&self, range: AddressRange) -> bool {
+    /// Selects the replicas, and the own records that count as replicas at the time of the call.
+    pub fn create_replica_filter(&self) -> impl Fn(&IndexEntry) -> bool + use<> {
+        let undelivered_ranges = self.lock_state().undelivered_ranges.clone();
+        move |entry| is_replica(entry, &undelivered_ranges)
+    }
+
+    fn has_replica(&self, state: &SliceState, range: AddressRange) -> bool {
         let index = self.store.get_index();
-        (index.iter_range(range)).any(|entry| Store::get_origin(&entry) == Origin::Replica)
+        (index.iter_range(range)).any(|entry| is_replica(&entry, &state.undelivered_ranges))
     }
 
     /// The rounds that the incomplete ranges need.
@@ -309,22 +352,24 @@ impl SliceManager {
 
     /// Like [`Self::set_length`], for a `range` that may end before `length` does.
     pub(super) fn set_range(&self, state: &mut SliceState, length: u64, range: AddressRange) {
-        // An earlier process can have left replicas anywhere.
-        let previous_range = if state.is_sized {
-            state.completeness.range()
-        } else {
-            AddressRange::FULL
-        };
         // Holders that advertise `complete` can lack records that this peer has acknowledged.
-        for withdrawn_range in previous_range.subtract(range) {
-            if self.has_replica(withdrawn_range) {
-                state.undelivered_ranges.insert(withdrawn_range, ());
+        for (part, &withdrawal) in self
+            .build_withdrawals(state, range)
+            .iter_range(range.complement())
+        {
+            let index = self.store.get_index();
+            if index
+                .iter_range(part)
+                .any(|entry| withdrawal.includes_entry(&entry))
+            {
+                state.undelivered_ranges.insert(part, withdrawal);
                 state.unannounced_range = self.membership.get_own_record().slice.range();
                 state.withdrawal_count += 1;
                 self.announcement_request.notify_one();
+            } else {
+                state.undelivered_ranges.remove(part);
             }
         }
-        state.undelivered_ranges.remove(range);
         state.is_sized = true;
         state.sizing.length = length;
         let old_range = state.completeness.range();
@@ -333,11 +378,36 @@ impl SliceManager {
             let stored_ranges = Vec::from_iter(state.completeness.iter_stored_ranges(range));
             self.apply_event(state, Event::SliceResized(range));
             for added in subtract_ranges(range.subtract(old_range).collect(), stored_ranges) {
-                if !self.has_replica(added) {
+                if !self.has_replica(state, added) {
                     self.apply_event(state, Event::RangeFoundEmpty(added));
                 }
             }
         }
+        state.undelivered_ranges.remove(range);
+    }
+
+    /// The ranges that a resizing to `range` leaves with replicas, if the store has any there.
+    fn build_withdrawals(&self, state: &SliceState, range: AddressRange) -> RingMap<Withdrawal> {
+        let (mut withdrawals, mut held_range) = (RingMap::default(), state.completeness.range());
+        if !state.is_sized {
+            // An earlier process can have left replicas anywhere.
+            withdrawals.insert(AddressRange::FULL, Withdrawal::default());
+            for (part, stored) in state.undelivered_ranges.iter_range(AddressRange::FULL) {
+                withdrawals.insert(part, *stored);
+            }
+            let own_id = self.identity.peer_key.peer_id();
+            held_range = state.sizing.to_initial_slice(own_id).range();
+        }
+        for part in held_range.subtract(range) {
+            let withdrawal = Withdrawal {
+                includes_own_records: true,
+                was_reconciled: state
+                    .completeness
+                    .is_reconciled(self.get_monotonic_time(), part),
+            };
+            withdrawals.insert(part, withdrawal);
+        }
+        withdrawals
     }
 
     /// Advertises the slice and its maximum length.

@@ -20,7 +20,7 @@ const MAX_DISMISSED_MACHINE_COUNT: usize = 100;
 enum Request {
     /// Answered with the disk bytes per address, as an `f64`.
     Density,
-    /// Answered with `true`.
+    /// Answered with `true` once it is durable.
     PendingHandoff(Announcement),
     /// Answered with whether the receiver may have undelivered replicas in this range.
     HandoffState(AddressRange),
@@ -100,6 +100,10 @@ pub(crate) async fn handle_stream(
         }
         Request::PendingHandoff(announcement) => {
             slice.handle_event(Event::HandoffAnnounced(stream.remote_id, announcement));
+            if let Err(error) = slice.persist_handoffs().await {
+                tracing::debug!(%error, "an announcement was not stored, and is not acknowledged");
+                return Ok(());
+            }
             stream.sender.send_message(&true).await
         }
         Request::DismissSuspicion => stream.sender.send_message(&false).await,

@@ -28,6 +28,7 @@ pub async fn accept_round(
     let step = Round::respond(input).handle_message(&request.message);
     let acceptance = Acceptance {
         supports_progress: false,
+        announcements: Vec::new(),
         claims: Vec::new(),
         is_low_on_space: false,
         holder_indices: Vec::new(),

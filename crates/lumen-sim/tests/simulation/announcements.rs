@@ -1,5 +1,8 @@
 //! Readers find the replicas that a peer has withdrawn and not yet handed off.
 
+mod departures;
+mod restarts;
+
 use std::time::Duration;
 
 use lumen_core::{Address, IdPrefix, VerifiedRecord};

@@ -1,0 +1,41 @@
+//! Peers that shut down during their handoff.
+
+use super::*;
+
+#[test]
+fn offline_announcers_veto_misses_only_if_they_form_a_write_quorum() {
+    for (leaving_count, expected_error) in [
+        (1, ReadError::NotFound),
+        (2, ReadError::NotFound),
+        (3, ReadError::Unavailable),
+    ] {
+        run_simulation(1, async |simulation| {
+            let peers = simulation.add_peers(8).await;
+            append_records(&peers, &simulation.create_records(1000, 10));
+            sleep(Duration::from_secs(120)).await;
+            let interrupt_handoff = async |peer: &SimulatedPeer| {
+                let handle = peer.peer();
+                let shut_down = async {
+                    while !handle.get_status().slice.is_empty() {
+                        sleep(Duration::from_millis(1)).await;
+                    }
+                    sleep(Duration::from_millis(300)).await;
+                    peer.shut_down().await;
+                };
+                let leave_network =
+                    peer.call_peer(async |peer| peer.leave_network(Duration::from_secs(60)).await);
+                tokio::join!(biased; leave_network, shut_down);
+            };
+            futures::future::join_all(peers[..leaving_count].iter().map(interrupt_handoff)).await;
+            sleep(Duration::from_secs(5)).await;
+            for record in simulation.create_records(10, 10) {
+                let result = peers[7].peer().read_record(record.id()).await;
+                assert_eq!(
+                    result.as_ref().err(),
+                    Some(&expected_error),
+                    "{leaving_count} peers"
+                );
+            }
+        });
+    }
+}
