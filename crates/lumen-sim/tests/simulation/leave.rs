@@ -53,7 +53,10 @@ fn leave_waits_for_the_fourth_copy_of_an_own_record_of_any_age() {
         // A receipt without replicas stands for a save that no task remembers and no holder has.
         let slice = author.peer().get_status().slice;
         let mut records = simulation.create_records(100, 100);
-        records.retain(|record| !slice.contains(record.address()));
+        // The holders whose disks fail below must not be those that take over the author's slice.
+        let opposite_range =
+            lumen_core::AddressRange::new(slice.start().wrapping_add(1 << 31), slice.length());
+        records.retain(|record| opposite_range.contains(record.address()));
         let (store, record) = (author.peer().store().clone(), &records[0]);
         (store.append_records(&records[..1], lumen_store::Origin::Own)).unwrap();
         let receipt = (vec![record.id().prefix()], Vec::new());
