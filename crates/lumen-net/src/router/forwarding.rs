@@ -155,10 +155,14 @@ pub(super) fn compute_forward_proof(
 
 impl Router {
     /// Returns whether this introducer is crowded, or `None` if it refuses. A relay always counts
-    /// as crowded, so that its load does not grow with a network that has public peers.
+    /// as crowded, so that its load does not grow with a network that has public peers. So does a
+    /// peer that may be behind an address-restricted NAT.
     pub(super) fn register_client(&mut self, now: Instant, peer_id: PeerId) -> Option<bool> {
         match self.measurement.is_public {
             _ if self.is_relay => Some(true),
+            Some(false) if self.measurement.has_udp_dial_back() => {
+                (self.forwarder.register_client(now, peer_id)).map(|_| true)
+            }
             Some(false) => None,
             _ => self.forwarder.register_client(now, peer_id),
         }

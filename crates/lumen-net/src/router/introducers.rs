@@ -1,6 +1,7 @@
 //! The introducers of a peer that is not public: their selection, keep-alives and replacement.
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use lumen_core::PeerId;
@@ -9,6 +10,7 @@ use tokio::time::Instant;
 use super::first_contact::{FIRST_REQUEST_DELAY, FirstContact};
 use super::links::is_local_address;
 use super::packet::Frame;
+use super::reachability::has_wider_scope;
 use super::routes::Backoff;
 use super::{Link, RESPONSE_TIMEOUT, Route, Router, Trust};
 use crate::{Introducer, PeerAddress};
@@ -145,7 +147,24 @@ impl Introducers {
     }
 }
 
+/// Whether `introducer` serves peers that cannot reach the own `public_address`.
+fn is_introducer_required(introducer: Introducer, public_address: Option<SocketAddr>) -> bool {
+    public_address.is_none_or(|own| has_wider_scope(introducer.socket_address, own))
+}
+
 impl Router {
+    /// The address that a dial-back has proved to be public within its scope.
+    fn get_public_address(&self) -> Option<SocketAddr> {
+        (self.measurement.get_observed_address())
+            .filter(|_| self.measurement.is_public == Some(true) && !self.links.is_udp_blocked())
+    }
+
+    pub(super) fn has_required_introducer(&self) -> bool {
+        (self.introducers.registrations.iter()).any(|entry| {
+            entry.is_accepted && is_introducer_required(entry.introducer, self.get_public_address())
+        })
+    }
+
     /// Considers the public peers and the introducers in `addresses`, the best first.
     pub fn offer_introducers(&mut self, now: Instant, addresses: &[PeerAddress]) {
         if matches!(self.first_contact, FirstContact::Unknown) && !addresses.is_empty() {
@@ -227,14 +246,20 @@ impl Router {
         registration
             .backoff
             .try_start_attempt(now, RESPONSE_TIMEOUT);
-        let Introducer {
+        let introducer @ Introducer {
             peer_id,
             socket_address,
         } = registration.introducer;
         let link = self.links.select_link(socket_address);
-        let route = Route::Direct(link);
-        let frames = [self.create_ping(now, peer_id, route), Frame::Register];
-        self.send_frames(now, peer_id, route, Trust::Advertised, &frames);
+        for link in self
+            .find_alternative_link(now, introducer)
+            .into_iter()
+            .chain([link])
+        {
+            let route = Route::Direct(link);
+            let frames = [self.create_ping(now, peer_id, route), Frame::Register];
+            self.send_frames(now, peer_id, route, Trust::Advertised, &frames);
+        }
         if !link.is_udp() {
             self.send_direct_ping(now, peer_id, Link::Udp(socket_address));
         }
@@ -246,8 +271,13 @@ impl Router {
         {
             self.verify_introducers(now);
         }
-        if self.is_public() {
-            self.introducers.registrations.clear();
+        let public_address = self.get_public_address();
+        let is_required = |introducer| is_introducer_required(introducer, public_address);
+        (self.introducers.registrations).retain(|entry| is_required(entry.introducer));
+        let needs_introducers = public_address.is_none()
+            || !self.introducers.registrations.is_empty()
+            || (self.introducers.candidates.iter()).any(|entry| is_required(entry.introducer));
+        if !needs_introducers {
             self.introducers.working_count = 0;
         } else {
             self.introducers
@@ -277,10 +307,15 @@ impl Router {
                 ]
             });
         let needs_trials =
-            !self.is_public() && introducers.working_count < PeerAddress::MAX_INTRODUCERS;
+            needs_introducers && introducers.working_count < PeerAddress::MAX_INTRODUCERS;
         let trial_times = (introducers.candidates.iter())
             .map(|candidate| candidate.backoff.next_attempt_at)
             .chain([introducers.next_trial_at])
+            // A candidate's IPv6 route appears without notice.
+            .chain([self
+                .measurement
+                .is_ipv6_only()
+                .then(|| now + MAINTENANCE_INTERVAL)])
             .filter(|_| needs_trials);
         let times = registration_times.chain(trial_times).flatten();
         self.introducers.next_maintenance_at = times.filter(|time| *time > now).min();
@@ -336,8 +371,9 @@ impl Router {
     fn select_candidate(&mut self, now: Instant) -> Option<Introducer> {
         let random = usize::from(self.generate_random::<1>()[0]);
         let own_address = self.measurement.get_observed_address();
-        let introducers = &mut self.introducers;
-        let mut usable = Vec::from_iter(introducers.candidates.iter_mut().filter(|candidate| {
+        let introducers = &self.introducers;
+        let candidates = introducers.candidates.iter().enumerate();
+        let mut usable = Vec::from_iter(candidates.filter(|(_, candidate)| {
             let Introducer {
                 peer_id,
                 socket_address: address,
@@ -349,7 +385,11 @@ impl Router {
             });
             is_in_scope
                 && !self.first_contact.is_exempt(peer_id)
-                && self.measurement.has_family(address)
+                && is_introducer_required(candidate.introducer, self.get_public_address())
+                && (self.can_send_to(address)
+                    || self
+                        .find_alternative_link(now, candidate.introducer)
+                        .is_some())
                 && candidate.backoff.is_due(now)
                 && !(introducers.registrations.iter())
                     .any(|entry| entry.introducer.peer_id == peer_id)
@@ -360,9 +400,13 @@ impl Router {
             let shares_ip = registrations.any(|entry| entry.introducer.socket_address.ip() == ip);
             (shares_ip, candidate.backoff.attempt_count)
         };
-        let best_rank = usable.iter().map(|candidate| get_rank(candidate)).min()?;
-        usable.retain(|candidate| get_rank(candidate) == best_rank);
-        let candidate = usable.swap_remove(random % usable.len());
+        let best_rank = usable
+            .iter()
+            .map(|(_, candidate)| get_rank(candidate))
+            .min()?;
+        usable.retain(|(_, candidate)| get_rank(candidate) == best_rank);
+        let (index, _) = usable[random % usable.len()];
+        let candidate = &mut self.introducers.candidates[index];
         (candidate.backoff).try_start_attempt(now, CANDIDATE_RETRY_INTERVAL);
         Some(candidate.introducer)
     }

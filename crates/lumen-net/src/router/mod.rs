@@ -4,6 +4,7 @@
 
 mod first_contact;
 mod forwarding;
+mod gateways;
 mod introducers;
 mod links;
 mod packet;
@@ -174,9 +175,9 @@ impl Router {
     /// The address to advertise.
     pub fn get_local_address(&self) -> PeerAddress {
         // Until the first check, most peers whose address is not translated turn out to be public.
-        let introducers = match self.links.is_udp_blocked() || self.measurement.is_behind_nat() {
-            true => self.list_introducers(),
-            false => Vec::new(),
+        let introducers = match self.get_reachability() {
+            Reachability::BehindNat | Reachability::TcpOnly => self.list_introducers(),
+            Reachability::Public | Reachability::Unknown => Vec::new(),
         };
         // Each change is advertised, so the observed address waits for the introducers or the check.
         let socket_addresses = match introducers.is_empty() && self.measurement.is_public.is_none()
@@ -199,7 +200,16 @@ impl Router {
     pub fn get_reachability(&self) -> Reachability {
         match self.measurement.is_public {
             _ if self.links.is_udp_blocked() => Reachability::TcpOnly,
+            Some(true) if self.has_required_introducer() => Reachability::BehindNat,
             Some(true) => Reachability::Public,
+            // The port may be forwarded only for UDP, and the network may have no other public peer.
+            Some(false)
+                if self.measurement.has_udp_dial_back()
+                    && self.relays.is_empty()
+                    && !self.has_required_introducer() =>
+            {
+                Reachability::Public
+            }
             _ if self.measurement.is_behind_nat() => Reachability::BehindNat,
             _ => Reachability::Unknown,
         }

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use lumen_core::PeerId;
 use serde::{Deserialize, Serialize};
 
-use crate::NetworkSecret;
+use crate::{Introducer, NetworkSecret};
 
 /// The first byte of a sealed packet. It changes only if releases cannot run side by side.
 pub const WIRE_VERSION: u8 = 5;
@@ -229,6 +229,19 @@ pub(super) enum Frame<'a> {
     },
     /// Asks the receiver to use the forwarder of this packet instead of another one.
     SelectForwarder,
+    /// Asks for a [`Self::DialBack`] over TCP to the source of this packet.
+    RequestTcpDialBack {
+        token: Token,
+    },
+    /// Asks a forwarder to contact a peer through an introducer that the sender cannot reach.
+    IntroduceClient {
+        peer_id: PeerId,
+        introducers: Vec<Introducer>,
+    },
+    /// Follows a [`Self::Punch`] of a public peer. Asks a receiver without UDP for a ping over TCP.
+    RequestTcpPing {
+        socket_address: SocketAddr,
+    },
 }
 
 fn serialize_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {

@@ -30,7 +30,7 @@ impl Router {
             hops.filter(|(id, time)| *id == hop_id && now - *time < QUIC_ACTIVITY_PERIOD)
                 .count()
         };
-        let routes = self.list_peer_route_groups(peer_id).concat();
+        let routes = self.list_peer_route_groups(now, peer_id).concat();
         let introducers = &self.peers.get(&peer_id.into())?.address.introducers;
         let ([first, second, ..], [_, _]) = (&routes[..], &introducers[..]) else {
             return None;
@@ -48,7 +48,7 @@ impl Router {
         let Some(route) = self.find_better_forwarder(now, peer_id) else {
             return false;
         };
-        let is_first = self.list_peer_route_groups(peer_id)[0] == [route];
+        let is_first = self.list_peer_route_groups(now, peer_id)[0] == [route];
         let peer = self.get_peer(now, peer_id);
         peer.route_offset += u32::from(!is_first);
         peer.forget_forwarder();
@@ -116,7 +116,10 @@ impl Router {
             && peer.probe_backoff.attempt_count > 1;
         if is_silent {
             self.verify_introducers(now);
-            let advertised = self.list_peer_route_groups(peer_id).concat().into_iter();
+            let advertised = self
+                .list_peer_route_groups(now, peer_id)
+                .concat()
+                .into_iter();
             let mut routes = Vec::from_iter(selected.map(|route| (route, Trust::Source)));
             for route in advertised {
                 routes.retain(|(other, _)| *other != route);

@@ -30,6 +30,13 @@ const MAX_DELEGATES: usize = 8;
 const DIAL_BACK_INTERVAL: Duration = Duration::from_millis(5);
 const DIAL_BACK_BURST: Duration = Duration::from_secs(1);
 
+/// Whether some peers that can reach `address` cannot reach `other`: a local address is limited to its
+/// site, and many peers lack IPv6.
+pub(super) fn has_wider_scope(address: SocketAddr, other: SocketAddr) -> bool {
+    !is_local_address(address)
+        && (is_local_address(other) || (address.is_ipv4() && other.is_ipv6()))
+}
+
 #[derive(Default)]
 struct Check {
     token: Token,
@@ -55,6 +62,8 @@ pub(super) struct Measurement {
     /// The result of the latest check.
     pub is_public: Option<bool>,
     check: Check,
+    /// The token of the latest dial-back over UDP, until a check ends without one.
+    udp_dial_back_token: Option<Token>,
     check_interval: Duration,
     /// When the dial-backs for other peers are back within their rate.
     dial_backs_until: Option<Instant>,
@@ -79,6 +88,12 @@ impl Measurement {
     pub fn has_family(&self, address: SocketAddr) -> bool {
         address.ip().is_loopback()
             || (self.local_addresses.iter()).any(|local| local.is_ipv4() == address.is_ipv4())
+    }
+
+    /// Whether other peers observe an IPv6 address, and the only IPv4 address is that of loopback.
+    pub fn is_ipv6_only(&self) -> bool {
+        self.observed_address.is_some_and(|own| own.is_ipv6())
+            && (self.local_addresses.iter()).all(|own| own.is_ipv6() || own.ip().is_loopback())
     }
 
     /// Whether the peer is known or likely to need introducers.
@@ -137,10 +152,33 @@ impl Measurement {
         };
     }
 
-    pub fn handle_dial_back(&mut self, now: Instant, token: Token, socket_address: SocketAddr) {
-        if are_tokens_equal(token, self.check.token)
-            && Some(socket_address) == self.observed_address
+    pub fn has_udp_dial_back(&self) -> bool {
+        self.udp_dial_back_token.is_some()
+    }
+
+    /// An address-restricted NAT admits a datagram from any IP address that this or an earlier process
+    /// has contacted. So a translated address also needs a dial-back over TCP, which no mapping admits.
+    pub fn handle_dial_back(
+        &mut self,
+        now: Instant,
+        route: Route,
+        token: Token,
+        socket_address: SocketAddr,
+    ) {
+        if !are_tokens_equal(token, self.check.token)
+            || Some(socket_address) != self.observed_address
         {
+            return;
+        }
+        let is_proven = match route {
+            Route::Direct(Link::Udp(_)) => {
+                self.udp_dial_back_token = Some(token);
+                !self.is_translated(socket_address)
+            }
+            Route::Direct(Link::TcpIncoming(_)) => self.udp_dial_back_token == Some(token),
+            _ => false,
+        };
+        if is_proven {
             self.is_public = Some(true);
             self.finish_check(now);
         }
@@ -172,6 +210,7 @@ impl Router {
         (peer_id, observer): (PeerId, SocketAddr),
         report: SocketAddr,
     ) {
+        let was_public = self.is_public();
         let measurement = &mut self.measurement;
         measurement.next_report_at = Some(now + ADDRESS_REPORT_INTERVAL);
         if self.is_relay
@@ -187,6 +226,13 @@ impl Router {
             (measurement.observed_address, measurement.is_current) = (Some(report), true);
             (measurement.check, measurement.check_interval) = Default::default();
             measurement.observers.clear();
+            // The result for a narrower scope must not remove the introducers.
+            measurement
+                .is_public
+                .take_if(|is_public| *is_public && !was_public);
+            if measurement.is_public == Some(true) {
+                self.introducers.schedule_maintenance(now);
+            }
         } else if measurement.observed_address.map(|current| current.ip()) != Some(report.ip()) {
             measurement.next_report_at = Some(now + RESPONSE_TIMEOUT);
         }
@@ -211,6 +257,7 @@ impl Router {
         let required_count = FAILED_REQUEST_COUNT << u32::from(measurement.is_public == Some(true));
         let check = &mut measurement.check;
         if check.confirmed_count >= required_count {
+            (measurement.udp_dial_back_token).take_if(|token| *token != check.token);
             measurement.is_public = Some(false);
             measurement.finish_check(now);
             return self.introducers.schedule_maintenance(now);
@@ -225,7 +272,13 @@ impl Router {
         measurement.next_request_at = Some(now + RESPONSE_TIMEOUT * (1 << unconfirmed_count));
         let (route, token) = (Route::Direct(Link::Udp(observer)), check.token);
         let ping = self.create_ping(now, peer_id, route);
-        let frames = [ping, Frame::RequestDialBack { token }];
+        let mut frames = vec![ping, Frame::RequestDialBack { token }];
+        let measurement = &self.measurement;
+        if measurement.has_udp_dial_back()
+            && (measurement.observed_address).is_some_and(|own| measurement.is_translated(own))
+        {
+            frames.push(Frame::RequestTcpDialBack { token });
+        }
         self.send_frames(now, peer_id, route, Trust::Source, &frames);
     }
 
@@ -252,7 +305,7 @@ impl Router {
         let delegates = Vec::from_iter(delegates.take(MAX_DELEGATES));
         // A relay's clients do not share its secret with each other.
         if delegates.is_empty() || self.is_relay {
-            return self.send_dial_back(now, peer_id, socket_address, token);
+            return self.send_dial_back(now, peer_id, Link::SecondaryUdp(socket_address), token);
         }
         let index = usize::from(self.generate_random::<1>()[0]) % delegates.len();
         let (link, delegate_id) = delegates[index];
@@ -274,7 +327,7 @@ impl Router {
         &mut self,
         now: Instant,
         peer_id: PeerId,
-        socket_address: SocketAddr,
+        link: Link,
         token: Token,
     ) {
         let busy_until = (self.measurement.dial_backs_until).map_or(now, |time| time.max(now));
@@ -284,10 +337,9 @@ impl Router {
         self.measurement.dial_backs_until = Some(busy_until + DIAL_BACK_INTERVAL);
         let frame = Frame::DialBack {
             token,
-            socket_address,
+            socket_address: link.remote_address(),
         };
         if let Some(packet) = self.seal_frames(peer_id, frame.encode()) {
-            let link = Link::SecondaryUdp(socket_address);
             self.queue_transmit(Transmit { link, packet });
         }
     }

@@ -137,7 +137,7 @@ impl Router {
         {
             // Its source only sends, so it is no route.
             self.measurement
-                .handle_dial_back(now, token, socket_address);
+                .handle_dial_back(now, route, token, socket_address);
             return Some(Received::Control);
         }
         self.record_link_arrival(now, route.link(), route.get_hop_id(sender_id), byte_count);
@@ -239,6 +239,13 @@ impl Router {
                 {
                     self.punch_holes(now, sender_id, socket_addresses);
                 }
+                (&Frame::RequestTcpPing { socket_address }, _)
+                    if is_member
+                        && self.links.is_udp_blocked()
+                        && self.start_requested_punch(now, sender_id) =>
+                {
+                    self.send_direct_ping(now, sender_id, Link::TcpOutgoing(socket_address));
+                }
                 (Frame::Register, Route::Direct(_)) => {
                     let result = self.register_client(now, sender_id);
                     answers.extend(result.map(|is_crowded| Frame::Registered { is_crowded }));
@@ -249,6 +256,20 @@ impl Router {
                 (&Frame::RequestDialBack { token }, Route::Direct(Link::Udp(source))) => {
                     self.handle_dial_back_request(now, (sender_id, source), token);
                 }
+                (&Frame::RequestTcpDialBack { token }, Route::Direct(link @ Link::Udp(source)))
+                    if self.links.is_validated(link) =>
+                {
+                    self.send_dial_back(now, sender_id, Link::TcpOutgoing(source), token);
+                }
+                (
+                    Frame::IntroduceClient {
+                        peer_id,
+                        introducers,
+                    },
+                    _,
+                ) if is_member => {
+                    self.handle_client_introduction(now, *peer_id, introducers);
+                }
                 (
                     &Frame::DelegateDialBack {
                         token,
@@ -257,7 +278,7 @@ impl Router {
                     },
                     _,
                 ) if is_member => {
-                    self.send_dial_back(now, peer_id, socket_address, token);
+                    self.send_dial_back(now, peer_id, Link::SecondaryUdp(socket_address), token);
                 }
                 (
                     &Frame::Introduce {

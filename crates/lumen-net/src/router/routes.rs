@@ -273,12 +273,12 @@ impl Router {
     }
 
     /// The advertised routes of a peer, in groups that one attempt uses together.
-    fn list_route_groups(&self, peer: &Peer) -> Vec<Vec<Route>> {
+    fn list_route_groups(&self, now: Instant, peer: &Peer) -> Vec<Vec<Route>> {
         let address = &peer.address;
         let create_group = |introducer: &Introducer| {
             vec![Route::Forwarded {
                 forwarder_id: introducer.peer_id,
-                link: self.links.select_link(introducer.socket_address),
+                link: self.select_introducer_link(now, *introducer),
             }]
         };
         let introducers = (address
@@ -305,9 +305,9 @@ impl Router {
                 groups.push(vec![direct_routes[0]]);
             }
             groups.push(direct_routes);
-            if self.links.is_udp_blocked() {
-                groups.extend(self.list_introducers().first().map(create_group));
-            }
+        }
+        if let Some(gateway) = self.find_gateway(address) {
+            self.add_gateway_route(now, peer, create_group(&gateway)[0], &mut groups);
         }
         // The peer may have moved to another relay, with no way to announce that.
         let own_relays = (self.list_introducers().into_iter())
@@ -330,9 +330,9 @@ impl Router {
         groups
     }
 
-    pub(super) fn list_peer_route_groups(&self, peer_id: PeerId) -> Vec<Vec<Route>> {
+    pub(super) fn list_peer_route_groups(&self, now: Instant, peer_id: PeerId) -> Vec<Vec<Route>> {
         let peer = self.peers.get(&peer_id.into());
-        peer.map_or_else(Vec::new, |peer| self.list_route_groups(peer))
+        peer.map_or_else(Vec::new, |peer| self.list_route_groups(now, peer))
     }
 
     /// Whether the address of `peer_id` names the end of `link`, as a socket or an introducer.
@@ -368,7 +368,7 @@ impl Router {
         }
         let expired = peer.selection.map(|(route, _)| (route, Trust::Source));
         let advertised = self
-            .list_peer_route_groups(peer_id)
+            .list_peer_route_groups(now, peer_id)
             .into_iter()
             .map(|group| Vec::from_iter(group.into_iter().map(|route| (route, Trust::Advertised))));
         let mut groups = Vec::from_iter(selected.map(|route| vec![route]));
@@ -398,34 +398,6 @@ impl Router {
     ) {
         frames.extend(self.start_traversal(now, peer_id, route));
         self.send_with_introduction(now, peer_id, (route, trust), &frames);
-    }
-
-    /// Sends `frames` on `route`. A TCP-only sender first has its forwarder contact a public peer.
-    fn send_with_introduction(
-        &mut self,
-        now: Instant,
-        peer_id: PeerId,
-        (route, trust): (Route, Trust),
-        frames: &[Frame],
-    ) {
-        if let Route::Forwarded { forwarder_id, link } = route
-            && self.links.is_udp_blocked()
-            && let address = &self.get_peer(now, peer_id).address
-            && let ([], [socket_address, ..]) = (&*address.introducers, &*address.socket_addresses)
-        {
-            let introduction = Frame::Introduce {
-                peer_id,
-                socket_address: *socket_address,
-            };
-            self.send_frames(
-                now,
-                forwarder_id,
-                Route::Direct(link),
-                trust,
-                &[introduction],
-            );
-        }
-        self.send_frames(now, peer_id, route, trust, frames);
     }
 
     /// Opens the own NAT toward the peer, and returns the frame that asks it to do the same.
@@ -503,6 +475,9 @@ impl Router {
             self.verify_introducers(now);
         }
         let initial_bytes = self.caused_bytes;
+        if attempt > 0 {
+            self.request_client_introduction(now, peer_id);
+        }
         for route in self.select_routes(now, peer_id, attempt) {
             self.send_with_traversal(now, peer_id, route, vec![Frame::Datagram(payload)]);
         }

@@ -7,6 +7,9 @@ use std::num::NonZero;
 use lru::LruCache;
 use noq::udp::{RecvMeta, Transmit, UdpSocketState};
 use parking_lot::Mutex;
+use rustix::io::Errno;
+#[cfg(target_os = "linux")]
+use rustix::net::sockopt;
 use socket2::{Domain, Socket, Type};
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
@@ -63,6 +66,10 @@ impl UdpPort {
         socket.set_recv_buffer_size(BUFFER_BYTES).ok();
         socket.set_send_buffer_size(BUFFER_BYTES).ok();
         let state = UdpSocketState::new((&socket).into())?;
+        // QUIC needs 1,200 B, which an IPv4 path need not carry whole. `UdpSocketState` forbids
+        // fragmentation for the sake of MTU discovery, which is disabled.
+        #[cfg(target_os = "linux")]
+        sockopt::set_ip_mtu_discover(&socket, sockopt::Ipv4PathMtuDiscovery::DONT)?;
         let socket = UdpSocket::from_std(socket.into())?;
         Ok(Self {
             bound_address: socket.local_addr()?,
@@ -138,6 +145,16 @@ impl UdpPort {
                 // Clears the readiness, so that `wait_until_writable` waits.
                 let send = || self.state.try_send((&self.socket).into(), &transmit);
                 return self.socket.try_io(Interest::WRITABLE, send);
+            }
+            // Segmentation offload refuses segments that need fragmentation.
+            Err(error)
+                if matches!(
+                    Errno::from_io_error(error),
+                    Some(Errno::MSGSIZE | Errno::INVAL)
+                ) && segment_size.is_some() =>
+            {
+                return (contents.chunks(segment_size.unwrap_or(contents.len())))
+                    .try_for_each(|segment| self.send_segments(destination, segment, None));
             }
             // The machine may have lost that address.
             Err(_) => drop(self.contacted_ips.lock().pop(&destination)),

@@ -1,7 +1,7 @@
 //! Routers on an in-memory packet network with latency, loss and NAT.
 
 use std::collections::BTreeMap;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -31,6 +31,8 @@ pub enum HostKind {
     PortRestricted,
     Symmetric,
     TcpOnly,
+    /// Has only [`HostOptions::second_ip`].
+    WithoutGateway,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -38,6 +40,8 @@ pub struct HostOptions {
     pub kind: HostKind,
     pub limits: ForwardingLimits,
     pub is_relay: bool,
+    /// The address in a second network without filters, such as a LAN or IPv6.
+    pub second_ip: Option<IpAddr>,
 }
 
 #[derive(Clone)]
@@ -53,6 +57,8 @@ type Filter = Box<dyn FnMut(usize, &SentPacket) -> Option<Duration> + Send>;
 pub struct PacketNetwork {
     /// By public IP address.
     hosts: Mutex<BTreeMap<Ipv4Addr, Weak<Host>>>,
+    /// By [`HostOptions::second_ip`].
+    second_network_hosts: Mutex<BTreeMap<IpAddr, Weak<Host>>>,
     packets: Mutex<Vec<SentPacket>>,
     filter: Mutex<Option<Filter>>,
 }
@@ -87,13 +93,17 @@ impl PacketNetwork {
             let ip = self.allocate_ip(host.clone());
             let local_ip = match options.kind {
                 HostKind::Public | HostKind::PublicUdp => ip,
+                HostKind::WithoutGateway => Ipv4Addr::LOCALHOST,
                 _ => Ipv4Addr::new(192, 168, 1, 2),
             };
+            let local_ips = std::iter::once(local_ip.into()).chain(options.second_ip);
+            (self.second_network_hosts.lock())
+                .extend(options.second_ip.map(|ip| (ip, host.clone())));
             let router_options = RouterOptions {
                 peer_id,
                 cipher: Box::new(NullCipher),
                 seed: blake3::hash(&ip.octets()).into(),
-                local_addresses: vec![(local_ip, PORT).into()],
+                local_addresses: local_ips.map(|ip| (ip, PORT).into()).collect(),
                 forwarding_limits: options.limits,
                 is_relay: options.is_relay,
             };
@@ -101,6 +111,7 @@ impl PacketNetwork {
             Host {
                 network: self.clone(),
                 peer_id,
+                second_ip: options.second_ip,
                 router: Mutex::new(Router::new(Instant::now(), router_options)),
                 gateway: Mutex::new(Gateway::new(options.kind, ip)),
                 timer_change: Notify::new(),
@@ -129,7 +140,7 @@ impl Gateway {
     fn new(kind: HostKind, ip: Ipv4Addr) -> Self {
         Self {
             kind,
-            ip: Some(ip),
+            ip: (kind != HostKind::WithoutGateway).then_some(ip),
             mappings: BTreeMap::new(),
             connections: BTreeMap::new(),
         }
@@ -183,6 +194,7 @@ impl Gateway {
 pub struct Host {
     network: Arc<PacketNetwork>,
     pub peer_id: PeerId,
+    second_ip: Option<IpAddr>,
     router: Mutex<Router>,
     gateway: Mutex<Gateway>,
     timer_change: Notify,
@@ -238,6 +250,21 @@ impl Host {
             transmit.packet.len() <= 1280 - 40 - 8,
             "over the minimum MTU of IPv6"
         );
+        if let (Link::Udp(destination), Some(ip)) = (transmit.link, self.second_ip)
+            && let Some(receiver) = (self
+                .network
+                .second_network_hosts
+                .lock()
+                .get(&destination.ip()))
+            .and_then(Weak::upgrade)
+        {
+            let timer = sleep(LATENCY);
+            tokio::spawn(async move {
+                timer.await;
+                receiver.receive_packet(Link::Udp((ip, PORT).into()), &transmit.packet);
+            });
+            return;
+        }
         let Some((source, arrival)) = self.gateway.lock().translate_link(transmit.link) else {
             return;
         };

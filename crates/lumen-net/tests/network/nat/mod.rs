@@ -3,6 +3,7 @@
 mod authentication;
 mod forwarding;
 mod introducers;
+mod limited_reachability;
 mod reachability;
 mod round;
 mod stale_addresses;

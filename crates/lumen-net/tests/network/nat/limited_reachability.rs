@@ -1,0 +1,123 @@
+//! Peers that some others can contact directly, but not all.
+
+use std::time::Duration;
+
+use lumen_net::Reachability;
+use tokio::time::sleep;
+
+use crate::packet_network::{HostKind, HostOptions};
+
+use super::{Fixture, Peer, SETTLING_TIME};
+
+fn start_peer_with_second_ip(fixture: &mut Fixture, kind: HostKind, second_ip: &str) -> Peer {
+    fixture.start_peer(HostOptions {
+        kind,
+        second_ip: Some(second_ip.parse().unwrap()),
+        ..Default::default()
+    })
+}
+
+/// Checks each direction with another peer of `kind`, because a request leaves a route behind.
+async fn assert_mutual_contact(
+    fixture: &mut Fixture,
+    peer: &Peer,
+    kind: HostKind,
+    introducers: &[Peer],
+) {
+    let [client, server] = [kind; 2].map(|kind| fixture.join_through(kind, introducers));
+    sleep(SETTLING_TIME).await;
+    for (sender, receiver) in [(&client, peer), (peer, &server)] {
+        let duration = sender.time_request(&receiver.get_address()).await;
+        assert!(duration < Duration::from_secs(2), "{kind:?}: {duration:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn peer_behind_an_address_restricted_nat_keeps_its_relay() {
+    let mut fixture = Fixture::create(0, Default::default()).await;
+    let (_relay, url) = fixture.start_relay();
+    let peer = fixture.join_network(HostKind::AddressRestricted);
+    (peer.host).with_router(|router, now| router.add_relay(now, url, true));
+    for _ in 0..700 {
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(peer.get_reachability(), Reachability::BehindNat);
+    }
+    let client = fixture.join_network(HostKind::PortRestricted);
+    client.time_request(&peer.get_address()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn dial_back_of_a_contacted_peer_does_not_hide_an_address_restricted_nat() {
+    let mut fixture = Fixture::create(2, Default::default()).await;
+    let peer = fixture.join_network(HostKind::AddressRestricted);
+    sleep(SETTLING_TIME).await;
+    assert_eq!(peer.get_reachability(), Reachability::BehindNat);
+    assert_eq!(peer.get_address().introducers.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_server_is_public_with_a_port_that_is_forwarded_only_for_udp() {
+    let mut fixture = Fixture::create(0, Default::default()).await;
+    let server = fixture.join_network(HostKind::PortRestricted);
+    let mut address = server.get_address();
+    address.socket_addresses = vec![server.host.change_gateway(HostKind::PublicUdp)];
+    let peer = fixture.join_network(HostKind::Symmetric);
+    peer.time_request(&address).await;
+    sleep(SETTLING_TIME).await;
+    assert_eq!(server.get_reachability(), Reachability::Public);
+    peer.time_request(&server.get_address()).await;
+    assert_mutual_contact(&mut fixture, &peer, HostKind::Symmetric, &[server]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn peer_in_the_lan_of_the_only_public_peer_needs_no_hairpinning() {
+    let mut fixture = Fixture::create(0, Default::default()).await;
+    let server = start_peer_with_second_ip(&mut fixture, HostKind::Public, "10.0.0.1");
+    let laptop = start_peer_with_second_ip(&mut fixture, HostKind::PortRestricted, "10.0.0.2");
+    let hairpin = (
+        laptop.host.peer_id,
+        server.get_address().socket_addresses[0],
+    );
+    fixture.switch.packets.set_filter(move |_, sent| {
+        ((sent.sender_id, sent.transmit.link.remote_address()) != hairpin).then_some(Duration::ZERO)
+    });
+    for peer in [&fixture.join_network(HostKind::Symmetric), &laptop] {
+        peer.time_request(&server.get_address()).await;
+        sleep(SETTLING_TIME).await;
+    }
+    assert_eq!(laptop.get_reachability(), Reachability::BehindNat);
+    for kind in [
+        HostKind::Symmetric,
+        HostKind::PortRestricted,
+        HostKind::Symmetric,
+    ] {
+        sleep(Duration::from_secs(700)).await;
+        assert_mutual_contact(&mut fixture, &laptop, kind, std::slice::from_ref(&server)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn peer_with_only_ipv6_is_in_contact_with_peers_with_only_ipv4() {
+    let mut fixture = Fixture::create(2, Default::default()).await;
+    let ipv4_peers = fixture.public_peers.clone();
+    let gateway = start_peer_with_second_ip(&mut fixture, HostKind::Public, "2001:db8::1");
+    let peer = start_peer_with_second_ip(&mut fixture, HostKind::WithoutGateway, "2001:db8::2");
+    for (sender, receiver) in [(&gateway, &ipv4_peers[0]), (&peer, &gateway)] {
+        sender.time_request(&receiver.get_address()).await;
+        sleep(SETTLING_TIME).await;
+    }
+    for kind in super::HOME_KINDS {
+        assert_mutual_contact(&mut fixture, &peer, kind, &ipv4_peers).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn peer_without_udp_reaches_a_peer_whose_introducers_lack_tcp() {
+    let mut fixture = Fixture::create(2, Default::default()).await;
+    let introducers = [HostKind::PublicUdp; 2].map(|kind| fixture.join_network(kind));
+    let peer = fixture.join_network(HostKind::TcpOnly);
+    sleep(SETTLING_TIME).await;
+    for kind in [HostKind::PortRestricted, HostKind::Symmetric] {
+        assert_mutual_contact(&mut fixture, &peer, kind, &introducers).await;
+    }
+}

@@ -1,0 +1,25 @@
+# A peer took itself for public, and dropped its introducers
+
+**Found by** the network tester, a model, with real processes in network namespaces.
+
+**How it showed.** Nobody could join a founder behind an address-restricted NAT, although it had a relay. A laptop in the LAN of the only public
+peer, behind a router without NAT hairpinning, stayed `partial` and made every miss in the network `unavailable`.
+
+**Cause.** One dial-back over UDP counted as proof. That NAT admits it from any IP address that the peer has contacted, and the laptop's came
+from its own LAN. The laptop also sent only to the server's advertised address, which its router does not loop back.
+
+**Fix.** A translated address also needs a dial-back over TCP. No NAT mapping admits one, because outgoing connections use other ports. Without
+any introducer or relay the UDP dial-back still suffices, so a network whose only server has just its UDP port forwarded keeps working.
+
+A peer that is public at a local address keeps trying introducers with a global one, and counts as behind NAT once one accepts. Registrations
+and forwarded packets use the working LAN link to an introducer. Peers of a network within one LAN stay public.
+
+I rejected a table of contacted IP addresses. In a small network every peer is in it, and it lacks the mappings of the previous process.
+
+**Tests.** The first four of `nat/limited_reachability.rs` in `lumen-net`.
+
+**Cost** (arithmetic). A peer with a forwarded port and no `--public-ip` becomes public 0.4 s and one TCP handshake later, and receives one TCP
+connection per 10 minutes. It counts as behind NAT if only UDP is forwarded, if its NAT is a full cone, or while all its observers run 0.2.0.
+
+**Open.** A firewall that filters by IP address without translating still passes for public. So does an address-restricted NAT while the peer has
+no introducer and knows no relay.
