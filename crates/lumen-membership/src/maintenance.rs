@@ -76,6 +76,17 @@ pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
         }
         let pacing_delay = pacer.charge_datagrams(datagram_count, queuing_delay);
         let resume_at = Instant::now() + pacing_delay;
+        // An introducer may have moved, and the NAT drops its packets from the new address.
+        let introducer_addresses = membership.update_state(|state| {
+            let introducers = local_address.introducers.iter();
+            Vec::from_iter(introducers.filter_map(|introducer| {
+                let address = get_link_address(state, introducer.peer_id);
+                (address.is_public
+                    && address.socket_addresses.first() != Some(&introducer.socket_address))
+                .then_some(address)
+            }))
+        });
+        transport.offer_introducers(&introducer_addresses);
         start_probes(&membership);
         membership.cache.lock().expire_results();
         if !membership.update_state(|state| state.time.is_confirmed()) {

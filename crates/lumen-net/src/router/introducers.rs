@@ -42,6 +42,8 @@ struct Candidate {
 /// An introducer, or a candidate that is being tried.
 struct Registration {
     introducer: Introducer,
+    /// Another address that the introducer advertises. It replaces the current one once it answers.
+    next_address: Option<SocketAddr>,
     is_accepted: bool,
     is_crowded: bool,
     /// A decaying maximum of the time from a request to its answer.
@@ -177,6 +179,9 @@ impl Router {
                     peer_id: address.peer_id,
                     socket_address: *socket_address,
                 });
+            if let Some(introducer) = public_peer {
+                self.follow_introducer(now, introducer);
+            }
             let introducers = address.introducers.iter().copied();
             for introducer in introducers
                 .take(PeerAddress::MAX_INTRODUCERS)
@@ -189,9 +194,46 @@ impl Router {
         }
     }
 
+    /// Registers at `introducer` if this peer is registered at another address of it.
+    fn follow_introducer(&mut self, now: Instant, introducer: Introducer) {
+        let Introducer {
+            peer_id,
+            socket_address,
+        } = introducer;
+        let mut registrations = self.introducers.registrations.iter_mut();
+        if let Some(entry) = registrations.find(|entry| entry.introducer.peer_id == peer_id)
+            && entry.introducer != introducer
+            && !has_wider_scope(entry.introducer.socket_address, socket_address)
+            && entry.next_address.replace(socket_address) != Some(socket_address)
+        {
+            // Notifications are not retransmitted, so they must not take the former address.
+            let former_address = entry.introducer.socket_address;
+            for peer in self.peers.values_mut() {
+                peer.reset_route_if(|route| route.link().remote_address() == former_address);
+            }
+            self.send_registration_frames(now, peer_id, self.links.select_link(socket_address));
+        }
+    }
+
+    fn send_registration_frames(&mut self, now: Instant, peer_id: PeerId, link: Link) {
+        let route = Route::Direct(link);
+        let frames = [self.create_ping(now, peer_id, route), Frame::Register];
+        self.send_frames(now, peer_id, route, Trust::Advertised, &frames);
+    }
+
     /// The silence of a replaced introducer may have been an outage of the own link, and other peers
     /// still know only that one. So a last ping renews its route to this peer.
-    pub(super) fn handle_acceptance(&mut self, now: Instant, peer_id: PeerId, is_crowded: bool) {
+    pub(super) fn handle_acceptance(
+        &mut self,
+        now: Instant,
+        (peer_id, source): (PeerId, SocketAddr),
+        is_crowded: bool,
+    ) {
+        for entry in &mut self.introducers.registrations {
+            if entry.introducer.peer_id == peer_id && entry.next_address == Some(source) {
+                entry.introducer.socket_address = source;
+            }
+        }
         if let Some(replaced) = self
             .introducers
             .accept_registration(now, peer_id, is_crowded)
@@ -256,9 +298,7 @@ impl Router {
             .into_iter()
             .chain([link])
         {
-            let route = Route::Direct(link);
-            let frames = [self.create_ping(now, peer_id, route), Frame::Register];
-            self.send_frames(now, peer_id, route, Trust::Advertised, &frames);
+            self.send_registration_frames(now, peer_id, link);
         }
         if !link.is_udp() {
             self.send_direct_ping(now, peer_id, Link::Udp(socket_address));
@@ -355,6 +395,7 @@ impl Router {
             self.introducers.next_trial_at = Some(now + interval);
             self.introducers.registrations.push(Registration {
                 introducer,
+                next_address: None,
                 is_accepted: false,
                 is_crowded: false,
                 answer_delay: Duration::ZERO,

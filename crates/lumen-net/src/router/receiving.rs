@@ -251,7 +251,11 @@ impl Router {
                     answers.extend(result.map(|is_crowded| Frame::Registered { is_crowded }));
                 }
                 (&Frame::Registered { is_crowded }, _) if is_fresh => {
-                    self.handle_acceptance(now, sender_id, is_crowded);
+                    self.handle_acceptance(
+                        now,
+                        (sender_id, route.link().remote_address()),
+                        is_crowded,
+                    );
                 }
                 (&Frame::RequestDialBack { token }, Route::Direct(Link::Udp(source))) => {
                     self.handle_dial_back_request(now, (sender_id, source), token);

@@ -250,6 +250,16 @@ impl Router {
             if peer.address.socket_addresses != address.socket_addresses {
                 peer.punch_backoff = Backoff::default();
             }
+            if let Some((Route::Forwarded { forwarder_id, .. }, _)) = peer.selection
+                && (address.introducers.iter()).any(|introducer| {
+                    introducer.peer_id == forwarder_id
+                        && !peer.address.introducers.contains(introducer)
+                })
+                && (peer.address.introducers.iter()).any(|former| former.peer_id == forwarder_id)
+            {
+                // The forwarder has moved.
+                peer.forget_forwarder();
+            }
             peer.address = address.clone();
             self.learn_relays(now, address);
             self.offer_introducers(now, std::slice::from_ref(address));

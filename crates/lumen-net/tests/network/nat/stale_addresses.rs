@@ -83,3 +83,25 @@ async fn peer_finds_a_relay_in_a_stored_address_while_its_name_does_not_resolve(
     sleep(SETTLING_TIME).await;
     assert_eq!(client.get_address().relay_urls, address.relay_urls);
 }
+
+#[tokio::test(start_paused = true)]
+async fn peer_follows_a_moved_introducer_but_not_back_to_its_stale_address() {
+    let (fixture, [peer, _]) = super::create_pair([HostKind::Symmetric; 2]).await;
+    let introducer = &fixture.public_peers[0];
+    let stale_address = introducer.get_address();
+    let socket_address = introducer.host.change_gateway(HostKind::Public);
+    let new_address = PeerAddress {
+        socket_addresses: vec![socket_address],
+        ..stale_address.clone()
+    };
+    for address in [new_address, stale_address] {
+        (peer.host).with_router(|router, now| router.offer_introducers(now, &[address]));
+        sleep(Duration::from_millis(200)).await;
+        let introducers = peer.get_address().introducers;
+        assert!(
+            introducers
+                .iter()
+                .any(|own| own.socket_address == socket_address)
+        );
+    }
+}
