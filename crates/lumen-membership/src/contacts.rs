@@ -81,7 +81,11 @@ impl Contacts {
             })
             .collect();
         prepend_addresses(&mut self.from_tickets, addresses, MAX_TICKET_CONTACTS);
-        self.prefer_relays(&ticket.relay_urls);
+        let contact_urls = ticket
+            .contacts
+            .iter()
+            .flat_map(|address| &address.relay_urls);
+        self.prefer_relays(ticket.relay_urls.iter().chain(contact_urls));
     }
 
     /// Puts `relay_urls` before the other relays, and keeps the first [`MAX_RELAYS`].

@@ -259,6 +259,12 @@ impl Membership {
         result
     }
 
+    /// Whether this peer has a relay URL from its options, a ticket or a neighbor.
+    pub fn has_relay_url(&self) -> bool {
+        !self.get_own_record().address.relay_urls.is_empty()
+            || self.update_state(|state| !state.contacts.relay_urls.is_empty())
+    }
+
     /// Serves one incoming stream of the membership service.
     pub async fn handle_stream(self: &Arc<Self>, mut stream: Stream) -> Result<(), NetError> {
         let request = timeout(SUSPICION_TIMEOUT, stream.receive_request(MAX_REQUEST_BYTES));

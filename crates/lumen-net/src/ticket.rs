@@ -9,7 +9,8 @@ use lumen_core::PeerId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Introducer, NetworkSecret, PeerAddress};
+use crate::router::is_local_address;
+use crate::{Introducer, NetworkSecret, PeerAddress, RelayUrl};
 
 const PREFIX: &str = "lumen";
 const VERSION: char = '2';
@@ -37,7 +38,8 @@ pub struct Ticket {
 
 impl Ticket {
     /// A ticket with the first of `candidates`, and each further one that keeps its text under
-    /// 300 characters. Only the first contact and `relay_url` can exceed that length.
+    /// 300 characters. Only the first contact and `relay_url` can exceed that length. A first contact that
+    /// depends on relays keeps two of them if they fit, in place of `relay_url`.
     pub fn from_candidates(
         secret: NetworkSecret,
         replication: u8,
@@ -50,25 +52,47 @@ impl Ticket {
             contacts: Vec::new(),
             relay_urls: Vec::from_iter(relay_url),
         };
-        for mut address in candidates.into_iter().take(MAX_CANDIDATES) {
+        for address in candidates.into_iter().take(MAX_CANDIDATES) {
             if (ticket.contacts.iter()).any(|contact| contact.peer_id == address.peer_id) {
                 continue;
             }
-            address.relay_urls.truncate(1);
-            // A relay's URL replaces its entry as an introducer.
-            (address.introducers).truncate(usize::from(address.relay_urls.is_empty()));
-            ticket.contacts.push(address);
-            while ticket.to_string().len() >= TARGET_TEXT_BYTES {
-                match &mut ticket.contacts[..] {
-                    [first] if first.socket_addresses.len() > 1 => {
-                        first.socket_addresses.pop();
-                    }
-                    [] | [_] => return ticket,
-                    _ => drop(ticket.contacts.pop()),
+            let is_global =
+                (address.socket_addresses.first()).is_some_and(|first| !is_local_address(*first));
+            if ticket.contacts.is_empty()
+                && address.relay_urls.len() > 1
+                && !(address.is_public && is_global)
+            {
+                let mut redundant = Self {
+                    relay_urls: Vec::new(),
+                    ..ticket.clone()
+                };
+                if redundant.add_contact(address.clone(), 2) {
+                    return redundant;
                 }
+            }
+            if !ticket.add_contact(address, 1) {
+                break;
             }
         }
         ticket
+    }
+
+    /// Adds `address` if it fits or is the first contact. Returns whether the text is under 300 characters.
+    fn add_contact(&mut self, mut address: PeerAddress, max_relay_count: usize) -> bool {
+        address.relay_urls.truncate(max_relay_count);
+        // A relay's URL replaces its entry as an introducer.
+        (address.introducers).truncate(usize::from(address.relay_urls.is_empty()));
+        self.contacts.push(address);
+        while self.to_string().len() >= TARGET_TEXT_BYTES {
+            match &mut self.contacts[..] {
+                [first] if first.socket_addresses.len() > 1 => {
+                    first.socket_addresses.pop();
+                }
+                [] | [_] => return false,
+                _ => drop(self.contacts.pop()),
+            }
+        }
+        true
     }
 }
 
@@ -104,13 +128,25 @@ enum BodyRelay {
     /// An index into [`Body::relay_urls`].
     Listed(usize),
     Url(String),
+    /// Two URLs fit in a ticket only in this form. Release 0.2.0 cannot read it, so it has no other use.
+    Packed {
+        authority: String,
+        key: [[u8; 16]; 2],
+    },
 }
 
 impl From<&Ticket> for Body {
     fn from(ticket: &Ticket) -> Self {
-        let encode_relay = |url: &String| {
-            (ticket.relay_urls.iter().position(|listed| listed == url))
-                .map_or_else(|| BodyRelay::Url(url.clone()), BodyRelay::Listed)
+        let encode_relay = |text: &String, relay_count: usize| {
+            let index = ticket.relay_urls.iter().position(|listed| listed == text);
+            match (index, text.parse::<RelayUrl>()) {
+                (Some(index), _) => BodyRelay::Listed(index),
+                (_, Ok(url)) if relay_count > 1 && url.to_string() == *text => BodyRelay::Packed {
+                    authority: url.authority().to_owned(),
+                    key: url.get_key(),
+                },
+                _ => BodyRelay::Url(text.clone()),
+            }
         };
         let encode_contact = |address: &PeerAddress| BodyContact {
             peer_id: address.peer_id,
@@ -121,7 +157,10 @@ impl From<&Ticket> for Body {
                 (introducers, relay_urls) => BodyRoute::Other {
                     is_public: address.is_public,
                     introducers: introducers.to_vec(),
-                    relays: relay_urls.iter().map(encode_relay).collect(),
+                    relays: relay_urls
+                        .iter()
+                        .map(|url| encode_relay(url, relay_urls.len()))
+                        .collect(),
                 },
             },
         };
@@ -135,11 +174,14 @@ impl From<&Ticket> for Body {
 }
 
 impl Body {
-    /// `None` if a relay index is out of range.
+    /// `None` if a relay index is out of range, or a packed relay is invalid.
     fn into_ticket(self) -> Option<Ticket> {
         let decode_relay = |relay| match relay {
             BodyRelay::Listed(index) => self.relay_urls.get(index).cloned(),
             BodyRelay::Url(url) => Some(url),
+            BodyRelay::Packed { authority, key } => {
+                Some(RelayUrl::from_key(&authority, key)?.to_string())
+            }
         };
         let decode_contact = |contact: BodyContact| {
             let mut address = PeerAddress::new(contact.peer_id, contact.socket_addresses);

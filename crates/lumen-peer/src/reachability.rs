@@ -80,9 +80,11 @@ pub(crate) fn inspect_reachability(services: &Services) -> (ReachabilityStatus, 
             .contains(&REQUIRED_MACHINE_COUNT),
         has_relay: iter_listed().any(|peer| !peer.address.relay_urls.is_empty()),
     };
-    // Other problems name these causes.
-    let is_explained = services.network.is_paused() || neighborhood.neighbors.is_empty();
-    let problem = find_problem(&status, &counts).filter(|_| !is_explained);
+    let problem = match neighborhood.neighbors.is_empty() {
+        _ if services.network.is_paused() => None,
+        true => find_relay_problem(status.state, services.membership.has_relay_url()),
+        false => find_problem(&status, &counts),
+    };
     (status, Vec::from_iter(problem))
 }
 
@@ -97,7 +99,19 @@ struct NeighborCounts {
     has_relay: bool,
 }
 
-/// The most severe problem. All have the same remedy.
+/// The problem of a peer without neighbors. Other problems name the other causes.
+fn find_relay_problem(state: ReachabilityState, has_relay_url: bool) -> Option<Problem> {
+    let lacks_introducer = matches!(
+        state,
+        ReachabilityState::Unknown | ReachabilityState::Unreachable
+    );
+    let message = "No relay or public peer answers, so peers behind NAT cannot contact each other. \
+        Check the network connection, and that `lumen relay` is running. If its URL has changed, \
+        restart with the new one in `--relay`.";
+    (lacks_introducer && has_relay_url).then(|| Problem::new("unreachable", message.to_owned()))
+}
+
+/// The most severe problem of a peer with neighbors.
 fn find_problem(status: &ReachabilityStatus, counts: &NeighborCounts) -> Option<Problem> {
     let (count, reachable_count) = (counts.unsuspected_count, status.reachable_neighbor_count);
     let public_count =
@@ -106,10 +120,17 @@ fn find_problem(status: &ReachabilityStatus, counts: &NeighborCounts) -> Option<
         let cause = "Other peers cannot contact this one: it is behind a NAT or a firewall, and no \
             public peer or relay introduces it.";
         ("unreachable", cause.to_owned())
+    } else if counts.lacks_reachable_quorum && reachable_count >= count {
+        let message = format!(
+            "Only {reachable_count} neighbors are reachable, so writes may stay pending. The others \
+            have stopped answering. Check that they are running, and the network connection."
+        );
+        return Some(Problem::new("too_few_reachable", message));
     } else if counts.lacks_reachable_quorum || 4 * reachable_count < 3 * count {
         let cause = format!(
-            "Only {reachable_count} neighbors are reachable, so writes may stay pending. The others \
-            have just failed, or are behind NAT without an introducer."
+            "Only {reachable_count} neighbors are reachable, so writes may stay pending. Another {} \
+            are behind NAT without an introducer.",
+            count - reachable_count
         );
         ("too_few_reachable", cause)
     } else if !counts.has_relay && count > MAX_PEERS_PER_PUBLIC_PEER * public_count.max(1) {
@@ -129,6 +150,41 @@ fn find_problem(status: &ReachabilityStatus, counts: &NeighborCounts) -> Option<
 mod tests {
     use super::ReachabilityState::*;
     use super::*;
+
+    #[test]
+    fn peer_without_neighbors_names_its_lost_relay() {
+        for state in [Unknown, Unreachable] {
+            assert!(
+                find_relay_problem(state, true)
+                    .unwrap()
+                    .message
+                    .contains("`lumen relay`")
+            );
+            assert!(find_relay_problem(state, false).is_none());
+        }
+        for state in [Public, BehindNat, TcpOnly] {
+            assert!(find_relay_problem(state, true).is_none());
+        }
+    }
+
+    #[test]
+    fn port_forwarding_is_advised_only_for_neighbors_without_an_introducer() {
+        for (unsuspected_count, expects_advice) in [(2, false), (7, true)] {
+            let status = ReachabilityStatus {
+                state: Public,
+                reachable_neighbor_count: 2,
+                public_neighbor_count: 2,
+            };
+            let counts = NeighborCounts {
+                unsuspected_count,
+                lacks_reachable_quorum: true,
+                has_relay: false,
+            };
+            let problem = find_problem(&status, &counts).unwrap();
+            assert_eq!(problem.code, "too_few_reachable");
+            assert_eq!(problem.message.contains(ADVICE), expects_advice);
+        }
+    }
 
     #[test]
     fn problem_follows_reachable_neighbors_instead_of_listed_ones() {

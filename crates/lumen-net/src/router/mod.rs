@@ -29,9 +29,9 @@ use self::first_contact::FirstContact;
 use self::forwarding::Forwarder;
 pub use self::forwarding::ForwardingLimits;
 use self::introducers::Introducers;
-pub(crate) use self::links::AMPLIFICATION_FACTOR;
 pub use self::links::Link;
 use self::links::Links;
+pub(crate) use self::links::{AMPLIFICATION_FACTOR, is_local_address};
 pub use self::packet::{
     Cipher, CipherContext, MAX_DATAGRAM_BYTES, MAX_PACKET_BYTES, Nonce, NullCipher, ShortId,
     WIRE_VERSION,

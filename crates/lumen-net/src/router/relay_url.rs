@@ -44,16 +44,32 @@ pub struct RelayUrl {
 impl RelayUrl {
     /// The URL of the relay `peer_id` at `authority`, which is `HOST:PORT`.
     pub fn new(authority: &str, peer_id: PeerId, token_seed: &[u8]) -> Result<Self, NetError> {
-        let url = Self {
-            authority: authority.to_ascii_lowercase(),
-            public_key_pin: compute_pin(peer_id),
-            access_token: compute_digest(token_seed),
-        };
-        Self::parse_url(&url.to_string()).ok_or_else(|| {
+        Self::from_key(
+            authority,
+            [compute_pin(peer_id), compute_digest(token_seed)],
+        )
+        .ok_or_else(|| {
             NetError::Setup(format!(
                 "the relay's public address {authority:?} is not a valid HOST:PORT"
             ))
         })
+    }
+
+    /// `None` if `authority` is invalid.
+    pub(crate) fn from_key(
+        authority: &str,
+        [public_key_pin, access_token]: [Digest; 2],
+    ) -> Option<Self> {
+        let url = Self {
+            authority: authority.to_ascii_lowercase(),
+            public_key_pin,
+            access_token,
+        };
+        Self::parse_url(&url.to_string())
+    }
+
+    pub(crate) fn get_key(&self) -> [Digest; 2] {
+        [self.public_key_pin, self.access_token]
     }
 
     /// The relay's `HOST:PORT`.
@@ -98,7 +114,7 @@ impl fmt::Display for RelayUrl {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let authority =
             (self.authority.strip_suffix(DEFAULT_PORT_SUFFIX)).unwrap_or(&self.authority);
-        let key = BASE32_DNSSEC.encode([self.public_key_pin, self.access_token].as_flattened());
+        let key = BASE32_DNSSEC.encode(self.get_key().as_flattened());
         write!(formatter, "{SCHEME}{authority}{KEY_PREFIX}{key}")
     }
 }

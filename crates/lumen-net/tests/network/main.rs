@@ -22,4 +22,5 @@ mod socket_transport;
 mod stalled_link;
 mod support;
 #[cfg(feature = "sockets")]
+mod tickets;
 mod trust;

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from cluster import Cluster
-from expected_failures import skip_failed_setup
+from expected_failures import SetupError, skip_failed_setup
 from hosts import Host, Namespace
 from internet import Internet
 from peers import BINARY
@@ -67,4 +67,7 @@ def namespace(local_host: Host) -> Namespace:
 
 @pytest.fixture
 def internet(local_host: Host) -> Internet:
-    return Internet(local_host.exit_stack)
+    try:
+        return Internet(local_host.exit_stack)
+    except SetupError as error:
+        pytest.skip(str(error))

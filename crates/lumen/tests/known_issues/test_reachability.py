@@ -1,4 +1,4 @@
-"""Peers that do not reach each other. The waits are 60 s; the states last over 10 minutes."""
+"""Reachability that depends on real sockets. The waits are 60 s."""
 
 import socket
 
@@ -34,7 +34,6 @@ def test_peer_with_an_mtu_of_1200_receives_records(
     assert poll_until(lambda: cluster.has_converged(saved_ids), 60), peer
 
 
-@expect_failure("the fallback port replaces the configured one")
 def test_listen_port_is_used_again_after_it_was_busy(
     cluster: Cluster, internet: Internet, is_control: bool
 ) -> None:
