@@ -10,7 +10,8 @@ use super::view::{Member, View};
 const MACHINES_BEYOND_SLICE: usize = 4;
 /// The machines kept beyond the required ones, so that ordinary churn rarely needs a look-up.
 const SPARE_MACHINES: usize = 8;
-/// A side with this many peers is sufficient, however few machines they run on.
+/// A side with this many peers is sufficient, however few machines they run on, if it spans the own
+/// slice. Twice as many always are.
 pub const MAX_REQUIRED_PEERS: usize = 256;
 
 /// A direction from the own position.
@@ -90,7 +91,8 @@ fn find_sufficient_extent(
         }
         let has_enough_machines = machines.len() >= 2 * usize::from(replication) + spare_count
             && machines_beyond_slice.len() >= MACHINES_BEYOND_SLICE + spare_count;
-        if has_enough_machines || index + 1 >= MAX_REQUIRED_PEERS + spare_count {
+        let max_peer_count = MAX_REQUIRED_PEERS * if distance > slice_extent { 1 } else { 2 };
+        if has_enough_machines || index + 1 >= max_peer_count + spare_count {
             return Some(distance);
         }
     }

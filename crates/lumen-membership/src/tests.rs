@@ -234,3 +234,23 @@ fn further_jump_does_not_undo_a_suspend_whose_wait_has_ended() {
     state.time.observe_own_clock(Timestamp(2 * HOUR_US), now);
     assert_eq!(state.time.get_time(now), Timestamp(2 * HOUR_US));
 }
+
+#[test]
+fn view_of_few_machines_spans_the_own_slice() {
+    let mut state = create_state();
+    let range = AddressRange::new(state.own.position, 1 << 30);
+    let slice = Slice::with_state(range, lumen_core::ChunkState::Syncing);
+    state.update_own_record(|record| record.slice = slice);
+    for index in 1..1400 {
+        let record = PeerRecord {
+            machine_id: "server".into(),
+            ..create_record(index, 1)
+        };
+        state
+            .view
+            .insert_entry(sign_entry(index, record), state.now);
+    }
+    state.trim_view();
+    let known_range = state.view.known_range();
+    assert!(known_range.contains_range(range) && known_range.length() < 1 << 31);
+}

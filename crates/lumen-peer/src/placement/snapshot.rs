@@ -60,7 +60,8 @@ impl Snapshot<'_> {
         } = *self;
         let affordable_length = length.min(max_slice_length);
         let mut required_length = self.compute_length(self.replication, &NO_PEERS);
-        if required_length == self.get_known_length() {
+        let max_required_length = self.find_successor_distance(MAX_REQUIRED_PEERS);
+        if required_length == self.get_known_length() && max_required_length.is_none() {
             // The true value lies beyond the known range, which is no reason to shrink.
             required_length = required_length.max(affordable_length);
         }
@@ -121,6 +122,10 @@ impl Snapshot<'_> {
             };
             target_length = target_length.min(needed_length.max(self.stored_length));
         }
+        // With its hysteresis and rounding, the slice must fit in a view of the maximum size.
+        if let Some(max_length) = max_required_length {
+            target_length = target_length.min(max_length + max_length / 4);
+        }
         // Holders that joined during a partition do not suspect it. Without this peer among them,
         // they would confirm the absence of the other side's records.
         if is_partition_suspected && neighborhood.merged_rings.is_empty() {
@@ -141,11 +146,10 @@ impl Snapshot<'_> {
     ) -> u64 {
         // A view of the maximum size never extends to the holders beyond it, so waiting for them
         // would keep the slice forever. Handoff still deletes nothing before they have confirmed it.
-        let successor_count = (self.neighborhood.neighbors.iter())
-            .map(|peer| u64::from(peer.position().wrapping_sub(self.position)))
-            .filter(|&distance| distance < self.get_known_length())
-            .count();
-        let observable_range = if successor_count >= MAX_REQUIRED_PEERS {
+        let observable_range = if self
+            .find_successor_distance(2 * MAX_REQUIRED_PEERS)
+            .is_some()
+        {
             self.neighborhood.known_range
         } else {
             AddressRange::FULL
@@ -225,6 +229,16 @@ impl Snapshot<'_> {
         }
     }
 
+    /// The distance of the successor with `rank`, from 1; `None` if the known range has fewer.
+    fn find_successor_distance(&self, rank: usize) -> Option<u64> {
+        let neighbors = Some(&self.neighborhood.neighbors).filter(|peers| peers.len() >= rank)?;
+        let distances = (neighbors.iter())
+            .map(|peer| u64::from(peer.position().wrapping_sub(self.position)))
+            .filter(|&distance| distance < self.get_known_length());
+        let mut distances = Vec::from_iter(distances);
+        (distances.len() >= rank).then(|| *distances.select_nth_unstable(rank - 1).1)
+    }
+
     /// The required length for `machine_count` machines, without the peers of `excluded_ids`.
     fn compute_length(&self, machine_count: u8, excluded_ids: &BTreeSet<PeerId>) -> u64 {
         let peers =
@@ -268,7 +282,9 @@ impl Snapshot<'_> {
             max_slice_length: peer.max_slice_length,
             machine: &*peer.machine_id,
         });
-        let max_length = self.max_slice_length.min(self.get_known_length());
+        let max_length = (self.find_successor_distance(MAX_REQUIRED_PEERS))
+            .unwrap_or_else(|| self.get_known_length())
+            .min(self.max_slice_length);
         compute_required_length(successors, machine_count, max_length)
     }
 
