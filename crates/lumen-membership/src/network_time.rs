@@ -98,12 +98,18 @@ pub(super) struct NetworkTime {
     pub pause_detector: PauseDetector,
     /// From before the start, or from when the clocks were last discarded.
     earlier_errors: ClockErrors,
+    /// The offset of network time then. Only a clock that was reset since can be behind it.
+    earlier_offset_us: i64,
     /// Whether `view_clocks` lacks a machine that is behind a suspected partition.
     has_lost_votes: bool,
 }
 
 impl NetworkTime {
-    pub fn new(wall_time: Timestamp, earlier_errors: ClockErrors, now: Instant) -> Self {
+    pub fn new(
+        wall_time: Timestamp,
+        (earlier_time, earlier_errors): (Timestamp, ClockErrors),
+        now: Instant,
+    ) -> Self {
         Self {
             origin: now,
             own_offset_us: wall_time.0,
@@ -115,6 +121,7 @@ impl NetworkTime {
             jump: None,
             pause_detector: PauseDetector::default(),
             earlier_errors,
+            earlier_offset_us: earlier_time.0,
             has_lost_votes: false,
         }
     }
@@ -295,7 +302,10 @@ impl NetworkTime {
 
     /// Call this before discarding the view's clocks.
     pub fn retain_clock_errors(&mut self) {
-        self.earlier_errors = self.compute_clock_errors();
+        if self.has_median() && self.jump.is_none() {
+            (self.earlier_offset_us, self.earlier_errors) =
+                (self.compute_median_us(), self.compute_clock_errors());
+        }
     }
 
     /// The present errors, or the earlier ones until enough machines are sampled.
@@ -315,7 +325,8 @@ impl NetworkTime {
         }
     }
 
-    /// The median of the own and the sampled clocks, each without its earlier error.
+    /// The median of the own and the sampled clocks, each without its earlier error. Clocks that
+    /// were reset have no vote if two others remain.
     fn find_corrected_median_us(&self) -> Option<i64> {
         let errors = &self.earlier_errors;
         let mut offsets = Vec::from_iter(self.samples.iter().filter_map(|(machine, sample)| {
@@ -325,8 +336,16 @@ impl NetworkTime {
                     .saturating_sub(*errors.by_machine_us.get(machine)?),
             )
         }));
+        offsets.push(self.own_offset_us.saturating_sub(errors.own_us));
         offsets.sort_unstable();
-        find_median(&offsets, self.own_offset_us.saturating_sub(errors.own_us))
+        let min_offset_us = self
+            .earlier_offset_us
+            .saturating_sub_unsigned(RELAY_TOLERANCE_US);
+        let reset_count = offsets.partition_point(|offset_us| *offset_us < min_offset_us);
+        let votes = Some(&offsets[reset_count..])
+            .filter(|votes| votes.len() >= 2)
+            .unwrap_or(&offsets);
+        (offsets.len() > 2).then(|| votes[(votes.len() - 1) / 2])
     }
 
     /// The time since the network time `start`, which precedes the start or the latest jump. Clocks
@@ -393,7 +412,7 @@ mod tests {
 
     /// Network time 0 from 20 correct samples, at a peer whose own clock is at `own_us`.
     fn create_sampled_time(own_us: i64, now: Instant) -> NetworkTime {
-        let mut time = NetworkTime::new(Timestamp(own_us), ClockErrors::default(), now);
+        let mut time = NetworkTime::new(Timestamp(own_us), Default::default(), now);
         (0..20).for_each(|index| add_sample(&mut time, index, 0, now));
         time
     }

@@ -108,7 +108,11 @@ impl State {
             table: RoutingTable::new(own.position),
             own,
             has_departed: false,
-            time: NetworkTime::new(wall_time, contacts.clock_errors.clone(), now),
+            time: NetworkTime::new(
+                wall_time,
+                (contacts.updated_at, contacts.clock_errors.clone()),
+                now,
+            ),
             contacts,
             partition: PartitionDetector::default(),
             merge: MergeDetector::default(),

@@ -226,3 +226,26 @@ fn restarts_beside_wrong_clocks_keep_network_time_and_the_suspicion() {
         });
     }
 }
+
+#[test]
+fn clocks_that_a_restart_resets_in_a_partition_do_not_move_network_time() {
+    run_test(async |simulation| {
+        let mut ring = create_ring(&simulation, 10).await;
+        let machines = Vec::from_iter(ring.peers[..4].iter().map(|peer| peer.setup.machine));
+        sleep_seconds(60).await;
+        (simulation.network()).partition_machines(machines.clone(), Direction::Both);
+        sleep_seconds(60).await;
+        ring.peers[..4].iter().for_each(|peer| peer.process.kill());
+        for machine in &machines[..2] {
+            simulation.get_clock(*machine).set_offset_us(-30 * DAY_US);
+        }
+        let mut peers = Vec::new();
+        for index in 0..4 {
+            peers.push(ring.restart_peer(index).await);
+        }
+        sleep_seconds(90).await;
+        for peer in &peers {
+            assert_network_time(peer, simulation.get_true_time());
+        }
+    });
+}
