@@ -2,6 +2,7 @@
 
 import io
 import json
+import multiprocessing
 
 import httpx
 import pyarrow.parquet
@@ -82,3 +83,27 @@ def test_machine_id_may_contain_a_unicode_line_separator():
 def test_overlong_url_is_an_invalid_request():
     with pytest.raises(LumenError, match="invalid_request"):
         create_mock_client(b"").read_table([f"{index:0253}" for index in range(256)])
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_forked_processes_receive_their_own_responses(writer):
+    key = AuthorKey.generate()
+    records = [key.sign_record(b"%d" % index) for index in range(8)]
+    writer.write_records(records)
+
+    def repeat_read(record):
+        assert all(writer.read_record(record.id).id == record.id for _ in range(100))
+
+    create_process = multiprocessing.get_context("fork").Process
+    processes = [create_process(target=repeat_read, args=[record]) for record in records]
+    for process in processes:
+        process.start()
+    for process in processes:
+        process.join()
+    assert [process.exitcode for process in processes] == [0] * 8
+
+
+def test_result_of_another_record_is_invalid():
+    client = create_mock_client(b'{"id":"00","status":"saved","replicas":[]}')
+    with pytest.raises(LumenError, match="expected result"):
+        client.write_record(AuthorKey.generate().sign_record(b"heron"))

@@ -5,6 +5,7 @@ import fcntl
 import functools
 import itertools
 import json
+import os
 import re
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -54,12 +55,14 @@ class Client:
     """A client of the peer at `address` (`IP:PORT`). Failed requests raise `LumenError`."""
 
     def __init__(self, address: str, token: str) -> None:
-        self._http = httpx.Client(
+        self._create_http_client = functools.partial(
+            httpx.Client,
             base_url=f"http://{address}",
             headers={"Authorization": f"Bearer {token}"},
             # A proxy from the environment would receive the token.
             trust_env=False,
         )
+        self._http, self._process_id = self._create_http_client(), os.getpid()
 
     @classmethod
     def from_data_directory(cls, data_directory: str | Path) -> "Client":
@@ -105,8 +108,10 @@ class Client:
             )
             with _convert_parse_errors():
                 # Unlike `str`, `bytes` does not split at U+2028, which JSON leaves unescaped.
-                for _, line in zip(batch, response.content.splitlines(), strict=True):
+                for record, line in zip(batch, response.content.splitlines(), strict=True):
                     results.append(_parse_write_result(json.loads(line)))
+                    if results[-1].id != record.id:
+                        raise ValueError(f"expected result {record.id}, got {results[-1].id}")
         return results
 
     def get_write_result(self, record_id: str) -> WriteResult | None:
@@ -244,6 +249,9 @@ class Client:
         timeout_s: float = REQUEST_TIMEOUT_S,
         media_type: str = RECORD_STREAM_MEDIA_TYPE,
     ) -> httpx.Response:
+        if self._process_id != os.getpid():
+            # After a fork, a shared connection would deliver the responses of other processes.
+            self._http, self._process_id = self._create_http_client(), os.getpid()
         query = {name: value for name, value in (parameters or {}).items() if value is not None}
         for retry_count in itertools.count():
             try:

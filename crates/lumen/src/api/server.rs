@@ -19,6 +19,8 @@ use super::body_budget::{CONNECTION, ClientConnection};
 
 /// Further connections wait in the listen queue.
 const MAX_CONNECTIONS: u32 = 4096;
+/// The file descriptors that are left to the store and the TCP links.
+const RESERVED_DESCRIPTOR_COUNT: u64 = 1024;
 /// Bounds the request head and each connection's buffers.
 const MAX_BUFFER_BYTES: usize = 64 << 10;
 /// Closes a connection that sends no complete request head.
@@ -38,7 +40,9 @@ pub(crate) async fn serve_connections(
     router: Router,
     shutdown: CancellationToken,
 ) {
-    let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS as usize));
+    let descriptor_limit = rlimit::Resource::NOFILE.get_soft().unwrap_or(u64::MAX);
+    let max_count = compute_max_connection_count(descriptor_limit);
+    let permits = Arc::new(Semaphore::new(max_count as usize));
     let accept_loop = async {
         while let Ok(permit) = permits.clone().acquire_owned().await {
             match listener.accept().await {
@@ -60,7 +64,14 @@ pub(crate) async fn serve_connections(
     };
     shutdown.run_until_cancelled(accept_loop).await;
     drop(listener);
-    let _ = timeout(SHUTDOWN_TIMEOUT, permits.acquire_many(MAX_CONNECTIONS)).await;
+    let _ = timeout(SHUTDOWN_TIMEOUT, permits.acquire_many(max_count)).await;
+}
+
+fn compute_max_connection_count(descriptor_limit: u64) -> u32 {
+    let free_count = descriptor_limit.saturating_sub(RESERVED_DESCRIPTOR_COUNT);
+    free_count
+        .max(descriptor_limit / 4)
+        .min(MAX_CONNECTIONS.into()) as u32
 }
 
 /// I/O errors are ignored: they concern only this client, which sees them too.
@@ -94,4 +105,12 @@ async fn serve_connection(mut stream: TcpStream, router: Router, shutdown: Cance
         tokio::io::copy(&mut stream, &mut tokio::io::sink()),
     )
     .await;
+}
+
+#[test]
+fn connections_leave_descriptors_to_the_store() {
+    assert_eq!(
+        [1024, 4096, u64::MAX].map(compute_max_connection_count),
+        [256, 3072, 4096]
+    );
 }
