@@ -26,6 +26,7 @@ mod maintenance;
 mod options;
 mod os_file_system;
 mod own_writes;
+mod pending_ids;
 mod quota;
 mod read_retry;
 mod reads;

@@ -2,7 +2,7 @@
 //!
 //! It has two copies of: version (u16), file number (u32), file length (u64), total length (u64),
 //! damage flag (u8), CRC-32 (u32). Integers are little-endian. It is overwritten after each commit,
-//! without an fsync, so it is a lower bound of the durable log.
+//! so it is a lower bound of the durable log, and is synced before a record is acknowledged.
 
 use std::io;
 use std::sync::Arc;
@@ -33,12 +33,26 @@ pub(crate) struct LogEnd {
 
 impl LogEnd {
     pub fn from_catalog(catalog: &Catalog) -> Self {
-        let file_number = catalog.files.get_replay_start();
+        let (file_number, file_length) = catalog.files.get_end_position();
         Self {
             file_number,
-            file_length: catalog.files.get_length(file_number),
+            file_length,
             total_length: catalog.files.get_total_length(),
             has_unacknowledged_damage: catalog.damage.is_unacknowledged(),
+        }
+    }
+
+    /// The value after a commit that leaves the newest file, or a new one, with `file_length` bytes.
+    pub fn extend_file(self, file_number: u32, file_length: u64) -> Self {
+        let previous_length = match file_number == self.file_number {
+            true => self.file_length,
+            false => 0,
+        };
+        Self {
+            file_number,
+            file_length,
+            total_length: self.total_length - previous_length + file_length,
+            ..self
         }
     }
 

@@ -38,7 +38,9 @@ impl Store {
         if ids.is_empty() {
             return Ok(());
         }
-        self.mark_saved(&[(ids, Vec::new())], REVOCATION_TIME)
+        self.mark_saved(&[(ids.clone(), Vec::new())], REVOCATION_TIME)?;
+        self.persist_pending_ids(&ids);
+        Ok(())
     }
 
     /// Whether damage has removed the own record before it was saved.

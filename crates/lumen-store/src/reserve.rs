@@ -53,6 +53,17 @@ pub fn retry_with_reserve<T>(
     result
 }
 
+/// Takes the disk space of a reserve that was copied as a sparse file, or shortens it to what fits.
+pub(crate) fn reallocate_reserve(file_system: &dyn FileSystem) -> io::Result<()> {
+    let reserve = file_system.open_file(RESERVE_NAME)?;
+    let length = reserve.get_length()?;
+    if (reserve.allocate_space(length)).is_err_and(|error| is_space_error(&error)) {
+        reserve.set_length(0)?;
+        reserve.allocate_space(length.min(file_system.get_free_bytes()?))?;
+    }
+    Ok(())
+}
+
 impl Store {
     /// The quota, or the part of it that fits the disk, which is measured when a store is reopened or
     /// finds the disk full. It does not depend on how much the store holds.

@@ -14,9 +14,10 @@ use crate::indexing::IndexingBacklog;
 use crate::location::Location;
 use crate::log_files::LogFiles;
 use crate::maintenance::MaintenanceState;
+use crate::pending_ids::PendingIds;
 use crate::quota::measure_other_files;
 use crate::recovery::recover_store;
-use crate::reserve::ReserveState;
+use crate::reserve::{ReserveState, reallocate_reserve};
 use crate::sharded_index::ShardedIndex;
 use crate::writer::LogWriter;
 use crate::writes::{AppendFailure, AppendQueue};
@@ -88,12 +89,13 @@ pub struct StoreStatistics {
 }
 
 /// The records, the outbox and the write receipts of one peer.
-// Lock order: `maintenance`, `id_locks`, `writer`, `catalog`, `index`. The last two are never
-// held during I/O.
+// Lock order: `maintenance`, `pending_ids`, `id_locks`, `writer`, `catalog`, `index`. The last two
+// are never held during I/O.
 pub struct Store {
     pub(crate) options: StoreOptions,
     pub(crate) log_files: LogFiles,
     pub(crate) maintenance: Mutex<MaintenanceState>,
+    pub(crate) pending_ids: Mutex<PendingIds>,
     pub(crate) writer: Mutex<LogWriter>,
     /// Held while a snapshot retains the old version of each updated leaf. Bulk appends wait for it.
     pub(crate) snapshot_serialization: Mutex<()>,
@@ -122,7 +124,10 @@ impl Store {
     ) -> Result<Self, StoreError> {
         let options = options.apply_limits();
         let log_files = LogFiles::new(file_system.clone());
-        let recovery = recover_store(&log_files)?;
+        // A store opens without its reserve.
+        let _ = reallocate_reserve(&*file_system);
+        let mut recovery = recover_store(&log_files)?;
+        let pending_ids = PendingIds::recover_writes(&*file_system, &mut recovery.catalog);
         let store = Self {
             is_new: recovery.catalog.files.next_file_number() == 0,
             other_file_bytes: measure_other_files(&*file_system)?.into(),
@@ -136,6 +141,7 @@ impl Store {
             )?
             .into(),
             snapshot_serialization: Mutex::default(),
+            pending_ids: pending_ids.into(),
             id_locks: IdLocks::default(),
             index: recovery.catalog.index.clone(),
             backlog: IndexingBacklog::default(),

@@ -290,6 +290,16 @@ impl LogWriter {
         active_file.trailer = ControlEntry::Commit;
         active_file.write_trailer();
 
+        let is_record = |frame: &Frame| matches!(frame.entry, LogEntry::Record { .. });
+        let has_new_records =
+            unindexed.is_some() && (!replicas.is_empty() || frames.iter().any(is_record));
+        let log_end = LogEnd::from_catalog(&catalog.read()).extend_file(file_number, length);
+        // Without the fsync, a log that loses this commit would look like one that never had it.
+        // After a failure the commit is still applied, because `log_end` may be durable.
+        let log_end_result = match has_new_records {
+            true => self.log_end.sync_value(log_end),
+            false => Ok(()),
+        };
         let mut catalog = catalog.write();
         catalog.write_error = None;
         catalog.files.set_length(file_number, length);
@@ -306,11 +316,12 @@ impl LogWriter {
             catalog.index_staged_records();
             RwLockWriteGuard::bump(&mut catalog);
         }
-        let log_end = LogEnd::from_catalog(&catalog);
         drop(catalog);
-        // No acknowledgement depends on it, and an earlier value remains a lower bound.
-        let _ = self.log_end.write_value(log_end);
-        Ok(())
+        // An earlier value remains a lower bound.
+        if !has_new_records {
+            let _ = self.log_end.write_value(log_end);
+        }
+        log_end_result.map_err(io::Error::other)
     }
 
     fn create_file(&self, file_number: u32) -> io::Result<ActiveFile> {

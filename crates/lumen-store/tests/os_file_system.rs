@@ -1,6 +1,6 @@
 //! The store on the real file system, with real threads.
 
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{fs, thread};
@@ -265,4 +265,14 @@ fn directory_stays_locked_without_its_lock_file() {
         OsFileSystem::open(directory.path()),
         Err(StoreError::Locked)
     ));
+}
+
+#[test]
+fn sparse_reserve_is_allocated_at_a_start() {
+    let directory = tempfile::tempdir().unwrap();
+    drop(open_store(directory.path()));
+    let reserve = fs::File::create(directory.path().join("reserve")).unwrap();
+    reserve.set_len(1 << 20).unwrap();
+    drop(open_store(directory.path()));
+    assert!(reserve.metadata().unwrap().blocks() * 512 >= 1 << 20);
 }

@@ -122,16 +122,18 @@ async fn save_records(
 
 /// A resubmitted record is sent like a new one, because its holders may have lost it. If it is to be
 /// reported as pending, it returns to the outbox, and its old receipt confirms nothing.
-async fn persist_pending_writes(writes: &Writes, mut ids: Vec<IdPrefix>) -> Result<(), StoreError> {
-    ids.retain(|id| !writes.store.is_write_pending(id));
+async fn persist_pending_writes(writes: &Writes, ids: Vec<IdPrefix>) -> Result<(), StoreError> {
+    let (outbox_ids, ids): (Vec<_>, Vec<_>) =
+        (ids.into_iter()).partition(|id| writes.store.is_write_pending(id));
     if ids.iter().any(|id| !writes.store.contains_record(id)) {
         let message = "a record was damaged on disk before it was saved; submit it again";
         return Err(std::io::Error::other(message).into());
     }
-    if !ids.is_empty() {
-        let disk = &writes.ingest.disk;
-        (disk.run_write(writes, move |store| store.revoke_receipts(ids))).await?;
-    }
+    let persist_ids = move |store: &lumen_store::Store| {
+        store.persist_pending_ids(&outbox_ids);
+        store.revoke_receipts(ids)
+    };
+    writes.ingest.disk.run_write(writes, persist_ids).await?;
     writes.losses.record_pending_writes().await;
     Ok(())
 }

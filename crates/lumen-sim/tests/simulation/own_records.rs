@@ -227,7 +227,7 @@ fn destroyed_pending_writes_are_reported_until_they_are_dismissed() {
                     .any(|problem| problem.code == "lost_writes");
                 assert_eq!(has_problem, expected_count > 0);
                 let status = get_write_status(author, records[0].id()).await;
-                assert_eq!(status, has_snapshot.then_some(WriteStatus::Lost));
+                assert_eq!(status, Some(WriteStatus::Lost));
             };
             check_after_restart(3).await;
             check_after_restart(3).await;

@@ -136,3 +136,27 @@ fn acknowledgement_covers_only_the_findings_reported_before_it() {
     store.take_damaged_ranges();
     assert_eq!(list_damage_after_restart(), []);
 }
+
+#[test]
+fn truncation_after_a_power_loss_is_reported() {
+    for loses_power in [false, true] {
+        let disk = SimulatedDisk::new(0);
+        let store = open_store(&disk, 1 << 20);
+        let records = create_records(0..2, 20);
+        store.append_records(&records[..1], Origin::Own).unwrap();
+        let length = disk.read_files()[FIRST_LOG_NAME].len() as u64;
+        store.append_records(&records[1..], Origin::Own).unwrap();
+        let image = match loses_power {
+            true => disk.clone_durable_image(),
+            false => disk.clone_image(),
+        };
+        let file = image.mount().open_file(FIRST_LOG_NAME).unwrap();
+        file.set_length(length).unwrap();
+        let store = open_store(&image, 1 << 20);
+        assert_eq!(read_all_ids(&store).len(), 1);
+        assert!(
+            !store.take_damaged_ranges().is_empty(),
+            "the truncation is not reported, and loses_power is {loses_power}"
+        );
+    }
+}

@@ -4,7 +4,6 @@ mod concurrency;
 mod crashes;
 mod damage;
 mod disk;
-mod known_issues;
 mod log_loss;
 mod model;
 mod read_errors;

@@ -152,8 +152,7 @@ fn disk_that_returns_no_new_write_reports_no_damage() {
 }
 
 #[test]
-#[should_panic(expected = "the revoked receipt is valid again")]
-fn known_issue_damaged_revocation_restores_the_receipt() {
+fn damaged_revocation_does_not_restore_the_receipt() {
     let (disk, store, records) = create_pending_writes();
     let ids = collect_ids(&records[..1]);
     store
@@ -168,4 +167,18 @@ fn known_issue_damaged_revocation_restores_the_receipt() {
         store.is_write_pending(&ids[0]),
         "the revoked receipt is valid again"
     );
+}
+
+#[test]
+fn receipt_after_a_revocation_survives_a_restart() {
+    let (disk, store, records) = create_pending_writes();
+    let writes = [(collect_ids(&records), create_replicas(1))];
+    store.mark_saved(&writes, Timestamp(1)).unwrap();
+    store.revoke_receipts(collect_ids(&records)).unwrap();
+    store.mark_saved(&writes, Timestamp(2)).unwrap();
+    let reopened = open_store(&disk.clone_durable_image(), LOG_FILE_BYTES);
+    assert_eq!(reopened.get_statistics().pending_write_count, 0);
+    assert!(disk.read_files().contains_key("pending.ids"));
+    store.run_maintenance().unwrap();
+    assert!(!disk.read_files().contains_key("pending.ids"));
 }

@@ -91,6 +91,12 @@ impl FileTable {
         self.next_file_number.saturating_sub(1)
     }
 
+    /// The number and the length of the newest file.
+    pub fn get_end_position(&self) -> (u32, u64) {
+        let file_number = self.get_replay_start();
+        (file_number, self.get_length(file_number))
+    }
+
     /// Adds the file if it is absent.
     pub fn set_length(&mut self, file_number: u32, length: u64) {
         self.files.entry(file_number).or_default().length = length;

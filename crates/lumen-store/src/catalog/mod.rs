@@ -271,7 +271,7 @@ impl Catalog {
     }
 
     /// A record that is not indexed yet enters the outbox when it is.
-    fn apply_revocation(&mut self, ids: &[IdPrefix], frame_bytes: u64) {
+    pub fn apply_revocation(&mut self, ids: &[IdPrefix], frame_bytes: u64) {
         self.applied_id_count += ids.len() as u64;
         for id in ids {
             if let Some(previous) = self.receipts.remove(id) {

@@ -7,9 +7,7 @@ use lumen_peer::writes::WriteStatus;
 use lumen_sim::run_simulation;
 use tokio::time::sleep;
 
-use crate::own_records::{
-    add_saves, damage_record, get_write_status, start_ring, write_pending_records,
-};
+use crate::own_records::{add_saves, get_write_status, start_ring, write_pending_records};
 use crate::recheck::create_records_outside_slice;
 
 #[test]
@@ -24,23 +22,6 @@ fn known_issue_only_copy_at_the_author_is_absent_until_the_next_audit() {
             Err(ReadError::NotFound),
             "an old save of an online author is not_found"
         );
-    });
-}
-
-#[test]
-#[should_panic(expected = "the destroyed write has no status")]
-fn known_issue_write_that_is_destroyed_before_a_snapshot_counts_as_never_taken() {
-    run_simulation(1, async |simulation| {
-        let author = &simulation.add_peers(5).await[4];
-        let records = simulation.create_records(2, 100);
-        write_pending_records(author, &records).await;
-        author.kill();
-        damage_record(author, &records[0]);
-        author.start().await;
-        sleep(Duration::from_secs(60)).await;
-        assert_eq!(author.peer().get_status().lost_write_count, 1);
-        let status = get_write_status(author, records[0].id()).await;
-        assert!(status.is_some(), "the destroyed write has no status");
     });
 }
 

@@ -1,0 +1,14 @@
+# Writes stay pending although the network has room (open)
+
+**Found by** a model, in the runs of [the full network](full-network.md).
+
+**Symptom.** After a burst of 30 MB into 20 quotas of 10 MB, a member's write can stay pending while other peers have room.
+
+**Cause.** A slice is contiguous and starts at its peer's position. Behind a sparse part of the ring, the 4 nearest machines fill, and no further one can reach
+their addresses, so they cannot withdraw any.
+
+**Tried.** [A better density estimate, and an end that shrinks without the start](bug-slice-exceeds-quota.md). With the first, one run of real processes
+still had 19 of 20 members save a write within 1 s in the tenth minute; that miss was not traced. The second was tested only in the simulator.
+A full fix needs slices that can lie away from their peer's position, which changes how holders are found. It was not built.
+
+**Test.** `test_writes_are_saved_while_the_network_has_room`, expected to fail.
