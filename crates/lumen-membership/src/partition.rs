@@ -266,3 +266,18 @@ impl PartitionDetector {
         self.suspicion.is_some()
     }
 }
+
+#[test]
+#[should_panic(expected = "another peer at an equal position ends the suspicion")]
+fn known_issue_peer_at_the_position_of_a_lost_one_counts_as_its_return() {
+    let hash_machine = |index: u32| MachineHash::from_machine_id(&index.to_string());
+    let mut detector = PartitionDetector::default();
+    detector.record_return(hash_machine(4), 0);
+    let lost_machines = (0..4).map(|index| (hash_machine(index), index));
+    assert!(detector.record_losses(lost_machines.collect(), 6, Instant::now()));
+    detector.record_return(hash_machine(4), 0);
+    assert!(
+        detector.is_partition_suspected(),
+        "another peer at an equal position ends the suspicion"
+    );
+}

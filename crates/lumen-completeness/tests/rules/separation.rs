@@ -66,3 +66,16 @@ fn departure_after_a_round_is_churn() {
         assert!(is_confirming(&peer));
     }
 }
+
+/// Holder 2 may belong to a third group, which lacks the records that the holders 3 to 6 have saved.
+#[test]
+#[should_panic(expected = "one round stands for every separated holder")]
+fn known_issue_round_with_a_third_group_ends_the_wait_for_the_writers() {
+    let peer = lose_returned_holders(false, |peer| {
+        peer.finish_round(2, peer.get_remote_claim(), Some(MergeLevel::Reconciled));
+    });
+    assert!(
+        !is_confirming(&peer),
+        "one round stands for every separated holder"
+    );
+}

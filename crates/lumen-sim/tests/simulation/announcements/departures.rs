@@ -39,3 +39,33 @@ fn offline_announcers_veto_misses_only_if_they_form_a_write_quorum() {
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "the reader lists no problem")]
+fn known_issue_veto_for_an_offline_announcer_is_not_in_the_status() {
+    run_simulation(3, async |simulation| {
+        simulation.set_replication(5);
+        let mut peers = simulation.add_peers(16).await;
+        let source = peers.pop().unwrap();
+        sleep(Duration::from_secs(60)).await;
+        let mut records = simulation.create_records(300, 10_000);
+        let slice = source.peer().get_status().slice;
+        records.retain(|record| !slice.contains(record.address()));
+        append_records(std::slice::from_ref(&source), &records);
+        source.configure(|config| config.limits.upload_bytes_per_second = Some(100_000));
+        source.start().await;
+        sleep(Duration::from_secs(5)).await;
+        source.kill();
+        sleep(Duration::from_secs(30)).await;
+        records.retain(|record| !peers.iter().any(|peer| peer.has_record(record.id())));
+        let reader = peers[0].peer();
+        assert_eq!(
+            reader.read_record(records[0].id()).await,
+            Err(ReadError::Unavailable)
+        );
+        assert!(
+            !reader.get_status().problems.is_empty(),
+            "the reader lists no problem"
+        );
+    });
+}
