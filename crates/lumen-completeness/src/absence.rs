@@ -36,6 +36,8 @@ pub enum Veto {
     Unreadable,
     /// Holders that no lineage accounts for may have saved records during an outage.
     PartialHolders,
+    /// The range has just resumed without a complete source, and authors may have the only copies.
+    AuthorAudits,
     /// A reason of a later release.
     #[serde(other)]
     Unknown,

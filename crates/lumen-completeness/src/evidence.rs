@@ -93,6 +93,8 @@ pub(crate) enum Progress {
         ancestors: Vec<Claim>,
         /// The start of the oldest round that this rests on, unless it rests on the operator.
         reconciled_at: Option<Duration>,
+        /// No source is complete, and the returned stores may be old images or too few.
+        awaits_authors: bool,
     },
 }
 
@@ -233,6 +235,8 @@ impl<'a> Situation<'a> {
                 reconciled_at: (self.reports.iter().filter_map(|(_, it)| it.checked_at))
                     .min()
                     .filter(|_| !self.is_loss_accepted),
+                awaits_authors: !self.has_source()
+                    && (self.is_loss_accepted || open_claims.iter().any(|it| !self.is_recent(it))),
             }
         };
         if open_lineage.is_some() {

@@ -13,6 +13,9 @@ use crate::evidence::{Evidence, Progress, Situation};
 use crate::statuses::Status;
 use crate::{Claim, Duties, Version};
 
+/// The time for authors that have returned from an outage to deliver their saves.
+const AUTHOR_AUDIT_TIMEOUT: Duration = Duration::from_mins(2);
+
 impl Completeness {
     /// Promotes the ranges whose evidence suffices, and lists what the others need.
     pub(super) fn judge_pending_ranges(&mut self, now: Duration, is_loss_accepted: bool) {
@@ -53,7 +56,7 @@ impl Completeness {
         let mut open_lineages = RingMap::default();
         let mut due_ids = BTreeSet::new();
         let (mut promotions, mut new_claims) = (Vec::new(), Vec::new());
-        let mut completions = Vec::new();
+        let (mut completions, mut resumed_ranges) = (Vec::new(), Vec::new());
         let is_resuming = |status: &Status| status.state == ChunkState::Syncing && !status.is_new;
         let is_resuming = !(self
             .statuses
@@ -104,7 +107,9 @@ impl Completeness {
                 Progress::Complete {
                     ancestors,
                     reconciled_at,
+                    awaits_authors,
                 } => {
+                    resumed_ranges.extend(awaits_authors.then_some(range));
                     let claim = Claim {
                         partial_history: judgment.partial_history,
                         ..stored.clone()
@@ -155,6 +160,9 @@ impl Completeness {
         for (range, claim) in new_claims {
             self.claims.insert(range, claim);
             self.actions.insert(Action::PersistClaims);
+        }
+        for range in resumed_ranges {
+            (self.audit_deadlines).insert(range, now + AUTHOR_AUDIT_TIMEOUT);
         }
         self.inherit_lineages(now, completions);
         let version = self.statuses.version;

@@ -142,6 +142,8 @@ pub struct Completeness {
     observed_set: Option<Arc<HolderSet>>,
     /// When a claim outside the slice last kept a read of this peer from proving absence.
     vetoed_at: RingMap<Duration>,
+    /// When [`Veto::AuthorAudits`](crate::Veto::AuthorAudits) ends.
+    audit_deadlines: RingMap<Duration>,
     gossip_failures: GossipFailures,
     partial_holders: PartialHolders,
     merge_progress: MergeProgress,
@@ -163,6 +165,7 @@ impl Completeness {
             statuses: Statuses::default(),
             observed_set: find_last_holder_set(&claims),
             vetoed_at: RingMap::default(),
+            audit_deadlines: RingMap::default(),
             gossip_failures: GossipFailures::default(),
             claims,
             evidence: Evidence::default(),

@@ -276,6 +276,8 @@ impl Completeness {
             Some(veto)
         } else if self.awaits_partial_holders(range) {
             Some(Veto::PartialHolders)
+        } else if self.awaits_authors(now, range) {
+            Some(Veto::AuthorAudits)
         } else if !holds_everywhere(|status| status.state == ChunkState::Complete) {
             Some(Veto::Incomplete)
         } else if !holds_everywhere(|status| !status.is_lagging) {
@@ -291,6 +293,12 @@ impl Completeness {
         } else {
             None
         }
+    }
+
+    /// A reader asks an author that is a holder, so only other peers need the time.
+    fn awaits_authors(&self, now: Duration, range: AddressRange) -> bool {
+        (self.audit_deadlines.iter_range(range)).any(|(_, deadline)| now < *deadline)
+            && (self.view.neighbors.iter()).any(|peer| !peer.slice.range().contains_range(range))
     }
 
     fn awaits_partial_holders(&self, range: AddressRange) -> bool {

@@ -197,3 +197,24 @@ fn claim_outside_the_slice_vetoes_own_reads_until_a_recovery() {
         assert_eq!(reader.machine.find_vetoing_holders(reader.now), None);
     }
 }
+
+#[test]
+fn range_that_resumes_after_a_long_outage_awaits_authors_that_are_no_holders() {
+    for (outage_minutes, author_range, expected) in [
+        (60, FIRST_HALF, false),
+        (60, FULL, true),
+        (5, FIRST_HALF, true),
+    ] {
+        let claim = create_claim(get_time(HOUR), &[0]);
+        let claims = RingMap::from_iter([(FULL, claim)]);
+        let now = HOUR + Duration::from_mins(outage_minutes);
+        let mut peer = Peer::start(claims, now, create_view(&[], ChunkState::Syncing));
+        let mut view = create_view(&[1], ChunkState::Syncing);
+        view.neighbors[0].slice = Slice::with_state(author_range, ChunkState::Syncing);
+        peer.send_event(Event::ViewChanged(view));
+        let confirmation = Peer::found_network().get_answer();
+        assert_eq!(is_proven(&[peer.get_answer(), confirmation]), expected);
+        peer.now += Duration::from_mins(2);
+        assert!(is_proven(&[peer.get_answer()]));
+    }
+}
