@@ -142,6 +142,14 @@ pub struct Lineage {
 }
 
 impl Lineage {
+    /// The open lineage that stands for missing `partial` holders, which have none of their own.
+    pub(crate) fn for_partial_holders() -> Self {
+        Self {
+            end: Timestamp::MAX,
+            gaps: Arc::default(),
+        }
+    }
+
     pub(crate) fn is_current(&self) -> bool {
         self.end == Timestamp::MAX
     }

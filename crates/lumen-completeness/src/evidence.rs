@@ -80,6 +80,7 @@ pub struct Duties {
     /// Why ranges stay `partial`.
     pub obstacles: Vec<(AddressRange, Obstacle)>,
     /// The lineages that block a range although it has a complete holder. Checks pass them on.
+    /// One without an end stands for missing `partial` holders.
     pub open_lineages: Vec<(AddressRange, Lineage)>,
 }
 
@@ -223,7 +224,9 @@ impl<'a> Situation<'a> {
                 .map(|machine_ids| (machine_ids, None)))
             .filter(|_| !self.is_loss_accepted)
         {
-            open_lineage = claim.filter(|_| self.has_source()).map(Claim::to_lineage);
+            open_lineage = (claim.map(Claim::to_lineage))
+                .or_else(|| lacks_partial_quorum.then(Lineage::for_partial_holders))
+                .filter(|_| self.has_source());
             Progress::Blocked(Obstacle::MissingHolders(machine_ids))
         } else {
             Progress::Complete {

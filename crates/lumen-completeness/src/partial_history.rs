@@ -77,8 +77,9 @@ impl PartialHistory {
         let step_us = REFRESH_INTERVAL.as_micros() as i64;
         let round_down =
             |time: Timestamp| Timestamp(time.0.saturating_sub(time.0.rem_euclid(step_us)));
-        let observed_time = self.observed_set.take().map(|set| set.recorded_at);
-        self.periods.extend(observed_time.map(|start| Gap {
+        let holder_sets = self.holder_sets.drain(..).chain(self.observed_set.take());
+        let times = holder_sets.map(|set| set.recorded_at);
+        self.periods.extend(times.map(|start| Gap {
             start,
             end: Timestamp(start.0.saturating_add(1)),
         }));
@@ -88,7 +89,6 @@ impl PartialHistory {
                 period.end = round_down(period.end.saturating_add(2 * REFRESH_INTERVAL));
             }
         }
-        self.holder_sets.clear();
         *self = Self::merge([&*self]);
         self.apply_limits();
     }

@@ -191,7 +191,10 @@ impl Completeness {
             Event::ClaimTimeReceived(time) => return self.advance_clock(now, time),
             Event::OpenLineagesReceived(lineages) => {
                 for (range, lineage) in lineages {
-                    self.compare_lineage(range, &lineage);
+                    match lineage == Lineage::for_partial_holders() {
+                        true => self.mark_open_claim(range),
+                        false => self.compare_lineage(range, &lineage),
+                    }
                 }
             }
             Event::Tick => {
@@ -373,14 +376,20 @@ impl Completeness {
     /// Where this store is complete and does not continue `lineage`, it checks the holders again.
     /// It thereby learns the claim, and keeps it after its sender has left.
     fn compare_lineage(&mut self, range: AddressRange, lineage: &Lineage) {
+        let open_parts = self.claims.iter_range(range).filter_map(|(part, claim)| {
+            let (end, gaps) = (Timestamp::MAX, claim.gaps.clone());
+            (!lineage.is_current() && !(Lineage { end, gaps }).descends_from(lineage))
+                .then_some(part)
+        });
+        for part in Vec::from_iter(open_parts) {
+            self.mark_open_claim(part);
+        }
+    }
+
+    fn mark_open_claim(&mut self, range: AddressRange) {
         for settled_range in self.statuses.list_ranges(range, |it| !it.is_pending()) {
-            for (part, claim) in self.claims.iter_range(settled_range) {
-                let (end, gaps) = (Timestamp::MAX, claim.gaps.clone());
-                if !lineage.is_current() && !(Lineage { end, gaps }).descends_from(lineage) {
-                    (self.statuses.by_address).update_range(part, |it| it.has_open_claim = true);
-                    self.actions.insert(Action::PublishSlice);
-                }
-            }
+            (self.statuses.by_address).update_range(settled_range, |it| it.has_open_claim = true);
+            self.actions.insert(Action::PublishSlice);
         }
     }
 

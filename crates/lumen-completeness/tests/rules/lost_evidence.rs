@@ -209,3 +209,31 @@ fn damaged_partial_holder_does_not_count_as_a_replica() {
     peer.finish_round(2, wait_in_outage(3 * HOUR).get_remote_claim(), None);
     assert_eq!(peer.get_state(0), Some(ChunkState::Complete));
 }
+
+#[test]
+fn complete_holder_remembers_partial_holders_when_their_witness_departs() {
+    let view = create_view(&[], ChunkState::Syncing);
+    let (mut witness, mut source) =
+        return_after_outage(Peer::start(RingMap::default(), 5 * HOUR, view.clone()));
+    source.send_event(Event::ViewChanged(create_view(&[4], ChunkState::Partial)));
+    let lineages = witness.machine.duties().open_lineages.clone();
+    source.send_event(Event::OpenLineagesReceived(lineages));
+    source.finish_round(4, witness.get_remote_claim(), None);
+    assert!(!is_proven(&[source.get_answer(), witness.get_answer()]));
+    source.send_event(Event::ViewChanged(view));
+    source.send_event(Event::Tick);
+    assert!(
+        !is_proven(&[source.get_answer()]),
+        "the source confirms absence while the partial holders are missing"
+    );
+    let claims = source.machine.claims().clone();
+    let restarted = Peer::start(claims, 6 * HOUR, create_view(&[], ChunkState::Syncing));
+    assert_eq!(
+        restarted.get_answer().verdict,
+        Verdict::Vetoed(Veto::PartialHolders)
+    );
+    source.send_event(Event::LossAccepted);
+    witness.finish_round(8, source.get_remote_claim(), None);
+    assert_eq!(witness.get_state(0), Some(ChunkState::Complete));
+    assert!(is_proven(&[source.get_answer()]));
+}

@@ -2,25 +2,6 @@
 
 use super::*;
 
-#[test]
-#[should_panic(expected = "the source confirms absence while the partial holders are missing")]
-fn known_issue_complete_holder_forgets_partial_holders_when_their_witness_departs() {
-    let view = create_view(&[], ChunkState::Syncing);
-    let (witness, mut source) =
-        return_after_outage(Peer::start(RingMap::default(), 5 * HOUR, view.clone()));
-    source.send_event(Event::ViewChanged(create_view(&[4], ChunkState::Partial)));
-    let lineages = witness.machine.duties().open_lineages.clone();
-    source.send_event(Event::OpenLineagesReceived(lineages));
-    source.finish_round(4, witness.get_remote_claim(), None);
-    assert!(!is_proven(&[source.get_answer(), witness.get_answer()]));
-    source.send_event(Event::ViewChanged(view));
-    source.send_event(Event::Tick);
-    assert!(
-        !is_proven(&[source.get_answer()]),
-        "the source confirms absence while the partial holders are missing"
-    );
-}
-
 /// The member outlasted the last holder of the first half, but its view had no holder of that half.
 #[test]
 #[should_panic(expected = "the last holder ends the outage alone")]
