@@ -279,6 +279,9 @@ pub struct Claim {
     /// Where the records are that were saved within `gaps`, or after `last_holders`.
     #[serde(default)]
     pub partial_history: PartialHistory,
+    /// In a round, the network time of an incomplete sender.
+    #[serde(default)]
+    pub sent_at: Option<Timestamp>,
 }
 
 /// The claim of a store that knows nothing about a range.
@@ -300,6 +303,7 @@ impl Claim {
             open_claims: Arc::default(),
             lost_holders: Arc::default(),
             partial_history: PartialHistory::default(),
+            sent_at: None,
         }
     }
 

@@ -129,6 +129,8 @@ pub(crate) struct Situation<'a> {
     /// The time of the claim clock.
     pub time: Timestamp,
     pub network_time: Timestamp,
+    /// Whether `network_time` rests on enough machines to outvote a wrong clock.
+    pub has_clock_majority: bool,
     /// An operator has declared that the missing holders will not return.
     pub is_loss_accepted: bool,
 }
@@ -427,10 +429,17 @@ impl<'a> Situation<'a> {
         }
     }
 
+    /// Fewer than 3 machines outvote no clock, so the network times of all returned stores must agree.
     fn is_recent(&self, claim: &Claim) -> bool {
-        let holder_set = &claim.last_holders;
-        let age_us = (self.network_time.0).abs_diff(holder_set.get_network_time().0);
-        Duration::from_micros(age_us) <= MAX_SHORT_OUTAGE
+        let is_recent_at = |time: Timestamp| {
+            let age_us = (time.0).abs_diff(claim.last_holders.get_network_time().0);
+            Duration::from_micros(age_us) <= MAX_SHORT_OUTAGE
+        };
+        let mut returned_claims =
+            (self.reports.iter().map(|(_, it)| &it.claim)).filter(|it| !it.is_current());
+        is_recent_at(self.network_time)
+            && (self.has_clock_majority
+                || returned_claims.all(|it| it.sent_at.is_some_and(is_recent_at)))
             && self.time.saturating_duration_since(claim.get_latest_time()) <= TIME_RESOLUTION
     }
 

@@ -10,6 +10,7 @@ use lumen_core::{AddressRange, Chunk, ChunkState, RingMap};
 use super::{Action, Completeness};
 use crate::claim::intersect_gaps;
 use crate::evidence::{Evidence, Progress, Situation};
+use crate::quorum::has_quorum;
 use crate::statuses::Status;
 use crate::{Claim, Duties, Version};
 
@@ -62,6 +63,8 @@ impl Completeness {
             .statuses
             .list_ranges(self.view.known_range, is_resuming))
         .is_empty();
+        let machine_ids = self.view.neighbors.iter().map(|peer| &*peer.machine_id);
+        let has_clock_majority = has_quorum(machine_ids.chain([&*self.machine_id]));
         let mut has_deferred_range = false;
         let known = pending
             .iter()
@@ -88,6 +91,7 @@ impl Completeness {
                 lost_holders: &lost_holders,
                 time: self.get_time(now),
                 network_time: self.get_network_time(now),
+                has_clock_majority,
                 is_loss_accepted,
             };
             if situation.needs_transfer() {

@@ -81,6 +81,8 @@ impl Completeness {
             if claim.is_current() {
                 let holders = self.lost_holders.iter_holders(now, part);
                 claim.lost_holders = holders.take(MAX_LOST_HOLDER_COUNT).cloned().collect();
+            } else {
+                claim.sent_at = Some(self.get_network_time(now));
             }
             (part, claim)
         };

@@ -63,7 +63,15 @@ fn short_outage_awaits_no_holder_that_another_store_saw_depart() {
         let claims = RingMap::from_iter([(FULL, newest_claim.clone())]);
         let view = create_view(&[1], ChunkState::Syncing);
         let mut peer = Peer::start(claims, now + outage_duration, view);
-        peer.finish_round(1, claim.clone(), None);
+        let sent_at = Some(get_time(peer.now));
+        peer.finish_round(
+            1,
+            Claim {
+                sent_at,
+                ..claim.clone()
+            },
+            None,
+        );
         assert_eq!(peer.get_state(0), Some(expected));
     }
 }
@@ -216,5 +224,19 @@ fn range_that_resumes_after_a_long_outage_awaits_authors_that_are_no_holders() {
         assert_eq!(is_proven(&[peer.get_answer(), confirmation]), expected);
         peer.now += Duration::from_mins(2);
         assert!(is_proven(&[peer.get_answer()]));
+    }
+}
+
+#[test]
+fn outage_is_short_only_if_both_of_two_clocks_agree() {
+    for (remote_time, expected) in [
+        (HOUR, ChunkState::Complete),
+        (25 * HOUR, ChunkState::Partial),
+    ] {
+        let claims = RingMap::from_iter([(FULL, create_claim(get_time(HOUR), &[0, 1, 2]))]);
+        let remote = Peer::start(claims.clone(), remote_time, View::default());
+        let mut peer = Peer::start(claims, HOUR, create_view(&[1], ChunkState::Syncing));
+        peer.finish_round(1, remote.get_remote_claim(), None);
+        assert_eq!(peer.get_state(0), Some(expected));
     }
 }
