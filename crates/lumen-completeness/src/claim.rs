@@ -273,9 +273,10 @@ pub struct Claim {
     /// The other claims that the range waits for.
     #[serde(default)]
     pub open_claims: Arc<[OpenClaim]>,
-    /// In the claim of a complete peer, the holders that it has lost without a handoff in the last 10 minutes.
+    /// In the claim of a complete peer, the holders that it has lost without a handoff in the last 10 minutes,
+    /// each with the time of its loss.
     #[serde(default)]
-    pub lost_holders: Arc<[Holder]>,
+    pub lost_holders: Arc<[(Holder, Timestamp)]>,
     /// Where the records are that were saved within `gaps`, or after `last_holders`.
     #[serde(default)]
     pub partial_history: PartialHistory,
@@ -377,7 +378,8 @@ impl Claim {
         let holder_sets = open_sets
             .chain(self.partial_history.iter_holder_sets())
             .chain([&self.last_holders]);
-        (holder_sets.flat_map(|it| &it.holders)).chain(&*self.lost_holders)
+        (holder_sets.flat_map(|it| &it.holders))
+            .chain(self.lost_holders.iter().map(|(holder, _)| holder))
     }
 
     /// Whether the peer is complete now.

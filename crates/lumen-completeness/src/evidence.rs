@@ -7,10 +7,15 @@ use std::time::Duration;
 use lumen_core::{Address, AddressRange, ChunkState, PeerId, RingMap, Timestamp};
 
 use crate::claim::{MAX_DEPARTED_COUNT, MAX_SHORT_OUTAGE};
+use crate::machine::REFRESH_INTERVAL;
 use crate::{
     Claim, Holder, HolderSet, Lineage, Neighbor, OpenClaim, PartialHistory, TIME_RESOLUTION, View,
     WRITE_QUORUM, intersects_every_quorum,
 };
+
+/// A store whose claim was older at its loss has been set back. 2 minutes allow for the next tick and
+/// for the detection of the loss.
+const MAX_CLAIM_AGE_AT_LOSS: Duration = REFRESH_INTERVAL.saturating_add(Duration::from_mins(2));
 
 /// A successful round: this store has every record that the remote store had.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -124,8 +129,8 @@ pub(crate) struct Situation<'a> {
     pub evidence: &'a Evidence,
     /// The open claims within `own_claim` and `reports`.
     pub remembered_claims: &'a [Claim],
-    /// The holders that this peer has lost recently.
-    pub lost_holders: &'a [&'a Holder],
+    /// The holders that this peer has lost recently, and when.
+    pub lost_holders: &'a [(&'a Holder, Timestamp)],
     /// The time of the claim clock.
     pub time: Timestamp,
     pub network_time: Timestamp,
@@ -331,14 +336,21 @@ impl<'a> Situation<'a> {
             holder.peer_id == self.own_id && is_recent(self.own_claim.last_holders.recorded_at)
         });
         // A holder that crashes just after it has become complete has stored no claim yet.
-        let is_intact = |claim: &Claim| {
-            !claim.is_dated() || claim.is_handed_off || is_recent(claim.stored_through)
+        let is_intact = |claim: &Claim, lost_at: Timestamp| {
+            let claim_age = lost_at.saturating_duration_since(claim.stored_through);
+            !claim.is_dated()
+                || claim.is_handed_off
+                || (is_recent(claim.stored_through) && claim_age <= MAX_CLAIM_AGE_AT_LOSS)
         };
         (self.iter_claims().flat_map(|it| it.lost_holders.iter()))
+            .map(|(holder, lost_at)| (holder, *lost_at))
             .chain(self.lost_holders.iter().copied())
-            .chain(own_holders)
-            .filter(|holder| holder.range.contains(self.address))
-            .filter(|holder| !self.find_claim(holder.peer_id).is_some_and(is_intact))
+            .chain(own_holders.map(|holder| (holder, Timestamp::MIN)))
+            .filter(|(holder, _)| holder.range.contains(self.address))
+            .filter(|(holder, lost_at)| {
+                !(self.find_claim(holder.peer_id)).is_some_and(|it| is_intact(it, *lost_at))
+            })
+            .map(|(holder, _)| holder)
             .collect()
     }
 

@@ -45,9 +45,18 @@ impl LostHolders {
         now: Duration,
         range: AddressRange,
     ) -> impl Iterator<Item = &Holder> {
+        self.iter_losses(now, range).map(|(holder, _)| holder)
+    }
+
+    /// The same, each with the time since its loss.
+    pub fn iter_losses(
+        &self,
+        now: Duration,
+        range: AddressRange,
+    ) -> impl Iterator<Item = (&Holder, Duration)> {
         (self.0.iter().rev())
-            .take_while(move |(_, lost_at)| now.saturating_sub(*lost_at) < LOSS_LIFETIME)
-            .map(|(holder, _)| holder)
-            .filter(move |holder| holder.range.overlaps(range))
+            .map(move |(holder, lost_at)| (holder, now.saturating_sub(*lost_at)))
+            .take_while(|(_, age)| *age < LOSS_LIFETIME)
+            .filter(move |(holder, _)| holder.range.overlaps(range))
     }
 }

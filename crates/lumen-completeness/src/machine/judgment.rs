@@ -44,8 +44,8 @@ impl Completeness {
             boundaries.push(range);
             boundaries.extend(claim.iter_named_holders().map(|holder| holder.range));
         }
-        let lost_holders = Vec::from_iter(self.lost_holders.iter_holders(now, self.statuses.range));
-        boundaries.extend(lost_holders.iter().map(|holder| holder.range));
+        let lost_holders = Vec::from_iter(self.iter_dated_losses(now, self.statuses.range));
+        boundaries.extend(lost_holders.iter().map(|(holder, _)| holder.range));
         boundaries.extend(
             self.statuses
                 .list_ranges(AddressRange::FULL, |it| it.is_new),

@@ -13,7 +13,9 @@ use super::{Completeness, REFRESH_INTERVAL};
 use crate::claim::MAX_LOST_HOLDER_COUNT;
 use crate::quorum::count_machines;
 use crate::statuses::Status;
-use crate::{Announcement, Answer, Claim, Duties, MergeLevel, Verdict, Version, Veto, View};
+use crate::{
+    Announcement, Answer, Claim, Duties, Holder, MergeLevel, Verdict, Version, Veto, View,
+};
 
 impl Completeness {
     /// The addresses of the slice.
@@ -79,8 +81,10 @@ impl Completeness {
         let restrict = |(part, claim): (_, &Claim)| {
             let mut claim = claim.restrict_holders(part);
             if claim.is_current() {
-                let holders = self.lost_holders.iter_holders(now, part);
-                claim.lost_holders = holders.take(MAX_LOST_HOLDER_COUNT).cloned().collect();
+                let losses = self
+                    .iter_dated_losses(now, part)
+                    .take(MAX_LOST_HOLDER_COUNT);
+                claim.lost_holders = losses.map(|(it, time)| (it.clone(), time)).collect();
             } else {
                 claim.sent_at = Some(self.get_network_time(now));
             }
@@ -339,6 +343,17 @@ impl Completeness {
             let others = holders.filter(|holder| holder.peer_id != self.own_id);
             others.flat_map(move |holder| holder.range.intersect(part))
         }))
+    }
+
+    /// The recently lost holders of `range`, each with the claim clock's time of its loss.
+    pub(super) fn iter_dated_losses(
+        &self,
+        now: Duration,
+        range: AddressRange,
+    ) -> impl Iterator<Item = (&Holder, Timestamp)> {
+        let time = self.get_time(now);
+        (self.lost_holders.iter_losses(now, range))
+            .map(move |(it, age)| (it, time.saturating_sub(age)))
     }
 
     /// A claim for every part of `range`, in no order.

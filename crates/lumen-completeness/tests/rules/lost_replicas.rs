@@ -68,30 +68,6 @@ fn holders_that_the_source_has_lost_count_as_omitted() {
 }
 
 #[test]
-#[should_panic(expected = "the image counts as a replica")]
-fn known_issue_image_from_the_last_minutes_counts_as_intact() {
-    let image = RingMap::from_iter([(FULL, create_claim(get_time(HOUR), &[0, 4, 5, 6]))]);
-    let mut peer = Peer::start(
-        image,
-        HOUR + Duration::from_mins(12),
-        create_remaining_view(),
-    );
-    let claim = Claim {
-        lost_holders: create_claim(Timestamp::MAX, &[0])
-            .last_holders
-            .holders
-            .clone()
-            .into(),
-        ..create_claim(Timestamp::MAX, &[])
-    };
-    assert_eq!(
-        omit_two_holders(&mut peer, claim),
-        Some(ChunkState::Partial),
-        "the image counts as a replica"
-    );
-}
-
-#[test]
 fn read_after_losses_omits_a_holder_only_with_a_recent_valid_round() {
     let may_omit_holder = |peer: &Peer| {
         let mut tally = Tally::default();
@@ -116,4 +92,42 @@ fn read_after_losses_omits_a_holder_only_with_a_recent_valid_round() {
         invalidate_round(&mut peer);
         assert!(!may_omit_holder(&peer));
     }
+}
+
+/// The state of a peer that its source lost `claim_age` after the claim with which it returns.
+fn restore_recent_image(claim_age: Duration) -> Option<ChunkState> {
+    let own_claim = create_claim(get_time(HOUR), &[0, 4, 5, 6]);
+    let loss = (
+        own_claim.last_holders.holders[0].clone(),
+        get_time(HOUR + claim_age),
+    );
+    let image = RingMap::from_iter([(FULL, own_claim)]);
+    let mut peer = Peer::start(
+        image,
+        HOUR + Duration::from_mins(12),
+        create_remaining_view(),
+    );
+    let claim = Claim {
+        lost_holders: [loss].into(),
+        ..create_claim(Timestamp::MAX, &[])
+    };
+    omit_two_holders(&mut peer, claim)
+}
+
+#[test]
+fn image_whose_claim_was_overdue_at_its_loss_counts_as_omitted() {
+    assert_eq!(
+        restore_recent_image(Duration::from_mins(8)),
+        Some(ChunkState::Partial)
+    );
+}
+
+#[test]
+#[should_panic(expected = "the image counts as a replica")]
+fn known_issue_image_from_the_last_minutes_counts_as_intact() {
+    assert_eq!(
+        restore_recent_image(Duration::from_mins(4)),
+        Some(ChunkState::Partial),
+        "the image counts as a replica"
+    );
 }
