@@ -280,6 +280,10 @@ pub struct Claim {
     /// Where the records are that were saved within `gaps`, or after `last_holders`.
     #[serde(default)]
     pub partial_history: PartialHistory,
+    /// Since when the store's holder sets have had too few machines to save a record. No entry of
+    /// `departed_ids` expires meanwhile.
+    #[serde(default)]
+    pub quorum_lost_at: Option<Timestamp>,
     /// In a round, the network time of an incomplete sender.
     #[serde(default)]
     pub sent_at: Option<Timestamp>,
@@ -304,6 +308,7 @@ impl Claim {
             open_claims: Arc::default(),
             lost_holders: Arc::default(),
             partial_history: PartialHistory::default(),
+            quorum_lost_at: None,
             sent_at: None,
         }
     }

@@ -418,14 +418,37 @@ impl<'a> Situation<'a> {
                 || self.have_departed_holders_returned(claim));
         // The newest time need not be the newest view: clocks differ, and a departure is detected late.
         let explains_loss = |witness: &Claim| {
+            // Departures that are kept without a quorum can be older than the holder's last return.
+            let is_fresh = |time| {
+                witness
+                    .last_holders
+                    .recorded_at
+                    .saturating_duration_since(time)
+                    <= MAX_SHORT_OUTAGE
+            };
             !witness.departed_ids.is_empty()
+                && witness.quorum_lost_at.is_none_or(is_fresh)
                 && self.resembles_churn(claim, &witness.departed_ids)
                 && self.resembles_churn(witness, &[])
         };
         let is_closed = have_all_returned
             || self.resembles_churn(claim, &[])
             || self.iter_claims().any(explains_loss);
-        (!is_closed).then_some(missing)
+        (!is_closed).then(|| match missing.is_empty() {
+            true => self.list_departed_machines(claim),
+            false => missing,
+        })
+    }
+
+    /// The machines of the missing departed holders that can replace the last ones, as far as any claim names them.
+    fn list_departed_machines(&self, claim: &Claim) -> BTreeSet<Arc<str>> {
+        let can_replace = self.select_machines(claim, |_| true).len() < WRITE_QUORUM;
+        (self.iter_claims().flat_map(Claim::iter_named_holders))
+            .filter(|it| {
+                can_replace && claim.departed_ids.contains(&it.peer_id) && !self.has_returned(it)
+            })
+            .map(|holder| holder.machine_id.clone())
+            .collect()
     }
 
     /// Whether the outage is so short, and so few holders besides `departed_ids` are lost, that
@@ -463,16 +486,22 @@ impl<'a> Situation<'a> {
     /// records. Each of them is needed, because the order of their departures is unknown.
     fn have_departed_holders_returned(&self, claim: &Claim) -> bool {
         let iter_departed_ids = || claim.departed_ids.iter().copied();
+        let last_save_time = claim
+            .quorum_lost_at
+            .unwrap_or(claim.last_holders.recorded_at);
         // A write quorum of last holders may have saved records after those departures.
         self.select_machines(claim, |_| true).len() < WRITE_QUORUM
             && claim.departed_ids.len() < MAX_DEPARTED_COUNT
             && iter_departed_ids().all(|peer_id| self.find_claim(peer_id).is_some())
-            && iter_departed_ids().any(|peer_id| self.has_records(peer_id, claim))
+            && iter_departed_ids().any(|peer_id| self.has_records_through(peer_id, last_save_time))
     }
 
     /// Whether `peer_id` has returned with the store that it had at the time of `claim`.
     fn has_records(&self, peer_id: PeerId, claim: &Claim) -> bool {
-        let recorded_at = claim.last_holders.recorded_at;
+        self.has_records_through(peer_id, claim.last_holders.recorded_at)
+    }
+
+    fn has_records_through(&self, peer_id: PeerId, recorded_at: Timestamp) -> bool {
         self.find_claim(peer_id).is_some_and(|returned| {
             recorded_at.saturating_duration_since(returned.stored_through) <= TIME_RESOLUTION
         })

@@ -192,6 +192,13 @@ impl Completeness {
             let lineages = Vec::from_iter(ancestors.iter().map(Claim::to_lineage));
             claim.gaps = intersect_gaps(&lineages, time);
             claim.open_claims = Arc::default();
+            // Other holders may have saved records since the own claim.
+            let is_later = |it: &Claim| it.last_holders.recorded_at > claim.stored_through;
+            if ancestors.iter().any(is_later)
+                || claim.partial_history.iter_holder_sets().next().is_some()
+            {
+                claim.quorum_lost_at = None;
+            }
             claim.partial_history.close_periods();
             if ancestors.iter().all(Claim::is_founding) {
                 Arc::make_mut(&mut claim.last_holders).recorded_at = time;

@@ -17,13 +17,14 @@ use lumen_core::{AddressRange, Chunk, ChunkState, PeerId, RingMap, Timestamp};
 
 use self::partial_holders::PartialHolders;
 use crate::announcements::Announcements;
-use crate::claim::{intersect_gaps, truncate_claims};
+use crate::claim::{MAX_DEPARTED_COUNT, intersect_gaps, truncate_claims};
 use crate::clock::ClaimClock;
 use crate::evidence::{Evidence, Report};
 use crate::gossip_failures::GossipFailures;
 use crate::holders::RecentHolders;
 use crate::lost_holders::LostHolders;
 use crate::merge::MergeProgress;
+use crate::quorum::has_quorum;
 use crate::recent_rounds::RecentRounds;
 use crate::separation::SeparatedHolders;
 use crate::statuses::{Status, Statuses};
@@ -499,6 +500,7 @@ impl Completeness {
         let claims = Vec::from_iter(ranges.flat_map(|range| self.iter_stored_claims(range)));
         if !claims.iter().all(|(_, claim)| is_recorded(claim)) {
             let departed_ids = self.recent_holders.list_departed_ids();
+            let can_save = has_quorum(holder_set.holders.iter().map(|it| &*it.machine_id));
             for (range, claim) in claims {
                 let is_founding = self.view.neighbors.is_empty()
                     && (claim.is_founding() || claim.may_be_unmarked_founding(self.own_id));
@@ -511,8 +513,18 @@ impl Completeness {
                 } else {
                     claim.gaps
                 };
+                let quorum_lost_at = claim.quorum_lost_at.filter(|_| !can_save);
+                let departed_ids = match quorum_lost_at {
+                    None => departed_ids.clone(),
+                    Some(_) => {
+                        let ids =
+                            BTreeSet::from_iter(departed_ids.iter().chain(&*claim.departed_ids));
+                        ids.into_iter().copied().take(MAX_DEPARTED_COUNT).collect()
+                    }
+                };
                 let claim = Claim {
-                    departed_ids: departed_ids.clone(),
+                    departed_ids,
+                    quorum_lost_at: quorum_lost_at.or((!can_save).then_some(recorded_at)),
                     open_claims: claim.open_claims,
                     partial_history: claim.partial_history,
                     ..Claim::from_holder_set(holder_set.clone(), gaps)

@@ -237,3 +237,49 @@ fn complete_holder_remembers_partial_holders_when_their_witness_departs() {
     assert_eq!(witness.get_state(0), Some(ChunkState::Complete));
     assert!(is_proven(&[source.get_answer()]));
 }
+
+#[test]
+fn damaged_holder_that_was_alone_for_hours_completes_with_its_former_holders() {
+    for has_later_source in [false, true] {
+        let mut peer = lose_three_holders(|_| {});
+        peer.send_event(Event::ViewChanged(create_view(&[], ChunkState::Syncing)));
+        for minutes in [0, 1, 120] {
+            peer.now += Duration::from_mins(minutes);
+            peer.send_event(Event::Tick);
+        }
+        let numbers: &[u8] = if has_later_source { &[9] } else { &[] };
+        let view = create_view(numbers, ChunkState::Complete);
+        let mut peer = Peer::start(peer.machine.claims().clone(), 5 * HOUR, view);
+        let gaps = peer.get_claim(0).gaps.clone();
+        let source = Claim {
+            gaps: gaps.clone(),
+            ..create_claim(Timestamp::MAX, &[])
+        };
+        numbers
+            .iter()
+            .for_each(|it| peer.finish_round(*it, source.clone(), None));
+        peer.send_event(Event::ViewChanged(create_view(&[], ChunkState::Syncing)));
+        for minutes in [0, 1, 120] {
+            peer.now += Duration::from_mins(minutes);
+            peer.send_event(Event::Tick);
+        }
+        peer.send_event(Event::RecordsDamaged(FULL));
+        peer.finish_round(9, Claim::default(), None);
+        let former_claim = Claim {
+            gaps: gaps[..1].into(),
+            ..create_claim(get_time(HOUR + Duration::from_secs(1)), &[0, 1, 2, 3, 4])
+        };
+        for number in 1..=3 {
+            peer.finish_round(number, former_claim.clone(), None);
+        }
+        let missing = (!has_later_source).then(|| get_machine_id(4));
+        let obstacle = Obstacle::MissingHolders(missing.into_iter().collect());
+        assert_eq!(peer.machine.duties().obstacles, [(FULL, obstacle)]);
+        peer.finish_round(4, former_claim, None);
+        // The later source had records that the former holders lack.
+        assert_eq!(
+            peer.get_state(0) == Some(ChunkState::Partial),
+            has_later_source
+        );
+    }
+}

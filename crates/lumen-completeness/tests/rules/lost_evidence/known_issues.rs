@@ -54,27 +54,6 @@ fn known_issue_fast_clock_claim_of_an_earlier_release_counts_once_its_time_has_p
     }
 }
 
-/// The other holders departed over 10 minutes before the last claim, so it has no `departed_ids`.
-#[test]
-#[should_panic(expected = "the range is blocked although all former holders have returned")]
-fn known_issue_damaged_last_holder_blocks_a_range_whose_former_holders_are_intact() {
-    let claims = RingMap::from_iter([(FULL, create_claim(get_time(2 * HOUR), &[0]))]);
-    let mut peer = Peer::start(claims, 3 * HOUR, View::default());
-    peer.send_event(Event::RecordsDamaged(FULL));
-    peer.send_event(Event::ViewChanged(create_view(
-        &[1, 2, 3, 4],
-        ChunkState::Syncing,
-    )));
-    for number in 1..=4 {
-        peer.finish_round(number, create_claim(get_time(HOUR), &[0, 1, 2, 3, 4]), None);
-    }
-    assert_eq!(
-        peer.get_state(0),
-        Some(ChunkState::Complete),
-        "the range is blocked although all former holders have returned"
-    );
-}
-
 /// No event reports an acknowledged write, so the state machine assumes one in every outage.
 #[test]
 #[should_panic(expected = "a partial holder vetoes absence without any write")]
