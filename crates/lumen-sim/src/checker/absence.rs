@@ -337,8 +337,10 @@ impl AbsenceClaim<'_> {
 
     /// Only an old image can form a ring that has neither an address of the others nor evidence of them.
     fn is_disconnected_from(&self, peer: &PeerTimeline) -> bool {
-        self.timeline.has_old_image_before(self.interval.end)
-            && self.reader.is_disconnected_from(peer, self.interval)
+        self.reader.is_disconnected_from(peer, self.interval)
+            && [self.reader, peer]
+                .iter()
+                .any(|it| self.timeline.has_old_image_in_ring(it, self.interval))
     }
 
     fn is_separated_from(&self, peer: &PeerTimeline) -> bool {
@@ -414,7 +416,14 @@ impl AbsenceClaim<'_> {
             let latest_return = (self.interval.start.saturating_sub(RING_MERGE_TIME))
                 .max(time.saturating_add(SIMULTANEITY_MARGIN));
             let after = Interval::new(time.saturating_add(SIMULTANEITY_MARGIN), latest_return);
-            !(side.iter()).any(|peer| peer.is_online_during(before) && peer.is_online_during(after))
+            // The reader needs no time to find itself.
+            !(side.iter()).any(|peer| {
+                let is_intact_reader = std::ptr::eq(*peer, self.reader)
+                    && !peer.has_lost_data_during(Interval::new(Timestamp::MIN, self.interval.end))
+                    && (peer.get_states(self.id.address(), before))
+                        .any(|it| it == Some(ChunkState::Complete));
+                peer.is_online_during(before) && (is_intact_reader || peer.is_online_during(after))
+            })
         })
     }
 

@@ -477,9 +477,27 @@ impl<'a> Timeline<'a> {
             .filter_map(move |rings| rings.iter().find(|ring| ring.contains(&peer_id)))
     }
 
+    /// Whether a member of the ring of `peer` during `interval` has returned from an old image, or has
+    /// since shared a ring with a peer that has.
+    pub fn has_old_image_in_ring(&self, peer: &PeerTimeline, interval: Interval) -> bool {
+        let list_members = |id, interval| {
+            BTreeSet::from_iter(self.get_rings(id, interval).flatten().copied().chain([id]))
+        };
+        let member_ids = (peer.id).map_or_else(BTreeSet::new, |id| list_members(id, interval));
+        self.iter_old_images(interval.end)
+            .any(|(restored_id, rollback)| {
+                let since_rollback = Interval::new(rollback.end, interval.end);
+                !list_members(*restored_id, since_rollback).is_disjoint(&member_ids)
+            })
+    }
+
     pub fn has_old_image_before(&self, time: Timestamp) -> bool {
-        self.rollbacks.iter().any(|(_, rollback)| {
-            rollback.end <= time
+        self.iter_old_images(time).next().is_some()
+    }
+
+    fn iter_old_images(&self, end: Timestamp) -> impl Iterator<Item = &(PeerId, Interval)> {
+        self.rollbacks.iter().filter(move |(_, rollback)| {
+            rollback.end <= end
                 && rollback.end.saturating_duration_since(rollback.start) > MAX_RECENT_IMAGE_AGE
         })
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lumen_core::ranges::iter_complete_ranges;
-use lumen_core::{Address, ChunkState, Timestamp};
+use lumen_core::{Address, ChunkState, PeerId, Timestamp};
 
 use super::timeline::{Interval, MAX_SAMPLING_DELAY, PeerTimeline, Timeline};
 use super::{Observation, Property, Report};
@@ -56,6 +56,22 @@ pub(super) fn check_confirmations(timeline: &Timeline, report: &mut Report) {
     }
 }
 
+/// Whether the peer runs alone on an image from before any other peer. It then equals a founder that
+/// never had a neighbor, whose empty store may withdraw.
+fn is_lone_first_image(timeline: &Timeline, peer_id: &PeerId, time: Timestamp) -> bool {
+    let is_alone = |interval| {
+        (timeline.peers.iter()).all(|(id, peer)| id == peer_id || !peer.is_online_during(interval))
+    };
+    (timeline.rollbacks.iter())
+        .rfind(|(id, rollback)| id == peer_id && rollback.end <= time)
+        .is_some_and(|(_, rollback)| {
+            is_alone(Interval::new(
+                Timestamp::MIN,
+                Timestamp(rollback.start.0 - 1),
+            )) && is_alone(Interval::new(Timestamp(rollback.end.0 + 1), time))
+        })
+}
+
 /// The complete holders of an address do not all withdraw it, unless a fault has misled them.
 pub(super) fn check_withdrawals(timeline: &Timeline, report: &mut Report) {
     let mut slices = BTreeMap::new();
@@ -85,6 +101,7 @@ pub(super) fn check_withdrawals(timeline: &Timeline, report: &mut Report) {
                 .is_online_throughout(Interval::from_end(event.time, MAX_SAMPLING_DELAY))
             && !timeline.is_partitioned_during(interval)
             && let Some(address) = addresses.find(have_all_withdrawn)
+            && !is_lone_first_image(timeline, peer_id, event.time)
         {
             let message =
                 format!("peer {peer_id:?} withdrew {address:08x} as its last complete holder");

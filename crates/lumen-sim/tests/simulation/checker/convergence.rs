@@ -3,7 +3,9 @@
 use lumen_core::{AddressRange, ChunkState};
 use lumen_sim::checker::{Observation, Property};
 
-use super::history::{History, LOAD_END_SECONDS, SAVE_SECONDS, create_record, get_peer_id};
+use super::history::{
+    History, LOAD_END_SECONDS, SAVE_SECONDS, create_record, get_peer_id, get_time,
+};
 
 #[test]
 fn missing_record_fails_until_a_restart_renews_the_deadline() {
@@ -83,4 +85,27 @@ fn last_complete_holder_may_not_withdraw() {
     };
     assert!(is_withdrawal_wrong(10));
     assert!(!is_withdrawal_wrong(9));
+}
+
+#[test]
+fn only_a_lone_first_image_may_withdraw_as_the_last_holder() {
+    let is_withdrawal_wrong = |image_seconds| {
+        let (peer_id, image_time) = (get_peer_id(0), get_time(image_seconds));
+        History::new()
+            .stop_peers(1500, &[0, 1, 2, 3, 4, 5, 6, 7, 8, 9])
+            .add_event(
+                1501,
+                Observation::DiskRestored {
+                    peer_id,
+                    image_time,
+                },
+            )
+            .start_peers(1600, &[0])
+            .add_slice(2000, 0, AddressRange::EMPTY, ChunkState::Syncing)
+            .add_slice(2100, 0, AddressRange::FULL, ChunkState::Complete)
+            .start_peers(2100, &[1, 2, 3, 4, 5, 6, 7, 8, 9])
+            .has_violation(Property::Coverage)
+    };
+    assert!(!is_withdrawal_wrong(0));
+    assert!(is_withdrawal_wrong(10));
 }

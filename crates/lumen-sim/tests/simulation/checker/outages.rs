@@ -263,10 +263,10 @@ fn store_that_had_withdrawn_needs_only_the_holders_of_that_time() {
 
 #[test]
 fn copy_to_which_no_address_leads_is_unreachable_only_after_an_old_image() {
-    let is_wrong = |has_old_image, ring: &[u8], others: &[u8]| {
-        let (peer_id, image_time) = (get_peer_id(8), get_time(10));
+    let is_wrong = |restored_index: Option<u8>, ring: &[u8], others: &[u8]| {
+        let image_time = get_time(10);
         let mut history = create_history().start_peers(SAVE_SECONDS + 100, &[0]);
-        if has_old_image {
+        if let Some(peer_id) = restored_index.map(get_peer_id) {
             history = history.add_event(
                 900,
                 Observation::DiskRestored {
@@ -277,9 +277,10 @@ fn copy_to_which_no_address_leads_is_unreachable_only_after_an_old_image() {
         }
         is_miss_wrong(history.add_unreachable_peers(SAVE_SECONDS + 101, ring, others))
     };
-    assert!(!is_wrong(true, &[9], &[0]));
-    assert!(is_wrong(true, &[0], &[9]));
-    assert!(is_wrong(false, &[9], &[0]));
+    assert!(!is_wrong(Some(0), &[9], &[0]));
+    assert!(is_wrong(Some(0), &[0], &[9]));
+    assert!(is_wrong(Some(8), &[9], &[0]));
+    assert!(is_wrong(None, &[9], &[0]));
 }
 
 #[test]
