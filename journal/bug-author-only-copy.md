@@ -13,7 +13,11 @@ Eight full probes exceed their timeout at 10 kB/s, so the number grows only whil
 with about 25 missing ones (simulated, one seed). The likely reason is that a job that finds a loss offers all its IDs to 4 holders.
 The load controller still limits the rate of its rounds.
 
-The time until the next audit remains. Until the author's next message, reader and holders are in the same state as in a run without that save.
+A range that completes without a complete source, after a long outage or `lumen recover`, vetoes misses for 2 minutes, in which returning authors audit it
+(`range_that_resumes_after_a_long_outage_awaits_authors_that_are_no_holders`). Misses and exports wait that long, unless all neighbors are holders. A veto of a whole audit
+interval would break the promise that `unavailable` ends within 3 minutes.
+
+Otherwise, the time until the next audit remains. Until the author's next message, reader and holders are in the same state as in a run without that save.
 
 **Tests.** `online_author_restores_old_saves_behind_thousands_of_later_ones`, `returning_author_delivers_its_only_copies_within_seconds`, which 28b93c8 had deleted,
 and `audit_visits_every_address_of_any_ring_every_nine_minutes`. The simulator's checker requires convergence whenever the author's copy is online.

@@ -7,8 +7,15 @@
 **Fix.** Each peer remembers the holders that it has lost without a handoff for 10 minutes, and a source sends them. They count as omitted until they are back with their stores.
 
 Counting every returned holder without a recent claim failed the tests with 2 stalling holders. It also caught peers that had handed off, or had crashed before their first claim.
-Both are exempt, so an image from the last 15 minutes, or from before the store held the range, still counts as intact
-(`known_issue_image_from_the_last_minutes_counts_as_intact`).
+Both are exempt, so an image from before the store held the range counts as intact. A source also sends the time of each loss, which exposes an image whose claim was over 7 minutes old then
+(`image_whose_claim_was_overdue_at_its_loss_counts_as_omitted`).
+
+**Two cases stay open, because two promises conflict.** In run A, a holder stalls for good and has nothing that the others lack, so `complete` is due in 30 s. In run B, it is
+slow for over 30 s and has the last replica. It has sent nothing in either run, so the peer that catches up acts alike in both.
+
+- After 2 known losses, it waits, and A is late (`known_issue_stalling_holder_delays_a_catch_up_after_two_losses`).
+- After its own restart, it does not, because every restart would then wait. An image from just before its last acknowledgement has the same bytes as a disk that crashed
+  at that moment, and only the author and the 2 silent holders know of the write. So B lacks that record until they answer (`known_issue_image_from_the_last_minutes_counts_as_intact`).
 
 A view of 256 neighbors also counted as the whole ring, so an address beyond it could complete with no holder checked. Such an address stays `syncing` until it is withdrawn.
 That was found by reading; `view_of_the_maximum_size_covers_only_its_known_range` tests it.

@@ -35,4 +35,6 @@ clocks; `5,3,1,1:FastClock+SlowClock` passes with 2.5 million states. The six re
 **Cost.** About 20 bytes per round (arithmetic).
 
 **Not repaired.** Where 0.2.0 has already rewritten a founding gap, the range needs `lumen recover` once. A founding gap that it has dropped stays lost.
-Its claim from a fast clock cannot be recognized once that time has passed. See also [an image with its clock](bug-image-restored-with-its-clock.md).
+Its claim from a fast clock cannot be recognized once that time has passed. In run A, a member records holders 1 to 3 at hour 2 and stops; peer 0 takes over through churn, and records itself
+alone at hour 3. In run B, peer 0 wrote that claim at hour 1 with a clock 2 hours fast, and is restored to it. The release stored no other clock, so the two `slice.state` files are equal
+in both runs. A must complete, so B does. See also [an image with its clock](bug-image-restored-with-its-clock.md).

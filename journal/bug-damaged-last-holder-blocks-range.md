@@ -1,4 +1,4 @@
-# One damaged record at the last holder blocks its range (open)
+# One damaged record at the last holder blocks its range
 
 **Found by** the tester of the completeness fixes, a model, on real processes. Release 0.2.0 stays available here.
 
@@ -9,7 +9,11 @@ says that no reachable store has the earlier records. `lumen recover` ends the w
 **Cause.** A damaged store is no evidence for its claim. `have_departed_holders_returned` replaces it only with all of `departed_ids`, which expire after
 10 minutes and have no machine IDs.
 
-**Attempts.** No fix was built. Accepting fewer holders was rejected by reading: the damaged record may have been saved after they departed, and would then be
-`not_found`. A fix needs evidence that the damaged part of the log is older than a returned store.
+**Fix.** Fewer than 3 machines save no record. From then on, a claim keeps its `departed_ids`, and stores the time. Those holders replace a damaged last one at any later time, if one has its
+store of that time. The time is reset when the store meets a later claim or `partial` holders. The problem names the missing machines, which it takes from the other claims.
 
-**Test.** `known_issue_damaged_last_holder_blocks_a_range_whose_former_holders_are_intact`, in `tests/rules/lost_evidence/known_issues.rs`.
+**Still waits.** With 3 of the 4 back, the range waits for the fourth, because the order of the departures is not stored. So does a range with under 3 holders in a view of more machines.
+
+**Test.** `damaged_holder_that_was_alone_for_hours_completes_with_its_former_holders`.
+
+**Cost.** Up to 64 peer IDs stay in `slice.state`.

@@ -14,4 +14,6 @@ Taking any later activity elsewhere as evidence was rejected: every local outage
 
 **Cost.** `slice.state` names about twice as many holders, and is written about twice as often (arithmetic).
 
-**Limit.** A store knows no holder beyond its view.
+**No fix beyond the view** (`known_issue_later_holder_set_is_no_evidence_beyond_its_view`). The last holder stops, and a distant member runs for another hour. In run A, nobody holds
+the range in that hour. In run B, peers that no surviving store has listed hold it, save a record and stop. Both stores then return. Their claims and messages are equal in both runs.
+In A every last holder is back, so `unavailable` must end within 3 minutes, and B gets the same `not_found`. Telling the runs apart needs every peer to list all others.

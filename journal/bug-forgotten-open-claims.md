@@ -18,4 +18,7 @@ evidence, so they would not notice its loss.
 
 **Cost.** A stale machine that returns briefly after `lumen recover` makes the range wait until it is run again. A blocked holder repeats its checks with complete ones every 30 s.
 
-**Limits.** While no `partial` holder of the outage is online, the complete ones know nothing of it, also if one has come and gone. Periods are rounded outward by up to 10 minutes.
+**Second fix.** The complete holders still forgot the `partial` ones when their witness departed, because it had no lineage to send. It sends one without an end, which makes them check it and
+store its holder sets (`complete_holder_remembers_partial_holders_when_their_witness_departs`). So one brief return can make the range wait for `lumen recover`.
+
+**Limits.** Until a `partial` holder of the outage returns, the complete ones know nothing of it. Periods are rounded outward by up to 10 minutes.

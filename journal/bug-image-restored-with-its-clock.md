@@ -9,4 +9,7 @@ that long, it does not, and records that only offline machines have are `not_fou
 **Tried.** Periods that the claim clock skips became gaps, which covers the early return. A full fix needs a random ID per resumption, and a rule that joins the IDs of peers
 that resume together; [the options](bug-claims-ordered-by-wall-clock.md#options) say why that was not built.
 
+A fix is possible: the restored store was complete at the time of the witness's claim, and neither listed the other. No store keeps its past holder sets, and a healed partition
+leaves the same pattern, so that rule was not built either.
+
 **Test.** `known_issue_image_whose_clock_is_restored_with_it_outlives_its_evidence`.
