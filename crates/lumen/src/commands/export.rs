@@ -130,13 +130,17 @@ pub(super) async fn run_command(
         }
     };
     match &output {
-        Some(path) => context.print_result(&report, |report| {
-            format!(
+        Some(path) => {
+            let message = format!(
                 "Exported {} records to {}.",
                 report.record_count,
                 path.display()
-            )
-        })?,
+            );
+            // The cursor has advanced, so a script must not discard the output as that of a failure.
+            if let Err(error) = context.print_result(&report, |_| message) {
+                tracing::warn!(%error, "the export is finished, but stdout cannot be written");
+            }
+        }
         None => eprintln!("Exported {} records.", report.record_count),
     }
     let has_filter = query.selection.filter != FilterOptions::default();

@@ -22,7 +22,10 @@ pub(super) async fn run_command(
 ) -> anyhow::Result<Outcome> {
     let data_directory = context.get_data_directory()?;
     let progress = create_progress_bar(0);
-    let result = run_import(&data_directory, &file, &options, &progress).await?;
+    // An error loses its API code, because the exit code 4 promises that the peer saves the rows later.
+    let result = run_import(&data_directory, &file, &options, &progress)
+        .await
+        .map_err(|error| anyhow::anyhow!("{error:#}"))?;
     progress.finish_and_clear();
     context.print_result(&result, format_result)?;
     if let Some(report) = result

@@ -27,7 +27,7 @@ pub use self::query::{ExportFormat, ExportQuery, ExportSelection};
 pub(crate) use self::rename::rename_without_replacing;
 use self::resumed_output::read_entries;
 use self::table::Table;
-pub(crate) use self::table::{METADATA_COLUMNS, encode_parquet_page};
+pub(crate) use self::table::{METADATA_COLUMNS, OPAQUE_COLUMNS, encode_parquet_page};
 use crate::api::RecordPage;
 use crate::client::Client;
 use crate::record_file::write_entry;

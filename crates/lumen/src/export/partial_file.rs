@@ -65,17 +65,17 @@ impl PartialFile {
         // The export that held the lock may have finished since the first check.
         check_output_is_absent(&output_path, query)?;
         let checkpoint =
-            read_checkpoint(&checkpoint_path, query, &network_id, file.metadata()?.len())
-                .with_context(|| {
-                    format!(
-                        "cannot resume the export; to restart it, delete {}",
-                        checkpoint_path.display()
-                    )
-                })?;
+            read_checkpoint(&checkpoint_path, query, &network_id).with_context(|| {
+                format!(
+                    "cannot resume the export; to restart it, delete {}",
+                    checkpoint_path.display()
+                )
+            })?;
         file.set_len(
             checkpoint
                 .as_ref()
-                .map_or(0, |checkpoint| checkpoint.byte_count),
+                .map_or(0, |checkpoint| checkpoint.byte_count)
+                .min(file.metadata()?.len()),
         )?;
         let partial_file = Self {
             file,
@@ -256,7 +256,6 @@ fn read_checkpoint(
     path: &Path,
     query: &ExportQuery,
     network_id: &str,
-    partial_bytes: u64,
 ) -> anyhow::Result<Option<Checkpoint>> {
     let checkpoint: Checkpoint = match std::fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
@@ -275,10 +274,6 @@ fn read_checkpoint(
         (checkpoint.network_id.as_ref()).is_none_or(|id| id == network_id),
         "it was started in another network"
     );
-    ensure!(
-        checkpoint.byte_count <= partial_bytes,
-        "the partial file is truncated"
-    );
     Ok(Some(checkpoint))
 }
 
@@ -294,9 +289,10 @@ fn write_temporary_file(
 ) -> anyhow::Result<PathBuf> {
     let temporary_path = get_temporary_path(path);
     let mut file = File::create(&temporary_path)?;
+    let temporary_path = TempPath::try_from_path(temporary_path)?;
     write_content(&mut file)?;
     file.sync_all()?;
-    Ok(temporary_path)
+    Ok(temporary_path.keep()?)
 }
 
 #[cfg(test)]
@@ -338,6 +334,27 @@ mod tests {
             let resumed_count = file.append_page(&[0, 0, 0, 1, run_index as u8], None)?;
             assert_eq!(resumed_count, run_index as u64);
         }
+        Ok(())
+    }
+
+    #[test]
+    fn export_restarts_after_the_deletion_of_its_partial_file() -> anyhow::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let query = serde_json::from_str(r#"{"format":"records"}"#)?;
+        let open_file =
+            || PartialFile::open(&directory.path().join("output"), &query, String::new());
+        open_file()?.append_page(&[0, 0, 0, 1, 0], None)?;
+        std::fs::remove_file(directory.path().join("output.partial"))?;
+        assert!(open_file()?.start_resumption(None)?.is_none());
+        Ok(())
+    }
+
+    #[test]
+    fn failed_write_removes_its_temporary_file() -> anyhow::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let path = directory.path().join("output");
+        assert!(write_temporary_file(&path, |_| anyhow::bail!("disk full")).is_err());
+        assert!(!get_temporary_path(&path).exists());
         Ok(())
     }
 

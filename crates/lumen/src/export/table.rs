@@ -16,7 +16,7 @@ use crate::record_file::read_entry;
 /// The first columns of every table.
 pub(crate) const METADATA_COLUMNS: [&str; 3] = ["record_id", "record_author", "record_timestamp"];
 /// Unless columns are chosen, these follow, for a payload that does not fit the other columns.
-const OPAQUE_COLUMNS: [&str; 2] = ["record_payload_text", "record_payload_base64"];
+pub(crate) const OPAQUE_COLUMNS: [&str; 2] = ["record_payload_text", "record_payload_base64"];
 /// The index of `record_timestamp`.
 pub(super) const TIMESTAMP_COLUMN_INDEX: usize = 2;
 /// With the metadata, the most columns that spreadsheets open.

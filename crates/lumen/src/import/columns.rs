@@ -6,7 +6,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use anyhow::ensure;
 
 use super::privacy::ColumnRole;
-use crate::export::{JSON_METADATA_NAMES, METADATA_COLUMNS};
+use crate::export::{JSON_METADATA_NAMES, METADATA_COLUMNS, OPAQUE_COLUMNS};
 
 pub const MAX_COLUMN_COUNT: usize = 4096;
 /// Longer names are not memoized, which bounds the memory of each thread.
@@ -133,7 +133,9 @@ pub fn check_column_count(column_count: usize) -> anyhow::Result<()> {
 pub fn check_column_names(names: &[&str]) -> anyhow::Result<()> {
     check_column_count(names.len())?;
     ensure!(
-        !names.starts_with(&METADATA_COLUMNS) && !names.starts_with(&JSON_METADATA_NAMES),
+        !names.windows(2).any(|pair| pair == &METADATA_COLUMNS[1..])
+            && !OPAQUE_COLUMNS.iter().all(|name| names.contains(name))
+            && !names.starts_with(&JSON_METADATA_NAMES),
         "this is the output of `lumen export`, and importing it would publish its rows again. \
          To restore records, export them with --format records"
     );

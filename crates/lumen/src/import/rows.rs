@@ -309,7 +309,7 @@ impl<'a> RowCollector<'a> {
             .timestamps
             .into_timestamps(timestamp_limit, &self.locations)?;
         ensure!(
-            self.summary.row_count > 0,
+            self.summary.row_count > 0 || self.summary.format == super::ImportFormat::Records,
             "the file has no data rows, or the options omit all of them"
         );
         let mut entries = self.entries.into_inner()?;

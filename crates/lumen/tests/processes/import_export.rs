@@ -423,3 +423,17 @@ async fn every_payload_is_exported_and_a_backup_restores_it() -> Result<()> {
     );
     Ok(())
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn export_succeeds_although_its_summary_cannot_be_printed() -> Result<()> {
+    let (cluster, directory) = (TestCluster::start(4).await?, tempfile::tempdir()?);
+    let status = std::process::Command::new(BINARY)
+        .env("LUMEN_DATA_DIR", cluster.get_data_directory(0))
+        .args(["export", "--cursor=cursor", "--output=rows.jsonl"])
+        .current_dir(&directory)
+        .stdout(std::fs::File::options().write(true).open("/dev/full")?)
+        .status()?;
+    assert!(status.success() && directory.path().join("rows.jsonl").exists());
+    Ok(())
+}

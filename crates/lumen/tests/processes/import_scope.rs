@@ -46,7 +46,7 @@ async fn restored_directory_searches_the_network_until_it_has_every_row() -> Res
     cluster.peers[0].restart().await?;
     assert_failure(
         &mut build_import(&cluster, 0, TABLE, &[]),
-        4,
+        1,
         "nothing was published",
     );
 
@@ -97,7 +97,7 @@ async fn start_offline_author() -> Result<TestCluster> {
 async fn assert_import_needs_network(cluster: &TestCluster) -> Result<()> {
     cluster.get_client(0).set_paused(true).await?;
     let mut command = build_import(cluster, 0, TABLE, &[]);
-    assert_failure(&mut command, 4, "cannot all be listed");
+    assert_failure(&mut command, 1, "cannot all be listed");
     Ok(())
 }
 
@@ -204,4 +204,15 @@ async fn known_issue_offline_peer_misses_rows_that_its_key_published_elsewhere()
     );
     let new_count = import_content(&cluster, 0, TABLE, &["--dry-run"]);
     assert_eq!(new_count, 0, "the rows would be published twice");
+}
+
+#[tokio::test]
+async fn damaged_pending_record_requires_a_search_after_a_kill() -> Result<()> {
+    let mut cluster = TestCluster::start(1).await?;
+    assert_failure(&mut build_import(&cluster, 0, TABLE, &[]), 4, "pending: 3");
+    damage_record(cluster.get_data_directory(0), &Bytes::from("Stork"))?;
+    cluster.get_client(0).scrub_store().await?;
+    cluster.peers[0].kill();
+    cluster.peers[0].restart().await?;
+    assert_import_needs_network(&cluster).await
 }

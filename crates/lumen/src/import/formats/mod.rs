@@ -88,7 +88,18 @@ pub fn read_file(
     progress: &ProgressBar,
     collector: &mut RowCollector,
 ) -> anyhow::Result<()> {
-    let (input, inferred_format) = decompress_file(open_seekable_file(path)?, progress, collector)?;
+    let (input, mut inferred_format) =
+        decompress_file(open_seekable_file(path)?, progress, collector)?;
+    // An incremental backup can be empty, and then has no signature.
+    let name = collector.options.file_name.as_deref().unwrap_or(path);
+    if input.file.metadata()?.len() == 0
+        && (collector.options.format == Some(ImportFormat::Records)
+            || name
+                .extension()
+                .is_some_and(|extension| extension == "records"))
+    {
+        inferred_format = ImportFormat::Records;
+    }
     let is_text = |format| {
         matches!(
             format,

@@ -215,3 +215,26 @@ fn compressed_files_give_the_payloads_of_their_content() {
         &[r#"{"site":"Pond","area":"2"}"#],
     );
 }
+
+#[test]
+fn export_without_some_metadata_columns_is_refused() {
+    for names in [
+        "record_author,record_timestamp",
+        "record_payload_text,record_payload_base64",
+    ] {
+        assert_error(
+            format!("{names},count\na,b,1\n"),
+            "",
+            "the output of `lumen export`",
+        );
+    }
+}
+
+#[test]
+fn empty_backup_is_valid() -> anyhow::Result<()> {
+    assert_eq!(
+        validate_content("", "--format records")?.summary.row_count,
+        0
+    );
+    Ok(())
+}
