@@ -8,7 +8,7 @@
 
 **Fix.** The page remembers the content hash for which the answers were given, independently of the upload. It clears them on any selection, on another hash and on a change of the table. It counts the bytes of the file before each upload.
 
-A continued import has no content hash, so its options apply to any file of the same name and size.
+Continued imports have [their own fix](bug-page-answers-for-other-content.md).
 
 **Tests.** `tests/browser/test_import_answers.py`, in Chromium and Firefox.
 

@@ -11,6 +11,8 @@ const UPLOAD_KEY = "lumen-upload";
 const MAX_UPLOAD_BYTES = 2 ** 30;
 const POLL_INTERVAL_MS = 200;
 const POLL_TIMEOUT_MS = 5000;
+/** These select a table within a sheet or a text file. */
+const LINE_OPTIONS = ["header_line", "last_line"];
 const ERROR_MESSAGES = {
   not_found: "The peer no longer has this upload: it was replaced, it expired, or the peer restarted. " +
     "“Recent imports” shows whether it was published. If not, choose the file and press Preview again.",
@@ -21,7 +23,7 @@ const ERROR_MESSAGES = {
 let upload = null;
 /** The options of the latest preview or continued import, as long as the form may have them. They outlive the upload. */
 let previewedOptions = {};
-/** The content for which they were given: `{ hash }` of an upload, `{ name, size }` of a continued import, or null. */
+/** The content for which they were given: `{ hash }` of an upload, `{ hash, size }` of a continued import, or null. */
 let previewedContent = null;
 /** The `File` of the latest selection. */
 let chosenFile;
@@ -42,7 +44,7 @@ async function initializeImport() {
   await buildForm();
   isInitialized = true;
   const form = getElement("import-form");
-  form.addEventListener("input", ({ target }) => showResult(target.name === "table" ? clearTableAnswers() : []));
+  form.addEventListener("input", ({ target }) => showResult(clearTableAnswers(target.name)));
   // Chromium fires `cancel` if the same path is chosen again, although the file may have been edited.
   for (const type of ["change", "cancel"]) getElement("import-file").addEventListener(type, handleFileSelection);
   form.addEventListener("submit", (event) => {
@@ -54,7 +56,7 @@ async function initializeImport() {
     forgetUpload();
     setOptions(entry.options);
     previewedOptions = readOptions();
-    previewedContent = { name: entry.file_name.split("/").pop(), size: entry.file_bytes };
+    previewedContent = { hash: entry.content_hash, size: entry.file_bytes };
     getElement("import-file").value = "";
     chosenFile = undefined;
     setText("import-file-help", `Choose ${formatFileName(entry)} again, then press Preview. Its options are filled in.`);
@@ -73,8 +75,9 @@ function handleFileSelection() {
   showResult(isContinuedFile(file) ? [] : clearAnswers("file"));
 }
 
+/** Provisional: the preview compares the hash. */
 function isContinuedFile(file) {
-  return file && file.name === previewedContent?.name && file.size === previewedContent.size;
+  return file && file.size === previewedContent?.size;
 }
 
 /** Clears the answers for the previous `subject`, and returns the notices that say so. */
@@ -88,9 +91,16 @@ function clearAnswers(subject) {
   return clearanceNotices;
 }
 
-function clearTableAnswers() {
-  delete previewedOptions.table;
-  return clearAnswers("table");
+/** Clears the answers if the option `changedName` selects a table. */
+function clearTableAnswers(changedName) {
+  if (changedName !== "table" && !LINE_OPTIONS.includes(changedName)) return [];
+  delete previewedOptions[changedName];
+  const keptNames = changedName === "table" ? [] : ["table", "format", "separator", "quotes", ...LINE_OPTIONS];
+  const keptOptions = Object.fromEntries(keptNames.map((name) => [name, previewedOptions[name]]));
+  for (const name of keptNames) delete previewedOptions[name];
+  const notices = clearAnswers("table");
+  previewedOptions = keptOptions;
+  return notices;
 }
 
 function forgetUpload() {
@@ -164,7 +174,7 @@ async function previewFile() {
   const identity = file ? { file_name: file.name, file_modified_ms: file.lastModified } : upload.options;
   const { id: uploadId, content_hash: hash } = file ? await uploadFile(file) : upload;
   // Firefox uploads the current content of a file that was edited after its selection.
-  if (hash !== previewedContent?.hash && !isContinuedFile(file)) clearAnswers("file");
+  if (hash !== previewedContent?.hash) clearAnswers("file");
   [previewedOptions, previewedContent] = [readOptions(), { hash }];
   await startImport(uploadId, { ...previewedOptions, file_name: identity.file_name, file_modified_ms: identity.file_modified_ms, dry_run: true });
   sessionStorage.setItem(UPLOAD_KEY, uploadId);

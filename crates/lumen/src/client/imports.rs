@@ -12,7 +12,7 @@ use crate::import_log::{ImportList, ImportSource, ImportUpdate};
 
 /// An open response. The peer counts the import as running until its connection closes.
 pub(crate) struct ImportLease {
-    id: u32,
+    pub id: u32,
     _body: Incoming,
 }
 

@@ -15,7 +15,9 @@ use rayon::prelude::*;
 use tokio::task::block_in_place;
 
 use super::duplicates::stamp::replace_valid_stamp;
-use super::duplicates::{Comparator, OutlineCache, create_plan};
+use super::duplicates::{
+    Comparator, ImportHistory, OutlineCache, create_plan, remove_unfinished_rows,
+};
 use super::quota::{check_backup_quota, check_table_quota};
 use super::submission::submit_entries;
 use super::{
@@ -120,6 +122,7 @@ async fn import_rows(
         pending_count: 0,
     };
     let (mut signer, mut summary) = (None, file.summary.clone());
+    let mut continued_ids = Vec::new();
     if file.summary.format != ImportFormat::Records {
         let state_files = StateFiles::new(OsFileSystem::open_without_lock(data_directory)?);
         let key = Identity::read_author_key(&state_files)?
@@ -135,12 +138,21 @@ async fn import_rows(
             file: &file,
             progress,
         };
-        let plan = create_plan(&comparator, data_directory, options).await?;
+        let (plan, row_keys) = create_plan(&comparator, data_directory, options).await?;
         report.new_count = plan.timestamp_offsets.iter().flatten().count();
         report.duplicate_count = row_count - report.new_count;
         report.pending_count = plan.pending_count;
         summary = block_in_place(|| file.create_preview(Some(&plan.timestamp_offsets)))?;
         check_table_quota(client, &cache, &file, &plan.timestamp_offsets).await?;
+        if let Some(recorder) = recorder {
+            let rows = row_keys.iter().zip(&plan.timestamp_offsets);
+            let new_keys = Vec::from_iter(rows.filter_map(|(&key, offset)| offset.map(|_| key)));
+            continued_ids = block_in_place(|| {
+                ImportHistory::from_data_directory(data_directory, &file.path, options)?
+                    .record_file(recorder.get_import_id(), row_keys, new_keys)
+            })
+            .context("nothing was published: cannot write the import history")?;
+        }
         signer = Some(RowSigner {
             cache,
             key,
@@ -164,7 +176,12 @@ async fn import_rows(
         };
         start_phase(progress, "Saving", submission_count as u64);
         if let Some(recorder) = recorder {
-            recorder.start_publication(&file.entries, report).await?;
+            recorder
+                .start_publication(&file.entries, report, continued_ids.clone())
+                .await?;
+        }
+        for import_id in continued_ids {
+            remove_unfinished_rows(data_directory, import_id);
         }
         let create_records = move |entries| match &mut signer {
             Some(signer) => signer.sign_new_rows(entries),
@@ -179,6 +196,9 @@ async fn import_rows(
         )
         .await
         .context("the import is incomplete; repeating it publishes only the remaining rows")?;
+        if let Some(recorder) = recorder {
+            remove_unfinished_rows(data_directory, recorder.get_import_id());
+        }
         // A backup from during the publication lacks rows, and its restore may skip unchanged files.
         if let Err(error) = block_in_place(|| replace_valid_stamp(data_directory)) {
             tracing::warn!(%error, "cannot write the import stamp");

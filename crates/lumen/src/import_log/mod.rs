@@ -18,6 +18,9 @@ pub struct ImportSource {
     pub file_name: String,
     /// The size of the file; 0 for stdin.
     pub file_bytes: u64,
+    /// The BLAKE3 hash of the file, in hexadecimal; null for stdin.
+    #[serde(default)]
+    pub content_hash: Option<String>,
     /// Whether the file came from the web page.
     pub is_upload: bool,
     /// The options of `lumen import` that were given.
@@ -56,7 +59,7 @@ pub(crate) struct ImportUpdate {
     pub progress: ImportProgress,
     /// Null while the import runs.
     pub outcome: Option<ImportOutcome>,
-    /// The earlier imports whose rows are the first rows of this one.
+    /// The earlier imports whose remaining rows are all among the rows of this one.
     #[serde(default)]
     pub extended_ids: Vec<u32>,
 }

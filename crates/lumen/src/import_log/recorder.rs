@@ -43,7 +43,7 @@ impl ImportRecorder {
         options: &ImportOptions,
         progress: &ProgressBar,
     ) -> anyhow::Result<Self> {
-        let source = describe_source(path, options)?;
+        let source = block_in_place(|| describe_source(path, options))?;
         let lease = retry_while_overloaded(|| client.start_import(&source)).await;
         let reporter = Arc::new(Reporter {
             client: client.clone(),
@@ -65,16 +65,21 @@ impl ImportRecorder {
         })
     }
 
+    pub fn get_import_id(&self) -> u32 {
+        self.reporter.lease.id
+    }
+
     /// Call this before the first record is submitted, once the progress bar counts published rows.
-    /// `entries` has the file's rows, and is left at its start.
+    /// `entries` has the file's rows, and is left at its start. The imports whose rows are the first
+    /// of them are added to `extended_ids`.
     pub async fn start_publication(
         &self,
         entries: &File,
         report: ImportReport,
+        mut extended_ids: Vec<u32>,
     ) -> anyhow::Result<()> {
         let row_count = (report.new_count + report.duplicate_count) as u64;
         let list = retry_while_overloaded(|| self.reporter.client.list_imports()).await?;
-        let mut extended_ids = Vec::new();
         for entry in list.imports.iter().filter(|entry| is_open(entry)) {
             if let Some(plan) = &entry.progress.plan
                 && let earlier_count = plan.new_count + plan.duplicate_count
@@ -151,6 +156,18 @@ fn hash_rows(mut entries: &File, row_count: u64) -> io::Result<String> {
     Ok(hash.to_string())
 }
 
+/// `None` for a pipe, which can be read only once, and after an error, which the validation reports.
+fn hash_regular_file(path: &Path) -> Option<String> {
+    let file = path.is_file().then(|| File::open(path))?.ok()?;
+    Some(
+        blake3::Hasher::new()
+            .update_reader(file)
+            .ok()?
+            .finalize()
+            .to_string(),
+    )
+}
+
 fn describe_source(path: &Path, options: &ImportOptions) -> anyhow::Result<ImportSource> {
     let name = options.file_name.clone().or(path.canonicalize().ok());
     let mut given_options: serde_json::Map<_, _> =
@@ -162,6 +179,7 @@ fn describe_source(path: &Path, options: &ImportOptions) -> anyhow::Result<Impor
     Ok(ImportSource {
         file_name: name.as_deref().unwrap_or(path).to_string_lossy().into(),
         file_bytes: path.metadata().map_or(0, |metadata| metadata.len()),
+        content_hash: hash_regular_file(path),
         is_upload: options.file_name.is_some(),
         options: given_options,
     })

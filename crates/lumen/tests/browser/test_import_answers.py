@@ -1,5 +1,6 @@
 """An answer applies only to the content for which it was given."""
 
+import json
 import zipfile
 
 import pytest
@@ -12,7 +13,7 @@ from import_page import (
     preview_file,
     write_file,
 )
-from peers import open_page
+from peers import open_page, run_lumen
 
 ROWS = "species,count\nArdea,1\nOtis,2\nPica,3\n"
 PRIVATE_ROWS = "species,private_latitude\nArdea,51.1\n"
@@ -121,19 +122,26 @@ def test_answers_for_a_replaced_upload_are_cleared(page, result, data_directorie
     expect(preview_file(page)).to_contain_text("Choose an answer")
 
 
-@pytest.mark.parametrize(("added_rows", "expected"), [("", "include"), ("Otis,48.5\n", "")])
-def test_options_of_a_continued_import_need_its_file(page, result, tmp_path, added_rows, expected):
-    entry = {
-        "file_name": "/data/rows.csv",
-        "file_bytes": len(PRIVATE_ROWS),
-        "options": {"private_columns": "include"},
-    }
+@pytest.mark.parametrize(
+    ("content", "expected"),
+    [
+        (PRIVATE_ROWS, "include"),
+        (PRIVATE_ROWS + "Otis,48.5\n", ""),
+        (PRIVATE_ROWS.replace("51.1", "48.5"), ""),
+    ],
+    ids=["unchanged", "extended", "same_size"],
+)
+def test_options_of_a_continued_import_need_its_file(page, quorum, tmp_path, content, expected):
+    path = write_file(tmp_path / "rows.csv", PRIVATE_ROWS)
+    run_lumen(quorum[0], "import", path, "--private-columns=include")
+    [entry] = json.loads(run_lumen(quorum[0], "imports", "--json"))["imports"]
+    open_page(page, quorum[0])
     expect(page.get_by_label("Private columns")).to_be_visible()
     page.locator("#import-form").evaluate(
         "(form, detail) => form.dispatchEvent(new CustomEvent('continue-import', { detail }))",
         entry,
     )
-    choose_file(page, write_file(tmp_path / "rows.csv", PRIVATE_ROWS + added_rows))
+    choose_file(page, write_file(path, content))
     expect(preview_file(page)).to_contain_text("private_latitude")
     expect(page.get_by_label("Private columns")).to_have_value(expected)
 
@@ -156,6 +164,19 @@ def test_answers_for_one_sheet_are_cleared_for_the_next(page, result, tmp_path):
     page.get_by_label("Table", exact=True).fill("Moths")
     expect(preview_file(page)).to_contain_text("4 rows: 4 new")
     expect(result).to_contain_text("are cleared: Skip lines")
+
+
+def test_answers_for_one_table_of_a_text_file_are_cleared_for_the_next(page, result, tmp_path):
+    table = "species,site,count,notes\nArdea,Ghent,1,\nPica,Ghent,2,private\nOtis,Ghent,3,\n"
+    choose_file(page, write_file(tmp_path / "rows.csv", f"{table}\n{table}"))
+    page.get_by_text("More options").click()
+    page.get_by_label("Last line").fill("4")
+    press_button(preview_file(page), "Publish the private rows too")
+    expect(get_publish_button(page)).to_be_visible()
+    page.get_by_label("Last line").fill("")
+    page.get_by_label("Header line").fill("6")
+    expect(preview_file(page)).to_contain_text("Choose an answer")
+    expect(result).to_contain_text("are cleared: Private rows")
 
 
 def test_sheet_name_keeps_its_whitespace(page, result, tmp_path):

@@ -110,3 +110,29 @@ async fn import_log_of_version_1_opens() -> Result<()> {
     assert!(status.contains(expected), "{status}");
     Ok(())
 }
+
+#[tokio::test]
+async fn sorted_file_with_all_rows_continues_an_interrupted_import() -> Result<()> {
+    let (cluster, directory) = (TestCluster::start(1).await?, tempfile::tempdir()?);
+    let path = directory.path().join("list.csv");
+    let path = path.to_str().unwrap();
+    std::fs::write(path, "species,count\nOtis,1\nArdea,2\n")?;
+    let mut child = start_import(&cluster, path).await?;
+    child.kill()?;
+    child.wait()?;
+    let client = cluster.get_client(0);
+    wait_for_import(client, |entry| entry.state == ImportState::Unfinished).await?;
+    for (rows, expected) in [
+        ("Ardea,2\n", ImportState::Unfinished),
+        ("Ardea,2\nBubo,3\nOtis,1\n", ImportState::Continued),
+    ] {
+        std::fs::write(path, format!("species,count\n{rows}"))?;
+        let arguments = ["import", path, "--source", "the marsh", "--skip-equal-rows"];
+        assert_failure(&mut cluster.build_command(0, &arguments), 4, "pending");
+        assert_eq!(
+            client.list_imports().await?.imports.last().unwrap().state,
+            expected
+        );
+    }
+    Ok(())
+}

@@ -1,13 +1,14 @@
 //! Tells a repeated or extended file from another file that has some equal rows.
 //!
 //! The history holds two digests per imported file: of its rows, and of those with its path.
-//! It never decides that a row is published, so its
-//! loss can only cause a question. That is why it needs no fsync.
+//! It never decides that a row is published, so its loss can only cause a question.
 
-use std::io;
+use std::fs::File;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use super::spelling::hash_value;
+use super::unfinished_rows::{UnfinishedRows, read_unfinished_rows};
 use crate::import::ImportOptions;
 
 const HISTORY_FILE: &str = "import-history-v1";
@@ -16,6 +17,8 @@ const MAX_DIGEST_COUNT: usize = 1 << 16;
 /// Where an earlier version of a file was.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum EarlierVersion {
+    /// Its import was interrupted, and another file has published some of its remaining rows.
+    Overlapped,
     OtherPath,
     SamePath,
 }
@@ -25,7 +28,7 @@ pub struct ImportHistory<'a> {
     options: &'a ImportOptions,
     path: PathBuf,
     /// The oldest is first.
-    file_digests: Vec<[u8; 8]>,
+    file_digests: Vec<u64>,
 }
 
 impl<'a> ImportHistory<'a> {
@@ -35,9 +38,9 @@ impl<'a> ImportHistory<'a> {
         options: &'a ImportOptions,
     ) -> io::Result<Self> {
         let path = data_directory.join(HISTORY_FILE);
-        let file_digests = match std::fs::read(&path) {
+        let file_digests = match read_digests(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-            content => content?.as_chunks().0.into(),
+            digests => digests?,
         };
         Ok(Self {
             file_path,
@@ -47,22 +50,60 @@ impl<'a> ImportHistory<'a> {
         })
     }
 
-    pub fn record_file(mut self, rows: &[u64]) -> io::Result<()> {
+    /// Call this before the import `import_id` publishes `new_rows`, which are among `rows`. Returns the
+    /// IDs of the interrupted imports whose remaining rows are all in `rows`.
+    pub fn record_file(
+        mut self,
+        import_id: u32,
+        mut rows: Vec<u64>,
+        mut new_rows: Vec<u64>,
+    ) -> io::Result<Vec<u32>> {
+        let data_directory = self.path.with_file_name("");
         let file_digest = rows.iter().fold(0, add_row);
-        let digests = [file_digest, self.add_path(file_digest)].map(u64::to_be_bytes);
-        self.file_digests.retain(|digest| !digests.contains(digest));
+        let digests = [file_digest, self.add_path(file_digest)];
+        rows.sort_unstable();
+        new_rows.sort_unstable();
+        let mut continued_ids = Vec::new();
+        for import in read_unfinished_rows(&data_directory)? {
+            if (import.row_keys.iter()).any(|key| new_rows.binary_search(key).is_ok()) {
+                self.file_digests
+                    .retain(|digest| !import.file_digests.contains(digest));
+                self.file_digests.push(mark_overlap(import.file_digests[0]));
+            }
+            if import.import_id != import_id && import.is_subset(&rows) {
+                continued_ids.push(import.import_id);
+            }
+        }
+        if !new_rows.is_empty() {
+            let import = UnfinishedRows {
+                import_id,
+                file_digests: digests,
+                row_keys: new_rows,
+            };
+            import.write_file(&data_directory)?;
+        }
+        let overlap_digest = mark_overlap(file_digest);
+        self.file_digests
+            .retain(|digest| !digests.contains(digest) && *digest != overlap_digest);
         self.file_digests.extend(digests);
         let start_index = self.file_digests.len().saturating_sub(MAX_DIGEST_COUNT);
-        std::fs::write(self.path, self.file_digests[start_index..].as_flattened())
+        write_digests(&self.path, &self.file_digests[start_index..])?;
+        Ok(continued_ids)
     }
 
-    /// The tables that `--table` selects, in any order, are part of the path.
+    /// The tables that `--table` selects, in any order, and `--header-line` are part of the path.
     fn add_path(&self, file_digest: u64) -> u64 {
         let file_digest = self
             .options
             .table
             .iter()
             .map(hash_value)
+            .chain(
+                self.options
+                    .header_line
+                    .filter(|&line| line > 1)
+                    .map(hash_value),
+            )
             .fold(file_digest, u64::wrapping_add);
         match self.options.file_modified_ms {
             Some(modified_ms) => hash_value((file_digest, self.file_path, modified_ms)),
@@ -78,7 +119,7 @@ impl<'a> ImportHistory<'a> {
         published_indexes: &[usize],
     ) -> Option<EarlierVersion> {
         let file_digests = std::collections::HashSet::<_>::from_iter(&self.file_digests);
-        let is_known = |digest: u64| file_digests.contains(&digest.to_be_bytes());
+        let is_known = |digest: u64| file_digests.contains(&digest);
         // A browser reveals no directory, so the name of an upload identifies only an unchanged file.
         let is_same_file = |digest| {
             is_known(self.add_path(digest))
@@ -92,13 +133,45 @@ impl<'a> ImportHistory<'a> {
         prefix_digests
             .skip(*published_indexes.last()?)
             .chain([published_rows.fold(0, add_row)])
-            .filter(|digest| is_known(*digest))
-            .map(|digest| match is_same_file(digest) {
-                true => EarlierVersion::SamePath,
-                false => EarlierVersion::OtherPath,
+            .filter_map(|digest| match is_known(digest) {
+                true if is_same_file(digest) => Some(EarlierVersion::SamePath),
+                true => Some(EarlierVersion::OtherPath),
+                false => is_known(mark_overlap(digest)).then_some(EarlierVersion::Overlapped),
             })
             .max()
     }
+}
+
+/// The entry that replaces `file_digest` for [`EarlierVersion::Overlapped`].
+fn mark_overlap(file_digest: u64) -> u64 {
+    !file_digest
+}
+
+pub fn read_digests(path: &Path) -> io::Result<Vec<u64>> {
+    let content = std::fs::read(path)?;
+    Ok(Vec::from_iter(
+        content
+            .as_chunks()
+            .0
+            .iter()
+            .copied()
+            .map(u64::from_be_bytes),
+    ))
+}
+
+/// Replaces the file at `path` atomically and durably.
+pub fn write_digests<'a>(
+    path: &Path,
+    digests: impl IntoIterator<Item = &'a u64>,
+) -> io::Result<()> {
+    let directory = path.with_file_name("");
+    let mut file = tempfile::NamedTempFile::new_in(&directory)?;
+    file.write_all(&Vec::from_iter(
+        digests.into_iter().flat_map(|digest| digest.to_be_bytes()),
+    ))?;
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    File::open(directory)?.sync_all()
 }
 
 /// Independent of the order of rows.
@@ -111,12 +184,41 @@ mod tests {
     use super::*;
 
     #[test]
+    fn interrupted_import_does_not_own_the_rows_of_a_later_file() -> io::Result<()> {
+        let options = ImportOptions::default();
+        for (other_rows, expected) in [
+            ([3, 4], EarlierVersion::Overlapped),
+            ([4, 5], EarlierVersion::SamePath),
+        ] {
+            let directory = tempfile::tempdir()?;
+            let open_history = |name: &'static str| {
+                ImportHistory::from_data_directory(directory.path(), Path::new(name), &options)
+            };
+            open_history("a.csv")?.record_file(1, vec![1, 2, 3], vec![1, 2, 3])?;
+            assert!(
+                open_history("b.csv")?
+                    .record_file(2, other_rows.into(), other_rows.into())?
+                    .is_empty()
+            );
+            let find_version =
+                || io::Result::Ok(open_history("a.csv")?.find_earlier_version(&[1, 2, 3], &[0, 2]));
+            assert_eq!(find_version()?, Some(expected));
+            assert_eq!(
+                open_history("a.csv")?.record_file(3, vec![3, 2, 1], vec![2])?,
+                [1]
+            );
+            assert_eq!(find_version()?, Some(EarlierVersion::SamePath));
+        }
+        Ok(())
+    }
+
+    #[test]
     fn only_extended_and_interrupted_files_have_an_earlier_version() -> io::Result<()> {
         let directory = tempfile::tempdir()?;
         let options = ImportOptions::default();
         let open_history =
             || ImportHistory::from_data_directory(directory.path(), Path::new("a.csv"), &options);
-        open_history()?.record_file(&[1, 2, 3])?;
+        open_history()?.record_file(1, vec![1, 2, 3], vec![1, 2, 3])?;
         let history = open_history()?;
         for (rows, published_indexes, expected) in [
             ([3, 4, 1, 2], &[0, 2, 3][..], true),

@@ -14,6 +14,7 @@ mod similarity;
 mod spelling;
 pub mod stamp;
 mod time_readings;
+mod unfinished_rows;
 
 use std::path::Path;
 
@@ -28,11 +29,13 @@ use crate::data_directory::is_author_key_imported;
 pub use comparable_row::ColumnSet;
 pub use comparison::Comparator;
 use comparison::Comparison;
-use history::{EarlierVersion, ImportHistory};
+use history::EarlierVersion;
+pub use history::ImportHistory;
 pub use legacy_cells::LegacyCells;
 pub use outline_cache::OutlineCache;
 use plan::ImportPlan;
 use stamp::{commit_stamp, invalidate_stamp, is_stamp_valid, prepare_stamp};
+pub use unfinished_rows::remove_unfinished_rows;
 
 /// A file that contains all of a longer earlier file is that file, renamed or moved.
 const MAX_COINCIDENT_DATED_ROWS: usize = 2;
@@ -41,12 +44,12 @@ const MAX_COINCIDENT_UNDATED_ROWS: usize = 100;
 const MAX_SOURCE_CHOICE_COUNT: usize = 5;
 const STAMP_ERROR: &str = "nothing was published: cannot update the import stamp";
 
-/// Without `dry_run`, the caller must hold the import lock, because this adds the file to the history.
+/// Also returns the history key of each row. Without `dry_run`, the caller must hold the import lock.
 pub async fn create_plan(
     comparator: &Comparator<'_>,
     data_directory: &Path,
     options: &ImportOptions,
-) -> anyhow::Result<ImportPlan> {
+) -> anyhow::Result<(ImportPlan, Vec<u64>)> {
     let Comparator { client, file, .. } = *comparator;
     if !options.dry_run {
         prepare_stamp(data_directory).context(STAMP_ERROR)?;
@@ -103,12 +106,7 @@ pub async fn create_plan(
             )
         );
     }
-    if !options.dry_run {
-        history
-            .record_file(&comparison.history_keys)
-            .context("nothing was published: cannot write the import history")?;
-    }
-    Ok(comparison.plan)
+    Ok((comparison.plan, comparison.history_keys))
 }
 
 fn resolve_similar_rows(
@@ -179,6 +177,9 @@ fn check_equal_rows(
             && published_indexes.len() == history_keys.len() =>
         {
             return Ok(());
+        }
+        Some(EarlierVersion::Overlapped) => {
+            "another file has published some of these rows since the import of this file was interrupted"
         }
         None if !comparison.has_all_published_rows => {
             "this is not an earlier file, with or without added rows"
