@@ -12,7 +12,7 @@ one search, and a column with a single value, such as the year, was not indexed 
 The closest number wins. A row with both a cleared and a filled cell is new. A table whose rows each match several rows of the file is no evidence of a repeat.
 The densest columns are always indexed.
 
-**Limits.** Pairing is no maximum matching, so ties that were rounded to even can leave a row unpaired. A site list still pairs with a file that has at most two
+**Limits.** Ties that were rounded to even have [their own fix](bug-import-ties-rounded-to-even.md). A [site list](bug-import-site-list.md) still pairs with a file that has at most two
 observations per site. A new sparse matrix of 40,000 rows takes 11 s of CPU time (real processes, test profile).
 
 **Tests.** `import_identity::row_pairing`. Rounding ties and the running time were checked only with the tester's reproductions.

@@ -206,13 +206,6 @@ pub fn parse_zone(text: &str, default_zone: &TimeZone) -> Option<TimeZone> {
 fn parse_date(text: &str, order: DateOrder) -> Option<Date> {
     let mut parts = split_date(text);
     let is_year = |part: &str| part.len() == 4 && part.bytes().all(|byte| byte.is_ascii_digit());
-    let is_weekday = |part: &str| {
-        let starts_name = |name: &&str| {
-            name.get(..part.len())
-                .is_some_and(|prefix| prefix.eq_ignore_ascii_case(part))
-        };
-        part.len() >= 3 && WEEKDAYS.iter().any(starts_name)
-    };
     if parts.len() == 4 && is_weekday(parts[0]) {
         parts.remove(0);
     }
@@ -251,6 +244,14 @@ fn parse_date(text: &str, order: DateOrder) -> Option<Date> {
         _ => return None,
     };
     parse_any_format(formats, &parts.join(" "))?.to_date().ok()
+}
+
+pub fn is_weekday(text: &str) -> bool {
+    let starts_name = |name: &&str| {
+        name.get(..text.len())
+            .is_some_and(|prefix| prefix.eq_ignore_ascii_case(text))
+    };
+    text.len() >= 3 && WEEKDAYS.iter().any(starts_name)
 }
 
 fn split_date(text: &str) -> Vec<&str> {

@@ -1,5 +1,6 @@
 //! Which rows and files an import takes as published, and what its preview then shows.
 
+mod edited_files;
 mod garbled_rows;
 mod row_pairing;
 mod similar_rows;

@@ -1,7 +1,8 @@
 //! Selects the own records that can equal or resemble a row of a file, without reading the others.
 //!
 //! A record is excluded if the file lacks its content, and one of its texts or dates in a column without
-//! blank cells. Numbers exclude nothing, because either side may have rounded them.
+//! blank cells. Numbers exclude nothing, because either side may have rounded them. A record
+//! without a column of the file is excluded unless the file has all its texts and dates.
 
 use std::sync::Arc;
 
@@ -15,6 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::comparable_row::{ComparableRow, parse_rows};
 use super::outline_cache::{Block, OutlineCache, PARTITION_COUNT, PARTITION_LENGTH};
 use super::spelling::Spelling;
+use super::time_readings::list_partial_date_keys;
 use crate::api::{IdSum, WriteListParameters};
 use crate::client::{Client, retry_while_overloaded};
 use crate::import::{DateOrder, MIN_ROWS_PER_JOB, ValidatedFile};
@@ -35,9 +37,9 @@ pub struct Candidates {
 struct Selector {
     client: Client,
     cache: OutlineCache,
-    /// Whether every row of the file has a value in the column.
+    /// Whether every row of the file has a value in the column, other than a partial date.
     columns: foldhash::HashMap<u64, bool>,
-    /// The short hashes of each row and cell of the file.
+    /// The short hashes of each row of the file, and of each cell with and without its column.
     cell_hashes: foldhash::HashSet<u32>,
 }
 
@@ -53,7 +55,8 @@ pub async fn select_candidates(
         file.read_batches(|payloads| {
             let rows = Vec::from_iter(parse_rows(payloads, None).into_iter().flatten());
             for cell in rows.iter().flat_map(|row| &row.cells) {
-                *cell_counts.entry(cell.column).or_default() += 1;
+                *cell_counts.entry(cell.column).or_default() +=
+                    usize::from(list_partial_date_keys(cell.text.trim()).is_empty());
             }
             let rows = rows.par_iter().with_min_len(MIN_ROWS_PER_JOB);
             cell_hashes.par_extend(rows.flat_map_iter(list_short_hashes));
@@ -90,7 +93,11 @@ fn list_short_hashes(row: &ComparableRow) -> Vec<u32> {
     let mut hashes = vec![row.content_hash as u32];
     for cell in &row.cells {
         let spelling = Spelling::from_text(&cell.text, None);
-        hashes.extend(spelling.iter_keys().map(|key| cell.compute_short_hash(key)));
+        hashes.extend(
+            spelling
+                .iter_keys()
+                .flat_map(|key| [cell.compute_short_hash(key), key as u32]),
+        );
     }
     hashes
 }
@@ -174,9 +181,11 @@ impl Selector {
             let is_comparable = columns
                 .iter()
                 .any(|column| self.columns.contains_key(&column.key));
-            let hashed_columns = columns.iter().filter(|column| column.has_hash);
+            let hashed_columns = Vec::from_iter(columns.iter().filter(|column| column.has_hash));
             let required_flags = Vec::from_iter(
-                hashed_columns.map(|column| self.columns.get(&column.key) == Some(&true)),
+                hashed_columns
+                    .iter()
+                    .map(|column| self.columns.get(&column.key) == Some(&true)),
             );
             for (id, mut hashes) in group.iter_entries() {
                 let has_content = hashes
@@ -185,7 +194,16 @@ impl Selector {
                 let is_in_file = |(hash, is_required): (u32, &bool)| {
                     !is_required || self.cell_hashes.contains(&hash)
                 };
-                if has_content || is_comparable && hashes.zip(&required_flags).all(is_in_file) {
+                let has_values = match is_comparable {
+                    true => hashes.zip(&required_flags).all(is_in_file),
+                    false => {
+                        !hashed_columns.is_empty()
+                            && hashes.zip(&hashed_columns).all(|(hash, column)| {
+                                self.cell_hashes.contains(&(hash ^ column.key as u32))
+                            })
+                    }
+                };
+                if has_content || has_values {
                     candidates.ids.push(id);
                 } else {
                     candidates.excluded_count += 1;

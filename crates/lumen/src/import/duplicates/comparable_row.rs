@@ -102,6 +102,21 @@ impl<'a> ComparableRow<'a> {
         Some(row)
     }
 
+    /// Copies the row with each column replaced by its value in `mapping`, if any. Keeps the hashes.
+    pub fn rename_columns(&self, mapping: &foldhash::HashMap<u64, u64>) -> ComparableRow<'static> {
+        let mut cells = Vec::from_iter(self.cells.iter().map(|cell| Cell {
+            column: *mapping.get(&cell.column).unwrap_or(&cell.column),
+            text: cell.text.to_string().into(),
+        }));
+        cells.sort_by_key(|cell| cell.column);
+        ComparableRow {
+            exact_hash: self.exact_hash,
+            history_key: self.history_key,
+            content_hash: self.content_hash,
+            cells,
+        }
+    }
+
     /// Adds each member of an object as a cell.
     fn add_cell(&mut self, column: u64, text: Cow<'a, str>, depth: usize) {
         let Some(members) = list_members(column, &text, depth) else {

@@ -8,6 +8,7 @@ mod history;
 mod legacy_cells;
 mod outline_cache;
 mod plan;
+mod renamed_columns;
 mod rounding;
 mod row_index;
 mod similarity;

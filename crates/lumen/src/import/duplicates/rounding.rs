@@ -3,11 +3,15 @@
 use lumen_query::parse_number;
 
 use crate::import::columns::hash_characters;
+use crate::import::vocabulary::is_listed;
 
 /// Larger numbers are identifiers, which an `f64` would round.
 const MAX_EXACT_NUMBER: f64 = 1e15;
 /// A spreadsheet replaces further digits by zeros.
 const SPREADSHEET_DIGIT_COUNT: usize = 15;
+/// The suffixes that are units even without a space. NFKC turns `m²` into `m2`.
+const UNITS: &str = "mg g kg mm cm m km ml l ha min cm2 m2 km2 cm3 m3";
+const CURRENCY_SYMBOLS: [char; 4] = ['$', '€', '£', '¥'];
 
 #[derive(Clone, Copy)]
 pub struct NumberReading {
@@ -16,7 +20,7 @@ pub struct NumberReading {
     pub decimal_count: i8,
     /// The hash of the text after the last digit.
     pub unit: Option<u64>,
-    /// True for `5 m` and `5°`, which a number format makes of 5, but not for `5a`, `5+` or `5%`.
+    /// True for `5 m`, `5g` and `5°`, which a number format makes of 5, but not for `5a`, `5+` or `5%`.
     is_unit_optional: bool,
     /// Reads the mark in `1,234` as a thousands separator.
     is_alternative: bool,
@@ -46,17 +50,28 @@ impl NumberReading {
 }
 
 pub fn list_number_readings(text: &str) -> Vec<NumberReading> {
-    let digits = text.trim_end_matches(|character: char| !character.is_ascii_digit());
+    let without_exponent = (text.strip_suffix(['2', '3'])).filter(|prefix| prefix.ends_with('m'));
+    let digits = without_exponent
+        .unwrap_or(text)
+        .trim_end_matches(|character: char| !character.is_ascii_digit());
     let suffix = text[digits.len()..].trim_end_matches('.');
-    let digits = digits.trim_start_matches(['$', '€', '£', '¥', ' ']);
+    let (sign, digits) = match digits.strip_prefix('-') {
+        Some(amount) if amount.starts_with(CURRENCY_SYMBOLS) => (-1.0, amount),
+        _ => (1.0, digits),
+    };
+    let digits = digits
+        .trim_start()
+        .trim_start_matches(CURRENCY_SYMBOLS)
+        .trim_start();
     let Some(value) = parse_number(digits).filter(|value| value.is_finite()) else {
         return Vec::new();
     };
     let reading = NumberReading {
-        value,
+        value: sign * value,
         decimal_count: count_decimals(digits),
         unit: (!suffix.is_empty()).then(|| hash_characters(suffix.trim().chars())),
         is_unit_optional: suffix.is_empty()
+            || is_listed(UNITS, suffix)
             || suffix.trim().starts_with('°')
             || suffix.starts_with(' ') && !suffix.contains(['%', '?', '+']),
         is_alternative: false,
@@ -67,7 +82,7 @@ pub fn list_number_readings(text: &str) -> Vec<NumberReading> {
         && matches!(digits.as_bytes(), [.., b',' | b'.', _, _, _])
     {
         readings.push(NumberReading {
-            value: (value * 1000.0).round(),
+            value: (reading.value * 1000.0).round(),
             decimal_count: 0,
             is_alternative: true,
             ..reading

@@ -10,7 +10,7 @@ use indexmap::IndexMap;
 
 use super::comparable_row::ComparableRow;
 use super::digest::DateOrders;
-use super::spelling::{Agreement, Spelling};
+use super::spelling::{Agreement, Spelling, hash_value};
 use crate::import::SOURCE_COLUMN;
 use crate::import::columns::Column;
 
@@ -40,6 +40,8 @@ impl ColumnValues {
         for (spelling, index) in self.spellings.values().zip(0..) {
             self.keys
                 .extend(spelling.iter_keys().map(|key| (key, index)));
+            self.keys
+                .extend(spelling.iter_date_part_keys().map(|key| (key, index)));
             for number in &spelling.numbers {
                 self.numbers
                     .entry(number.decimal_count)
@@ -57,7 +59,8 @@ impl ColumnValues {
     /// the best first.
     fn find_values(&self, spelling: &Spelling) -> Vec<(Agreement, u64, u32)> {
         let mut indexes = Vec::new();
-        for key in spelling.iter_keys() {
+        let date_part_keys = spelling.iter_date_part_keys().map(|key| !key);
+        for key in spelling.iter_keys().chain(date_part_keys) {
             indexes.extend(
                 find_range(&self.keys, key, key, |entry| entry.0)
                     .iter()
@@ -129,6 +132,8 @@ pub struct Tolerance {
     pub allows_rounding: bool,
     pub allows_cleared_cells: bool,
     pub allows_fragments: bool,
+    /// Yields one match per distinct row, even if it has no unpaired copy.
+    pub allows_paired_rows: bool,
 }
 
 impl Tolerance {
@@ -136,13 +141,14 @@ impl Tolerance {
         allows_rounding: true,
         allows_cleared_cells: true,
         allows_fragments: true,
+        allows_paired_rows: false,
     };
 }
 
 #[derive(Clone, Copy)]
 pub struct RowMatch {
     pub distinct_row: u32,
-    shared_count: usize,
+    pub shared_count: usize,
     /// The sum of [`compute_distance`] over the rounded cells.
     distance: f64,
     pub is_rounded: bool,
@@ -225,6 +231,15 @@ impl RowIndex {
 
     pub fn find_column(&self, key: u64) -> Option<u32> {
         Some(self.columns.get_index_of(&key)? as u32)
+    }
+
+    /// The hash of each distinct text with the key of its column, sorted.
+    pub fn list_value_columns(&self) -> Vec<(u64, u64)> {
+        let mut entries = Vec::from_iter(self.columns.iter().flat_map(|(&column, values)| {
+            (values.spellings.keys()).map(move |text| (hash_value(&**text), column))
+        }));
+        entries.sort_unstable();
+        entries
     }
 
     /// A row that fills a cell in one of these columns, and clears another, matches nothing.
@@ -406,11 +421,14 @@ impl Query<'_> {
                     Reverse(row_match.shared_count),
                     row_match.distance.to_bits(),
                     cells.len(),
-                    row_indexes[0],
+                    row_indexes.front().copied(),
                 )
             });
             for (row_match, (_, row_indexes)) in candidates {
-                let copy_count = row_indexes.len().min(self.max_match_count - matches.len());
+                let copy_count = match self.tolerance.allows_paired_rows {
+                    true => 1,
+                    false => row_indexes.len().min(self.max_match_count - matches.len()),
+                };
                 matches.extend(std::iter::repeat_n(row_match, copy_count));
                 if matches.len() == self.max_match_count {
                     return ControlFlow::Break(());
@@ -443,7 +461,7 @@ impl Query<'_> {
 
     fn compare_row(&self, distinct_row: u32) -> Option<RowMatch> {
         let (cells, row_indexes) = self.index.rows.get_index(distinct_row as usize)?;
-        if row_indexes.is_empty() {
+        if row_indexes.is_empty() && !self.tolerance.allows_paired_rows {
             return None;
         }
         let (mut shared_count, mut is_rounded) = (0, false);

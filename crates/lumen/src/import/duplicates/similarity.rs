@@ -1,25 +1,29 @@
 //! Pairs the new rows of a file with the similar ones among the published rows that it lacks.
 //!
 //! Rounding, a fragment of a row, and the same text in other columns also occur by chance. Such a
-//! pair counts only if most rows of its group, in the file or among the published rows, are paired.
+//! pair counts only if most rows of its group, in the file or among the published rows, are paired,
+//! or if several pairs share too many values for a coincidence.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use indexmap::IndexMap;
 
-use super::comparable_row::{Cell, ComparableRow};
+use super::comparable_row::ComparableRow;
 use super::digest::{DateOrders, PublishedRow};
+use super::renamed_columns::{MIN_RENAMED_CELL_COUNT, RenameDetector};
 use super::row_index::{RowIndex, RowMatch, Tolerance};
-use super::spelling::hash_value;
+use super::spelling::{Spelling, hash_value};
 use crate::import::SOURCE_COLUMN;
 use crate::import::columns::Column;
 
 /// Fewer pairs do not show that a table was published with other columns.
 const MIN_TABLE_PAIR_COUNT: usize = 3;
-/// Fewer cells, such as one species and count, can be equal under other names by chance.
-const MIN_RENAMED_CELL_COUNT: usize = 3;
+/// So many equal cells identify an observation. A date counts as two.
+const MIN_IDENTIFYING_CELL_COUNT: usize = 4;
+/// The number of paired rows that the search for an augmenting path follows from one published row.
+const MAX_BRANCH_COUNT: usize = 8;
 
 pub struct SimilarRow {
     pub row_index: usize,
@@ -70,6 +74,9 @@ fn count_fraction_digits(row: &ComparableRow) -> usize {
 struct Pair {
     row: SimilarRow,
     kind: PairKind,
+    candidate_index: usize,
+    /// See [`MIN_IDENTIFYING_CELL_COUNT`]. Set only for a fragment or for renamed columns.
+    is_identifying: bool,
     group_key: u64,
     table_key: u64,
     cell_count: usize,
@@ -96,7 +103,11 @@ impl PairKind {
 
 /// A distinct published row that is similar to a row of the file.
 struct Candidate {
+    /// The position in the order of pairing.
+    index: usize,
     row: ComparableRow<'static>,
+    /// `row` with the file's names, if any of its columns was renamed.
+    renamed_row: Option<ComparableRow<'static>>,
     unpaired_copies: VecDeque<PublishedRow>,
     copy_count: usize,
     /// The number of cells in the file's columns.
@@ -118,6 +129,9 @@ pub struct RowMatcher {
     /// The published rows by their set of columns.
     published_tables: HashMap<u64, Group>,
     pairs: Vec<Pair>,
+    /// The indexes into `pairs` of each distinct row.
+    pair_indexes: HashMap<u32, Vec<usize>>,
+    rename_detector: RenameDetector,
     /// Most rows of the file are published, so a published row that it lacks may have been edited.
     is_edited_file: bool,
 }
@@ -168,20 +182,16 @@ impl RowMatcher {
         if let Some(candidate) = self.candidates.get_mut(&key) {
             candidate.unpaired_copies.push_back(published_row);
             candidate.copy_count += 1;
-        } else if self.rows_by_content.contains_key(&row.content_hash)
+        } else if self
+            .rename_detector
+            .add_published_row(row, &mut self.index, date_orders)
+            || self.rows_by_content.contains_key(&row.content_hash)
             || self.index.has_match(row, date_orders)
         {
-            let cells = row.cells.iter().map(|cell| Cell {
-                column: cell.column,
-                text: cell.text.to_string().into(),
-            });
             let candidate = Candidate {
-                row: ComparableRow {
-                    exact_hash: row.exact_hash,
-                    history_key: row.history_key,
-                    content_hash: row.content_hash,
-                    cells: cells.collect(),
-                },
+                index: 0,
+                row: row.rename_columns(&HashMap::default()),
+                renamed_row: None,
                 unpaired_copies: [published_row].into(),
                 copy_count: 1,
                 comparable_cell_count: (row.cells.iter())
@@ -195,7 +205,13 @@ impl RowMatcher {
     }
 
     /// Pairs one copy of `candidate` with one of `distinct_row`. Both must have an unpaired copy.
-    fn add_pair(&mut self, candidate: &mut Candidate, distinct_row: u32, kind: PairKind) {
+    fn add_pair(
+        &mut self,
+        candidate: &mut Candidate,
+        distinct_row: u32,
+        kind: PairKind,
+        shared_count: usize,
+    ) {
         let row_index = self
             .index
             .take_row(distinct_row)
@@ -217,6 +233,20 @@ impl RowMatcher {
             })
             .map(|cell| cell.text.to_string());
         let cell_count = row.cells.len();
+        let has_other_columns = match kind {
+            PairKind::Fragment => true,
+            PairKind::OtherLayout => candidate.comparable_cell_count < cell_count,
+            PairKind::Respelled | PairKind::Rounded => false,
+        };
+        let has_date =
+            || (row.cells.iter()).any(|cell| Spelling::from_text(&cell.text, None).is_date());
+        let is_identifying = has_other_columns
+            && shared_count + usize::from(shared_count == cell_count && has_date())
+                >= MIN_IDENTIFYING_CELL_COUNT;
+        self.pair_indexes
+            .entry(distinct_row)
+            .or_default()
+            .push(self.pairs.len());
         let row = SimilarRow {
             row_index,
             published_row,
@@ -225,6 +255,8 @@ impl RowMatcher {
         self.pairs.push(Pair {
             row,
             kind,
+            candidate_index: candidate.index,
+            is_identifying,
             group_key,
             table_key,
             cell_count,
@@ -240,8 +272,108 @@ impl RowMatcher {
                 .index
                 .compare_row(distinct_row, &candidate.row, date_orders))
             .map_or(PairKind::OtherLayout, PairKind::from_match);
-            self.add_pair(candidate, distinct_row, kind);
+            self.add_pair(candidate, distinct_row, kind, candidate.row.cells.len());
         }
+    }
+
+    fn pair_renamed_row(
+        &mut self,
+        candidate: &mut Candidate,
+        date_orders: &DateOrders,
+        tolerance: Tolerance,
+    ) {
+        let copy_count = candidate.unpaired_copies.len();
+        let Some(row) = candidate.renamed_row.as_ref().filter(|_| copy_count > 0) else {
+            return;
+        };
+        for row_match in self
+            .index
+            .find_matches(row, date_orders, tolerance, copy_count)
+        {
+            let distinct_row = row_match.distinct_row;
+            let kind = match self
+                .index
+                .compare_row(distinct_row, &candidate.row, date_orders)
+            {
+                Some(original_match) => PairKind::from_match(original_match),
+                None if row_match.shared_count < MIN_RENAMED_CELL_COUNT => continue,
+                None if row_match.is_fragment => PairKind::Fragment,
+                None => PairKind::OtherLayout,
+            };
+            self.add_pair(candidate, distinct_row, kind, row_match.shared_count);
+        }
+    }
+
+    /// Pairs one copy of the candidate at `start_index` by moving other published rows to their other
+    /// matches, as a tie has two rounded forms. Returns false if no such path avoids `visited_rows`.
+    fn augment_pairs(
+        &mut self,
+        candidates: &mut [Candidate],
+        start_index: usize,
+        visited_rows: &mut HashSet<u32>,
+        date_orders: &DateOrders,
+    ) -> bool {
+        let create_tolerance = |allows_paired_rows| Tolerance {
+            allows_rounding: true,
+            allows_cleared_cells: false,
+            allows_fragments: false,
+            allows_paired_rows,
+        };
+        // Each step has the index of a pair, the match that displaces it, and the previous step.
+        let mut steps = Vec::<(usize, RowMatch, Option<usize>)>::new();
+        let (mut step_index, mut candidate_index) = (None, start_index);
+        let last_match = loop {
+            let row = &candidates[candidate_index].row;
+            if let Some(row_match) = self
+                .index
+                .find_matches(row, date_orders, create_tolerance(false), 1)
+                .pop()
+            {
+                break row_match;
+            }
+            for row_match in
+                self.index
+                    .find_matches(row, date_orders, create_tolerance(true), MAX_BRANCH_COUNT)
+            {
+                if visited_rows.insert(row_match.distinct_row) {
+                    let indexes = self
+                        .pair_indexes
+                        .get(&row_match.distinct_row)
+                        .into_iter()
+                        .flatten();
+                    steps.extend(
+                        indexes
+                            .filter(|&&index| matches!(self.pairs[index].kind, PairKind::Rounded))
+                            .map(|&index| (index, row_match, step_index)),
+                    );
+                }
+            }
+            let next_index = step_index.map_or(0, |index| index + 1);
+            let Some(&(pair_index, ..)) = steps.get(next_index) else {
+                return false;
+            };
+            (step_index, candidate_index) =
+                (Some(next_index), self.pairs[pair_index].candidate_index);
+        };
+        let mut new_index = self.pairs.len();
+        self.add_pair(
+            &mut candidates[start_index],
+            last_match.distinct_row,
+            PairKind::Rounded,
+            last_match.shared_count,
+        );
+        while let Some((pair_index, _, previous_index)) = step_index.map(|index| steps[index]) {
+            // The rows of the file keep their positions, to which `pair_indexes` refers.
+            let [left, right] = (self.pairs.get_disjoint_mut([new_index, pair_index]))
+                .expect("a path has distinct pairs");
+            std::mem::swap(left, right);
+            std::mem::swap(&mut left.row.row_index, &mut right.row.row_index);
+            (new_index, step_index) = (pair_index, previous_index);
+        }
+        for (_, row_match, _) in steps {
+            visited_rows.remove(&row_match.distinct_row);
+        }
+        true
     }
 
     /// Pairs the closest matches and the rows with the most cells first, so that a row with several
@@ -257,7 +389,16 @@ impl RowMatcher {
                 row.exact_hash,
             )
         });
-        for candidate in &mut candidates {
+        let mapping = self.rename_detector.select_mapping();
+        for (index, candidate) in candidates.iter_mut().enumerate() {
+            candidate.index = index;
+            if (candidate.row.cells.iter()).any(|cell| mapping.contains_key(&cell.column)) {
+                candidate.renamed_row =
+                    Some(candidate.row.rename_columns(&mapping)).filter(|row| {
+                        row.cells
+                            .is_sorted_by(|left, right| left.column < right.column)
+                    });
+            }
             if candidate.comparable_cell_count < candidate.row.cells.len() {
                 self.pair_by_content(candidate, date_orders);
             }
@@ -274,7 +415,11 @@ impl RowMatcher {
                 allows_rounding,
                 allows_cleared_cells,
                 allows_fragments,
+                allows_paired_rows: false,
             };
+            for candidate in &mut candidates {
+                self.pair_renamed_row(candidate, date_orders, tolerance);
+            }
             for candidate in candidates
                 .iter_mut()
                 .filter(|candidate| !candidate.unpaired_copies.is_empty())
@@ -288,15 +433,25 @@ impl RowMatcher {
                         candidate,
                         row_match.distinct_row,
                         PairKind::from_match(row_match),
+                        row_match.shared_count,
                     );
                 }
+            }
+        }
+        let mut visited_rows = HashSet::default();
+        for index in 0..candidates.len() {
+            while self.pairs.len() < self.file_group_keys.len()
+                && !candidates[index].unpaired_copies.is_empty()
+                && self.augment_pairs(&mut candidates, index, &mut visited_rows, date_orders)
+            {
             }
         }
         if self.is_file_mostly_paired() {
             return;
         }
         for candidate in candidates {
-            if candidate.copy_count == 1 && self.index.has_match(&candidate.row, date_orders) {
+            let mut rows = candidate.renamed_row.iter().chain([&candidate.row]);
+            if candidate.copy_count == 1 && rows.any(|row| self.index.has_match(row, date_orders)) {
                 self.published_tables
                     .entry(candidate.table_key)
                     .or_default()
@@ -325,13 +480,16 @@ impl RowMatcher {
             }
         }
         let pair_count = self.pairs.len();
+        let identifying_count = self.pairs.iter().filter(|pair| pair.is_identifying).count();
         let is_file_mostly_paired = self.is_file_mostly_paired();
         self.pairs.retain(|pair| {
             let file_group = &self.file_groups[&self.file_group_keys[&pair.row.row_index]];
             let group = &self.published_groups[&pair.group_key];
             let table = &self.published_tables[&pair.table_key];
-            let is_table_paired =
-                table.is_mostly_paired() && table.pair_count >= MIN_TABLE_PAIR_COUNT;
+            // `table` includes the rows of other files with the same columns.
+            let is_table_paired = table.is_mostly_paired()
+                && table.pair_count >= MIN_TABLE_PAIR_COUNT
+                || pair.is_identifying && identifying_count >= MIN_TABLE_PAIR_COUNT;
             // Many observations repeat each row of a site list or a checklist.
             let is_lookup_table = 2 * table.ambiguous_count > table.pair_count;
             match pair.kind {

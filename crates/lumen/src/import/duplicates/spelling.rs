@@ -8,7 +8,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use unicode_normalization::UnicodeNormalization;
 
 use super::rounding::{NumberReading, list_number_readings};
-use super::time_readings::{TimeReading, list_time_readings};
+use super::time_readings::{TimeReading, list_partial_date_keys, list_time_readings};
 use crate::import::DateOrder;
 use crate::import::columns::{hash_characters, is_separator};
 
@@ -25,6 +25,7 @@ pub struct Spelling {
     text_hash: u64,
     pub numbers: Vec<NumberReading>,
     times: Vec<TimeReading>,
+    partial_date_keys: Box<[u64]>,
 }
 
 impl Spelling {
@@ -40,6 +41,7 @@ impl Spelling {
             text_hash: hash_normalized_text(&text),
             numbers,
             times,
+            partial_date_keys: list_partial_date_keys(&text).into(),
         }
     }
 
@@ -47,7 +49,24 @@ impl Spelling {
         self.times.iter().any(|time| time.is_date())
     }
 
-    /// Two cells that agree share a key, unless they agree as numbers.
+    /// A date and a partial date agree if a key of one is the bitwise complement of a key of the other.
+    pub fn iter_date_part_keys(&self) -> impl Iterator<Item = u64> {
+        (self
+            .times
+            .iter()
+            .flat_map(|time| time.iter_partial_date_keys()))
+        .chain(self.partial_date_keys.iter().map(|key| !key))
+    }
+
+    fn is_part_of_date(&self, other: &Self) -> bool {
+        (self.partial_date_keys.iter()).any(|&key| {
+            other
+                .iter_date_part_keys()
+                .any(|other_key| other_key == key)
+        })
+    }
+
+    /// Two cells that agree share a key, unless they agree as numbers or one is a partial date.
     pub fn iter_keys(&self) -> impl Iterator<Item = u64> {
         self.times
             .iter()
@@ -57,9 +76,9 @@ impl Spelling {
 
     /// The key of a text, or of a time with one reading.
     pub fn get_required_key(&self) -> Option<u64> {
-        self.iter_keys()
-            .next()
-            .filter(|_| self.numbers.is_empty() && self.times.len() <= 1)
+        self.iter_keys().next().filter(|_| {
+            self.numbers.is_empty() && self.times.len() <= 1 && self.partial_date_keys.is_empty()
+        })
     }
 
     /// `None` if no reading of this cell is one of `other`.
@@ -67,6 +86,9 @@ impl Spelling {
         if self.text_hash == other.text_hash && self.numbers.is_empty() && other.numbers.is_empty()
         {
             return Some(Agreement::Equal);
+        }
+        if self.is_part_of_date(other) || other.is_part_of_date(self) {
+            return Some(Agreement::Rounded);
         }
         let time_agreements = (self.times.iter()).flat_map(|left| {
             other
@@ -131,6 +153,23 @@ fn normalize_unicode(text: &str) -> Cow<'_, str> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "no displayed form agrees")]
+    fn known_issue_ambiguous_display_of_a_value_is_another_value() {
+        let pairs = [
+            ["-3.25", "(3.25)"],
+            ["0.5", "1/2"],
+            ["2024-05-17 06:30", "2024-05-17"],
+        ];
+        let spellings = pairs.map(|pair| pair.map(|text| Spelling::from_text(text, None)));
+        assert!(
+            spellings
+                .iter()
+                .any(|[left, right]| left.compare_value(right).is_some()),
+            "no displayed form agrees"
+        );
+    }
 
     #[test]
     fn only_other_spellings_of_a_value_agree_with_it() {
@@ -203,6 +242,23 @@ mod tests {
             ("1924-04-14", "14/04/2024", false),
             ("2024-03-17", "17 mei 2024", false),
             ("00:02", "02:30", false),
+            ("2024-05-17", "Fri, May 17, 24", true),
+            ("2024-05-17", "24-05-17", true),
+            ("17-05-24", "24-05-17", false),
+            ("2024-05-17", "17-May", true),
+            ("2024-05-17", "May-24", true),
+            ("2024-05-18", "17-May", false),
+            ("2017-05-18", "17-May", false),
+            ("2023-05-17", "May-24", false),
+            ("06:30", "0630", true),
+            ("06:31", "0630", false),
+            ("00:02:30", "02:30.0", true),
+            ("00:02:30.400", "02:30.7", false),
+            ("17", "17g", true),
+            ("17", "17 m²", true),
+            ("17 m³", "17 m²", false),
+            ("-3.25", "-$3.25", true),
+            ("3.25", "-$3.25", false),
             ("5", "5a", false),
             ("5", ".5", false),
             ("5 m", "5 km", false),

@@ -6,7 +6,7 @@ use jiff::tz::TimeZone;
 use super::rounding::NumberReading;
 use super::spelling::{Agreement, hash_value};
 use crate::import::DateOrder;
-use crate::import::dates::parse_timestamp;
+use crate::import::dates::{is_weekday, parse_timestamp};
 
 /// A spreadsheet's serial date counts days.
 const UNIX_EPOCH_SERIAL_DATE: f64 = 25_569.0;
@@ -40,7 +40,10 @@ pub struct TimeReading {
     resolution_ns: i64,
     /// The text usually means something else, such as a number.
     is_alternative: bool,
-    has_date: bool,
+    /// Reads `24-05-17` as 2024-05-17, which counts only beside a four-digit year.
+    needs_century: bool,
+    /// The year within its century, the month and the day.
+    date: Option<(i16, i8, i8)>,
 }
 
 impl TimeReading {
@@ -51,12 +54,24 @@ impl TimeReading {
             offset_ns: i64::from(second.unwrap_or(0)) * SECOND_NS,
             resolution_ns: second.map_or(MINUTE_NS, |_| SECOND_NS),
             is_alternative,
-            has_date: false,
+            needs_century: false,
+            date: None,
         }
     }
 
     pub fn is_date(self) -> bool {
-        self.has_date && !self.is_alternative
+        self.date.is_some() && !self.is_alternative
+    }
+
+    /// The values of [`list_partial_date_keys`] for this date without its year, and without its day.
+    pub fn iter_partial_date_keys(self) -> impl Iterator<Item = u64> {
+        let date = self.date.filter(|_| self.is_date());
+        date.into_iter().flat_map(|(year, month, day)| {
+            [
+                hash_month_and_day(month, day),
+                hash_year_and_month(year, month),
+            ]
+        })
     }
 
     /// A time equals its truncated forms.
@@ -70,6 +85,8 @@ impl TimeReading {
         let is_match = self.key == other.key
             && !(self.is_alternative && other.is_alternative)
             && centuries.is_none_or(|(left, right)| left == right)
+            && (!(self.needs_century || other.needs_century)
+                || self.century.or(other.century).is_some())
             && difference_ns.abs() < coarse.resolution_ns;
         is_match.then_some(match difference_ns {
             0.. => Agreement::Equal,
@@ -100,7 +117,8 @@ fn iter_minute_readings(
             offset_ns: (time_ns - minute * minute_ns) as i64,
             resolution_ns,
             is_alternative: false,
-            has_date,
+            needs_century: false,
+            date: has_date.then_some(date),
         })
     })
 }
@@ -159,6 +177,38 @@ fn hash_clock_time(hour: i32, minute: i32) -> u64 {
     hash_value((hour, minute))
 }
 
+fn hash_month_and_day(month: i8, day: i8) -> u64 {
+    hash_value(("mm-dd", month, day))
+}
+
+fn hash_year_and_month(year: i16, month: i8) -> u64 {
+    hash_value(("yy-mm", year % 100, month))
+}
+
+/// One key for each reading of a month's name with a day or a year, as in `17-May` and `May-24`.
+pub fn list_partial_date_keys(text: &str) -> Vec<u64> {
+    let parse_fields = |name: &str, digits: &str| {
+        let number: i16 = digits.trim().parse().ok()?;
+        let name = Some(name.trim()).filter(|name| name.chars().all(char::is_alphabetic))?;
+        let date = expand_date(&format!("1 {name} 2000"))?;
+        let timestamp = parse_timestamp(&date, DateOrder::DayFirst, &TimeZone::UTC).ok()?;
+        Some((TimeZone::UTC.to_datetime(timestamp).month(), number))
+    };
+    let fields = text.split_once([' ', '-', '/', '.']);
+    let Some((month, number)) = fields
+        .and_then(|(first, last)| parse_fields(first, last).or_else(|| parse_fields(last, first)))
+    else {
+        return Vec::new();
+    };
+    let is_day = (1..=31).contains(&number);
+    let is_year = !is_day || text.starts_with(char::is_alphabetic);
+    let keys = [
+        is_day.then(|| hash_month_and_day(month, number as i8)),
+        is_year.then(|| hash_year_and_month(number, month)),
+    ];
+    keys.into_iter().flatten().collect()
+}
+
 /// The only order in which `text` can be a numeric date.
 pub fn detect_date_order(text: &str) -> Option<DateOrder> {
     let mut fields = text.get(..text.len().min(8))?.splitn(3, ['/', '.', '-']);
@@ -196,6 +246,16 @@ pub fn list_time_readings(
             .or_else(|| parse_date(&expand_date(text)?))
             .unwrap_or_default();
         readings.dedup();
+        if let [_, _, b'-' | b'/', _, _, b'-' | b'/', _, _]
+        | [_, _, b'-' | b'/', _, _, b'-' | b'/', _, _, b' ', ..] = text.as_bytes()
+        {
+            let year_first_readings = parse_date(&format!("20{text}")).into_iter().flatten();
+            readings.extend(year_first_readings.map(|reading| TimeReading {
+                is_alternative: true,
+                needs_century: true,
+                ..reading
+            }));
+        }
     }
     readings
 }
@@ -228,6 +288,13 @@ fn list_clock_readings(text: &str) -> Option<Vec<TimeReading>> {
         let [hour, minute] = parse_fields('.')?.try_into().ok()?;
         return Some(vec![create_time(hour, minute, None, true)]);
     }
+    if tail.is_empty() && text.len() == 4 {
+        let number: i32 = text.parse().ok()?;
+        return Some(vec![create_time(number / 100, number % 100, None, true)]);
+    }
+    if let [b':', _, _, b'.' | b',', b'0'..=b'9', ..] = tail.as_bytes() {
+        return list_clock_readings(&format!("00:{text}"));
+    }
     tail.strip_prefix(':')?;
     Some(match parse_fields(':').as_deref() {
         Some(&[first, last]) => vec![
@@ -251,13 +318,16 @@ fn list_clock_readings(text: &str) -> Option<Vec<TimeReading>> {
     })
 }
 
-/// Gives a two-digit year a century, and replaces a local name of a month.
+/// Gives a two-digit year a century, removes a weekday, and replaces a local name of a month.
 fn expand_date(text: &str) -> Option<String> {
     fn split_field(text: &str) -> Option<(&str, &str)> {
         const SEPARATORS: [char; 5] = [' ', '-', '/', '.', ','];
         let (field, tail) = text.split_once(SEPARATORS)?;
         Some((field, tail.trim_start_matches(SEPARATORS)))
     }
+    let text = split_field(text)
+        .filter(|(field, _)| is_weekday(field))
+        .map_or(text, |(_, tail)| tail);
     let (day, tail) = split_field(text)?;
     let (month, tail) = split_field(tail)?;
     let (year, time) = tail.split_at(tail.bytes().take_while(u8::is_ascii_digit).count());

@@ -81,3 +81,36 @@ async fn edited_row_with_a_cleared_and_a_filled_cell_is_similar() -> Result<()> 
     assert_eq!(import_content(&cluster, 0, &edited_table, SKIP), 0);
     Ok(())
 }
+
+#[tokio::test]
+async fn ties_may_be_rounded_in_either_direction() -> Result<()> {
+    let cluster = TestCluster::start(4).await?;
+    for (masses, expected) in [
+        (["10.25", "10.34", "11.05", "11.15", "11.25", "11.34"], 6),
+        (["10.2", "10.3", "11.0", "11.1", "11.2", "11.3"], 0),
+    ] {
+        let rows = String::from_iter(masses.map(|mass| format!("Owl,{mass}\n")));
+        assert_eq!(
+            import_content(&cluster, 0, &format!("species,mass\n{rows}"), SKIP),
+            expected
+        );
+    }
+    Ok(())
+}
+
+#[tokio::test]
+#[should_panic(expected = "the observations are omitted")]
+async fn known_issue_one_observation_per_listed_site_counts_as_added_columns() {
+    let cluster = TestCluster::start(4).await.unwrap();
+    let create_table = |names, cells| {
+        let rows = (1..=5).map(|index| format!("Plot {index},51.{index},4.{index}{cells}\n"));
+        format!("site,lat,lon{names}\n{}", String::from_iter(rows))
+    };
+    import_content(&cluster, 0, &create_table("", ""), &[]);
+    let table = create_table(",date,species,count", ",2024-05-17,Owl,2");
+    assert_eq!(
+        import_content(&cluster, 0, &table, SKIP),
+        5,
+        "the observations are omitted"
+    );
+}
