@@ -14,7 +14,8 @@ I rejected a padded ping with a fallback to TCP. It does not show which side has
 
 **Test.** `test_peer_with_an_mtu_of_1200_receives_records` in `known_issues/test_reachability.py`.
 
-**Cost.** None on a path that carries 1,260 B.
+**Cost.** None on a path that carries 1,260 B. With an MTU of 1,200 B, the last of 100 records arrived after 8 and 10 s, against 0.1 s with
+1,280 B (real processes). That delay is not traced.
 
 **Open.** The fault remains if such a path also drops fragments, which a variant of that test shows, or if the sender runs macOS or 0.2.0.
 That needs a probe for each link, and fragmentation in the router.
