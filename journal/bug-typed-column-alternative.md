@@ -6,8 +6,8 @@
 
 **Cause.** The conversion was part of the search for a value.
 
-**Fix.** The column finds the first value that is not blank, and converts it afterward.
+**Fix.** The column finds the first value that is neither blank nor a placeholder such as `NA`, and converts it afterward.
 
 **Test.** `misfit_of_a_typed_column_is_null_despite_an_alternative`.
 
-**Cost.** `@latitude` is null for `{"decimalLatitude":"NA","lat":50}`.
+**Cost.** `@latitude` is null for `{"decimalLatitude":"50°N","lat":50}`.

@@ -7,6 +7,7 @@ use serde_json::value::RawValue;
 
 use crate::decimal::Decimal;
 use crate::field::{Field, LATITUDE_ALIAS, LONGITUDE_ALIAS};
+use crate::inference::is_placeholder;
 use crate::{Members, QueryError, encode_object, get_cell_text, parse_finite_number};
 
 /// The most columns that can be chosen.
@@ -90,7 +91,10 @@ impl Column {
     fn project_value<'a>(&self, members: &Members<'a>) -> Option<ProjectedValue<'a>> {
         let (value, text) = self.field.find_value(members, &|value| {
             let text = get_cell_text(value);
-            (!text.trim().is_empty()).then_some((value, text))
+            let is_missing = text.trim().is_empty()
+                || (self.declared_type.is_some_and(|it| it != ColumnType::Text)
+                    && is_placeholder(&text));
+            (!is_missing).then_some((value, text))
         })?;
         match self.declared_type {
             Some(column_type) => column_type.parse_cell(text).map(ProjectedValue::Converted),

@@ -10,6 +10,12 @@ use crate::{ColumnType, get_cell_text, parse_finite_number};
 /// In a column of numbers or booleans, these stand for a missing value.
 const PLACEHOLDERS: [&str; 4] = ["na", "n/a", "nan", "null"];
 
+pub(crate) fn is_placeholder(text: &str) -> bool {
+    PLACEHOLDERS
+        .iter()
+        .any(|word| text.trim().eq_ignore_ascii_case(word))
+}
+
 /// The kinds of value that a column has had.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct TypeInference {
@@ -68,7 +74,7 @@ impl TypeInference {
         // Digits in several groups are as often a code as a number.
         let has_groups = || text.matches([',', '.']).count() > 1 || text.contains([' ', '\'', '’']);
         let flag = match text.trim_start_matches(SIGNS).split_once(',') {
-            _ if PLACEHOLDERS.into_iter().any(is_word) => &mut self.has_placeholder,
+            _ if is_placeholder(text) => &mut self.has_placeholder,
             _ if is_word("true") || is_word("false") => &mut self.has_boolean,
             _ if may_be_code && is_code(text) => &mut self.has_text,
             _ if is_integer && parse_quantity(text).is_some() => &mut self.has_integer,
