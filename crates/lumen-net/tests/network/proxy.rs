@@ -44,6 +44,7 @@ pub async fn run_through_proxy<Output>(
         request_bytes(peer, &observer, [0; 3]).await.unwrap();
         wait_until(async || peer.transport().get_reachability() == Reachability::Public).await;
     }
+    let client_address = client.transport().get_local_address().socket_addresses[0];
     let byte_count = Cell::new(0);
     let requesting = async {
         let output = request(&client, &address).await;
@@ -51,7 +52,7 @@ pub async fn run_through_proxy<Output>(
         output
     };
     let output = tokio::select! {
-        () = forward_packets(&socket, server_address, select_delay, &byte_count) => unreachable!(),
+        () = forward_packets(&socket, [client_address, server_address], select_delay, &byte_count) => unreachable!(),
         output = requesting => output,
     };
     tokio::join!(client.close(), server.close());
@@ -60,11 +61,10 @@ pub async fn run_through_proxy<Output>(
 
 async fn forward_packets(
     socket: &UdpSocket,
-    server_address: SocketAddr,
+    [client_address, server_address]: [SocketAddr; 2],
     mut select_delay: impl FnMut(Sender) -> Option<Duration>,
     byte_count: &Cell<u64>,
 ) {
-    let mut client_address = server_address;
     // In order of delivery time.
     let mut queue = VecDeque::<(Instant, Vec<u8>, SocketAddr)>::new();
     loop {
@@ -78,13 +78,15 @@ async fn forward_packets(
             }
             result = socket.recv_buf_from(&mut packet) => {
                 let (length, source) = result.unwrap();
-                byte_count.set(byte_count.get() + length as u64);
                 let (sender, destination) = if source == server_address {
                     (Sender::Server, client_address)
-                } else {
-                    client_address = source;
+                } else if source == client_address {
                     (Sender::Client, server_address)
+                } else {
+                    // Another test still sends to an earlier socket with this port.
+                    continue;
                 };
+                byte_count.set(byte_count.get() + length as u64);
                 if let Some(delay) = select_delay(sender) {
                     // Each direction stays in order.
                     let previous = queue.iter().rfind(|entry| entry.2 == destination);
