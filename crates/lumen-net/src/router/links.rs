@@ -71,6 +71,7 @@ struct LinkState {
     /// The sender of the latest authenticated packet.
     peer_id: PeerId,
     is_validated: bool,
+    has_received_packet: bool,
     /// The bytes that may be sent before validation.
     allowance_bytes: i64,
     next_challenge_at: Instant,
@@ -125,6 +126,10 @@ impl Links {
         (self.states.get(&link)).is_some_and(|state| state.is_validated)
     }
 
+    pub fn has_received_packet(&self, link: Link) -> bool {
+        (self.states.get(&link)).is_some_and(|state| state.has_received_packet)
+    }
+
     /// The validated links, the most recently active first.
     pub fn iter_validated(&self) -> impl Iterator<Item = (Link, PeerId)> {
         (self.states.iter())
@@ -137,6 +142,7 @@ impl Links {
             peer_id,
             // Anyone can replay a packet over a new incoming connection.
             is_validated: matches!(link, Link::TcpOutgoing(_)),
+            has_received_packet: false,
             allowance_bytes: 0,
             next_challenge_at: now,
         };
@@ -150,6 +156,7 @@ impl Links {
         if state.peer_id != peer_id {
             *state = create_state();
         }
+        state.has_received_packet |= byte_count > 0;
         state.allowance_bytes += (AMPLIFICATION_FACTOR * byte_count) as i64;
     }
 

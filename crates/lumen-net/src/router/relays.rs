@@ -85,6 +85,18 @@ impl Relays {
         }
     }
 
+    pub fn is_configured_address(&self, address: SocketAddr) -> bool {
+        self.relays
+            .iter()
+            .filter(|relay| relay.is_configured)
+            .any(|relay| {
+                relay.socket_addresses.contains(&address)
+                    || relay
+                        .introducer
+                        .is_some_and(|own| own.socket_address == address)
+            })
+    }
+
     pub fn is_empty(&self) -> bool {
         self.relays.is_empty()
     }

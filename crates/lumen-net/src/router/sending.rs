@@ -1,9 +1,12 @@
 //! Seals frames, and wraps packets for their route.
 
+use std::net::IpAddr;
+
 use lumen_core::PeerId;
 use tokio::time::Instant;
 
 use super::forwarding::compute_forward_proof;
+use super::links::is_local_address;
 use super::packet::{FORWARDED_OVERHEAD_BYTES, Frame, Header, MAX_FRAMES_BYTES, encode_forward};
 use super::{CipherContext, Link, Nonce, Route, Router, Transmit, Trust, WIRE_VERSION};
 
@@ -98,7 +101,22 @@ impl Router {
         Some(Transmit { link, packet })
     }
 
+    /// In a network on the internet, no member may direct packets to this machine's own services.
+    fn is_forbidden_destination(&self, link: Link) -> bool {
+        let is_host_address = match link.remote_address().ip().to_canonical() {
+            IpAddr::V4(ip) if ip.is_link_local() => true,
+            ip => ip.is_loopback() || ip.is_unspecified() || ip.is_multicast(),
+        };
+        is_host_address
+            && (self.measurement.get_observed_address()).is_some_and(|own| !is_local_address(own))
+            && !self.links.has_received_packet(link)
+            && !self.relays.is_configured_address(link.remote_address())
+    }
+
     pub(super) fn queue_transmit(&mut self, transmit: Transmit) {
+        if self.is_forbidden_destination(transmit.link) {
+            return;
+        }
         self.caused_bytes += transmit.packet.len() as u64;
         self.transmits.push_back(transmit);
     }

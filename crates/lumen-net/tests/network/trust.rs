@@ -237,3 +237,30 @@ fn copies_of_one_process_seal_different_payloads_with_different_nonces() {
     });
     assert_ne!(first, second);
 }
+
+/// Whether a peer on the internet queues a packet for a member that advertises `address`.
+fn is_contacted(address: &str) -> bool {
+    let now = Instant::now();
+    let [mut peer, mut observer, member] = create_members(now);
+    assert!(observer.send_request(now, &mut peer));
+    let address = PeerAddress::new(member.address.peer_id, vec![address.parse().unwrap()]);
+    peer.router.send_request(now, &address, 0, b"request");
+    peer.router.poll_transmit().is_some()
+}
+
+#[test]
+fn member_cannot_direct_requests_to_the_own_machine() {
+    assert!(is_contacted("198.18.0.3:4711"));
+    for address in ["127.0.0.1:22", "0.0.0.0:22", "169.254.0.1:80"] {
+        assert!(!is_contacted(address), "{address}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the address in the LAN is contacted")]
+fn known_issue_member_can_direct_requests_to_the_own_lan() {
+    assert!(
+        !is_contacted("192.168.1.1:80"),
+        "the address in the LAN is contacted"
+    );
+}
