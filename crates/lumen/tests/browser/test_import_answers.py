@@ -135,7 +135,8 @@ def test_options_of_a_continued_import_need_its_file(page, quorum, tmp_path, con
     path = write_file(tmp_path / "rows.csv", PRIVATE_ROWS)
     run_lumen(quorum[0], "import", path, "--private-columns=include")
     [entry] = json.loads(run_lumen(quorum[0], "imports", "--json"))["imports"]
-    open_page(page, quorum[0])
+    # The author of this peer has published none of the rows.
+    open_page(page, quorum[1])
     expect(page.get_by_label("Private columns")).to_be_visible()
     page.locator("#import-form").evaluate(
         "(form, detail) => form.dispatchEvent(new CustomEvent('continue-import', { detail }))",
