@@ -163,7 +163,11 @@ impl Peer {
         slice::start_tasks(&slice);
         replication::start_tasks(&replication);
         writes::start_tasks(&writes);
-        executor.spawn_detached(writes::run_refetch_loop(reads.clone(), ingest.clone()));
+        executor.spawn_detached(writes::run_refetch_loop(
+            reads.clone(),
+            ingest.clone(),
+            writes.losses.clone(),
+        ));
         executor.spawn_detached(store_maintenance::run_maintenance_loop(services.clone()));
         executor.spawn_detached(store_maintenance::run_scrub_loop(slice.clone()));
         executor.spawn_detached(server::serve_streams(Arc::new(Server {
@@ -333,7 +337,9 @@ impl Peer {
     /// Withdraws the whole slice and waits up to `timeout` until every write is saved and 4 other
     /// machines have confirmed every record. If that does not finish, the peer takes its slice again.
     pub async fn leave_network(&self, timeout: Duration) -> LeaveProgress {
-        self.repair.leave_network(timeout).await
+        let count_lost_writes =
+            || (self.writes.losses).get_reported_count(&self.services.store.get_statistics());
+        self.repair.leave_network(timeout, count_lost_writes).await
     }
 
     /// Tells the neighbors, closes the network and writes an index snapshot. Skipping this call

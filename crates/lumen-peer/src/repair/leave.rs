@@ -25,6 +25,8 @@ pub struct LeaveProgress {
     pub is_slice_retained: bool,
     /// The bytes of the log that return read errors, and may hold records that the counts omit.
     pub unreadable_bytes: u64,
+    /// The pending writes that damage has destroyed, and that have neither returned nor been dismissed.
+    pub lost_write_count: u64,
 }
 
 /// Shared by the running calls of [`Repair::leave_network`]. The last one restores the slice unless
@@ -77,7 +79,12 @@ impl Drop for Departure {
 
 impl Repair {
     /// Waits up to `timeout` until the progress is zero. Otherwise the peer takes its slice again.
-    pub async fn leave_network(&self, timeout: Duration) -> LeaveProgress {
+    /// Lost writes need the operator, so the call returns as soon as only they remain.
+    pub async fn leave_network(
+        &self,
+        timeout: Duration,
+        count_lost_writes: impl Fn() -> u64,
+    ) -> LeaveProgress {
         let started_at = Instant::now();
         let departure = self.start_departure();
         loop {
@@ -88,12 +95,15 @@ impl Repair {
             if (is_finished && !self.slice.is_announcing()) || has_timed_out {
                 // Only a measurement during which no client can append a record is final.
                 let mut has_left = self.has_left.write().await;
-                let progress = self.measure_progress(&departure).await;
+                let mut progress = self.measure_progress(&departure).await;
+                let is_handed_off = progress == LeaveProgress::default();
+                // Read last, so that it includes every write that has left the outbox unsaved.
+                progress.lost_write_count = count_lost_writes();
                 *has_left |= progress == LeaveProgress::default();
                 if *has_left {
                     departure.state.lock().is_finished = true;
                     return LeaveProgress::default();
-                } else if has_timed_out {
+                } else if has_timed_out || is_handed_off {
                     return progress;
                 }
             }
@@ -143,6 +153,7 @@ impl Repair {
                 .saturating_sub(handed_off_count),
             is_slice_retained: !is_withdrawn,
             unreadable_bytes: statistics.unreadable_bytes,
+            lost_write_count: 0,
         };
         if progress == LeaveProgress::default() {
             // The counts mislead if the store has lost a record that was handed off.

@@ -1,5 +1,6 @@
 //! Fetches the own records that damage has removed. Catch-up does that only within the slice.
 
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use lumen_core::{IdPrefix, VerifiedRecord};
 use lumen_store::{Store, StoreError};
 use tokio::time::{Instant, sleep};
 
+use super::WriteLosses;
 use crate::ingest::{Ingest, IngestSource};
 use crate::reads::{ListQuery, Reads, list_records};
 
@@ -16,8 +18,22 @@ const MIN_INTERVAL: Duration = Duration::from_secs(4);
 const MAX_INTERVAL: Duration = Duration::from_secs(128);
 const CONCURRENT_FETCH_COUNT: usize = 16;
 const RECORDS_PER_APPEND: usize = 256;
+/// Bounds the traffic for records that probably exist nowhere.
+const ABSENT_IDS_PER_PASS: usize = 16;
 
-pub(crate) async fn run_refetch_loop(reads: Arc<Reads>, ingest: Arc<Ingest>) {
+enum FetchResult {
+    Found(VerifiedRecord),
+    /// The holders' answers prove that the network lacks the record.
+    Absent,
+    Inconclusive,
+}
+
+pub(crate) async fn run_refetch_loop(
+    reads: Arc<Reads>,
+    ingest: Arc<Ingest>,
+    losses: Arc<WriteLosses>,
+) {
+    let mut absent_ids = VecDeque::new();
     let (mut previous_counts, mut interval, mut ended_at) = (None, MIN_INTERVAL, Instant::now());
     loop {
         sleep(MIN_INTERVAL).await;
@@ -31,7 +47,9 @@ pub(crate) async fn run_refetch_loop(reads: Arc<Reads>, ingest: Arc<Ingest>) {
             interval = MIN_INTERVAL;
         }
         if ended_at.elapsed() >= interval {
-            if let Err(error) = Box::pin(fetch_missing_records(&reads, &ingest)).await {
+            let ids = select_missing_ids(&losses, &mut absent_ids).await;
+            let pass = fetch_missing_records(&reads, &ingest, ids, &mut absent_ids);
+            if let Err(error) = Box::pin(pass).await {
                 tracing::warn!(%error, "damaged own records were fetched, but not stored");
             }
             (interval, ended_at) = ((2 * interval).min(MAX_INTERVAL), Instant::now());
@@ -39,21 +57,56 @@ pub(crate) async fn run_refetch_loop(reads: Arc<Reads>, ingest: Arc<Ingest>) {
     }
 }
 
-async fn fetch_missing_records(reads: &Reads, ingest: &Ingest) -> Result<(), StoreError> {
-    let ids = ingest.run_store_job(Store::list_missing_own_records).await;
+/// The IDs for one pass: the next few of `absent_ids`, and all other missing ones. Dismissed lost
+/// writes join `absent_ids` without a request.
+async fn select_missing_ids(
+    losses: &WriteLosses,
+    absent_ids: &mut VecDeque<IdPrefix>,
+) -> Vec<IdPrefix> {
+    let mut ids = BTreeSet::from_iter(losses.run_store_job(Store::list_missing_own_records).await);
+    absent_ids.retain(|id| ids.remove(id));
+    if losses.get_reported_count(&losses.store.get_statistics()) == 0 {
+        absent_ids.extend(ids.extract_if(.., |id| losses.store.is_write_lost(id)));
+    }
+    let retry_count = absent_ids.len().min(ABSENT_IDS_PER_PASS);
+    ids.extend(absent_ids.iter().take(retry_count));
+    absent_ids.rotate_left(retry_count);
+    Vec::from_iter(ids)
+}
+
+async fn fetch_missing_records(
+    reads: &Reads,
+    ingest: &Ingest,
+    ids: Vec<IdPrefix>,
+    absent_ids: &mut VecDeque<IdPrefix>,
+) -> Result<(), StoreError> {
+    let retried_ids = Vec::from_iter(absent_ids.iter().rev().take(ABSENT_IDS_PER_PASS).copied());
     for ids in ids.chunks(RECORDS_PER_APPEND) {
         let fetches = stream::iter(ids.to_vec()).map(|id| fetch_record(reads, id));
-        let records: Vec<_> = fetches.buffered(CONCURRENT_FETCH_COUNT).collect().await;
-        let records = records.into_iter().flatten().map(Ok).collect();
+        let results: Vec<_> = fetches.buffered(CONCURRENT_FETCH_COUNT).collect().await;
+        let mut records = Vec::new();
+        for (id, result) in ids.iter().zip(results) {
+            match result {
+                FetchResult::Found(record) => {
+                    // A holder has returned, and may have the other absent records too.
+                    if retried_ids.contains(id) {
+                        absent_ids.clear();
+                    }
+                    records.push(Ok(record));
+                }
+                FetchResult::Absent if !retried_ids.contains(id) => absent_ids.push_back(*id),
+                FetchResult::Absent | FetchResult::Inconclusive => {}
+            }
+        }
         ingest.accept_records(records, IngestSource::Client).await?;
     }
     Ok(())
 }
 
 /// Uses a listing, because a read needs the whole ID, of which the store keeps only the prefix.
-async fn fetch_record(reads: &Reads, id: IdPrefix) -> Option<VerifiedRecord> {
+async fn fetch_record(reads: &Reads, id: IdPrefix) -> FetchResult {
     if reads.store.contains_record(&id) {
-        return None;
+        return FetchResult::Inconclusive;
     }
     let query = ListQuery {
         since: None,
@@ -65,8 +118,14 @@ async fn fetch_record(reads: &Reads, id: IdPrefix) -> Option<VerifiedRecord> {
         last_address: id.address(),
         max_record_count: 1,
     };
-    let mut page = list_records(reads, query).await.ok()?;
-    page.records
-        .pop()
-        .filter(|record| record.id().prefix() == id)
+    let Ok(mut page) = list_records(reads, query).await else {
+        return FetchResult::Inconclusive;
+    };
+    match page.records.pop() {
+        Some(record) if record.id().prefix() == id => FetchResult::Found(record),
+        _ if page.uncovered_ranges.is_empty() && page.next_cursor != Some(id) => {
+            FetchResult::Absent
+        }
+        _ => FetchResult::Inconclusive,
+    }
 }

@@ -201,6 +201,7 @@ pub(super) async fn leave_network(
             has_left,
             pending_write_count: progress.pending_write_count,
             pending_handoff_count: progress.pending_handoff_count,
+            lost_write_count: progress.lost_write_count,
         }
     });
     let result = task

@@ -314,4 +314,7 @@ pub struct LeaveResult {
     pub pending_write_count: u64,
     /// The replicas that too few other holders have confirmed.
     pub pending_handoff_count: u64,
+    /// The pending writes that damage has destroyed. They prevent the departure until they are dismissed.
+    #[serde(default)]
+    pub lost_write_count: u64,
 }

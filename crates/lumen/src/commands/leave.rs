@@ -47,9 +47,17 @@ fn format_result(result: &LeaveResult) -> String {
                 deleting the data directory."
             .into();
     }
+    if result.lost_write_count > 0 {
+        return format!(
+            "The peer keeps running: damage on disk destroyed writes before they were saved (lost \
+             writes: {}). Follow the remedy in `lumen status`, and try again.",
+            result.lost_write_count
+        );
+    }
     if result.pending_write_count == 0 && result.pending_handoff_count == 0 {
         return "The peer keeps running: its store is partly unreadable, or is empty and may have \
-                lost records. `lumen status` shows the cause."
+                lost records. `lumen status` shows the cause. If a read error lasts, stop the peer \
+                and replace the log file with a copy made by `ddrescue`."
             .into();
     }
     format!(
