@@ -36,6 +36,8 @@ pub(crate) struct Recovery {
     pub snapshot_bytes: u64,
     /// Whether the snapshot has an earlier version, so that its migration is repeated until it is replaced.
     pub is_migrated: bool,
+    /// Whether replay kept records despite their tombstones. Only a snapshot makes that durable.
+    pub has_ignored_tombstones: bool,
 }
 
 /// The end of a replayed file.
@@ -51,6 +53,7 @@ struct Tail {
     first_gap_offset: Option<u64>,
     /// The gaps of the whole file in which a read failed. They are neither torn writes nor damage.
     unreadable_gaps: Vec<Range<u64>>,
+    has_ignored_tombstones: bool,
 }
 
 /// Returns the records that a store would hold after a replay of all its log files, in log order.
@@ -60,7 +63,7 @@ pub fn read_stored_records(file_system: Arc<dyn FileSystem>) -> Result<Vec<Recor
     let mut catalog = Catalog::default();
     for file_number in log_files.list_file_numbers()? {
         let file_length = log_files.open_file(file_number)?.get_length()?;
-        replay_file(&log_files, &mut catalog, file_number, file_length)?;
+        replay_file(&log_files, &mut catalog, file_number, file_length, false)?;
     }
     catalog.index_staged_records();
     let ids = catalog
@@ -80,12 +83,27 @@ pub fn read_stored_records(file_system: Arc<dyn FileSystem>) -> Result<Vec<Recor
 pub(crate) fn recover_store(log_files: &LogFiles) -> Result<Recovery, StoreError> {
     // Read first, so that it is a lower bound even for an inspection beside a running peer.
     let stored_end = LogEnd::read_file(&*log_files.file_system);
+    let last_file_number = match stored_end.total_length {
+        0 => u32::MAX,
+        _ => stored_end.file_number,
+    };
+    recover_log(log_files, stored_end, last_file_number)
+}
+
+/// Ignores the tombstones in the files after `last_file_number`. `log.end` names a file before it takes
+/// a tombstone, so a backup was copied over the predecessors of such a file.
+/// The restored `slice.state` then claims the deleted records.
+fn recover_log(
+    log_files: &LogFiles,
+    stored_end: LogEnd,
+    last_file_number: u32,
+) -> Result<Recovery, StoreError> {
     let file_numbers = log_files.list_file_numbers()?;
     let Snapshot {
         mut catalog,
         file_length: snapshot_bytes,
         lacks_author_tags,
-    } = load_snapshot(log_files, &file_numbers)?;
+    } = load_snapshot(log_files, &file_numbers, last_file_number)?;
     let replay_start = catalog.files.get_replay_start();
     let newest_file_number = (file_numbers.last()).map_or(replay_start, |last| {
         replay_start.max(*last).max(stored_end.file_number)
@@ -106,6 +124,7 @@ pub(crate) fn recover_store(log_files: &LogFiles) -> Result<Recovery, StoreError
 
     let mut truncated_files = Vec::new();
     let mut active_file = None;
+    let mut has_ignored_tombstones = false;
     // What remains of the bytes that `stored_end.total_length` counts.
     let mut remaining_length = 0;
     for &file_number in &file_numbers {
@@ -120,7 +139,15 @@ pub(crate) fn recover_store(log_files: &LogFiles) -> Result<Recovery, StoreError
         if file_length < catalog.files.get_length(file_number) {
             truncated_files.push((file_number, file_length));
         } else if file_number >= replay_start {
-            let tail = replay_file(log_files, &mut catalog, file_number, file_length)?;
+            let ignores_tombstones = file_number > last_file_number;
+            let tail = replay_file(
+                log_files,
+                &mut catalog,
+                file_number,
+                file_length,
+                ignores_tombstones,
+            )?;
+            has_ignored_tombstones |= tail.has_ignored_tombstones;
             valid_length = (tail.first_gap_offset)
                 .unwrap_or(u64::MAX)
                 .min(catalog.files.get_length(file_number));
@@ -139,6 +166,15 @@ pub(crate) fn recover_store(log_files: &LogFiles) -> Result<Recovery, StoreError
             Ordering::Equal => valid_length.min(stored_end.file_length),
             Ordering::Greater => 0,
         };
+    }
+    // Compaction replaces the snapshot before it removes `replay_start`, so both are from a backup
+    // without `log.end`.
+    if snapshot_bytes > 0
+        && replay_start < last_file_number
+        && file_numbers.contains(&replay_start)
+        && catalog.files.get(replay_start).is_none()
+    {
+        return recover_log(log_files, stored_end, replay_start);
     }
     catalog.index_staged_records();
     discard_lost_files(&mut catalog, &file_numbers, truncated_files);
@@ -161,7 +197,15 @@ pub(crate) fn recover_store(log_files: &LogFiles) -> Result<Recovery, StoreError
     let mut log_end = LogEndWriter::new(log_files.file_system.clone(), stored_end);
     // The writer is about to truncate the newest file, which can remove the trace of damage.
     if has_damage || !obsolete_numbers.is_empty() {
-        match log_end.sync_value(LogEnd::from_catalog(&catalog)) {
+        let value = match has_ignored_tombstones {
+            // A start before the next snapshot must ignore the same tombstones.
+            true => LogEnd {
+                has_unacknowledged_damage: has_damage,
+                ..stored_end
+            },
+            false => LogEnd::from_catalog(&catalog),
+        };
+        match log_end.sync_value(value) {
             // A peer on a full disk must start. Maintenance repeats the call.
             Err(StoreError::Full) => {}
             result => result?,
@@ -177,16 +221,27 @@ pub(crate) fn recover_store(log_files: &LogFiles) -> Result<Recovery, StoreError
         replay_start,
         snapshot_bytes,
         is_migrated: lacks_author_tags,
+        has_ignored_tombstones,
     })
 }
 
 /// Removes an unusable snapshot, and returns the default.
-fn load_snapshot(log_files: &LogFiles, file_numbers: &[u32]) -> io::Result<Snapshot> {
+fn load_snapshot(
+    log_files: &LogFiles,
+    file_numbers: &[u32],
+    last_file_number: u32,
+) -> io::Result<Snapshot> {
     let file_system = &*log_files.file_system;
     remove_file_if_present(file_system, &format_temporary_name(SNAPSHOT_NAME))?;
     let reason = match read_snapshot(file_system) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Default::default()),
         Err(error) => error.to_string(),
+        Ok(snapshot) if is_newer_than_log(log_files, &snapshot.catalog, last_file_number) => {
+            format!(
+                "the snapshot is newer than {}",
+                format_log_name(last_file_number)
+            )
+        }
         Ok(snapshot) => {
             let catalog = &snapshot.catalog;
             let is_unknown = |number: &&u32| {
@@ -206,12 +261,21 @@ fn load_snapshot(log_files: &LogFiles, file_numbers: &[u32]) -> io::Result<Snaps
     Ok(Default::default())
 }
 
+/// Whether `catalog` has files after `last_file_number`, and more of that file than exists.
+fn is_newer_than_log(log_files: &LogFiles, catalog: &Catalog, last_file_number: u32) -> bool {
+    catalog.files.get_replay_start() > last_file_number
+        && (log_files.open_file(last_file_number))
+            .and_then(|file| file.get_length())
+            .is_ok_and(|length| length < catalog.files.get_length(last_file_number))
+}
+
 /// Applies every valid frame after the length that `catalog` has for the file.
 fn replay_file(
     log_files: &LogFiles,
     catalog: &mut Catalog,
     file_number: u32,
     file_length: u64,
+    ignores_tombstones: bool,
 ) -> Result<Tail, StoreError> {
     let start_offset = catalog.files.get_length(file_number);
     catalog.files.set_length(file_number, start_offset);
@@ -221,6 +285,7 @@ fn replay_file(
         gap_bytes: 0,
         first_gap_offset: None,
         unreadable_gaps: Vec::new(),
+        has_ignored_tombstones: false,
     };
     let reader = LogReader::open(log_files, file_number, CacheMode::Cached);
     for item in reader.scan_range(start_offset..file_length) {
@@ -242,6 +307,19 @@ fn replay_file(
                 if is_file_required(log_files, catalog, file_number) =>
             {
                 catalog.files.mark_stale(file_number)
+            }
+            LogEntry::Control(ControlEntry::Tombstones { ref records, .. })
+                if ignores_tombstones =>
+            {
+                catalog.index_staged_records();
+                catalog.files.add_garbage(file_number, frame.length);
+                for (id, _) in records {
+                    // Compaction moves the record past the position that its tombstone names.
+                    if let Some(location) = catalog.get_location(id) {
+                        catalog.files.mark_stale(location.file_number());
+                        tail.has_ignored_tombstones = true;
+                    }
+                }
             }
             _ => catalog.apply_frame(file_number, &frame),
         }

@@ -163,10 +163,10 @@ impl Store {
             store.measure_disk_capacity();
             store.grant_own_allowance();
         }
-        if recovery.is_migrated
+        if (recovery.is_migrated || recovery.has_ignored_tombstones)
             && let Err(error) = store.write_snapshot()
         {
-            tracing::warn!(%error, "writing the migrated snapshot failed");
+            tracing::warn!(%error, "writing the snapshot after recovery failed");
         }
         Ok(store)
     }

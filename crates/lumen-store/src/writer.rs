@@ -32,7 +32,8 @@ pub(crate) struct ActiveFile {
     /// The frame at `length`. It is written after each fsync, to distinguish later damage from a
     /// torn write, and again as the start of the next batch, which makes it durable.
     trailer: ControlEntry,
-    has_sync_failed: bool,
+    /// Whether an fsync has failed, or a write for another reason than space, as in a bad sector.
+    has_failed: bool,
 }
 
 impl ActiveFile {
@@ -49,7 +50,7 @@ impl ActiveFile {
             file,
             length,
             trailer,
-            has_sync_failed: false,
+            has_failed: false,
         }
     }
 
@@ -70,7 +71,7 @@ impl ActiveFile {
     fn sync_data(&mut self) -> io::Result<()> {
         self.file
             .sync_data()
-            .inspect_err(|_| self.has_sync_failed = true)
+            .inspect_err(|_| self.has_failed = true)
     }
 
     /// Durably removes everything after the trailer.
@@ -124,6 +125,8 @@ pub(crate) struct LogWriter {
     /// The tombstones of one failed deletion, whose records have already left the index.
     deferred_tombstones: Vec<LogEntry>,
     log_end: LogEndWriter,
+    /// The file that may take tombstones, because this process has synced a `log.end` that names it.
+    tombstone_file_number: Option<u32>,
 }
 
 impl LogWriter {
@@ -135,6 +138,7 @@ impl LogWriter {
     ) -> io::Result<Self> {
         let mut writer = Self {
             log_end,
+            tombstone_file_number: None,
             file_system,
             log_file_bytes,
             active_file,
@@ -254,14 +258,16 @@ impl LogWriter {
 
     fn commit_to_one_file(
         &mut self,
-        entries: &mut impl Iterator<Item = LogEntry>,
+        entries: &mut std::vec::IntoIter<LogEntry>,
         unindexed: Option<&mut Vec<IndexEntry>>,
         catalog: &RwLock<Catalog>,
     ) -> io::Result<()> {
+        // A file with only a header and an empty commit must take an entry, however low the limit is.
+        let max_length = self.log_file_bytes.max(3 * MAX_TRAILER_BYTES + 1);
         let active_file = match self.active_file.take() {
             Some(file)
-                if !file.has_sync_failed
-                    && file.length + MAX_TRAILER_BYTES < self.log_file_bytes
+                if !file.has_failed
+                    && file.length + MAX_TRAILER_BYTES < max_length
                     && file.file.check_link().is_ok() =>
             {
                 file
@@ -273,18 +279,38 @@ impl LogWriter {
         };
         let active_file = self.active_file.insert(active_file);
         let file_number = active_file.file_number;
+        // Replay ignores the tombstones in files after the one that `log.end` names.
+        let is_tombstone =
+            |entry: &LogEntry| matches!(entry, LogEntry::Control(ControlEntry::Tombstones { .. }));
+        let mut empty_commit;
+        let mut entries = entries;
+        if self.tombstone_file_number != Some(file_number)
+            && entries.as_slice().iter().any(is_tombstone)
+        {
+            if active_file.length == 0 {
+                // `log.end` may name only a durable file. The caller passes `entries` again.
+                empty_commit = vec![LogEntry::Control(ControlEntry::Commit)].into_iter();
+                entries = &mut empty_commit;
+            } else {
+                let log_end = LogEnd::from_catalog(&catalog.read());
+                self.log_end.sync_value(log_end).map_err(io::Error::other)?;
+                self.tombstone_file_number = Some(file_number);
+            }
+        }
         let (mut frames, mut replicas) = (Vec::new(), Vec::new());
-        let length = active_file.write_batch(entries, self.log_file_bytes, |frame| {
+        let result = active_file.write_batch(entries, self.log_file_bytes, |frame| {
             if unindexed.is_some() && frame.entry.is_replica() {
                 replicas.extend(create_index_entry(file_number, &frame));
             } else {
                 frames.push(frame);
             }
-        })?;
+        });
+        let length =
+            result.inspect_err(|error| active_file.has_failed |= !is_space_error(error))?;
         if active_file.length == 0 {
             self.file_system
                 .sync_directory()
-                .inspect_err(|_| active_file.has_sync_failed = true)?;
+                .inspect_err(|_| active_file.has_failed = true)?;
         }
         active_file.length = length;
         active_file.trailer = ControlEntry::Commit;
@@ -294,9 +320,10 @@ impl LogWriter {
         let has_new_records =
             unindexed.is_some() && (!replicas.is_empty() || frames.iter().any(is_record));
         let log_end = LogEnd::from_catalog(&catalog.read()).extend_file(file_number, length);
+        let requires_sync = has_new_records || file_number != self.log_end.synced_value.file_number;
         // Without the fsync, a log that loses this commit would look like one that never had it.
         // After a failure the commit is still applied, because `log_end` may be durable.
-        let log_end_result = match has_new_records {
+        let log_end_result = match requires_sync {
             true => self.log_end.sync_value(log_end),
             false => Ok(()),
         };
@@ -318,7 +345,7 @@ impl LogWriter {
         }
         drop(catalog);
         // An earlier value remains a lower bound.
-        if !has_new_records {
+        if !requires_sync {
             let _ = self.log_end.write_value(log_end);
         }
         log_end_result.map_err(io::Error::other)

@@ -59,3 +59,52 @@ fn snapshot_of_another_log_is_rebuilt() {
         assert_eq!(store.get_statistics().pending_write_count, 20);
     }
 }
+
+/// Deletes every `deletion_step`th replica after a backup, with tombstones in a later log file.
+fn check_restore_after_deletion(omitted_name: Option<&str>, deletion_step: usize, compacts: bool) {
+    let (disk, records) = (SimulatedDisk::new(0), create_records(0..30, 100));
+    let store = open_store(&disk, LOG_FILE_BYTES);
+    store.append_records(&records, Origin::Replica).unwrap();
+    store.write_snapshot().unwrap();
+    let backup = disk.clone_image();
+    if let Some(name) = omitted_name {
+        backup.mount().remove_file(name).unwrap();
+    }
+    (store.append_records(&create_records(100..125, 100), Origin::Replica)).unwrap();
+    let ids = collect_ids(&records);
+    let deleted_ids = Vec::from_iter(ids.iter().copied().step_by(deletion_step));
+    store.delete_records(&deleted_ids).unwrap();
+    store.write_snapshot().unwrap();
+    if compacts {
+        finish_maintenance(&store, &disk, || {});
+    }
+    copy_files(&backup, &disk);
+    let open_and_check = || {
+        let store = open_store(&disk, LOG_FILE_BYTES);
+        let stored_ids = read_all_ids(&store);
+        let missing_count = ids.iter().filter(|id| !stored_ids.contains(id)).count();
+        assert_eq!(
+            missing_count, 0,
+            "step {deletion_step}, compacts: {compacts}"
+        );
+        store
+    };
+    (open_and_check().append_records(&create_records(200..201, 100), Origin::Replica)).unwrap();
+    finish_maintenance(&open_and_check(), &disk, || {});
+    disk.mount().remove_file(SNAPSHOT_NAME).unwrap();
+    open_and_check();
+}
+
+#[test]
+fn later_tombstones_do_not_delete_restored_records() {
+    for omitted_name in [None, Some(SNAPSHOT_NAME)] {
+        for (deletion_step, compacts) in [(1, false), (1, true), (10, false), (10, true)] {
+            check_restore_after_deletion(omitted_name, deletion_step, compacts);
+        }
+    }
+}
+
+#[test]
+fn later_tombstones_do_not_delete_a_compacted_file_of_a_backup_without_log_end() {
+    check_restore_after_deletion(Some("log.end"), 1, true);
+}
