@@ -1,13 +1,13 @@
 //! Counts the pending writes that damage has destroyed.
 //!
-//! The store knows their IDs, unless the damage hit the log after its latest snapshot while the peer
+//! The store knows their IDs, unless the damage also hit its snapshot or `pending.ids` while the peer
 //! was stopped. A state file therefore keeps the number of writes, and the next start compares it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::Problem;
-use lumen_store::{StateFiles, StoreError, StoreStatistics};
+use lumen_store::{StateFiles, Store, StoreError, StoreStatistics};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -17,6 +17,8 @@ use crate::services::{Services, deref_to_services};
 const STATE_FILE: &str = "writes";
 const FORMAT_VERSION: u16 = 1;
 const UPDATE_INTERVAL: Duration = Duration::from_secs(5);
+/// Stands for a loss of unknown size. It exceeds the pending rows of any import.
+const UNKNOWN_LOSS_COUNT: u64 = 1 << 32;
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 struct WriteCounts {
@@ -38,12 +40,12 @@ impl WriteCounts {
     /// How many of the unsaved writes may have vanished from a `store` that has just been opened.
     fn count_vanished_writes(self, store: &StoreStatistics) -> u64 {
         let current = Self::from_statistics(store);
-        let deficit =
-            (self.write_count.saturating_sub(current.write_count)).min(self.unsaved_count);
+        // `write_count` also falls if a saved record vanishes with its receipt.
+        let deficit = self.unsaved_count.saturating_sub(current.unsaved_count);
         match store.damaged_record_count {
-            0 => deficit,
-            // Later writes can hide the deficit.
-            _ => deficit.max(self.unsaved_count.saturating_sub(current.unsaved_count)),
+            0 => deficit.min(self.write_count.saturating_sub(current.write_count)),
+            // Later writes can hide the decrease of `write_count`.
+            _ => deficit,
         }
     }
 }
@@ -91,10 +93,12 @@ impl WriteLosses {
         let stored_state = match services.environment.run_state_file_job(read_file).await {
             Err(error @ StoreError::DamagedStateFile { .. }) => {
                 tracing::warn!(%error, "the number of earlier writes is unknown");
-                LossState::default()
+                None
             }
-            result => result?.unwrap_or_default(),
+            result => result?,
         };
+        let has_counts = stored_state.is_some();
+        let stored_state: LossState = stored_state.unwrap_or_default();
         let (mut state, statistics) = (stored_state, services.store.get_statistics());
         state.apply_returns(services.store.get_unidentified_return_count());
         let counts = WriteCounts::from_statistics(&statistics);
@@ -102,6 +106,19 @@ impl WriteLosses {
         state.unidentified_count += lost_count;
         state.unreported_count +=
             (state.counts.write_count).saturating_sub(counts.write_count + lost_count);
+        if !has_counts && statistics.damaged_record_count > 0 {
+            // No write is known to be lost, so none is reported. The total still changes, because
+            // the damage may have hit the rows of a pending import.
+            state.unidentified_count += UNKNOWN_LOSS_COUNT;
+            state.dismissed_counts.0 += UNKNOWN_LOSS_COUNT;
+        }
+        if !has_counts && statistics.pending_write_count > 0 {
+            let persist_ids = |store: &Store| {
+                let entries = store.list_pending_writes(None, usize::MAX);
+                store.persist_pending_ids(&Vec::from_iter(entries.iter().map(|entry| entry.id)));
+            };
+            services.run_store_job(persist_ids).await;
+        }
         // The state file may be absent, damaged or older than the pending writes.
         if state != stored_state || counts.unsaved_count > 0 {
             state.counts = counts;
@@ -207,7 +224,8 @@ pub(crate) fn describe_lost_writes(lost_write_count: u64) -> Option<Problem> {
     (lost_write_count > 0).then(|| {
         let message = format!(
             "Damage on disk destroyed writes before they were saved (lost writes: {lost_write_count}). \
-            Check the disk, and repeat the unfinished imports and the other writes that were pending. \
+            Check the disk, and restart the peer if a missing log file has returned. \
+            Otherwise repeat the unfinished imports and the other writes that were pending. \
             Then run `lumen status --dismiss-lost-writes`."
         );
         Problem::new("lost_writes", message)

@@ -20,6 +20,7 @@ pub(super) struct Inode {
     /// The sectors whose durable content may differ from `content`, by sector index.
     pub unsynced_sectors: BTreeMap<usize, UnsyncedSector>,
     pub unreadable_range: Range<usize>,
+    pub unwritable_range: Range<usize>,
 }
 
 #[derive(Clone)]

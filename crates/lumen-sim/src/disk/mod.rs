@@ -244,6 +244,11 @@ impl SimulatedDisk {
         self.0.lock().directory[name].lock().unreadable_range = range;
     }
 
+    /// Like [`SimulatedDisk::set_unreadable_range`], for writes.
+    pub fn set_unwritable_range(&self, name: &str, range: Range<usize>) {
+        self.0.lock().directory[name].lock().unwritable_range = range;
+    }
+
     /// Returns a copy-on-write copy of the files as a process reads them now, all of it durable.
     /// The copy has no capacity limit or scheduled fault.
     pub fn clone_image(&self) -> Self {

@@ -149,6 +149,10 @@ impl File for FileHandle {
             let length = state.rng.random_range(0..=data.len());
             let _ = self.write_within_capacity(state, &data[..length], offset);
         })?;
+        let range = self.inode.lock().unwritable_range.clone();
+        if range.start.max(offset as usize) < range.end.min(offset as usize + data.len()) {
+            return Err(io::Error::from_raw_os_error(EIO));
+        }
         self.write_within_capacity(&state, data, offset)
     }
 

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use lumen_core::VerifiedRecord;
+use lumen_core::{RecordId, VerifiedRecord};
+use lumen_peer::repair::LeaveProgress;
 use lumen_peer::writes::WriteStatus;
-use lumen_sim::{SimulatedPeer, run_simulation};
+use lumen_sim::{SimulatedPeer, Simulation, run_simulation};
 use tokio::time::sleep;
 
 use crate::own_records::{damage_record, get_write_status, write_pending_records};
@@ -109,5 +110,126 @@ fn unreadable_pending_write_does_not_delay_the_others() {
         author.peer().set_paused(false);
         sleep(Duration::from_secs(20)).await;
         assert_eq!(author.peer().get_status().pending_write_count, 1);
+    });
+}
+
+#[test]
+fn lost_writes_prevent_a_departure_until_they_are_dismissed() {
+    run_simulation(1, async |simulation| {
+        let author = &simulation.add_peers(6).await[5];
+        let records = simulation.create_records(5, 100);
+        write_pending_records(author, &records).await;
+        damage_record(author, &records[0]);
+        author.peer().set_paused(false);
+        let progress = author.peer().leave_network(Duration::from_mins(10)).await;
+        assert_ne!(progress, LeaveProgress::default());
+        assert_eq!(get_lost_count(author), 1);
+        author.peer().dismiss_lost_writes().await.unwrap();
+        let progress = author.peer().leave_network(Duration::from_mins(10)).await;
+        assert_eq!(progress, LeaveProgress::default());
+    });
+}
+
+#[test]
+fn lost_writes_cause_little_lasting_traffic() {
+    run_simulation(1, async |simulation| {
+        let author = &simulation.add_peers(6).await[5];
+        let measure_sent_bytes = async || {
+            let initial_bytes = author.peer().get_status().bytes_sent;
+            sleep(Duration::from_mins(10)).await;
+            author.peer().get_status().bytes_sent - initial_bytes
+        };
+        let max_bytes = measure_sent_bytes().await + 300_000;
+        write_pending_records(author, &simulation.create_records(2000, 100)).await;
+        author.shut_down().await;
+        author.disk().mount().remove_file(LOG_NAME).unwrap();
+        author.configure(|config| config.is_paused = false);
+        author.start().await;
+        sleep(Duration::from_mins(5)).await;
+        assert_eq!(get_lost_count(author), 2000);
+        let sent_bytes = measure_sent_bytes().await;
+        assert!(
+            sent_bytes < max_bytes,
+            "{sent_bytes} B before the dismissal"
+        );
+        author.peer().dismiss_lost_writes().await.unwrap();
+        author.start().await;
+        let sent_bytes = measure_sent_bytes().await;
+        assert!(sent_bytes < max_bytes, "{sent_bytes} B after a restart");
+    });
+}
+
+/// Destroys one save and its receipt after the snapshot, beside 3 intact pending writes.
+async fn restart_with_destroyed_save(simulation: &Simulation, author: &SimulatedPeer) -> RecordId {
+    let records = simulation.create_records(4, 100);
+    let start_offset = author.peer().store().get_log_bytes();
+    author.save_records(&records[..1]).await;
+    let end_offset = author.peer().store().get_log_bytes();
+    write_pending_records(author, &records[1..]).await;
+    author.kill();
+    (start_offset..end_offset).for_each(|offset| author.disk().flip_bits(LOG_NAME, offset, 1));
+    author.configure(|config| config.is_paused = false);
+    author.start().await;
+    sleep(Duration::from_mins(3)).await;
+    records[0].id()
+}
+
+#[test]
+fn destroyed_save_is_not_counted_as_a_lost_pending_write() {
+    run_simulation(1, async |simulation| {
+        let author = &simulation.add_peers(5).await[4];
+        restart_with_destroyed_save(&simulation, author).await;
+        assert_eq!(get_lost_count(author), 0);
+    });
+}
+
+#[test]
+#[should_panic(expected = "the author has forgotten its save")]
+fn known_issue_save_that_is_destroyed_with_its_receipt_before_a_snapshot_is_forgotten() {
+    run_simulation(1, async |simulation| {
+        let author = &simulation.add_peers(5).await[4];
+        let id = restart_with_destroyed_save(&simulation, author).await;
+        let status = get_write_status(author, id).await;
+        assert_eq!(
+            status,
+            Some(WriteStatus::Saved),
+            "the author has forgotten its save"
+        );
+    });
+}
+
+#[test]
+fn damage_before_the_first_state_file_changes_the_loss_total() {
+    run_simulation(1, async |simulation| {
+        let author = &simulation.add_peers(5).await[4];
+        let records = simulation.create_records(5, 100);
+        write_pending_records(author, &records).await;
+        author.kill();
+        for name in ["writes.state", "pending.ids", "log.end"] {
+            author.disk().mount().remove_file(name).unwrap();
+        }
+        (records[..2].iter()).for_each(|record| damage_record(author, record));
+        for _ in 0..2 {
+            author.start().await;
+            assert!(author.peer().get_write_loss_count() >= 2);
+        }
+    });
+}
+
+#[test]
+fn bad_sector_at_the_end_of_the_log_does_not_block_later_writes() {
+    run_simulation(1, async |simulation| {
+        let author = &simulation.add_peers(5).await[4];
+        let records = simulation.create_records(2, 100);
+        author.disk().set_unwritable_range(LOG_NAME, 0..4096);
+        let result = author
+            .peer()
+            .store()
+            .append_records(&records, lumen_store::Origin::Own);
+        assert!(result.is_err());
+        sleep(Duration::from_secs(30)).await;
+        author.save_records(&records).await;
+        author.start().await;
+        assert_eq!(author.peer().get_status().store.own_record_count, 2);
     });
 }
