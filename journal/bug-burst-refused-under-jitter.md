@@ -12,7 +12,3 @@ An idle author's measured rate of saves is the minimum, so it then admitted abou
 **Test.** `jitter_refuses_no_write_of_a_small_burst`.
 
 **Cost.** An overload is shed 100 ms later.
-
-**Still open.** A peer that moves from a fast link to a round trip of 1.1 s takes that for congestion, and refuses batches as `overloaded` (simulated), for about
-25 minutes (arithmetic) or until a restart: `known_issue_move_to_a_link_with_a_long_round_trip_counts_as_congestion`. A peer that starts on such a link refused none.
-No fix was tried, because a baseline that follows faster would also hide a long overload.

@@ -22,3 +22,4 @@ The export takes 1.4 to 4.5 s (5 runs). Under download limits of 10 and 50 kB/s,
 **Still open.** A peer that has had no fast response of 16 KiB since its start or its last failed trial waits for the slow holder, and only then asks it last.
 That took 6.3 s for one read; concurrent reads at that holder share its rate. The same holds on a link below 100 kB/s.
 `known_issue_holder_just_above_the_minimum_rate_is_not_hedged` shows it.
+One unmeasured trial while the peer receives under 8 kB/s in total failed like my first attempt: a read was `unavailable`, and a listing received 3.1 times its size.

@@ -33,6 +33,10 @@ pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
         let queuing_delay = membership.network.get_queuing_delay();
         let (heartbeat_ids, pushes, deselected_ids) = membership.update_state(|state| {
             let previous = &state.own.signed.record.address;
+            let get_ip = |address: &PeerAddress| Some(address.socket_addresses.first()?.ip());
+            if state.is_discovered && get_ip(previous) != get_ip(&address) {
+                membership.network.load().reset_round_trips();
+            }
             if previous.socket_addresses.first() != address.socket_addresses.first()
                 || (previous.introducers.iter()).any(|old| !address.introducers.contains(old))
             {

@@ -170,6 +170,10 @@ impl LoadController {
         (self.round_trips).add_sample(self.now, Some(peer_id), duration);
     }
 
+    pub fn reset_round_trips(&mut self) {
+        self.round_trips = QueuingDelayEstimator::new(self.now);
+    }
+
     pub fn add_service_time(&mut self, duration: Duration, byte_count: usize) {
         let excess = duration.saturating_sub(SERVICE_TIME_PER_BYTE * byte_count as u32);
         let sample = SERVICE_TIME_FACTOR * excess.min(MAX_SERVICE_TIME);

@@ -125,6 +125,11 @@ impl Load {
         self.lock_controller().add_round_trip(peer_id, duration);
     }
 
+    /// Forgets the usual round-trip time, after a move to another link.
+    pub fn reset_round_trips(&self) {
+        self.lock_controller().reset_round_trips();
+    }
+
     pub(crate) fn add_traffic(&self, service: Service, byte_count: usize) {
         self.lock_controller().add_traffic(service, byte_count);
     }

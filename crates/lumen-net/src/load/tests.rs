@@ -8,13 +8,17 @@ const MAX_WAIT: Duration = Duration::from_secs(6);
 /// An idle author whose round trips rose from 100 ms to `round_trip_time`, `seconds` ago.
 async fn create_delayed_load(round_trip_time: Duration, seconds: usize) -> Arc<Load> {
     let load = Arc::<Load>::default();
-    let later_times = std::iter::repeat_n(round_trip_time, seconds);
-    for time in [Duration::from_millis(100)].into_iter().chain(later_times) {
+    add_round_trips(&load, Duration::from_millis(100), 1).await;
+    add_round_trips(&load, round_trip_time, seconds).await;
+    load
+}
+
+async fn add_round_trips(load: &Load, time: Duration, seconds: usize) {
+    for _ in 0..seconds {
         (0..3).for_each(|number| load.add_round_trip(PeerId([number; 32]), time));
         load.add_traffic(Service::Write, 100);
         sleep(Duration::from_secs(1)).await;
     }
-    load
 }
 
 #[tokio::test(start_paused = true)]
@@ -31,9 +35,9 @@ async fn jitter_refuses_no_write_of_a_small_burst() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "an idle author refuses a batch")]
-async fn known_issue_move_to_a_link_with_a_long_round_trip_counts_as_congestion() {
-    let load = create_delayed_load(Duration::from_millis(1100), 300).await;
-    let admission = load.admit_request(1000, MAX_WAIT, || 0).await;
-    assert!(admission.is_ok(), "an idle author refuses a batch");
+async fn batch_is_admitted_after_a_move_to_a_link_with_a_long_round_trip() {
+    let load = create_delayed_load(Duration::ZERO, 0).await;
+    load.reset_round_trips();
+    add_round_trips(&load, Duration::from_millis(1100), 300).await;
+    assert!(load.admit_request(1000, MAX_WAIT, || 0).await.is_ok());
 }

@@ -209,3 +209,26 @@ fn ticket_of_a_peer_that_has_not_joined_keeps_its_public_contact() {
         }
     });
 }
+
+#[test]
+fn move_to_a_link_with_a_long_round_trip_is_no_overload() {
+    run_test(async |simulation| {
+        let ring = create_home_ring(&simulation, 20).await;
+        let peer = ring.peers.iter().find(|peer| is_public(peer)).unwrap();
+        let profile = lumen_sim::LinkProfile {
+            latency: Duration::from_millis(550),
+            ..Default::default()
+        };
+        simulation
+            .network()
+            .set_link_profile(peer.setup.machine, profile);
+        peer.process
+            .change_address(simulation.network().allocate_address());
+        sleep_seconds(120).await;
+        let delay = peer.network.get_queuing_delay();
+        assert!(
+            delay < Duration::from_millis(750),
+            "the queuing delay is {delay:?}"
+        );
+    });
+}
