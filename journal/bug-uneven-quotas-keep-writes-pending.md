@@ -11,4 +11,7 @@ their addresses, so they cannot withdraw any.
 still had 19 of 20 members save a write within 1 s in the tenth minute; that miss was not traced. The second was tested only in the simulator.
 A full fix needs slices that can lie away from their peer's position, which changes how holders are found. It was not built.
 
+This is also why `members_save_writes_after_one_author_has_filled_the_network` depends on timing. It failed on 2 of 16 seeds. In both, a holder of the pending
+write had a slice of three quarters of the ring that it could not withdraw, and the members' writes had used up its headroom.
+
 **Test.** `test_writes_are_saved_while_the_network_has_room`, expected to fail.
