@@ -273,4 +273,14 @@ mod tests {
         assert!((44..=56).contains(&count_pings(RING_LENGTH)));
         assert!(count_pings(RING_LENGTH / 600) <= 9);
     }
+
+    #[test]
+    #[should_panic(expected = "the only contact is not probed for over 10 minutes")]
+    fn known_issue_large_ring_finds_another_through_one_contact_late() {
+        let times = &record_ping_times(1, RING_LENGTH / 600)[&PeerId([0; 32])];
+        assert!(
+            times.windows(2).all(|pair| pair[1] - pair[0] <= 600),
+            "the only contact is not probed for over 10 minutes"
+        );
+    }
 }
