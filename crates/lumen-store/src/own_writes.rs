@@ -39,6 +39,9 @@ impl Store {
             return Ok(());
         }
         self.mark_saved(&[(ids.clone(), Vec::new())], REVOCATION_TIME)?;
+        for id in &ids {
+            self.pending_ids.lock().written_ids.remove(id);
+        }
         self.persist_pending_ids(&ids);
         Ok(())
     }

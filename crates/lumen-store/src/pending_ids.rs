@@ -4,6 +4,7 @@
 //! destroyed write and repeats a destroyed revocation. An entry is: ID prefix, file number (u32) and
 //! offset (u64) of the log's end when the write was pending, CRC-32 (u32). Integers are little-endian.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use bytes::{Buf, BufMut};
@@ -30,6 +31,8 @@ struct Entry {
 #[derive(Default)]
 pub(crate) struct PendingIds {
     entries: Vec<Entry>,
+    /// The IDs for which this process has written one of `entries` since their last revocation.
+    pub written_ids: BTreeSet<IdPrefix>,
     /// The ends of the log and of the snapshot at the latest search for obsolete entries.
     pruned_at: Option<(LogPosition, LogPosition)>,
 }
@@ -93,7 +96,7 @@ impl PendingIds {
         };
         Self {
             entries: entries.into_iter().map(limit_position).collect(),
-            pruned_at: None,
+            ..Self::default()
         }
     }
 }
@@ -103,7 +106,7 @@ impl Store {
     /// write is reported as pending. A failure is only logged, because the write itself is durable.
     pub fn persist_pending_ids(&self, ids: &[IdPrefix]) {
         let mut pending_ids = self.pending_ids.lock();
-        let entries = {
+        let mut entries = {
             // The writer's lock excludes a partly applied commit.
             let _writer = self.writer.lock();
             let catalog = self.catalog.read();
@@ -114,6 +117,8 @@ impl Store {
         if entries.is_empty() {
             return;
         }
+        // A repeated submission still syncs, because the first one's fsync may be running.
+        entries.retain(|entry| !pending_ids.written_ids.contains(&entry.id));
         let file_system = &*self.log_files.file_system;
         let result = self.retry_with_reserve(|| {
             let file = open_or_create_file(file_system, PENDING_IDS_NAME)?;
@@ -124,7 +129,10 @@ impl Store {
             file.write_all_at(&encode_entries(&entries), offset)?;
             Ok(file)
         });
-        pending_ids.entries.extend(entries);
+        if result.is_ok() {
+            (pending_ids.written_ids).extend(entries.iter().map(|entry| entry.id));
+            pending_ids.entries.extend(entries);
+        }
         // Concurrent requests do not wait for each other's fsync.
         drop(pending_ids);
         if let Err(error) = result.and_then(|file| Ok(file.sync_data()?)) {
@@ -154,6 +162,8 @@ impl Store {
                     file.write_all_at(&encode_entries(&entries), 0)
                 })?;
             }
+            let ids = BTreeSet::from_iter(entries.iter().map(|entry| entry.id));
+            pending_ids.written_ids.retain(|id| ids.contains(id));
             pending_ids.entries = entries;
         }
         pending_ids.pruned_at = positions;

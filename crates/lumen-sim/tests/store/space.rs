@@ -365,3 +365,20 @@ fn garbage_is_compacted_when_bulk_room_runs_out_without_a_failed_append() {
     finish_maintenance(&store, &disk, || {});
     assert!(store.get_bulk_room_bytes() > 100 * ids.len() as u64);
 }
+
+#[test]
+fn resubmitted_pending_writes_take_no_further_space() {
+    let (disk, store) = create_store_with_quota();
+    let records = create_records(0..10, 20);
+    store.append_records(&records, Origin::Own).unwrap();
+    let ids = Vec::from_iter(records.iter().map(|record| record.id().prefix()));
+    let lengths = [(); 2].map(|()| {
+        store.persist_pending_ids(&ids);
+        disk.mount()
+            .open_file("pending.ids")
+            .unwrap()
+            .get_length()
+            .unwrap()
+    });
+    assert_eq!(lengths[0], lengths[1]);
+}
