@@ -381,7 +381,14 @@ impl Comparison<'_> {
                     scan.add_records(page.last_id, page.records);
                 }
                 Some(Err(mismatch)) => {
-                    differing_ids.extend(matches!(source, Source::Holder(_)).then_some(peer_id));
+                    // A smaller set is usually that of a holder which is catching up.
+                    let known_ids = query.scope.select_ids(query.known_ids);
+                    let known_count = known_ids.partition_point(|id| *id <= mismatch.last_id);
+                    if matches!(source, Source::Holder(_))
+                        && mismatch.candidate_count >= known_count
+                    {
+                        differing_ids.push(peer_id);
+                    }
                     mismatches.push((peer_id, source, mismatch));
                     mismatches.sort_by_key(|(_, source, mismatch)| {
                         (matches!(source, Source::OwnStore), mismatch.candidate_count)

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 /// The time in which holders converge.
-pub(super) const LIFETIME: Duration = Duration::from_secs(600);
+const LIFETIME: Duration = Duration::from_secs(600);
 
 /// The peers that were inserted in the last 10 minutes.
 #[derive(Default)]

@@ -1,12 +1,14 @@
 //! The holders that differed from a listing's records in a range, and never delivered the difference.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use lumen_core::{AddressRange, PeerId, RingMap};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::recent_peers::LIFETIME;
+/// Exceeds the time for which an export retries an uncovered range.
+const LIFETIME: Duration = Duration::from_secs(90);
 
 /// When each holder last left a mismatch unresolved at each address.
 #[derive(Default)]
@@ -23,7 +25,7 @@ impl UnresolvedMismatches {
         (self.0.lock().entry(peer_id)).and_modify(|times| times.remove(range));
     }
 
-    /// The holders with a mismatch in `range` from the last 10 minutes.
+    /// The holders with a mismatch in `range` within the [`LIFETIME`].
     pub fn list_peer_ids(&self, range: AddressRange) -> Vec<PeerId> {
         let times = self.0.lock();
         let recent = (times.iter()).filter(|(_, times)| has_recent_time(times, range));

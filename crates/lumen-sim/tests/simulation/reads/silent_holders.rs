@@ -60,6 +60,23 @@ fn repeated_listing_requires_a_holder_that_reported_records() {
     });
 }
 
+#[test]
+fn departed_holder_that_lacked_records_leaves_no_range_uncovered() {
+    run_simulation(1, async |simulation| {
+        let peers = simulation.add_peers(6).await;
+        let records = simulation.create_records(200, 100);
+        append_records(&peers[..1], &records[..100]);
+        append_records(&peers[1..], &records[1..]);
+        stall_disks(&peers[..1]);
+        assert_ne!(list_all_pages(&peers[5], UNFILTERED_QUERY).await.1, []);
+        peers[0].kill();
+        append_records(&peers[1..], &records[..1]);
+        sleep(Duration::from_secs(30)).await;
+        let (ids, uncovered_ranges) = list_all_pages(&peers[5], UNFILTERED_QUERY).await;
+        assert_eq!((ids.len(), uncovered_ranges), (200, Vec::new()));
+    });
+}
+
 /// Two holders return with an old record that no other has, and are silent before their first round.
 #[test]
 fn two_silent_holders_are_required_after_the_third_replica_is_lost() {
