@@ -19,7 +19,7 @@ I rejected a table of contacted IP addresses. In a small network every peer is i
 **Tests.** The first four of `nat/limited_reachability.rs` in `lumen-net`.
 
 **Cost** (arithmetic). A peer with a forwarded port and no `--public-ip` becomes public 0.4 s and one TCP handshake later, and receives one TCP
-connection per 10 minutes. It counts as behind NAT if only UDP is forwarded, if its NAT is a full cone, or while all its observers run 0.2.0.
+connection per 10 minutes. While it has an introducer, it counts as behind NAT if only UDP is forwarded, if its NAT is a full cone, or while all its observers run 0.2.0.
 
 **Open.** A firewall that filters by IP address without translating still passes for public. So does an address-restricted NAT while the peer has
-no introducer and knows no relay.
+no introducer.

@@ -25,6 +25,8 @@ const DELAY_FACTOR: u32 = 4;
 const MAX_ANSWER_DELAY: Duration = Duration::from_secs(2);
 /// A failed introducer without a replacement stays advertised for this long.
 const REMOVAL_TIMEOUT: Duration = Duration::from_secs(30);
+/// A peer that may be public searches this long for the replacement of a failed introducer.
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Maintenance runs at least this often. If it is this late, the process was stopped, and may be on
 /// another network now.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
@@ -323,6 +325,10 @@ impl Router {
             self.introducers
                 .registrations
                 .retain(|entry| match entry.is_accepted {
+                    // Without introducers, this peer counts as public and can replace them.
+                    true if self.measurement.has_udp_dial_back() && public_address.is_none() => {
+                        !entry.is_silent_for(now, entry.get_failure_timeout() + REPLACEMENT_TIMEOUT)
+                    }
                     true => !entry.is_silent_for(now, REMOVAL_TIMEOUT),
                     false => !entry.is_silent_for(now, FAILURE_TIMEOUT),
                 });

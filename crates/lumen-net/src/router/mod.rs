@@ -202,11 +202,10 @@ impl Router {
             _ if self.links.is_udp_blocked() => Reachability::TcpOnly,
             Some(true) if self.has_required_introducer() => Reachability::BehindNat,
             Some(true) => Reachability::Public,
-            // The port may be forwarded only for UDP, and the network may have no other public peer.
+            // The port may be forwarded only for UDP, or the observers may lack the TCP dial-back.
+            // Then this peer may be the network's only possible introducer.
             Some(false)
-                if self.measurement.has_udp_dial_back()
-                    && self.relays.is_empty()
-                    && !self.has_required_introducer() =>
+                if self.measurement.has_udp_dial_back() && !self.has_required_introducer() =>
             {
                 Reachability::Public
             }

@@ -97,10 +97,6 @@ impl Relays {
             })
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.relays.is_empty()
-    }
-
     fn find_relay(&self, peer_id: PeerId) -> Option<&Relay> {
         (self.relays.iter())
             .find(|relay| relay.introducer.is_some_and(|own| own.peer_id == peer_id))

@@ -121,3 +121,23 @@ async fn peer_without_udp_reaches_a_peer_whose_introducers_lack_tcp() {
         assert_mutual_contact(&mut fixture, &peer, kind, &introducers).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn forwarded_port_without_a_tcp_dial_back_replaces_a_stopped_relay() {
+    let mut fixture = Fixture::create(0, Default::default()).await;
+    let (relay, url) = fixture.start_relay();
+    let [server, first, second] = [HostKind::Symmetric; 3].map(|kind| fixture.join_network(kind));
+    server.host.change_gateway(HostKind::PublicUdp);
+    for peer in [&server, &first, &second] {
+        (peer.host).with_router(|router, now| router.add_relay(now, url.clone(), true));
+    }
+    sleep(SETTLING_TIME).await;
+    relay.disconnect();
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(server.get_reachability(), Reachability::Public);
+    for peer in [&first, &second] {
+        peer.time_request(&server.get_address()).await;
+    }
+    sleep(SETTLING_TIME).await;
+    first.time_request(&second.get_address()).await;
+}
