@@ -15,6 +15,9 @@ use super::{Link, RESPONSE_TIMEOUT, Route, Router, Transmit, Trust};
 const MAX_OWN_ADDRESSES: usize = 4;
 /// After this long without a report of the own address, the sender of the next packet is asked.
 const ADDRESS_REPORT_INTERVAL: Duration = Duration::from_secs(15);
+/// One observer suffices for a new IP address once the current one has been contradicted for this
+/// long, and no report has confirmed it. Each working introducer reports twice in that time.
+const CONTRADICTION_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_OBSERVERS: usize = 4;
 /// A check fails once this many of its requests were received and caused no dial-back. A public
 /// peer needs twice as many.
@@ -56,6 +59,8 @@ pub(super) struct Measurement {
     is_current: bool,
     /// The latest observer in the scope of `observed_address`, and its report.
     latest_report: Option<(SocketAddr, SocketAddr)>,
+    /// Since when all such reports have had another IP address than `observed_address`.
+    contradicted_since: Option<Instant>,
     /// The latest such observers, newest first.
     observers: VecDeque<(PeerId, SocketAddr)>,
     next_report_at: Option<Instant>,
@@ -124,14 +129,19 @@ impl Measurement {
 
     /// Whether `observer`'s `report` replaces the observed address. A symmetric NAT shows each
     /// observer another port, so in the same scope a change needs a second report.
-    fn is_new_address(&self, observer: SocketAddr, report: SocketAddr) -> bool {
+    fn is_new_address(&self, now: Instant, observer: SocketAddr, report: SocketAddr) -> bool {
         let (Some(current), Some((latest_observer, latest)), true) =
             (self.observed_address, self.latest_report, self.is_current)
         else {
             return true;
         };
         let is_confirmed = match latest_observer == observer {
-            true => latest != report && latest.ip() == current.ip(),
+            true if latest.ip() == current.ip() => latest != report,
+            true => {
+                latest.ip() == report.ip()
+                    && (self.contradicted_since)
+                        .is_some_and(|time| now - time >= CONTRADICTION_TIMEOUT)
+            }
             false => {
                 latest == report || (latest.ip() == report.ip() && report.ip() != current.ip())
             }
@@ -221,7 +231,8 @@ impl Router {
         {
             return;
         }
-        let is_new = measurement.is_new_address(observer, report);
+        let is_new = measurement.is_new_address(now, observer, report);
+        let contradicted_since = measurement.contradicted_since.take();
         if is_new {
             (measurement.observed_address, measurement.is_current) = (Some(report), true);
             (measurement.check, measurement.check_interval) = Default::default();
@@ -234,6 +245,7 @@ impl Router {
                 self.introducers.schedule_maintenance(now);
             }
         } else if measurement.observed_address.map(|current| current.ip()) != Some(report.ip()) {
+            measurement.contradicted_since = contradicted_since.or(Some(now));
             measurement.next_report_at = Some(now + RESPONSE_TIMEOUT);
         }
         measurement.latest_report = Some((observer, report));

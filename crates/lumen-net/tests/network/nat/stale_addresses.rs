@@ -105,3 +105,22 @@ async fn peer_follows_a_moved_introducer_but_not_back_to_its_stale_address() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn new_ip_address_is_learned_from_a_single_remaining_observer() {
+    let mut fixture = Fixture::create(2, Default::default()).await;
+    let observers = fixture.public_peers.clone();
+    let server = fixture.join_through(HostKind::PortRestricted, &[]);
+    let former_address = server.host.change_gateway(HostKind::Public);
+    server.time_request(&observers[0].get_address()).await;
+    sleep(SETTLING_TIME).await;
+    assert_eq!(server.get_address().socket_addresses[0], former_address);
+
+    observers[0].host.disconnect();
+    let expected_address = server.host.change_gateway(HostKind::Public);
+    for _ in 0..30 {
+        server.time_request(&observers[1].get_address()).await;
+        sleep(Duration::from_secs(1)).await;
+    }
+    assert_eq!(server.get_address().socket_addresses[0], expected_address);
+}
