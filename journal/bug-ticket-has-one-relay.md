@@ -12,5 +12,5 @@ I rejected a longer ticket and a new prefix, since the documents promise both th
 
 **Test.** `ticket_of_a_peer_that_depends_on_relays_names_two_of_them` in `lumen-net`.
 
-**Cost.** Release 0.2.0 refuses such a ticket as corrupt, so the joiner must upgrade. Two host names of over about 30 characters do not fit,
+**Cost.** Release 0.2.0 [refuses some such tickets](bug-two-relay-ticket-unreadable.md) as corrupt, so the joiner must upgrade. Two host names of over about 30 characters do not fit,
 and the ticket then names one relay (arithmetic).

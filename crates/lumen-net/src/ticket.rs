@@ -1,7 +1,7 @@
 //! Tickets and their text form.
 
 use std::fmt;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, SocketAddrV4};
 use std::str::FromStr;
 
 use data_encoding::BASE32_DNSSEC;
@@ -22,6 +22,8 @@ const MAX_BASE58_BYTES: usize = 4 << 10;
 const TARGET_TEXT_BYTES: usize = 300;
 /// Bounds the work of [`Ticket::from_candidates`].
 const MAX_CANDIDATES: usize = 16;
+/// The longest URL that fits in a ticket beside an IPv4 socket address and a compact relay.
+const MAX_PLAIN_URL_BYTES: usize = 82;
 
 /// What a new peer needs to join. `Display` and `FromStr` give its versioned text form.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -127,12 +129,59 @@ enum BodyRoute {
 enum BodyRelay {
     /// An index into [`Body::relay_urls`].
     Listed(usize),
+    /// A URL, or the result of [`encode_compact_relay`].
     Url(String),
-    /// Two URLs fit in a ticket only in this form. Release 0.2.0 cannot read it, so it has no other use.
+    /// Release 0.2.0 cannot read this form, so it is only for two URLs that fit in no other.
     Packed {
         authority: String,
         key: [[u8; 16]; 2],
     },
+}
+
+/// Encodes the key, IPv4 address and port of the relay URL `text` in 44 ASCII characters, which
+/// release 0.2.0 skips as an invalid URL. Each 7 bytes become their low bits and a byte of their high bits.
+fn encode_compact_relay(text: &str) -> Option<String> {
+    let url: RelayUrl = text.parse().ok()?;
+    let address: SocketAddrV4 = url.authority().parse().ok()?;
+    let fields = (
+        url.get_key(),
+        address.ip().octets(),
+        address.port().to_be_bytes(),
+    );
+    let mut compact = String::new();
+    for chunk in postcard::to_vec(&fields).ok()?.chunks(7) {
+        compact.extend(chunk.iter().map(|byte| char::from(byte & 0x7f)));
+        compact.push(char::from(
+            chunk
+                .iter()
+                .rfold(0, |bits: u8, byte| (bits << 1) | (byte >> 7)),
+        ));
+    }
+    (url.to_string() == text).then_some(compact)
+}
+
+fn decode_compact_relay(compact: &str) -> Option<String> {
+    let mut bytes = Vec::new();
+    for chunk in compact.as_bytes().chunks(8) {
+        let (high_bits, low_bits) = chunk.split_last()?;
+        bytes.extend(
+            (low_bits.iter().enumerate()).map(|(index, bits)| bits | ((high_bits >> index) << 7)),
+        );
+    }
+    let (key, ip, port): (_, [u8; 4], _) = postcard::from_bytes_exact(&bytes).ok()?;
+    let address = SocketAddr::from((ip, u16::from_be_bytes(port)));
+    let text = RelayUrl::from_key(&address.to_string(), key)?.to_string();
+    (encode_compact_relay(&text)? == compact).then_some(text)
+}
+
+/// The two relays of `address` in a form of which release 0.2.0 uses the first, if that fits.
+fn encode_relay_pair(address: &PeerAddress) -> Option<Vec<BodyRelay>> {
+    let [first, second] = &address.relay_urls[..] else {
+        return None;
+    };
+    let has_ipv4 = address.socket_addresses.first()?.is_ipv4();
+    let texts = [first.clone(), encode_compact_relay(second)?];
+    (has_ipv4 && first.len() <= MAX_PLAIN_URL_BYTES).then(|| texts.map(BodyRelay::Url).into())
 }
 
 impl From<&Ticket> for Body {
@@ -157,10 +206,11 @@ impl From<&Ticket> for Body {
                 (introducers, relay_urls) => BodyRoute::Other {
                     is_public: address.is_public,
                     introducers: introducers.to_vec(),
-                    relays: relay_urls
-                        .iter()
-                        .map(|url| encode_relay(url, relay_urls.len()))
-                        .collect(),
+                    relays: encode_relay_pair(address).unwrap_or_else(|| {
+                        let urls = relay_urls.iter();
+                        urls.map(|url| encode_relay(url, relay_urls.len()))
+                            .collect()
+                    }),
                 },
             },
         };
@@ -178,7 +228,7 @@ impl Body {
     fn into_ticket(self) -> Option<Ticket> {
         let decode_relay = |relay| match relay {
             BodyRelay::Listed(index) => self.relay_urls.get(index).cloned(),
-            BodyRelay::Url(url) => Some(url),
+            BodyRelay::Url(text) => decode_compact_relay(&text).or(Some(text)),
             BodyRelay::Packed { authority, key } => {
                 Some(RelayUrl::from_key(&authority, key)?.to_string())
             }
