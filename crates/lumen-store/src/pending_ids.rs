@@ -12,6 +12,7 @@ use lumen_core::IdPrefix;
 
 use crate::catalog::Catalog;
 use crate::file_system::{open_or_create_file, remove_file_if_present, replace_file};
+use crate::reserve::retry_with_reserve;
 use crate::{FileSystem, Store};
 
 const PENDING_IDS_NAME: &str = "pending.ids";
@@ -72,10 +73,16 @@ fn read_entries(file_system: &dyn FileSystem) -> io::Result<Vec<Entry>> {
         .collect())
 }
 
+fn replace_entries(file_system: &dyn FileSystem, entries: &[Entry]) -> io::Result<()> {
+    replace_file(file_system, PENDING_IDS_NAME, |file| {
+        file.write_all_at(&encode_entries(entries), 0)
+    })
+}
+
 impl PendingIds {
     /// Reads the file, and makes each write without a later receipt pending or lost in the replayed `catalog`.
     pub fn recover_writes(file_system: &dyn FileSystem, catalog: &mut Catalog) -> Self {
-        let entries = read_entries(file_system)
+        let mut entries = read_entries(file_system)
             .inspect_err(|error| tracing::warn!(%error, "{PENDING_IDS_NAME} is unreadable"))
             .unwrap_or_default();
         for &Entry { id, log_end } in &entries {
@@ -90,12 +97,18 @@ impl PendingIds {
             }
         }
         // After a truncation, later receipts reuse the lost positions.
-        let limit_position = |entry: Entry| Entry {
-            log_end: entry.log_end.min(catalog.files.get_end_position()),
-            ..entry
-        };
+        let log_end = catalog.files.get_end_position();
+        if entries.iter().any(|entry| entry.log_end > log_end) {
+            for entry in &mut entries {
+                entry.log_end = entry.log_end.min(log_end);
+            }
+            let write_file = || Ok(replace_entries(file_system, &entries)?);
+            if let Err(error) = retry_with_reserve(file_system, write_file) {
+                tracing::warn!(%error, "{PENDING_IDS_NAME} was not written");
+            }
+        }
         Self {
-            entries: entries.into_iter().map(limit_position).collect(),
+            entries,
             ..Self::default()
         }
     }
@@ -158,9 +171,7 @@ impl Store {
                 remove_file_if_present(file_system, PENDING_IDS_NAME)?;
                 file_system.sync_directory()?;
             } else {
-                replace_file(file_system, PENDING_IDS_NAME, |file| {
-                    file.write_all_at(&encode_entries(&entries), 0)
-                })?;
+                replace_entries(file_system, &entries)?;
             }
             let ids = BTreeSet::from_iter(entries.iter().map(|entry| entry.id));
             pending_ids.written_ids.retain(|id| ids.contains(id));

@@ -182,3 +182,20 @@ fn receipt_after_a_revocation_survives_a_restart() {
     store.run_maintenance().unwrap();
     assert!(!disk.read_files().contains_key("pending.ids"));
 }
+
+#[test]
+fn receipt_after_a_truncation_survives_a_restart() {
+    let (disk, store, records) = create_pending_writes();
+    let ids = collect_ids(&records);
+    store.persist_pending_ids(&ids);
+    let disk = disk.clone_image();
+    let log_file = disk.mount().open_file(FIRST_LOG_NAME).unwrap();
+    log_file.set_length(5000).unwrap();
+    let store = open_store(&disk, LOG_FILE_BYTES);
+    let surviving_ids = Vec::from_iter(ids.into_iter().filter(|id| store.is_write_pending(id)));
+    assert!(!surviving_ids.is_empty());
+    let writes = [(surviving_ids, create_replicas(1))];
+    store.mark_saved(&writes, Timestamp(1)).unwrap();
+    let statistics = open_store(&disk.clone_durable_image(), LOG_FILE_BYTES).get_statistics();
+    assert_eq!(statistics.pending_write_count, 0);
+}
