@@ -59,6 +59,7 @@ impl Network {
             secret,
             quotas: Arc::default(),
             write_backoffs: WriteBackoffs::default(),
+            sent_backoffs: WriteBackoffs::default(),
             pool: Mutex::default(),
             load,
             incoming_sender: Mutex::new(Some(incoming_sender)),

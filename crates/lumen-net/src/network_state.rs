@@ -32,6 +32,8 @@ pub(crate) struct NetworkState {
     pub quotas: Arc<NetworkQuotas>,
     pub rate_limits: RateLimits,
     pub write_backoffs: WriteBackoffs,
+    /// The notices that this peer has sent in datagrams.
+    pub sent_backoffs: WriteBackoffs,
     pub pool: Mutex<Pool>,
     pub exchanges: Arc<Exchanges>,
     pub load: Arc<Load>,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{BackoffNotice, Load, NetworkOptions, Service, Traffic, TransferProgress, Transport};
 
@@ -192,13 +192,15 @@ pub(crate) struct Throttle {
     account: Option<(Direction, Service)>,
     /// The progress of the request that the bytes belong to.
     pub progress: Option<TransferProgress>,
+    /// No byte is admitted before this time.
+    pub delay_end: Option<Instant>,
 }
 
 impl Throttle {
     pub fn new(direction: &Direction, service: Service) -> Self {
         Self {
             account: (service != Service::Unknown).then(|| (direction.clone(), service)),
-            progress: None,
+            ..Self::default()
         }
     }
 
@@ -223,6 +225,9 @@ impl Throttle {
         let Some((direction, service)) = self.account.as_ref().filter(|_| byte_count > 0) else {
             return;
         };
+        if let Some(time) = self.delay_end {
+            Box::pin(sleep_until(time)).await;
+        }
         if let Some(limiter) = &direction.limiter {
             let wait = async {
                 let _queue_guard = limiter.queues[*service as usize].lock().await;

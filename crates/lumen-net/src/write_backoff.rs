@@ -28,12 +28,12 @@ struct Backoff {
     avoided_until: Instant,
 }
 
-/// The latest notice of each receiver.
+/// The latest notice from each receiver of writes, or to each sender.
 #[derive(Default)]
 pub struct WriteBackoffs(Mutex<BTreeMap<PeerId, Backoff>>);
 
 impl WriteBackoffs {
-    /// Applies a `notice` that `peer_id` has sent.
+    /// Applies a `notice` from or to `peer_id`.
     pub fn add_notice(&self, peer_id: PeerId, notice: BackoffNotice) {
         let (mut backoffs, now) = (self.0.lock(), Instant::now());
         backoffs.retain(|id, backoff| *id != peer_id && backoff.avoided_until > now);
@@ -52,10 +52,15 @@ impl WriteBackoffs {
         (self.0.lock().get(peer_id)).is_some_and(|backoff| backoff.avoided_until > Instant::now())
     }
 
+    /// The end of the delay of `peer_id`, if it is in the future.
+    pub(crate) fn get_delay_end(&self, peer_id: &PeerId) -> Option<Instant> {
+        let delayed_until = self.0.lock().get(peer_id)?.delayed_until;
+        (delayed_until > Instant::now()).then_some(delayed_until)
+    }
+
     /// Waits until a write may be sent to `peer_id`.
     pub async fn wait_for_delay(&self, peer_id: &PeerId) {
-        let delayed_until = (self.0.lock().get(peer_id)).map(|backoff| backoff.delayed_until);
-        if let Some(time) = delayed_until.filter(|time| *time > Instant::now()) {
+        if let Some(time) = self.get_delay_end(peer_id) {
             sleep_until(time).await;
         }
     }

@@ -21,6 +21,8 @@ use crate::network_state::NetworkState;
 use crate::rate_limit::Throttle;
 use crate::{FrameReceiver, FrameSender, Route, Service, Stream, StreamWriter, TrafficMeter};
 
+/// The longest delay of a write that arrives during a backoff. It is half of the sender's timeout.
+const MAX_WRITE_DELAY: Duration = Duration::from_secs(4);
 /// How long an exchange is stored, so that a retransmission does not run its handler again.
 const EXCHANGE_LIFETIME: Duration = Duration::from_secs(10);
 /// Beyond either bound, the oldest exchanges are evicted.
@@ -275,9 +277,12 @@ impl Exchanges {
         });
         self.send_replies(key, origin, replies);
         let Some(message) = message else { return };
+        let delay_end = (network.sent_backoffs.get_delay_end(&key.remote_id))
+            .filter(|_| service == Service::Write && expects_response);
         if service == Service::Write
             && let Some(notice) = network.rate_limits.count_incoming_write(message.len())
         {
+            network.sent_backoffs.add_notice(key.remote_id, notice);
             let payload = encode_packet(key, origin.clock, Body::Backoff(notice));
             (self.socket).send_reply(key.remote_id, origin.route, &payload);
         }
@@ -303,6 +308,9 @@ impl Exchanges {
         let meter = TrafficMeter::default();
         let mut stream = Stream::new(key.remote_id, service, halves, meter, &network.rate_limits);
         stream.receiver.throttle = Throttle::for_received_datagrams(&network.rate_limits, service);
+        // Only a late response slows a sender that has ignored the previous notice.
+        stream.receiver.throttle.delay_end =
+            delay_end.map(|time| time.min(Instant::now() + MAX_WRITE_DELAY));
         network.queue_incoming_stream(stream);
     }
 

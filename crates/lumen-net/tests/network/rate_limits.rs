@@ -127,3 +127,30 @@ async fn sync_progresses_while_writes_saturate_the_limit() {
     fixture.assert_transport_rate(200_000).await;
     assert!(fixture.sync_frame_count.load(Ordering::Relaxed) >= 19);
 }
+
+/// `send_short_request` does not wait for a backoff, so its caller behaves like a 0.2.0 peer.
+#[tokio::test(start_paused = true)]
+async fn download_limit_holds_for_a_sender_that_ignores_backoff_notices() {
+    let (limit, request) = (20_000, vec![0_u8; 2000]);
+    let Fixture {
+        sender, receiver, ..
+    } = Fixture::new(limit, false);
+    let (address, started_at) = (get_address(&receiver), Instant::now());
+    let send_writes = async || {
+        while started_at.elapsed().as_secs() < MEASUREMENT_SECONDS {
+            let timeout = Duration::from_secs(8);
+            let response =
+                sender.send_short_request(&address, Service::Write, &request, 0, timeout);
+            let () = response.await.unwrap();
+        }
+    };
+    tokio::join!(send_writes(), send_writes(), send_writes());
+    let rate = receiver.transport().get_traffic().bytes_received / MEASUREMENT_SECONDS;
+    assert!(rate.abs_diff(limit) < limit / 10, "rate is {rate}");
+    let ended_at = Instant::now();
+    sender
+        .write_backoffs()
+        .wait_for_delay(&address.peer_id)
+        .await;
+    assert!(ended_at.elapsed() < Duration::from_secs(2));
+}
