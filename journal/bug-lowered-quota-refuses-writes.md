@@ -11,4 +11,4 @@ The own records must fit the quota by themselves, so restarts cannot grow the st
 
 **Test.** `own_records_are_stored_while_replicas_exceed_a_lowered_quota`.
 
-**Cost.** A directory that already exceeds its quota can grow by that allowance at each start. A quota less than 1/16 above the store's size gives no allowance, so own writes still wait for the handoff there.
+**Cost.** A directory that already exceeds its quota can grow by that allowance at each start. A quota less than 1/16 above the store's size gives [a smaller one](bug-quota-above-store-size-refuses-writes.md).

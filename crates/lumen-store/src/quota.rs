@@ -166,18 +166,25 @@ impl Store {
 
     /// If the store exceeds its quota, lets own records take the room that bulk replicas would have left
     /// them, as far as they fit the quota without any replica. Handoff can take minutes, or stall.
+    /// If only the reserved log files exceed the quota, own records take a part of those instead.
     pub(crate) fn grant_own_allowance(&self) {
-        let quota_bytes = self.options.quota_bytes;
-        let reserved_bytes =
-            self.estimate_permanent_bytes() + RESERVED_LOG_FILE_COUNT * self.options.log_file_bytes;
+        let (quota_bytes, log_file_bytes) = (self.options.quota_bytes, self.options.log_file_bytes);
+        let reserved_bytes = RESERVED_LOG_FILE_COUNT * log_file_bytes;
+        let max_allowance_bytes = (self.get_author_share_bytes() + self.get_headroom_bytes())
+            .min(quota_bytes.saturating_sub(self.estimate_permanent_bytes() + reserved_bytes));
         let catalog = self.catalog.read();
-        if self.get_directory_bytes(&catalog) + self.get_metadata_growth_bytes(&catalog)
-            > quota_bytes
-        {
-            let allowance_bytes = (self.get_author_share_bytes() + self.get_headroom_bytes())
-                .min(quota_bytes.saturating_sub(reserved_bytes));
-            (self.own_allowance_bytes).store(allowance_bytes, Ordering::Relaxed);
-        }
+        let used_bytes =
+            self.get_directory_bytes(&catalog) + self.get_metadata_growth_bytes(&catalog);
+        let allowance_bytes = match quota_bytes.checked_sub(used_bytes) {
+            None => max_allowance_bytes,
+            Some(unused_bytes) if unused_bytes < reserved_bytes => {
+                // Compaction keeps a log file if one fits, and tombstones keep half of the remainder.
+                let free_bytes = unused_bytes.saturating_sub(self.get_min_reserve_bytes());
+                max_allowance_bytes.min(free_bytes % log_file_bytes / 2)
+            }
+            Some(_) => 0,
+        };
+        (self.own_allowance_bytes).store(allowance_bytes, Ordering::Relaxed);
     }
 
     /// The part of the quota that new records may take.

@@ -109,7 +109,11 @@ impl Store {
             (catalog.files.get_max_length()).saturating_sub(self.options.log_file_bytes);
         self.get_available_bytes(catalog)
             .saturating_sub(excess_file_bytes + record_bytes)
-            .max(MIN_STATE_FILE_BYTES.min(self.options.log_file_bytes / 2))
+            .max(self.get_min_reserve_bytes())
+    }
+
+    pub(crate) fn get_min_reserve_bytes(&self) -> u64 {
+        MIN_STATE_FILE_BYTES.min(self.options.log_file_bytes / 2)
     }
 
     /// Shortens a reserve that was allocated under a higher quota.

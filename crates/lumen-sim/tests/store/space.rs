@@ -382,3 +382,29 @@ fn resubmitted_pending_writes_take_no_further_space() {
     });
     assert_eq!(lengths[0], lengths[1]);
 }
+
+#[test]
+fn own_records_are_stored_within_a_quota_slightly_above_the_store_size() {
+    let disk = SimulatedDisk::new(0);
+    let store = Store::open(disk.mount(), StoreOptions::default()).unwrap();
+    let replicas = create_records(0..3000, 5000);
+    store.append_records(&replicas, Origin::Replica).unwrap();
+    store.write_snapshot().unwrap();
+    let stored_bytes = disk.get_used_bytes() - get_reserve_bytes(&disk);
+    for percentage in 102..=110 {
+        let (disk, quota_bytes) = (disk.clone_image(), stored_bytes * percentage / 100);
+        for start_count in 1..6 {
+            let store = Store::open(disk.mount(), create_quota_options(quota_bytes)).unwrap();
+            if start_count == 1 {
+                let result = store.append_records(&create_records(500..501, 8), Origin::Own);
+                assert!(result.is_ok(), "percentage is {percentage}: {result:?}");
+            }
+            fill_store(&store, start_count * 10_000, Origin::Own);
+            let used_bytes = disk.get_used_bytes();
+            assert!(
+                used_bytes <= quota_bytes,
+                "used_bytes is {used_bytes} of {quota_bytes}"
+            );
+        }
+    }
+}
