@@ -326,7 +326,7 @@ impl NetworkTime {
     }
 
     /// The median of the own and the sampled clocks, each without its earlier error. Clocks that
-    /// were reset have no vote if two others remain.
+    /// were reset vote like the slowest other one, if there are two others.
     fn find_corrected_median_us(&self) -> Option<i64> {
         let errors = &self.earlier_errors;
         let mut offsets = Vec::from_iter(self.samples.iter().filter_map(|(machine, sample)| {
@@ -342,10 +342,12 @@ impl NetworkTime {
             .earlier_offset_us
             .saturating_sub_unsigned(RELAY_TOLERANCE_US);
         let reset_count = offsets.partition_point(|offset_us| *offset_us < min_offset_us);
-        let votes = Some(&offsets[reset_count..])
-            .filter(|votes| votes.len() >= 2)
-            .unwrap_or(&offsets);
-        (offsets.len() > 2).then(|| votes[(votes.len() - 1) / 2])
+        let min_index = if offsets.len() - reset_count >= 2 {
+            reset_count
+        } else {
+            0
+        };
+        (offsets.len() > 2).then(|| offsets[min_index.max((offsets.len() - 1) / 2)])
     }
 
     /// The time since the network time `start`, which precedes the start or the latest jump. Clocks
@@ -444,6 +446,17 @@ mod tests {
                 assert!(!time.is_uncertain(now));
             }
         }
+    }
+
+    #[test]
+    fn reset_clock_gives_fast_clocks_no_majority() {
+        let now = Instant::now();
+        let errors = create_sampled_time(0, now).compute_clock_errors();
+        let mut time = NetworkTime::new(Timestamp(0), (Timestamp(0), errors), now);
+        for (index, clock_us) in [-HOUR_US, HOUR_US, HOUR_US].into_iter().enumerate() {
+            add_sample(&mut time, index, clock_us, now);
+        }
+        assert_eq!(time.find_corrected_median_us(), Some(0));
     }
 
     #[test]
