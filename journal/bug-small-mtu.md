@@ -15,7 +15,14 @@ I rejected a padded ping with a fallback to TCP. It does not show which side has
 **Test.** `test_peer_with_an_mtu_of_1200_receives_records` in `known_issues/test_reachability.py`.
 
 **Cost.** None on a path that carries 1,260 B. With an MTU of 1,200 B, the last of 100 records arrived after 8 and 10 s, against 0.1 s with
-1,280 B (real processes). That delay is not traced.
+1,280 B (real processes). That delay is not traced; a run of the final code took 0.1 s.
 
-**Open.** The fault remains if such a path also drops fragments, which a variant of that test shows, or if the sender runs macOS or 0.2.0.
-That needs a probe for each link, and fragmentation in the router.
+**Paths that drop IP fragments** kept the fault. So the router probes each IPv4 link that carries large packets with a padded ping, and
+fragments packets itself while only a fragmented ping is answered. That answer also proves that the other side reassembles. Forwarders do the same for each hop.
+The tests are `nat/small_mtu.rs` in `lumen-net` and a variant of the test above. No tester has seen this part.
+
+It costs about 1.3 kB per link and minute, and only after 8 packets of over 1,000 B. Fragments triple the number of datagrams, and packet loss can
+enable them until a whole probe passes (arithmetic). A join and 100 records take about 22 s on such a path, against 1 s (real processes).
+
+**Open.** On such a path, a hop to or from release 0.2.0 still carries no large packet, and the status lists no problem for it.
+`known_issue_peer_without_reassembly_receives_packets_over_a_small_mtu` shows that.

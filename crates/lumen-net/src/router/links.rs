@@ -8,6 +8,7 @@ use lumen_core::PeerId;
 use serde::Serialize;
 use tokio::time::Instant;
 
+use super::fragments::MtuState;
 use super::packet::{Frame, Token, are_tokens_equal, compute_token};
 use super::table::Table;
 use super::{RESPONSE_TIMEOUT, Route, Router, Transmit};
@@ -75,6 +76,7 @@ struct LinkState {
     /// The bytes that may be sent before validation.
     allowance_bytes: i64,
     next_challenge_at: Instant,
+    mtu: MtuState,
 }
 
 /// What is known about UDP to local addresses, or to all others.
@@ -130,6 +132,10 @@ impl Links {
         (self.states.get(&link)).is_some_and(|state| state.has_received_packet)
     }
 
+    pub fn get_mtu_state(&mut self, link: Link) -> Option<&mut MtuState> {
+        Some(&mut self.states.get_mut(&link)?.mtu)
+    }
+
     /// The validated links, the most recently active first.
     pub fn iter_validated(&self) -> impl Iterator<Item = (Link, PeerId)> {
         (self.states.iter())
@@ -145,6 +151,7 @@ impl Links {
             has_received_packet: false,
             allowance_bytes: 0,
             next_challenge_at: now,
+            mtu: MtuState::default(),
         };
         if self.states.is_full() && self.states.get(&link).is_none() {
             let oldest = self.states.iter().rfind(|(_, state)| !state.is_validated);

@@ -4,6 +4,7 @@
 
 mod first_contact;
 mod forwarding;
+mod fragments;
 mod gateways;
 mod introducers;
 mod links;
@@ -28,6 +29,7 @@ use tokio::time::Instant;
 use self::first_contact::FirstContact;
 use self::forwarding::Forwarder;
 pub use self::forwarding::ForwardingLimits;
+use self::fragments::Fragmentation;
 use self::introducers::Introducers;
 pub use self::links::Link;
 use self::links::Links;
@@ -126,6 +128,7 @@ pub struct Router {
     introducers: Introducers,
     relays: Relays,
     forwarder: Forwarder,
+    fragmentation: Fragmentation,
     incompatible_version: Option<(u8, Instant)>,
     transmits: VecDeque<Transmit>,
     /// The bytes of all transmits, and of the second hops of the forwarded ones.
@@ -155,6 +158,7 @@ impl Router {
             introducers: Introducers::default(),
             relays: Relays::default(),
             forwarder: Forwarder::new(now, options.forwarding_limits),
+            fragmentation: Fragmentation::default(),
             incompatible_version: None,
             transmits: VecDeque::new(),
             caused_bytes: 0,

@@ -18,6 +18,7 @@ const MAX_VERSION: u8 = 0x1f;
 const FORWARD_KIND: u8 = 0x20;
 const FORWARDED_KIND: u8 = 0x21;
 const RELAY_QUERY_KIND: u8 = 0x22;
+pub(super) const FRAGMENT_KIND: u8 = 0x23;
 /// Set in the first byte of every QUIC packet.
 const QUIC_FIXED_BIT: u8 = 0x40;
 

@@ -137,6 +137,7 @@ impl Router {
     }
 
     /// Sends QUIC `packets`, unless they can go unchanged to the UDP address that is returned.
+    /// None of them is longer than the first.
     pub fn send_quic<'a>(
         &mut self,
         now: Instant,
@@ -152,10 +153,14 @@ impl Router {
         if let Some(route) = peer.get_route(now) {
             peer.quic_hop = Some((route.get_hop_id(peer_id), now));
         }
+        let mut packets = packets.into_iter().peekable();
+        let max_packet_bytes = packets.peek().map_or(0, |first| first.len());
         let has_successor = peer.successor.is_some();
         let routes = match peer.get_route(now) {
             Some(Route::Direct(link @ Link::Udp(address)))
-                if self.links.is_validated(link) && !has_successor =>
+                if self.links.is_validated(link)
+                    && !has_successor
+                    && self.admit_whole_packet(link, max_packet_bytes) =>
             {
                 self.count_quic_overhead(peer_id, initial_bytes);
                 return Some(address);

@@ -65,6 +65,7 @@ impl Router {
         self.links.insert_link(now, link, peer_id, bytes);
         self.links.record_activity(now, link);
         self.first_contact.record_arrival(now);
+        self.probe_mtu(now, link, peer_id);
     }
 
     fn handle_quic<'a>(
@@ -227,6 +228,7 @@ impl Router {
                     },
                     Route::Direct(link),
                 ) => {
+                    self.handle_probe_answer(now, link, token);
                     is_fresh = self.validate_link(now, sender_id, link, token);
                     if is_fresh && let Some((source, report)) = udp_source.zip(observed_address) {
                         self.handle_address_report(now, (sender_id, source), report);

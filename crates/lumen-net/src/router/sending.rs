@@ -117,6 +117,9 @@ impl Router {
         if self.is_forbidden_destination(transmit.link) {
             return;
         }
+        if !self.admit_whole_packet(transmit.link, transmit.packet.len()) {
+            return self.queue_fragments(transmit.link, &transmit.packet);
+        }
         self.caused_bytes += transmit.packet.len() as u64;
         self.transmits.push_back(transmit);
     }

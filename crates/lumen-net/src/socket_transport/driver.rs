@@ -122,7 +122,8 @@ impl Driver {
             forwarding_limits,
             is_relay,
         };
-        let router = Router::new(Instant::now(), options);
+        let mut router = Router::new(Instant::now(), options);
+        router.enable_fragmentation();
         let (datagram_sender, datagrams) = mpsc::channel(DATAGRAM_QUEUE_LENGTH);
         let (quic_sender, quic_segments) = mpsc::channel(QUIC_QUEUE_LENGTH);
         let driver = Arc::new(Self {
@@ -326,6 +327,8 @@ impl Driver {
             |batch: Option<_>| batch.map(|batch| self.quic_sender.try_send(batch).ok());
         self.with_router(|router, now| {
             for packet in bytes.chunks(stride) {
+                let reassembled = router.reassemble_packet(link, packet);
+                let packet = reassembled.as_deref().unwrap_or(packet);
                 let received = router.handle_packet(now, link, packet);
                 is_accepted |= received.is_some();
                 match (received, &mut batch) {

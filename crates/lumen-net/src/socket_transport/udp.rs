@@ -67,9 +67,10 @@ impl UdpPort {
         socket.set_send_buffer_size(BUFFER_BYTES).ok();
         let state = UdpSocketState::new((&socket).into())?;
         // QUIC needs 1,200 B, which an IPv4 path need not carry whole. `UdpSocketState` forbids
-        // fragmentation for the sake of MTU discovery, which is disabled.
+        // fragmentation for the sake of MTU discovery, which is disabled. Where the option is
+        // refused, the router fragments.
         #[cfg(target_os = "linux")]
-        sockopt::set_ip_mtu_discover(&socket, sockopt::Ipv4PathMtuDiscovery::DONT)?;
+        sockopt::set_ip_mtu_discover(&socket, sockopt::Ipv4PathMtuDiscovery::DONT).ok();
         let socket = UdpSocket::from_std(socket.into())?;
         Ok(Self {
             bound_address: socket.local_addr()?,

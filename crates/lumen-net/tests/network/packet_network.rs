@@ -298,6 +298,8 @@ impl Host {
 
     fn receive_packet(&self, link: Link, packet: &[u8]) {
         self.traffic.lock().bytes_received += packet.len() as u64;
+        let reassembled = self.router.lock().reassemble_packet(link, packet);
+        let packet = reassembled.as_deref().unwrap_or(packet);
         match self.with_router(|router, now| router.handle_packet(now, link, packet)) {
             Some(Received::Datagram(datagram)) => self.datagram_sender.send(datagram).unwrap(),
             Some(Received::Quic { sender_id, packet }) => {

@@ -12,10 +12,7 @@ from internet import Internet
 pytestmark = pytest.mark.timeout(200)
 
 
-@pytest.mark.parametrize(
-    "drops_fragments",
-    [False, pytest.param(True, marks=expect_failure("datagrams of 1,228 bytes never arrive"))],
-)
+@pytest.mark.parametrize("drops_fragments", [False, True])
 def test_peer_with_an_mtu_of_1200_receives_records(
     cluster: Cluster, internet: Internet, is_control: bool, drops_fragments: bool
 ) -> None:

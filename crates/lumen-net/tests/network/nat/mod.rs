@@ -6,6 +6,7 @@ mod introducers;
 mod limited_reachability;
 mod reachability;
 mod round;
+mod small_mtu;
 mod stale_addresses;
 
 use std::sync::Arc;

@@ -1,0 +1,189 @@
+//! Fragmentation on IPv4 links that drop large datagrams, and the probes that detect such links.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use lumen_core::PeerId;
+use tokio::time::Instant;
+
+use super::packet::{
+    FORWARD_OVERHEAD_BYTES, FRAGMENT_KIND, Frame, MAX_FRAMES_BYTES, Token, are_tokens_equal,
+};
+use super::routes::Backoff;
+use super::{Link, MAX_PACKET_BYTES, RESPONSE_TIMEOUT, Router, Transmit};
+
+/// The UDP payload of an IPv4 packet of 576 bytes.
+const MAX_FRAGMENT_BYTES: usize = 548;
+const FRAGMENT_PAYLOAD_BYTES: usize = MAX_FRAGMENT_BYTES - 4;
+const MAX_FRAGMENT_COUNT: usize = MAX_PACKET_BYTES.div_ceil(FRAGMENT_PAYLOAD_BYTES);
+/// The bound on the fragments of incomplete packets, over all links.
+const MAX_PENDING_FRAGMENTS: usize = 256;
+/// A link is probed after [`PACKETS_PER_PROBE`] packets of more than this length.
+const LARGE_PACKET_BYTES: usize = 1000;
+const PACKETS_PER_PROBE: u8 = 8;
+/// The minimum time from an answered probe to the next one.
+const PROBE_INTERVAL: Duration = Duration::from_secs(60);
+
+/// What is known about the MTU of one link, in the sending direction.
+#[derive(Default)]
+pub(super) struct MtuState {
+    needs_fragments: bool,
+    /// The large packets since the latest answered probe.
+    large_packet_count: u8,
+    backoff: Backoff,
+    /// The tokens of the whole and the fragmented probe, until the whole one is answered.
+    tokens: Option<[Token; 2]>,
+    next_packet_id: u8,
+}
+
+struct Fragment {
+    /// The link, the packet's ID and its number of fragments.
+    packet_key: (Link, u8, u8),
+    index: u8,
+    payload: Vec<u8>,
+}
+
+#[derive(Default)]
+pub(super) struct Fragmentation {
+    is_enabled: bool,
+    /// Oldest first.
+    pending_fragments: VecDeque<Fragment>,
+}
+
+impl Router {
+    /// Probes the MTU of IPv4 links, and fragments packets where it is too small. The driver must
+    /// pass every packet to [`Self::reassemble_packet`].
+    pub fn enable_fragmentation(&mut self) {
+        self.fragmentation.is_enabled = true;
+    }
+
+    /// Returns the packet for [`Self::handle_packet`] if `bytes` is its last missing fragment.
+    /// Only a link on which an authenticated packet has arrived can carry fragments.
+    pub fn reassemble_packet(&mut self, link: Link, bytes: &[u8]) -> Option<Vec<u8>> {
+        let (&[FRAGMENT_KIND, packet_id, index, count], payload) = bytes.split_first_chunk()?
+        else {
+            return None;
+        };
+        if index >= count
+            || usize::from(count) > MAX_FRAGMENT_COUNT
+            || payload.len() > FRAGMENT_PAYLOAD_BYTES
+            || !self.links.has_received_packet(link)
+        {
+            return None;
+        }
+        let packet_key = (link, packet_id, count);
+        let pending = &mut self.fragmentation.pending_fragments;
+        if pending.len() >= MAX_PENDING_FRAGMENTS {
+            pending.pop_front();
+        }
+        // IDs wrap around, so the remains of a lost packet must not join a later one.
+        pending.retain(|fragment| {
+            let (other_link, other_id, _) = fragment.packet_key;
+            other_link != link
+                || packet_id
+                    .wrapping_sub(other_id)
+                    .cast_signed()
+                    .unsigned_abs()
+                    < 64
+        });
+        pending.push_back(Fragment {
+            packet_key,
+            index,
+            payload: payload.to_vec(),
+        });
+        let find_payload = |index| {
+            let mut fragments = pending.iter();
+            let fragment =
+                fragments.rfind(|other| (other.packet_key, other.index) == (packet_key, index));
+            Some(&fragment?.payload[..])
+        };
+        let packet = (0..count)
+            .map(find_payload)
+            .collect::<Option<Vec<_>>>()?
+            .concat();
+        pending.retain(|fragment| fragment.packet_key != packet_key);
+        Some(packet)
+    }
+
+    /// Counts a packet of `byte_count` that is sent whole on `link`, or returns `false` if it needs fragments.
+    pub(super) fn admit_whole_packet(&mut self, link: Link, byte_count: usize) -> bool {
+        if self.fragmentation.is_enabled
+            && byte_count > MAX_FRAGMENT_BYTES
+            && matches!(link, Link::Udp(SocketAddr::V4(address)) if !address.ip().is_loopback())
+            && let Some(state) = self.links.get_mtu_state(link)
+        {
+            let increment = u8::from(byte_count > LARGE_PACKET_BYTES);
+            state.large_packet_count = state.large_packet_count.saturating_add(increment);
+            return !state.needs_fragments;
+        }
+        true
+    }
+
+    pub(super) fn queue_fragments(&mut self, link: Link, packet: &[u8]) {
+        let Some(state) = self.links.get_mtu_state(link) else {
+            return;
+        };
+        let packet_id = state.next_packet_id;
+        state.next_packet_id = packet_id.wrapping_add(1);
+        let payloads = packet.chunks(FRAGMENT_PAYLOAD_BYTES);
+        let count = payloads.len() as u8;
+        for (index, payload) in (0..).zip(payloads) {
+            let packet = [&[FRAGMENT_KIND, packet_id, index, count], payload].concat();
+            self.queue_transmit(Transmit { link, packet });
+        }
+    }
+
+    /// Sends a ping of [`MAX_PACKET_BYTES`] on `link` if one is due. Each repetition also sends one
+    /// in fragments. Only an arrival on `link` causes this call, so a dead link gets no probes.
+    pub(super) fn probe_mtu(&mut self, now: Instant, link: Link, peer_id: PeerId) -> Option<()> {
+        let state = self.links.get_mtu_state(link)?;
+        (state.large_packet_count >= PACKETS_PER_PROBE && state.backoff.is_due(now))
+            .then_some(())?;
+        if !self.links.is_validated(link) {
+            self.challenge_link(now, link);
+            return None;
+        }
+        let new_tokens = [self.generate_random(), self.generate_random()];
+        let state = self.links.get_mtu_state(link)?;
+        let is_repetition = state.backoff.attempt_count > 0;
+        state.backoff.try_start_attempt(now, RESPONSE_TIMEOUT);
+        let tokens = state.tokens.filter(|_| is_repetition).unwrap_or(new_tokens);
+        state.tokens = Some(tokens);
+        let should_try_fragments = is_repetition && !state.needs_fragments;
+        let packet = self.seal_probe(peer_id, tokens[0])?;
+        self.caused_bytes += packet.len() as u64;
+        self.transmits.push_back(Transmit { link, packet });
+        if should_try_fragments {
+            let packet = self.seal_probe(peer_id, tokens[1])?;
+            self.queue_fragments(link, &packet);
+        }
+        Some(())
+    }
+
+    fn seal_probe(&mut self, peer_id: PeerId, token: Token) -> Option<Vec<u8>> {
+        let mut frames = Frame::Ping { token }.encode();
+        // Each zero is an empty frame, which the receiver skips.
+        frames.resize(MAX_FRAMES_BYTES + FORWARD_OVERHEAD_BYTES, 0);
+        self.seal_frames(peer_id, frames)
+    }
+
+    /// Records the answer to a probe, if `token` is that of one.
+    pub(super) fn handle_probe_answer(&mut self, now: Instant, link: Link, token: Token) {
+        if let Some(state) = self.links.get_mtu_state(link)
+            && let Some(tokens) = state.tokens
+            && let Some(index) = tokens.iter().position(|own| are_tokens_equal(*own, token))
+        {
+            state.needs_fragments = index == 1;
+            state.large_packet_count = 0;
+            // Packet loss may have hit the whole probes, so they continue at doubling intervals.
+            if !state.needs_fragments {
+                state.tokens = None;
+                state.backoff = Backoff {
+                    attempt_count: 0,
+                    next_attempt_at: Some(now + PROBE_INTERVAL),
+                };
+            }
+        }
+    }
+}

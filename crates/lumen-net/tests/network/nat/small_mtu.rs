@@ -1,0 +1,114 @@
+//! Paths that drop large datagrams.
+
+use std::time::Duration;
+
+use lumen_net::Link;
+use tokio::time::sleep;
+
+use crate::packet_network::HostKind;
+
+use super::{Fixture, Peer, create_pair};
+
+const FRAGMENT_KIND: u8 = 0x23;
+const QUIC_PACKET: [u8; 1200] = [0x40; 1200];
+
+async fn create_fragmenting_pair(kind: HostKind) -> (Fixture, [Peer; 2]) {
+    let (fixture, pair) = create_pair([kind; 2]).await;
+    for peer in fixture.public_peers.iter().chain(&pair) {
+        (peer.host).with_router(|router, _| router.enable_fragmentation());
+    }
+    (fixture, pair)
+}
+
+/// Sends 50 QUIC packets beside small requests. Returns how many arrive.
+async fn count_delivered_packets([sender, receiver]: &[Peer; 2]) -> usize {
+    for _ in 0..50 {
+        sender.time_request(&receiver.get_address()).await;
+        sender.host.send_quic(receiver.host.peer_id, &QUIC_PACKET);
+        sleep(Duration::from_millis(120)).await;
+    }
+    let packets = std::mem::take(&mut *receiver.host.quic_packets.lock());
+    assert!(
+        packets
+            .iter()
+            .all(|(_, packet)| packet.len() == QUIC_PACKET.len())
+    );
+    packets.len()
+}
+
+fn count_fragments(fixture: &Fixture) -> usize {
+    let packets = fixture.switch.packets.list_packets().into_iter();
+    packets
+        .filter(|sent| sent.transmit.packet[0] == FRAGMENT_KIND)
+        .count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn packets_are_fragmented_only_while_the_path_drops_large_datagrams() {
+    for kind in [
+        HostKind::Public,
+        HostKind::PortRestricted,
+        HostKind::Symmetric,
+    ] {
+        let (fixture, pair) = create_fragmenting_pair(kind).await;
+        for mtu in [1500, 1200, 1500, 576] {
+            fixture.switch.packets.set_filter(move |_, sent| {
+                (sent.transmit.packet.len() + 28 <= mtu).then_some(Duration::ZERO)
+            });
+            sleep(Duration::from_secs(55)).await;
+            count_delivered_packets(&pair).await;
+            let initial_count = count_fragments(&fixture);
+            assert_eq!(
+                count_delivered_packets(&pair).await,
+                50,
+                "{kind:?}, MTU {mtu}"
+            );
+            assert_eq!(
+                count_fragments(&fixture) > initial_count,
+                mtu < 1500,
+                "{kind:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reassembly_accepts_any_order_and_refuses_unknown_links_and_invalid_headers() {
+    let (_fixture, [sender, receiver]) = create_fragmenting_pair(HostKind::Public).await;
+    let link = Link::Udp(sender.get_address().socket_addresses[0]);
+    let receive_fragment = |packet_id, index, count| {
+        let bytes = [FRAGMENT_KIND, packet_id, index, count, index];
+        (receiver.host).with_router(|router, _| router.reassemble_packet(link, &bytes))
+    };
+    assert_eq!(receive_fragment(0, 0, 1), None);
+    sender.time_request(&receiver.get_address()).await;
+    for (packet_id, index, count) in [
+        (0, 0, 0),
+        (0, 1, 1),
+        (1, 2, 3),
+        (2, 1, 3),
+        (1, 0, 3),
+        (1, 0, 3),
+    ] {
+        assert_eq!(receive_fragment(packet_id, index, count), None);
+    }
+    assert_eq!(receive_fragment(1, 1, 3), Some(vec![0, 1, 2]));
+    assert_eq!(receive_fragment(1, 1, 3), None);
+}
+
+/// Release 0.2.0 drops fragments as packets of an unknown kind.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no large packet arrives")]
+async fn known_issue_peer_without_reassembly_receives_packets_over_a_small_mtu() {
+    let (fixture, pair) = create_fragmenting_pair(HostKind::Public).await;
+    fixture.switch.packets.set_filter(|_, sent| {
+        let packet = &sent.transmit.packet;
+        let is_udp = matches!(sent.transmit.link, Link::Udp(_));
+        (packet[0] != FRAGMENT_KIND && !(is_udp && packet.len() + 28 > 1200))
+            .then_some(Duration::ZERO)
+    });
+    assert!(
+        count_delivered_packets(&pair).await > 0,
+        "no large packet arrives"
+    );
+}
