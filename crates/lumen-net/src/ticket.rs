@@ -79,6 +79,19 @@ impl Ticket {
         ticket
     }
 
+    /// This ticket with `port` as a second port of each socket address of `peer_id`, as far as those fit.
+    pub fn with_alternative_port(mut self, peer_id: PeerId, port: u16) -> Self {
+        let Some(contact) = (self.contacts.iter_mut()).find(|contact| contact.peer_id == peer_id)
+        else {
+            return self;
+        };
+        contact.socket_addresses = (contact.socket_addresses.iter())
+            .flat_map(|address| [*address, SocketAddr::new(address.ip(), port)])
+            .collect();
+        let relay_url = self.relay_urls.into_iter().next();
+        Self::from_candidates(self.secret, self.replication, self.contacts, relay_url)
+    }
+
     /// Adds `address` if it fits or is the first contact. Returns whether the text is under 300 characters.
     fn add_contact(&mut self, mut address: PeerAddress, max_relay_count: usize) -> bool {
         address.relay_urls.truncate(max_relay_count);

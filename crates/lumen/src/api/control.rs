@@ -40,8 +40,12 @@ pub(super) async fn get_status(state: SharedState) -> Json<PeerStatus> {
 /// Create a ticket with which another peer can join.
 #[utoipa::path(get, path = "/v1/invite", responses((status = 200, description = "The ticket", body = Invite)))]
 pub(super) async fn create_invite(state: SharedState) -> Json<Invite> {
+    let mut ticket = state.peer.create_ticket();
+    if let Some(port) = state.preferred_port {
+        ticket = ticket.with_alternative_port(state.get_status().peer_id, port);
+    }
     Json(Invite {
-        ticket: state.peer.create_ticket().to_string(),
+        ticket: ticket.to_string(),
     })
 }
 

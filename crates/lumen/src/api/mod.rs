@@ -50,6 +50,8 @@ pub(crate) struct ApiState {
     executor: Arc<dyn Executor>,
     data_directory: PathBuf,
     token: String,
+    /// The listen port to which a later run returns, if this run uses a substitute.
+    preferred_port: Option<u16>,
     page_sessions: page_sessions::PageSessions,
     uploads: uploads::UploadSlot,
     imports: imports::ImportLog,
@@ -155,6 +157,7 @@ pub(crate) fn build_router(
     executor: Arc<dyn Executor>,
     data_directory: PathBuf,
     token: String,
+    preferred_port: Option<u16>,
     state_files: StateFiles,
     shutdown: CancellationToken,
 ) -> Router {
@@ -164,6 +167,7 @@ pub(crate) fn build_router(
         imports: imports::ImportLog::load(state_files),
         data_directory,
         token,
+        preferred_port,
         page_sessions: Default::default(),
         uploads: Default::default(),
         index_scan_lock: Default::default(),

@@ -50,6 +50,24 @@ def test_listen_port_is_used_again_after_it_was_busy(
     assert poll_until(joiner.is_complete, 60), joiner
 
 
+def test_ticket_of_a_substitute_port_works_after_the_listen_port_is_free(
+    cluster: Cluster, internet: Internet, is_control: bool
+) -> None:
+    """The founder creates the ticket while another socket has its port."""
+    founder = cluster.add_peer(host=internet.add_site("public").host)
+    founder.stop()
+    with founder.host.enter_network(), socket.socket(type=socket.SOCK_DGRAM) as other_socket:
+        other_socket.bind(("0.0.0.0", 0 if is_control else FIRST_PORT))
+        founder.start()
+        ticket = founder.get_ticket()
+        founder.stop()
+    founder.start()
+
+    joiner = cluster.add_peer(host=internet.add_site("public").host, ticket=ticket)
+
+    assert poll_until(joiner.is_complete, 60), joiner
+
+
 @expect_failure("the founder takes itself for public, and drops its relay")
 def test_peer_joins_a_founder_behind_an_address_restricted_firewall(
     cluster: Cluster, internet: Internet, is_control: bool

@@ -13,12 +13,12 @@ const FALLBACK_PORT_FILE: &str = "fallback-port";
 const FORMAT_VERSION: u16 = 1;
 
 /// Binds `requested`, or else the previous run's address. Port 0 means the previous run's port if
-/// that is free. A substitute for that port does not replace it.
+/// that is free. A substitute for that port does not replace it, and then that port is returned too.
 pub(super) async fn bind_transport(
     requested: Option<SocketAddr>,
     files: &StateFiles,
     bind_address: impl AsyncFn(SocketAddr) -> Result<Arc<dyn Transport>, NetError>,
-) -> anyhow::Result<Arc<dyn Transport>> {
+) -> anyhow::Result<(Arc<dyn Transport>, Option<u16>)> {
     let previous: Option<SocketAddr> =
         (files.read_value(LISTEN_ADDRESS_FILE, FORMAT_VERSION)).unwrap_or_default();
     let preferred_ip =
@@ -38,7 +38,7 @@ pub(super) async fn bind_transport(
     };
     let socket_addresses = transport.get_local_address().socket_addresses;
     let Some(port) = socket_addresses.first().map(SocketAddr::port) else {
-        return Ok(transport);
+        return Ok((transport, None));
     };
     let next = SocketAddr::new(preferred_ip, remembered_port.unwrap_or(port));
     if previous != Some(next)
@@ -55,7 +55,7 @@ pub(super) async fn bind_transport(
             tracing::warn!(%error, "cannot store the fallback port");
         }
     }
-    Ok(transport)
+    Ok((transport, remembered_port.filter(|other| *other != port)))
 }
 
 /// Returns `ip` if this machine still has it, and otherwise a wildcard address.

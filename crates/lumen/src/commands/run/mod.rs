@@ -97,7 +97,8 @@ pub(super) async fn run_command(
             expects_blocked_udp,
         })
     };
-    let transport = listen_address::bind_transport(arguments.listen, &files, bind_address).await?;
+    let (transport, preferred_port) =
+        listen_address::bind_transport(arguments.listen, &files, bind_address).await?;
     let address = transport.get_local_address();
     let peer = Peer::start(config, environment, identity, transport.clone()).await?;
 
@@ -106,6 +107,7 @@ pub(super) async fn run_command(
         executor,
         directory.clone(),
         token,
+        preferred_port,
         StateFiles::new(file_system.clone()),
         shutdown.clone(),
     );
