@@ -42,11 +42,6 @@ impl Attempt {
         batch: Batch,
         follows_timeout: bool,
     ) -> Self {
-        let is_sequential = follows_timeout && !batch.is_short();
-        let attempt_timeout = match is_sequential {
-            true => SEQUENTIAL_ATTEMPT_TIMEOUT,
-            false => ATTEMPT_TIMEOUT,
-        };
         let tally = Arc::new(Mutex::new(Tally::new(
             writes.config.machine_id.clone(),
             batch.ids.clone(),
@@ -58,10 +53,15 @@ impl Attempt {
             batch,
             nonce: writes.environment.with_rng(|rng| rng.random()),
             epoch: writes.membership.get_neighborhood().epoch,
-            deadline: Instant::now() + attempt_timeout,
+            deadline: Instant::now() + ATTEMPT_TIMEOUT,
             tally: tally.clone(),
             updates: update_sender,
         };
+        let is_sequential =
+            !sender.batch.is_short() && (follows_timeout || sender.needs_avoided_holder());
+        if is_sequential {
+            sender.deadline = Instant::now() + SEQUENTIAL_ATTEMPT_TIMEOUT;
+        }
         let mut neighborhood = writes.membership.watch_neighborhood();
         let task = writes.executor().spawn_task(async move {
             let attempt_count =

@@ -1,13 +1,17 @@
-//! Sends a batch that coordinators did not save in time to one holder after another.
+//! Sends a batch to one holder after another, if coordinators did not save it in time or its quorum
+//! needs a holder that is beyond its download limit.
 //!
 //! A coordinator forwards to all holders at once, so on a slow uplink no copy arrives within the
 //! holders' timeout. Here each copy has the author's whole uplink, and no holder forwards.
 
+use std::collections::BTreeSet;
+
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, timeout};
 
+use super::QUORUM_MACHINE_COUNT;
 use super::attempt::BatchSender;
-use super::client::send_request;
+use super::client::{is_avoided, send_request};
 use super::eligibility::can_acknowledge;
 use super::message::{Response, Targets};
 use super::timing::{ATTEMPT_TIMEOUT, SLOW_SAVE_LATENCY, TARGET_SAVE_LATENCY};
@@ -15,6 +19,16 @@ use crate::holder_selection::report_failure;
 use crate::membership::PeerRecord;
 
 impl BatchSender {
+    /// Whether the quorum needs a holder that is beyond its download limit. Each hedged coordinator
+    /// would forward another copy to it.
+    pub(super) fn needs_avoided_holder(&self) -> bool {
+        let (avoided, others): (Vec<_>, Vec<_>) = (self.ranked_holders.iter())
+            .filter(|holder| holder.machine_id != self.writes.config.machine_id)
+            .partition(|holder| is_avoided(&self.writes, holder));
+        let machine_ids = BTreeSet::from_iter(others.iter().map(|holder| &holder.machine_id));
+        !avoided.is_empty() && machine_ids.len() < QUORUM_MACHINE_COUNT
+    }
+
     /// Ends once every record has its quorum, or every holder was asked twice. The recheck and
     /// gossip deliver the other copies.
     pub(super) async fn send_sequentially(&self) {
@@ -28,8 +42,10 @@ impl BatchSender {
             if indices.is_empty() {
                 continue;
             }
-            // A holder that was abandoned early may be needed after all.
-            if request_index >= holders.len() {
+            let backoffs = self.writes.network.write_backoffs();
+            let permit = backoffs.acquire_permit(&holder.peer_id()).await;
+            // A holder that was abandoned early may be needed after all. Avoided holders come last.
+            if request_index >= holders.len() || permit.is_some() {
                 request_timeout = ATTEMPT_TIMEOUT;
             }
             // A hedge would share the uplink. Only another holder's latency shows that one is slow.

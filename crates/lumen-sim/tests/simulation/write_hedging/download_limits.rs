@@ -166,3 +166,24 @@ fn known_issue_first_large_write_misses_its_timeout_if_half_of_the_holders_are_s
         });
     }
 }
+
+/// Each of the `client_count` concurrent writes takes 0.2 s of the holder's limit.
+fn check_writes_at_a_limited_holder(client_count: usize) {
+    run_simulation(4, async |simulation| {
+        let peers = simulation.add_peers(3).await;
+        add_limited_peer(&simulation, 20_000).await;
+        let authors = Vec::from_iter(peers[..2].iter().cycle().take(client_count / 2).cloned());
+        run_write_load(&simulation, &authors, 4000, Duration::from_secs(60)).await;
+    });
+}
+
+#[test]
+fn concurrent_writes_are_saved_if_the_quorum_needs_a_limited_holder() {
+    check_writes_at_a_limited_holder(32);
+}
+
+#[test]
+#[should_panic(expected = "left: Pending")]
+fn known_issue_burst_misses_its_timeout_if_the_quorum_needs_a_limited_holder() {
+    check_writes_at_a_limited_holder(64);
+}
