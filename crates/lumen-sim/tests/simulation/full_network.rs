@@ -248,3 +248,41 @@ fn holders_that_refused_a_record_confirm_no_absence_after_its_replicas_have_gone
         }
     });
 }
+
+#[test]
+fn holders_that_withdrew_for_lack_of_room_confirm_no_absence_after_the_replicas_have_gone() {
+    run_simulation(1, async |simulation| {
+        let full_peers = simulation
+            .add_configured_peers(3, |config| config.store.quota_bytes = 60_000)
+            .await;
+        let replicas = simulation.add_peers(4).await;
+        sleep(Duration::from_mins(2)).await;
+        let records = simulation.create_records(1, 60_000);
+        replicas[0].save_records(&records).await;
+        // One at a time, so that no partition is suspected.
+        for peer in &replicas {
+            sleep(Duration::from_mins(6)).await;
+            peer.kill();
+        }
+        sleep(Duration::from_mins(1)).await;
+        let add_peer = |_| simulation.add_peer(simulation.allocate_machine());
+        let newcomers = join_all((0..3).map(add_peer)).await;
+        sleep(Duration::from_mins(10)).await;
+        for peer in full_peers.iter().chain(&newcomers) {
+            let result = peer.peer().read_record(records[0].id()).await;
+            assert_eq!(result, Err(ReadError::Unavailable), "peer-{}", peer.index());
+        }
+
+        // `replicas[3]` was the last complete holder.
+        replicas[2].start().await;
+        replicas[3].start().await;
+        sleep(Duration::from_mins(3)).await;
+        let mut absent_id = records[0].id();
+        absent_id.0[31] ^= 1;
+        for peer in &newcomers {
+            assert!(peer.has_record(records[0].id()));
+            let result = peer.peer().read_record(absent_id).await;
+            assert_eq!(result, Err(ReadError::NotFound), "peer-{}", peer.index());
+        }
+    });
+}

@@ -1,0 +1,12 @@
+# Open: holders whose fsyncs fail block a neighbor's `leave`
+
+**Found by** a developer, a model, when a simulation test failed. The test's record was moved; [its reviewer](test-change-review-4.md), another model, isolated the case. It was not run on real processes.
+
+**Symptom.** Of 29 other peers, 8 to 12 hold an address of the leaving peer, and the fsyncs of all but 3 of them fail. After 20 minutes, `leave` still keeps its slice, although at least 20 peers
+are healthy. That happened with 6 of 6 seeds, and with none of their controls. No record is lost.
+
+**Cause.** Not traced. Probably the failing holders stay `complete` to their neighbors, so no healthy peer grows over the address, and only 3 can confirm the record.
+
+**Fix.** None was attempted.
+
+**Test.** `known_issue_holders_with_failing_disks_block_a_departure`.
