@@ -92,7 +92,7 @@ check_rule "a future claim orders nothing" rules claim.rs '!is_from_future' 'tru
 check_rule "a founding without a gap" rules machine/mod.rs 'claim.may_be_unmarked_founding(self.own_id)' 'false'
 check_rule "the founding gap is kept" rules claim.rs 'drain(1..=gaps' 'drain(..gaps'
 check_rule "a complete holder learns open claims" rules machine/mod.rs 'it.has_open_claim = true' '()'
-check_rule "partial holders are recorded" rules machine/mod.rs 'self.record_partial_holders(now, &own)' '()'
+check_rule "partial holders are recorded" 6,2,0,1:OngoingOutage machine/mod.rs 'self.record_partial_holders(now, &own)' '()'
 check_rule "holder sets of other ranges" rules machine/queries.rs 'later_set.cloned()' 'None'
 check_rule "lost holders count as omitted" rules evidence.rs 'intersects_every_quorum(machine_ids)' 'true'
 check_rule "gossip within a minority" rules gossip_failures.rs 'self.0.push(peer_id)' '()'

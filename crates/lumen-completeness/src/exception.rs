@@ -17,14 +17,18 @@ const MASS_LOSS_LIFETIME: Duration = Duration::from_hours(1);
 #[derive(Clone, Debug, Default)]
 pub struct Miss {
     /// A copy is on a machine that the reader can reach. One that is switched off is unreachable,
-    /// and so are silent holders on fewer machines than a write quorum.
+    /// and so are silent holders on fewer machines than a write quorum, recently lost holders included.
     pub is_copy_reachable: bool,
     /// A reachable complete holder has had the time, the link and the room to fetch the record from
     /// a copy, or descends from a store that has.
     pub has_due_ancestor: bool,
+    /// A reachable holder knows of a write quorum of `partial` holders from an outage that has not
+    /// returned, whose departure no reachable store has seen, and whose loss no operator has accepted.
+    pub has_missing_partial_quorum: bool,
     /// The losses that the reader and the reachable holders have seen, and that no operator has accepted.
     pub mass_losses: Vec<MassLoss>,
-    /// The outages that the reachable holders can know of, and that no operator has accepted.
+    /// The outages that the reachable holders can know of, also from a store that has since departed,
+    /// and that no operator has accepted.
     pub outages: Vec<Outage>,
 }
 
@@ -81,6 +85,7 @@ impl Miss {
     pub fn is_exempt(&self) -> bool {
         !self.is_copy_reachable
             && !self.has_due_ancestor
+            && !self.has_missing_partial_quorum
             && self.mass_losses.iter().all(MassLoss::resembles_churn)
             && self.outages.iter().all(Outage::resembles_churn)
     }

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lumen_completeness::{Outage, WRITE_QUORUM};
+use lumen_core::ChunkState;
 
-use crate::world::{PeerSet, WAIT_DURATION, World};
+use crate::world::{PeerSet, WAIT_DURATION, World, get_peer_id};
 
 /// The last moment at which a store was complete.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -24,6 +25,12 @@ pub struct Ancestry {
     /// The latest `last_completion` of those stores, with the most holders.
     pub seen_completion: Option<LastCompletion>,
     pub last_completion: Option<LastCompletion>,
+    /// The `last_completion` of a store that has checked this one while it was complete, from a
+    /// period that is not among `complete_periods`.
+    pub reported_completion: Option<LastCompletion>,
+    /// The store was `partial` beside the replicas when they saved the record without a complete
+    /// holder, or was complete when such a store checked it.
+    pub knows_partial_replicas: bool,
     /// The store became complete in an outage that did not resemble churn, or without a period that it had seen.
     pub has_ignored_outage: bool,
     /// The store was emptied after `last_completion`.
@@ -75,6 +82,7 @@ impl World {
             let is_relevant = |seen: &LastCompletion| own.is_none_or(|it| it.period <= seen.period);
             own.into_iter()
                 .chain(ancestry.seen_completion.filter(is_relevant))
+                .chain(ancestry.reported_completion)
         });
         for last in completions {
             let is_continued = ancestries().any(|(other_index, other)| {
@@ -112,6 +120,63 @@ impl World {
         outages.into_values().collect()
     }
 
+    /// Notes the witnesses of a save, unless one of the holders is complete.
+    pub fn record_partial_witnesses(&mut self) {
+        let neighbors = self.get_neighbors(self.replicas.iter().next().unwrap());
+        if (neighbors.union(self.replicas).iter()).all(|it| !self.peers[it].was_complete) {
+            for index in neighbors.subtract(self.replicas).iter() {
+                self.peers[index].disk.ancestry.knows_partial_replicas =
+                    self.get_state(index) == Some(ChunkState::Partial);
+            }
+        }
+    }
+
+    /// A holder that has seen a replica depart takes that for churn, and so do the stores that meet it.
+    /// After its own restart, it needs a wait to drop the replica from its holder set.
+    pub fn expire_partial_witnesses(&mut self, has_waited: bool) {
+        let has_seen_departure = self.iter_online().any(|index| {
+            let peer = &self.peers[index];
+            let departed = self
+                .replicas
+                .subtract(self.get_neighbors(index).with(index));
+            (has_waited || !peer.needs_record)
+                && departed.iter().any(|it| peer.recent_holders.contains(it))
+        });
+        for peer in self.peers.iter_mut().filter(|_| has_seen_departure) {
+            peer.disk.ancestry.knows_partial_replicas = false;
+        }
+    }
+
+    /// Passes the evidence of each `partial` holder to the complete holders that answer its checks.
+    pub fn report_evidence(&mut self) {
+        for index in self.iter_online() {
+            if self.get_state(index).is_none() || self.peers[index].was_complete {
+                continue;
+            }
+            let witness = self.peers[index].disk.ancestry;
+            let responsive = self.get_responsive_peers(index);
+            let sources = responsive.filter(|it| self.peers[it].was_complete);
+            let completion = witness.last_completion.filter(|last| {
+                sources.count() > 0
+                    && (sources.iter()).all(|it| {
+                        self.peers[it].disk.ancestry.complete_periods & 1 << last.period == 0
+                    })
+                    && !(self.list_outages(index, responsive.with(index)).iter())
+                        .all(Outage::resembles_churn)
+            });
+            // See `known_issue_claim_is_forgotten_if_its_witness_departs_before_it_is_checked`.
+            let has_pending_check =
+                |it| (self.get_process(it).duties().checks).contains_key(&get_peer_id(index));
+            for source in sources.filter(|it| !has_pending_check(it)).iter() {
+                let ancestry = &mut self.peers[source].disk.ancestry;
+                ancestry.knows_partial_replicas |= witness.knows_partial_replicas;
+                ancestry.reported_completion = (ancestry.reported_completion.into_iter())
+                    .chain(completion)
+                    .max_by_key(|it| it.period);
+            }
+        }
+    }
+
     /// Notes that `index` has become complete.
     pub fn record_completion(&mut self, index: usize) {
         // A peer that has a complete source asks only holders.
@@ -137,6 +202,7 @@ impl World {
         let ancestry = &mut self.peers[index].disk.ancestry;
         ancestry.complete_periods |= periods | 1 << self.period;
         (ancestry.is_store_lost, ancestry.seen_completion) = (false, None);
+        ancestry.reported_completion = None;
         let seen_periods = std::mem::take(&mut ancestry.seen_periods);
         ancestry.has_ignored_outage = has_ignored_outage || seen_periods & !periods != 0;
     }

@@ -5,6 +5,7 @@
 //! optionally followed by the only kinds of fault to inject, as in `5,3,2,2:Partition+Slowness`.
 //! With the name `YoungNetwork` among them, the first neighbors have only just joined the founder.
 //! With `FastFounder`, the clock of the founder's first process is a day fast.
+//! With `OngoingOutage`, the last 2 complete holders are offline, and all other peers are `partial`.
 
 mod ancestry;
 mod rounds;
@@ -15,8 +16,8 @@ use std::collections::BTreeSet;
 
 use stateright::{Checker, Expectation, HasDiscoveries, Model, Property};
 
-use self::steps::{Budget, Step};
-use self::world::World;
+use self::steps::{Budget, Fault, Step};
+use self::world::{PeerSet, World};
 
 struct Network {
     peer_count: usize,
@@ -90,8 +91,9 @@ impl Model for Network {
 #[test]
 fn promises_hold_in_every_execution() {
     let custom_bounds = std::env::var("LUMEN_MODEL_BOUNDS").ok();
-    let bounds = (custom_bounds.as_deref())
-        .unwrap_or("5,3,0,2 6,1,1,2 7,2,0,2 6,0,2,0:LostStore+Damage+Slowness");
+    let bounds = (custom_bounds.as_deref()).unwrap_or(
+        "5,3,0,2 6,1,1,2 7,2,0,2 6,0,2,0:LostStore+Damage+Slowness 6,2,0,1:OngoingOutage",
+    );
     let mut discoveries = BTreeSet::new();
     for bounds in bounds.split_whitespace() {
         let (numbers, fault_names) = bounds.split_once(':').unwrap_or((bounds, ""));
@@ -131,5 +133,38 @@ fn promises_hold_in_every_execution() {
     assert!(
         discoveries.len() == 2 || custom_bounds.is_some(),
         "the default bounds are too low to reach both kinds of state"
+    );
+}
+
+/// Whether a read gives `not_found` after peer 1 has shown its claim to the founder's first image,
+/// has stayed online for `step_count` more steps, and has departed.
+fn has_miss_after_witness_departure(step_count: usize) -> bool {
+    let budget = Budget {
+        reconfiguration_count: 3,
+        fault_count: 1,
+        wait_count: 1,
+    };
+    let mut world = World::create(6, 4, budget, "");
+    let steps = [
+        Step::Save(PeerSet(0b1101)),
+        Step::Reconfigure(PeerSet(0b1)),
+        Step::Wait,
+        Step::Fault(Fault::FounderImage, PeerSet(0b1)),
+        Step::Reconfigure(PeerSet(0b11)),
+    ];
+    (steps.into_iter())
+        .chain(std::iter::repeat_n(Step::Heal, step_count))
+        .chain([Step::Reconfigure(PeerSet(0b110001))])
+        .for_each(|step| world.apply_step(step));
+    !world.list_misses().is_empty()
+}
+
+#[test]
+#[should_panic(expected = "the complete holder forgets the lineage that it has received")]
+fn known_issue_claim_is_forgotten_if_its_witness_departs_before_it_is_checked() {
+    assert!(!has_miss_after_witness_departure(1));
+    assert!(
+        !has_miss_after_witness_departure(0),
+        "the complete holder forgets the lineage that it has received"
     );
 }

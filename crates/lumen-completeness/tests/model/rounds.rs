@@ -102,6 +102,7 @@ impl World {
     /// Runs the duties of all peers until none makes progress. Rounds only download here, so the
     /// record spreads as late as it can.
     pub fn settle_network(&mut self) {
+        self.expire_partial_witnesses(false);
         loop {
             self.now += Duration::from_millis(100);
             self.update_views();
@@ -119,6 +120,7 @@ impl World {
         }
         self.tick_peers();
         self.announce_handoffs();
+        self.report_evidence();
     }
 
     fn update_views(&mut self) {
@@ -188,6 +190,7 @@ impl World {
 
     /// Lets [`WAIT_DURATION`] pass, with gossip, merge rounds and handoff.
     pub fn pass_time(&mut self) {
+        self.expire_partial_witnesses(true);
         self.now += WAIT_DURATION / 2;
         for peer in self.peers.iter_mut().filter(|it| it.mass_loss.is_none()) {
             peer.recent_holders = Default::default();

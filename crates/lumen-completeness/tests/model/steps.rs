@@ -175,6 +175,7 @@ impl World {
             }
             Step::Save(peers) => {
                 (self.saved_in, self.replicas) = (Some(self.period), peers);
+                self.record_partial_witnesses();
                 return peers
                     .iter()
                     .for_each(|index| self.peers[index].disk.has_record = true);

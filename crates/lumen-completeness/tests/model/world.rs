@@ -11,13 +11,16 @@ use lumen_core::{AddressRange, ChunkState, PeerId, RingMap, Timestamp};
 
 use crate::ancestry::{Ancestry, LastCompletion};
 use crate::rounds::Snapshot;
-use crate::steps::Budget;
+use crate::steps::{Budget, Step};
 
 pub const RANGE: AddressRange = AddressRange::FULL;
 /// Exceeds `TIME_RESOLUTION`, and the 10 minutes for which a read may miss a record.
 pub const WAIT_DURATION: Duration = Duration::from_mins(20);
 
 pub const CLOCK_ERROR_US: i64 = Duration::from_hours(24).as_micros() as i64;
+
+/// The last complete holders before an `OngoingOutage`. One peer alone would not stay complete.
+const LAST_HOLDERS: PeerSet = PeerSet(0b11);
 
 static MACHINE_IDS: LazyLock<[Arc<str>; 8]> =
     LazyLock::new(|| std::array::from_fn(|index| index.to_string().into()));
@@ -179,6 +182,14 @@ impl World {
         world.images = Arc::new(world.peers.iter().map(|peer| peer.disk.clone()).collect());
         if !fault_names.contains("YoungNetwork") {
             world.pass_time();
+        }
+        if fault_names.contains("OngoingOutage") {
+            world.budget.reconfiguration_count += 2;
+            world.apply_step(Step::Reconfigure(LAST_HOLDERS));
+            world.pass_time();
+            world.apply_step(Step::Reconfigure(
+                world.get_all_peers().subtract(LAST_HOLDERS),
+            ));
         }
         world
     }
@@ -428,12 +439,23 @@ impl World {
             let losses = answering
                 .iter()
                 .filter_map(|index| self.peers[index].mass_loss);
+            let neighbors = self.get_neighbors(reader);
+            let silent_copy_count = neighbors.filter(has_record).count();
+            let lost_counts = answering.iter().map(|index| {
+                let lost_holders =
+                    (self.peers[index].recent_holders).subtract(neighbors.with(reader));
+                lost_holders.count()
+            });
+            let lost_count = lost_counts.max().unwrap_or(0);
             misses.push(Miss {
                 is_copy_reachable: self.get_responsive_peers(reader).iter().any(has_record)
                     || self.get_incompatible_peers(reader).iter().any(has_record)
-                    || self.get_neighbors(reader).filter(has_record).count() >= 3,
+                    || (silent_copy_count > 0 && silent_copy_count + lost_count >= 3),
                 // `has_false_confirmation` excludes it.
                 has_due_ancestor: false,
+                has_missing_partial_quorum: self.replicas.iter().all(has_record)
+                    && (answering.iter())
+                        .any(|it| self.peers[it].disk.ancestry.knows_partial_replicas),
                 mass_losses: Vec::from_iter(losses.map(|(lost, remaining_machine_count)| {
                     MassLoss {
                         lost_machine_count: lost.count(),

@@ -1,5 +1,7 @@
 //! Judges a response which implies that a record does not exist, and applies the exception of P3.
 
+mod outage_witnesses;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -131,6 +133,8 @@ impl AbsenceClaim<'_> {
         facts.has_due_ancestor |= self.has_overdue_holder();
         facts.mass_losses.extend(self.iter_mass_stops());
         facts.outages.extend(self.list_outages());
+        facts.outages.extend(self.iter_reported_outages());
+        facts.has_missing_partial_quorum = self.has_missing_partial_quorum();
         (!facts.is_exempt()).then(|| format!("reachable holders have evidence: {facts:?}"))
     }
 
@@ -319,15 +323,17 @@ impl AbsenceClaim<'_> {
         })
     }
 
-    /// Whether `ring` has none of the record's 4 peers, and another ring has one of them or a
-    /// complete holder. A merged ring also lacks those peers if they are offline.
+    /// Whether `ring` has none of the record's 4 peers, and another ring has one of them, a complete
+    /// holder, or a copy while `ring` has none. A merged ring also lacks those peers if they are offline.
     fn is_record_in_another_ring(&self, ring: &BTreeSet<PeerId>, interval: Interval) -> bool {
         let saving_ids = BTreeSet::from_iter(self.save.get_peer_ids().copied());
+        let copy_ids = BTreeSet::from_iter(self.iter_copies(self.interval).copied());
         let may_have_record = |(peer_id, peer): (&PeerId, &PeerTimeline)| {
             !ring.contains(peer_id)
                 && peer.is_online_during(interval)
                 && self.timeline.get_rings(*peer_id, interval).next().is_some()
                 && (saving_ids.contains(peer_id)
+                    || (copy_ids.contains(peer_id) && ring.is_disjoint(&copy_ids))
                     || peer
                         .get_states(self.id.address(), interval)
                         .any(|state| state == Some(ChunkState::Complete)))

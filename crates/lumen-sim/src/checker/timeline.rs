@@ -133,6 +133,13 @@ impl PeerTimeline<'_> {
             .map(|(time, _)| *time)
     }
 
+    /// When the peer last came online, up to `end`; [`Timestamp::MIN`] if it never did.
+    pub fn find_start_time(&self, end: Timestamp) -> Timestamp {
+        (self.online.0.iter())
+            .rfind(|(time, is_online)| *is_online && *time <= end)
+            .map_or(Timestamp::MIN, |(time, _)| *time)
+    }
+
     pub fn is_online_at_end(&self) -> bool {
         self.is_online_throughout(Interval::from_instant(Timestamp::MAX))
     }

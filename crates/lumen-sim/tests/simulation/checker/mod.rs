@@ -8,6 +8,7 @@ mod durability;
 mod history;
 mod leave;
 mod listings;
+mod outage_witnesses;
 mod outages;
 mod reads;
 mod unavailability;
