@@ -54,3 +54,8 @@ It accepts a copy there too, if the reader's ring has none. The recorded history
 
 The checker's two new rules need a witness that ran for 2 minutes without a partition, and no later return of a peer that could resolve its evidence. No regression seed was
 shown to reach them; hand-made histories test them.
+
+The model detects each of the three fixes when it is disabled, and passes with it, at `6,2,0,1:OngoingOutage`, `5,3,1,1:FounderImage` and `6,2,1,1:Slowness`. Only the first is a default bound.
+
+**Open.** `5,2,2,1:Slowness+FounderImage`, which `check_rules.sh` uses, violates the unchanged property of `complete`. The founder acknowledges a record and returns from its first image,
+while the other two replicas are slow. It resembles [a known case](bug-catch-up-omits-last-replicas.md), and was not traced.

@@ -1,6 +1,6 @@
 # Fourth review of changed tests
 
-A model that wrote none of them read the changes from `eb3a0f1` to `LAST` that altered or removed a test, a checker rule or the simulator. Verdicts are from reading, unless they
+A model that wrote none of them read the changes from `eb3a0f1` to `3ff073b` that altered or removed a test, a checker rule or the simulator. Verdicts are from reading, unless they
 name a run. Of the successors of the deleted Python process tests, only the names were read. Nobody else has reviewed the reviewer's own changes, which [another entry](exception-review.md) describes.
 
 ## Weaker
