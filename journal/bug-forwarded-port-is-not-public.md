@@ -15,3 +15,4 @@ I rejected advertising such a peer as public beside its introducers. Peers behin
 
 **Cost** (arithmetic). The peer becomes public 4 to 10 s after its last introducer stops; in 0.2.0 it was an introducer already. While a relay
 or a public peer works, it forwards nothing for others unless it has `--public-ip`. During a relay's outage, an address-restricted NAT passes for public, as in 0.2.0.
+On real processes, the loss of the only other public peer made requests fail for 9 and 10 s, against about 30 s before this fix and none before the TCP dial-back.
