@@ -7,7 +7,7 @@ The format `"P"0` published `12` for `P12`, and a series of formulas published `
 
 **Cause.** The comparison lacked these readings. A code needed two zeros in its format, and a date kept its rounding error.
 
-**Fix.** The readings are added; a partial date is a rounded form of a date. A letter before the digits makes a code. A date within 50 ms of a minute is that minute, unless its format displays fractions.
+**Fix.** The readings are added; a partial date is a rounded form of a date. The fixes for `"P"0` and for midnight were [undone](bug-import-altered-cell-values.md).
 
 **Open.** `(3.25)` for -3.25, `1/2` for 0.5, and a date whose format omits its time. In field data, parentheses mark doubt and `1/2` counts two sexes, and a date would match every
 observation of its day. With those readings, `--similar-rows skip` would omit distinct rows. They were not tried.

@@ -19,9 +19,6 @@ const SERIAL_DATE_RANGE: std::ops::Range<f64> = -693_593.0..2_958_466.0;
 const SERIAL_DATE_1904_01_01: f64 = 1462.0;
 /// The Gregorian calendar repeats every 400 years.
 const DAYS_PER_2000_YEARS: f64 = 730_485.0;
-const MINUTES_PER_DAY: f64 = 1440.0;
-/// The rounding error that a series of formulas such as `=A1+1/24` can accumulate: 50 ms.
-const MAX_SERIES_ERROR_DAYS: f64 = 0.05 / 86_400.0;
 
 /// The meaning of a workbook's serial dates.
 #[derive(Clone, Copy, PartialEq)]
@@ -174,14 +171,6 @@ impl CellFormatter {
             ),
             _ => (serial + DAYS_PER_2000_YEARS, 2000),
         };
-        let nearest_minute = (serial * MINUTES_PER_DAY).round() / MINUTES_PER_DAY;
-        let is_whole_minute =
-            !has_digits && (serial - nearest_minute).abs() < MAX_SERIES_ERROR_DAYS;
-        let serial = if is_whole_minute {
-            nearest_minute
-        } else {
-            serial
-        };
         let time = ExcelDateTime::new(serial, ExcelDateTimeType::DateTime, is_1904);
         Ok(format_date(&time, year_offset))
     }
@@ -264,7 +253,6 @@ fn format_number(number: f64, section: &Section) -> String {
         .filter(|&&token| token == Token::Digit('0'))
         .count()
         > 1
-        || matches!(tokens[..first_index], [.., Token::Literal(prefix)] if prefix.is_alphabetic())
         || tokens[first_index..last_index].iter().any(is_infix)
         || tokens[..first_index]
             .iter()

@@ -79,8 +79,17 @@ fn formatted_number_keeps_its_meaning() {
         (25.0, r#"0"%""#, "25"),
         (1234.0, r"000\-000", "001-234"),
         (7.0, r#""P"000"#, "P007"),
-        (12.0, r#""P"0"#, "P12"),
-        (45_512.999_999_99, "yyyy-mm-dd hh:mm:ss", "2024-08-09"),
+        (12.0, r#""R"0"#, "12"),
+        (
+            45_657.999_999_988_4,
+            "yyyy-mm-dd",
+            "2024-12-31 23:59:59.999",
+        ),
+        (
+            45_657.000_000_115_7,
+            "yyyy-mm-dd h:mm:ss",
+            "2024-12-31 00:00:00.010",
+        ),
         (12345.0, r#""P"000"#, "P12345"),
         (7.0, "[$-409]00000;@", "00007"),
         (1234.56, "#,##0", "1234.56"),
@@ -399,5 +408,23 @@ fn sheet_path_may_have_a_dot_segment() {
     assert!(
         validate_content(workbook, "").is_ok(),
         "the valid workbook is refused"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the prefix is omitted")]
+fn known_issue_code_with_one_digit_placeholder_loses_its_prefix() {
+    let preview = get_preview(create_formatted_number(12.0, r#""P"0"#), "");
+    assert_eq!(preview.first_rows[0][1], "P12", "the prefix is omitted");
+}
+
+#[test]
+#[should_panic(expected = "the rounding error is published")]
+fn known_issue_calculated_midnight_keeps_its_rounding_error() {
+    let workbook = create_formatted_number(45_512.999_999_99, "yyyy-mm-dd hh:mm:ss");
+    let preview = get_preview(workbook, "");
+    assert_eq!(
+        preview.first_rows[0][1], "2024-08-09",
+        "the rounding error is published"
     );
 }
