@@ -10,4 +10,4 @@
 
 **Tests.** `test_answers_for_one_table_of_a_text_file_are_cleared_for_the_next`, `test_options_of_a_continued_import_need_its_file`.
 
-**Cost.** An import reads its file once more. Continuing an import of stdin or of 0.2.0 asks its questions again.
+**Cost.** An import reads its file once more. The fix first [cleared too much](bug-page-cleared-options.md).

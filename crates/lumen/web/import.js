@@ -23,7 +23,7 @@ const ERROR_MESSAGES = {
 let upload = null;
 /** The options of the latest preview or continued import, as long as the form may have them. They outlive the upload. */
 let previewedOptions = {};
-/** The content for which they were given: `{ hash }` of an upload, `{ hash, size }` of a continued import, or null. */
+/** The content for which they were given: `{ hash }` of an upload, `{ hash, name, size }` of a continued import, or null. */
 let previewedContent = null;
 /** The `File` of the latest selection. */
 let chosenFile;
@@ -56,7 +56,7 @@ async function initializeImport() {
     forgetUpload();
     setOptions(entry.options);
     previewedOptions = readOptions();
-    previewedContent = { hash: entry.content_hash, size: entry.file_bytes };
+    previewedContent = { hash: entry.content_hash, name: entry.file_name.split("/").pop(), size: entry.file_bytes };
     getElement("import-file").value = "";
     chosenFile = undefined;
     setText("import-file-help", `Choose ${formatFileName(entry)} again, then press Preview. Its options are filled in.`);
@@ -80,6 +80,12 @@ function isContinuedFile(file) {
   return file && file.size === previewedContent?.size;
 }
 
+/** The log has no hash for an import that release 0.2.0 started. */
+function isPreviewedContent(file, hash) {
+  if (previewedContent?.hash) return hash === previewedContent.hash;
+  return isContinuedFile(file) && file.name === previewedContent.name;
+}
+
 /** Clears the answers for the previous `subject`, and returns the notices that say so. */
 function clearAnswers(subject) {
   const cleared = clearFileOptions(previewedOptions);
@@ -91,11 +97,20 @@ function clearAnswers(subject) {
   return clearanceNotices;
 }
 
+/** The names of the options that stay valid after a change of `changedName`. */
+function listKeptOptions(changedName) {
+  if (changedName === "table") return [];
+  // Line numbers count from the start of the file or sheet.
+  if (changedName === "header_line") return ["table", "format", "separator", "quotes", "skip_lines", ...LINE_OPTIONS];
+  // The table is the same, but a consent to publish does not cover further rows.
+  return Object.keys(previewedOptions).filter((name) => previewedOptions[name] !== "include");
+}
+
 /** Clears the answers if the option `changedName` selects a table. */
 function clearTableAnswers(changedName) {
   if (changedName !== "table" && !LINE_OPTIONS.includes(changedName)) return [];
   delete previewedOptions[changedName];
-  const keptNames = changedName === "table" ? [] : ["table", "format", "separator", "quotes", ...LINE_OPTIONS];
+  const keptNames = listKeptOptions(changedName);
   const keptOptions = Object.fromEntries(keptNames.map((name) => [name, previewedOptions[name]]));
   for (const name of keptNames) delete previewedOptions[name];
   const notices = clearAnswers("table");
@@ -174,7 +189,7 @@ async function previewFile() {
   const identity = file ? { file_name: file.name, file_modified_ms: file.lastModified } : upload.options;
   const { id: uploadId, content_hash: hash } = file ? await uploadFile(file) : upload;
   // Firefox uploads the current content of a file that was edited after its selection.
-  if (hash !== previewedContent?.hash) clearAnswers("file");
+  if (!isPreviewedContent(file, hash)) clearAnswers("file");
   [previewedOptions, previewedContent] = [readOptions(), { hash }];
   await startImport(uploadId, { ...previewedOptions, file_name: identity.file_name, file_modified_ms: identity.file_modified_ms, dry_run: true });
   sessionStorage.setItem(UPLOAD_KEY, uploadId);
