@@ -60,7 +60,10 @@ impl<'a> ImportHistory<'a> {
     ) -> io::Result<Vec<u32>> {
         let data_directory = self.path.with_file_name("");
         let file_digest = rows.iter().fold(0, add_row);
-        let digests = [file_digest, self.add_path(file_digest)];
+        let digests = [
+            file_digest,
+            self.add_path(file_digest, self.options.header_line),
+        ];
         rows.sort_unstable();
         new_rows.sort_unstable();
         let mut continued_ids = Vec::new();
@@ -92,18 +95,13 @@ impl<'a> ImportHistory<'a> {
     }
 
     /// The tables that `--table` selects, in any order, and `--header-line` are part of the path.
-    fn add_path(&self, file_digest: u64) -> u64 {
+    fn add_path(&self, file_digest: u64, header_line: Option<u64>) -> u64 {
         let file_digest = self
             .options
             .table
             .iter()
             .map(hash_value)
-            .chain(
-                self.options
-                    .header_line
-                    .filter(|&line| line > 1)
-                    .map(hash_value),
-            )
+            .chain(header_line.filter(|&line| line > 1).map(hash_value))
             .fold(file_digest, u64::wrapping_add);
         match self.options.file_modified_ms {
             Some(modified_ms) => hash_value((file_digest, self.file_path, modified_ms)),
@@ -120,9 +118,15 @@ impl<'a> ImportHistory<'a> {
     ) -> Option<EarlierVersion> {
         let file_digests = std::collections::HashSet::<_>::from_iter(&self.file_digests);
         let is_known = |digest: u64| file_digests.contains(&digest);
+        // Release 0.2.0 recorded no header line. Such an entry is of this table if no table can
+        // follow it, and the published rows do not fit above it.
+        let header_line = self.options.header_line;
+        let is_only_table = self.options.last_line.is_none()
+            && header_line.is_some_and(|line| line <= published_indexes.len() as u64 + 1);
         // A browser reveals no directory, so the name of an upload identifies only an unchanged file.
         let is_same_file = |digest| {
-            is_known(self.add_path(digest))
+            (is_known(self.add_path(digest, header_line))
+                || is_only_table && is_known(self.add_path(digest, None)))
                 && (self.options.file_name.is_none() || digest == rows.iter().fold(0, add_row))
         };
         let published_rows = published_indexes.iter().map(|&index| &rows[index]);

@@ -22,6 +22,9 @@ use crate::import::columns::Column;
 const MIN_TABLE_PAIR_COUNT: usize = 3;
 /// So many equal cells identify an observation. A date counts as two.
 const MIN_IDENTIFYING_CELL_COUNT: usize = 4;
+/// A longer number is rarely equal by chance.
+const MAX_COUNT_BYTES: usize = 3;
+const FLAG_VALUES: [&str; 7] = ["yes", "no", "true", "false", "present", "absent", "na"];
 /// The number of paired rows that the search for an augmenting path follows from one published row.
 const MAX_BRANCH_COUNT: usize = 8;
 
@@ -71,6 +74,16 @@ fn count_fraction_digits(row: &ComparableRow) -> usize {
         .sum()
 }
 
+/// Whether `text` is a value that unrelated columns often share.
+fn is_count_or_flag(text: &str) -> bool {
+    let text = text.trim();
+    text.chars().count() == 1
+        || text.len() <= MAX_COUNT_BYTES && lumen_query::parse_number(text).is_some()
+        || FLAG_VALUES
+            .iter()
+            .any(|flag| text.eq_ignore_ascii_case(flag))
+}
+
 struct Pair {
     row: SimilarRow,
     kind: PairKind,
@@ -108,6 +121,8 @@ struct Candidate {
     row: ComparableRow<'static>,
     /// `row` with the file's names, if any of its columns was renamed.
     renamed_row: Option<ComparableRow<'static>>,
+    /// The distinct rows that match `row`, cached once none of them has an unpaired copy.
+    paired_matches: Option<Box<[u32]>>,
     unpaired_copies: VecDeque<PublishedRow>,
     copy_count: usize,
     /// The number of cells in the file's columns.
@@ -129,7 +144,7 @@ pub struct RowMatcher {
     /// The published rows by their set of columns.
     published_tables: HashMap<u64, Group>,
     pairs: Vec<Pair>,
-    /// The indexes into `pairs` of each distinct row.
+    /// The indexes into `pairs` of each distinct row. A search removes those that cannot be displaced.
     pair_indexes: HashMap<u32, Vec<usize>>,
     rename_detector: RenameDetector,
     /// Most rows of the file are published, so a published row that it lacks may have been edited.
@@ -192,6 +207,7 @@ impl RowMatcher {
                 index: 0,
                 row: row.rename_columns(&HashMap::default()),
                 renamed_row: None,
+                paired_matches: None,
                 unpaired_copies: [published_row].into(),
                 copy_count: 1,
                 comparable_cell_count: (row.cells.iter())
@@ -240,8 +256,19 @@ impl RowMatcher {
         };
         let has_date =
             || (row.cells.iter()).any(|cell| Spelling::from_text(&cell.text, None).is_date());
+        let same_name_count = shared_count.min(candidate.comparable_cell_count);
+        let renamed_count = (row.cells.iter())
+            .filter(|cell| {
+                self.index.find_column(cell.column).is_none() && !is_count_or_flag(&cell.text)
+            })
+            .take(shared_count - same_name_count)
+            .count();
+        // Tables of other species for the same visits differ only in the names of their counts.
         let is_identifying = has_other_columns
-            && shared_count + usize::from(shared_count == cell_count && has_date())
+            && (renamed_count > 0 || same_name_count == shared_count)
+            && same_name_count
+                + renamed_count
+                + usize::from(shared_count == cell_count && has_date())
                 >= MIN_IDENTIFYING_CELL_COUNT;
         self.pair_indexes
             .entry(distinct_row)
@@ -319,41 +346,64 @@ impl RowMatcher {
             allows_fragments: false,
             allows_paired_rows,
         };
-        // Each step has the index of a pair, the match that displaces it, and the previous step.
-        let mut steps = Vec::<(usize, RowMatch, Option<usize>)>::new();
+        // Each step has the index of a displaced pair, and the previous step.
+        let mut steps = Vec::<(usize, Option<usize>)>::new();
+        // Each reached row has the step that displaces one of its pairs.
+        let mut reached_rows = Vec::<(u32, Option<usize>)>::new();
+        let (mut row_position, mut pair_position) = (0, 0);
         let (mut step_index, mut candidate_index) = (None, start_index);
         let last_match = loop {
-            let row = &candidates[candidate_index].row;
-            if let Some(row_match) = self
-                .index
-                .find_matches(row, date_orders, create_tolerance(false), 1)
-                .pop()
+            let Candidate {
+                row,
+                paired_matches,
+                ..
+            } = &mut candidates[candidate_index];
+            if paired_matches.is_none()
+                && let Some(row_match) = self
+                    .index
+                    .find_matches(row, date_orders, create_tolerance(false), 1)
+                    .pop()
             {
                 break row_match;
             }
-            for row_match in
-                self.index
-                    .find_matches(row, date_orders, create_tolerance(true), MAX_BRANCH_COUNT)
-            {
-                if visited_rows.insert(row_match.distinct_row) {
-                    let indexes = self
-                        .pair_indexes
-                        .get(&row_match.distinct_row)
-                        .into_iter()
-                        .flatten();
-                    steps.extend(
-                        indexes
-                            .filter(|&&index| matches!(self.pairs[index].kind, PairKind::Rounded))
-                            .map(|&index| (index, row_match, step_index)),
-                    );
+            let distinct_rows = paired_matches.get_or_insert_with(|| {
+                let matches = self.index.find_matches(
+                    row,
+                    date_orders,
+                    create_tolerance(true),
+                    MAX_BRANCH_COUNT,
+                );
+                matches
+                    .iter()
+                    .map(|row_match| row_match.distinct_row)
+                    .collect()
+            });
+            for &distinct_row in distinct_rows.iter() {
+                if visited_rows.insert(distinct_row) {
+                    reached_rows.push((distinct_row, step_index));
                 }
             }
-            let next_index = step_index.map_or(0, |index| index + 1);
-            let Some(&(pair_index, ..)) = steps.get(next_index) else {
-                return false;
+            let step = loop {
+                let Some(&(distinct_row, previous_index)) = reached_rows.get(row_position) else {
+                    return false;
+                };
+                let indexes = self.pair_indexes.entry(distinct_row).or_default();
+                let Some(&pair_index) = indexes.get(pair_position) else {
+                    (row_position, pair_position) = (row_position + 1, 0);
+                    continue;
+                };
+                let pair = &self.pairs[pair_index];
+                let matches = candidates[pair.candidate_index].paired_matches.as_ref();
+                if matches!(pair.kind, PairKind::Rounded)
+                    && matches.is_none_or(|rows| **rows != [distinct_row])
+                {
+                    pair_position += 1;
+                    break (pair_index, previous_index);
+                }
+                indexes.swap_remove(pair_position);
             };
-            (step_index, candidate_index) =
-                (Some(next_index), self.pairs[pair_index].candidate_index);
+            (step_index, candidate_index) = (Some(steps.len()), self.pairs[step.0].candidate_index);
+            steps.push(step);
         };
         let mut new_index = self.pairs.len();
         self.add_pair(
@@ -362,7 +412,7 @@ impl RowMatcher {
             PairKind::Rounded,
             last_match.shared_count,
         );
-        while let Some((pair_index, _, previous_index)) = step_index.map(|index| steps[index]) {
+        while let Some((pair_index, previous_index)) = step_index.map(|index| steps[index]) {
             // The rows of the file keep their positions, to which `pair_indexes` refers.
             let [left, right] = (self.pairs.get_disjoint_mut([new_index, pair_index]))
                 .expect("a path has distinct pairs");
@@ -370,8 +420,8 @@ impl RowMatcher {
             std::mem::swap(&mut left.row.row_index, &mut right.row.row_index);
             (new_index, step_index) = (pair_index, previous_index);
         }
-        for (_, row_match, _) in steps {
-            visited_rows.remove(&row_match.distinct_row);
+        for (distinct_row, _) in reached_rows {
+            visited_rows.remove(&distinct_row);
         }
         true
     }

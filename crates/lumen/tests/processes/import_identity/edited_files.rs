@@ -112,3 +112,28 @@ async fn second_table_of_a_text_file_is_no_extension_of_the_first() -> Result<()
     );
     Ok(())
 }
+
+#[tokio::test]
+async fn counts_of_other_species_are_not_renamed_columns() -> Result<()> {
+    let cluster = TestCluster::start(4).await?;
+    for (names, modulus) in [("Robin,Wren,Magpie", 4), ("Peacock,Comma,Ringlet", 7)] {
+        let rows =
+            (1..=28).map(|day| format!("Garden,Ann,2024-05-{day:02},0,0,{}\n", day % modulus));
+        let table = format!("site,observer,date,{names}\n{}", String::from_iter(rows));
+        assert_eq!(import_content(&cluster, 0, &table, SKIP), 28, "{names}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn history_entry_without_a_header_line_matches_a_table_below_a_title() -> Result<()> {
+    let cluster = TestCluster::start(4).await?;
+    let table = "species,count\nFrog,1\nToad,2\n";
+    assert_eq!(import_content(&cluster, 0, table, &[]), 2);
+    let content = format!("Pond survey\n{table}Newt,1\n");
+    assert_eq!(
+        import_content(&cluster, 0, &content, &["--header-line=2"]),
+        1
+    );
+    Ok(())
+}
