@@ -125,3 +125,25 @@ async fn restore_of_a_backup_that_is_cut_between_records_fails() -> Result<()> {
 async fn known_issue_backup_without_its_last_few_records_is_restored() {
     assert_truncated_backup_fails(2).await.unwrap();
 }
+
+#[tokio::test]
+async fn zero_byte_backup_causes_a_question() -> Result<()> {
+    let (cluster, directory) = (TestCluster::start(4).await?, tempfile::tempdir()?);
+    let path = directory.path().join("backup.records");
+    std::fs::write(&path, [])?;
+    let build_import = || cluster.build_command(0, &["import", path.to_str().unwrap()]);
+    assert_failure(&mut build_import(), 1, "--format records");
+    get_stdout(build_import().arg("--format=records"));
+    Ok(())
+}
+
+#[tokio::test]
+#[should_panic(expected = "the backup has 0 bytes")]
+async fn known_issue_export_without_records_needs_a_format_to_restore() {
+    let cluster = TestCluster::start(4).await.unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("backup.records");
+    let path = path.to_str().unwrap();
+    get_stdout(&mut cluster.build_command(0, &["export", "--output", path]));
+    get_stdout(&mut cluster.build_command(0, &["import", path]));
+}

@@ -12,6 +12,34 @@ use crate::import::submission::read_batch;
 const RECORDS_PER_VERIFICATION_JOB: usize = 512;
 /// The probability that a whole backup counts as truncated.
 const MAX_FALSE_TRUNCATION_PROBABILITY: f64 = 1e-9;
+/// The probability that the addresses of a full export count as not uniform.
+const MAX_FALSE_GAP_PROBABILITY: f64 = 1e-6;
+
+/// The distribution of ascending addresses.
+#[derive(Default)]
+struct AddressStatistics {
+    count: u64,
+    /// The last address plus 1.
+    end: u64,
+    max_gap: u64,
+}
+
+impl AddressStatistics {
+    fn add_address(&mut self, address: u64) {
+        self.count += 1;
+        self.max_gap = self.max_gap.max(address.saturating_sub(self.end));
+        self.end = address + 1;
+    }
+
+    /// IDs are hashes, so a truncated export is uniform up to its early end. An increment that
+    /// completes an uncovered range is not uniform, and can end anywhere.
+    fn is_truncated(&self) -> bool {
+        let (count, end) = (self.count as f64, self.end as f64);
+        let gap_probability = count * (1.0 - self.max_gap as f64 / end).powf(count - 1.0);
+        gap_probability >= MAX_FALSE_GAP_PROBABILITY
+            && (end / RING_LENGTH as f64).powf(count) < MAX_FALSE_TRUNCATION_PROBABILITY
+    }
+}
 
 pub fn read_backup(
     mut reader: impl BufRead,
@@ -20,6 +48,7 @@ pub fn read_backup(
 ) -> anyhow::Result<()> {
     let (mut record_number, mut future_record_count) = (1_u64, 0_u64);
     let (mut last_id, mut is_sorted) = (None, true);
+    let mut addresses = AddressStatistics::default();
     loop {
         let mut batch = Vec::new();
         let read_result = read_batch(&mut reader, &mut batch);
@@ -31,6 +60,7 @@ pub fn read_backup(
             let record = result.with_context(|| format!("record {record_number}"))?;
             record_number += 1;
             is_sorted &= last_id.replace(record.id()) < Some(record.id());
+            addresses.add_address(record.id().address().into());
             match record.check_timestamp(timestamp_limit) {
                 Ok(()) => collector.add_entry(record.bytes())?,
                 Err(_) => future_record_count += 1,
@@ -52,15 +82,37 @@ pub fn read_backup(
              {future_record_count}). Check the clock, or import the file again after their time."
         ));
     }
-    if let Some(last_id) = last_id.filter(|_| is_sorted) {
-        // IDs are hashes, so their addresses are uniformly distributed.
-        let ring_fraction = (u64::from(last_id.address()) + 1) as f64 / RING_LENGTH as f64;
-        if ring_fraction.powf((record_number - 1) as f64) < MAX_FALSE_TRUNCATION_PROBABILITY {
-            summary.omissions.push(format!(
-                "The backup is truncated: an export is in ID order, and this one ends at {last_id}. \
-                 Copy or export it again."
-            ));
-        }
+    if let Some(last_id) = last_id.filter(|_| is_sorted && addresses.is_truncated()) {
+        summary.omissions.push(format!(
+            "The backup is truncated, unless it is the increment after an incomplete export: an export \
+             is in ID order, and this one ends at {last_id}. Copy or export it again."
+        ));
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `positions` are in thousandths of the ring.
+    fn is_truncated(positions: impl Iterator<Item = u64>) -> bool {
+        let mut addresses = AddressStatistics::default();
+        positions.for_each(|position| addresses.add_address(position * RING_LENGTH / 1000));
+        addresses.is_truncated()
+    }
+
+    #[test]
+    fn increment_of_an_uncovered_range_is_not_truncated() {
+        assert!(!is_truncated(300..500));
+        assert!(!is_truncated((0..200).chain([450, 700])));
+        assert!(!is_truncated(0..1000));
+        assert!(is_truncated(0..900));
+    }
+
+    #[test]
+    #[should_panic(expected = "the increment counts as truncated")]
+    fn known_issue_increment_of_the_first_range_counts_as_truncated() {
+        assert!(!is_truncated(0..200), "the increment counts as truncated");
+    }
 }

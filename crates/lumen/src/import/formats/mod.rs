@@ -92,13 +92,22 @@ pub fn read_file(
         decompress_file(open_seekable_file(path)?, progress, collector)?;
     // An incremental backup can be empty, and then has no signature.
     let name = collector.options.file_name.as_deref().unwrap_or(path);
-    if input.file.metadata()?.len() == 0
-        && (collector.options.format == Some(ImportFormat::Records)
-            || name
-                .extension()
-                .is_some_and(|extension| extension == "records"))
-    {
-        inferred_format = ImportFormat::Records;
+    if input.file.metadata()?.len() == 0 {
+        if collector.options.format == Some(ImportFormat::Records) {
+            inferred_format = ImportFormat::Records;
+        } else if name
+            .extension()
+            .is_some_and(|extension| extension == "records")
+        {
+            let message = "the backup has 0 bytes: either its export had no records, or the export or a copy failed";
+            bail!(
+                Question::new(QuestionKind::UnsupportedContent, message).with_choice(
+                    "Accept it as a backup without records",
+                    "format",
+                    "records"
+                )
+            );
+        }
     }
     let is_text = |format| {
         matches!(
