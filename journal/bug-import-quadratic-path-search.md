@@ -12,4 +12,6 @@
 
 **Cost.** By arithmetic, at most 48 B per similar published row.
 
-**Not changed.** The search for renamed columns is cubic in the column count: the tester measured 8.9 s for 1,000 rows of 300 columns.
+**Related.** The search for renamed columns was cubic in the column count, and is quadratic.
+
+**Result.** On real peers (debug build, loaded machine, one run): 1.1 s for the 60,000 rows, 2.9 s for 1,000 rows of 300 counts, and 8.9 s for 20,000 rows of 20 counts.

@@ -65,9 +65,21 @@ impl RenameDetector {
         let mut mappings = vec![Vec::<(u64, u64)>::new()];
         for (column, entries) in choices {
             let extensions = mappings.iter().flat_map(|mapping| {
-                (entries.iter().map(|entry| entry.1).filter(is_blank))
-                    .filter(|&new_column| mapping.iter().all(|pair| pair.1 != new_column))
-                    .map(|new_column| [&mapping[..], &[(column, new_column)]].concat())
+                // `mapping` and `entries` are both sorted by the column of the file.
+                let mut used_columns = mapping.iter().map(|pair| pair.1).peekable();
+                let is_unused = move |new_column: &u64| {
+                    while used_columns.next_if(|used| used < new_column).is_some() {}
+                    used_columns.peek() != Some(new_column)
+                };
+                let new_columns = entries.iter().map(|entry| entry.1);
+                new_columns
+                    .filter(is_unused)
+                    .filter(is_blank)
+                    .map(|new_column| {
+                        let (left, right) =
+                            mapping.split_at(mapping.partition_point(|pair| pair.1 < new_column));
+                        [left, &[(column, new_column)], right].concat()
+                    })
             });
             let extensions = Vec::from_iter(extensions.take(MAX_MAPPING_COUNT));
             if !extensions.is_empty() {
