@@ -22,6 +22,8 @@ pub(crate) const MAX_DEPARTED_COUNT: usize = 64;
 const MAX_OPEN_CLAIM_COUNT: usize = 4;
 /// Bounds [`Claim::lost_holders`]. Two machines already keep a catch-up from omitting any other.
 pub(crate) const MAX_LOST_HOLDER_COUNT: usize = 16;
+/// Bounds [`Claim::separated_holders`].
+pub(crate) const MAX_SEPARATED_HOLDER_COUNT: usize = 64;
 /// Bounds the holders of a claim that stays open for weeks.
 const MAX_EXTENDED_HOLDER_COUNT: usize = 256;
 /// Bounds the work that one remote peer can cause.
@@ -287,6 +289,9 @@ pub struct Claim {
     /// In a round, the network time of an incomplete sender.
     #[serde(default)]
     pub sent_at: Option<Timestamp>,
+    /// In the claim of a complete peer that suspects a partition, the holders beyond it.
+    #[serde(default)]
+    pub separated_holders: Arc<[Holder]>,
 }
 
 /// The claim of a store that knows nothing about a range.
@@ -310,6 +315,7 @@ impl Claim {
             partial_history: PartialHistory::default(),
             quorum_lost_at: None,
             sent_at: None,
+            separated_holders: Arc::default(),
         }
     }
 
@@ -385,6 +391,7 @@ impl Claim {
             .chain([&self.last_holders]);
         (holder_sets.flat_map(|it| &it.holders))
             .chain(self.lost_holders.iter().map(|(holder, _)| holder))
+            .chain(self.separated_holders.iter())
     }
 
     /// Whether the peer is complete now.
@@ -430,6 +437,12 @@ impl Claim {
     pub(crate) fn iter_lineages(&self) -> impl Iterator<Item = Lineage> {
         let open_lineages = self.iter_open_claims().map(|it| it.to_lineage());
         [self.to_lineage()].into_iter().chain(open_lineages)
+    }
+
+    /// Notes that the whole store is lost. [`Timestamp::MIN`] alone would describe an intact `partial` holder.
+    pub fn mark_as_lost(&mut self) {
+        self.stored_through = Timestamp::MIN;
+        self.mark_as_damaged();
     }
 
     /// A store that has acknowledged nothing has lost nothing.

@@ -62,7 +62,7 @@ impl MergeProgress {
             .collect()
     }
 
-    fn list_ring_rounds(
+    pub fn list_ring_rounds(
         &self,
         view: &View,
         ring: &BTreeSet<PeerId>,

@@ -8,19 +8,22 @@ use std::time::Duration;
 
 use lumen_core::ranges::{
     iter_acknowledging_ranges, iter_complete_ranges, merge_ranges, split_at_boundaries,
+    subtract_ranges,
 };
 use lumen_core::{AddressRange, PeerId, RingMap};
 
 use crate::claim::MAX_SHORT_OUTAGE;
 use crate::quorum::has_quorum;
-use crate::{Claim, Neighbor, View};
+use crate::{Claim, Holder, Neighbor, View};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct SeparatedHolder {
     machine_id: Arc<str>,
-    /// The addresses that it held, and that have had no round with a separated holder since.
+    /// The addresses that it held, and that have had no round with it since.
     ranges: RingMap<()>,
     has_returned: bool,
+    /// Whether a source has named it.
+    is_inherited: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -92,6 +95,42 @@ impl SeparatedHolders {
         (self.holders.entry(peer.peer_id)).and_modify(|holder| holder.has_returned = true);
     }
 
+    /// Adds a holder that a source of this store awaits in `range`.
+    pub fn inherit_holder(&mut self, now: Duration, holder: &Holder, range: AddressRange) {
+        if holder.range.overlaps(range) {
+            self.add_ranges(
+                holder.peer_id,
+                &holder.machine_id,
+                holder.range.intersect(range),
+            );
+            (self.holders.entry(holder.peer_id)).and_modify(|it| it.is_inherited = true);
+            self.return_deadline = now + MAX_SHORT_OUTAGE;
+        }
+    }
+
+    pub fn is_inherited(&self, peer_id: PeerId) -> bool {
+        self.holders.get(&peer_id).is_some_and(|it| it.is_inherited)
+    }
+
+    /// One entry per holder and contiguous part of `range`.
+    pub fn iter_holders(&self, range: AddressRange) -> impl Iterator<Item = Holder> {
+        self.holders.iter().flat_map(move |(&peer_id, holder)| {
+            holder
+                .ranges
+                .iter_range(range)
+                .map(move |(range, ())| Holder {
+                    peer_id,
+                    machine_id: holder.machine_id.clone(),
+                    range,
+                })
+        })
+    }
+
+    pub fn remove_holders(&mut self, peer_ids: &[PeerId]) {
+        self.holders
+            .retain(|peer_id, _| !peer_ids.contains(peer_id));
+    }
+
     pub fn overlaps_range(&self, range: AddressRange) -> bool {
         (self.holders.values()).any(|holder| holder.ranges.iter_range(range).next().is_some())
     }
@@ -135,19 +174,34 @@ impl SeparatedHolders {
         ranges.for_each(|range| holder.ranges.insert(range, ()));
     }
 
-    /// Notes that this store has the records of `peer_id`, which is complete in `range`. Where that
-    /// peer was separated, it stands for its side.
+    /// Notes that this store has the records of `peer_id`, which is complete in `range`. The other
+    /// holders may have been in another group, so they remain wherever they form a write quorum.
     pub fn record_round(&mut self, peer_id: PeerId, range: AddressRange) {
         let parts =
             (self.holders.get(&peer_id).into_iter()).flat_map(|it| it.ranges.iter_range(range));
         for part in Vec::from_iter(parts.map(|(part, ())| part)) {
-            self.remove_range(part);
+            self.remove_range_if(part, |id, _| id == peer_id);
+            let awaited_ranges = self.select_ranges_with_quorum(part, |_, _| true);
+            for finished_range in subtract_ranges(vec![part], awaited_ranges) {
+                self.remove_range_if(finished_range, |_, _| true);
+            }
         }
     }
 
-    pub fn remove_range(&mut self, range: AddressRange) {
-        self.holders.retain(|_, holder| {
-            holder.ranges.remove(range);
+    /// Notes that checks have completed `range`. They do not cover the holders that have yet to return.
+    pub fn record_completion(&mut self, range: AddressRange) {
+        self.remove_range_if(range, |_, holder| holder.has_returned);
+    }
+
+    fn remove_range_if(
+        &mut self,
+        range: AddressRange,
+        predicate: impl Fn(PeerId, &SeparatedHolder) -> bool,
+    ) {
+        self.holders.retain(|peer_id, holder| {
+            if predicate(*peer_id, holder) {
+                holder.ranges.remove(range);
+            }
             holder.ranges != RingMap::default()
         });
     }
@@ -158,7 +212,15 @@ impl SeparatedHolders {
         range: AddressRange,
         is_counted: impl Fn(PeerId) -> bool,
     ) -> Vec<AddressRange> {
-        let counted = (self.holders.iter()).filter(|(id, it)| it.has_returned && is_counted(**id));
+        self.select_ranges_with_quorum(range, |id, holder| holder.has_returned && is_counted(id))
+    }
+
+    fn select_ranges_with_quorum(
+        &self,
+        range: AddressRange,
+        predicate: impl Fn(PeerId, &SeparatedHolder) -> bool,
+    ) -> Vec<AddressRange> {
+        let counted = (self.holders.iter()).filter(|(id, holder)| predicate(**id, holder));
         let held = Vec::from_iter(counted.flat_map(|(_, holder)| {
             (holder.ranges.iter_range(range)).map(|(part, ())| (part, &*holder.machine_id))
         }));

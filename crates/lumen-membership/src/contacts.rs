@@ -72,6 +72,18 @@ fn prepend_addresses(list: &mut Vec<PeerAddress>, newest: Vec<PeerAddress>, max_
 }
 
 impl Contacts {
+    /// Whether several present or former neighbors have `position`, so that it identifies none of them.
+    pub fn is_position_shared(&self, position: Address) -> bool {
+        let mut peer_ids = (self
+            .neighbors
+            .iter()
+            .chain(&self.lost)
+            .chain(&self.partitioned))
+        .map(|address| address.peer_id)
+        .filter(|peer_id| peer_id.position() == position);
+        (peer_ids.next()).is_some_and(|first_id| peer_ids.any(|peer_id| peer_id != first_id))
+    }
+
     pub fn add_ticket(&mut self, ticket: &Ticket, own_id: PeerId) {
         // A later ticket can list an older address, so it does not replace the stored one.
         let addresses = (ticket.contacts.iter())

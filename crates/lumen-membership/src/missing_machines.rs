@@ -55,7 +55,9 @@ async fn look_up_machines(membership: &Arc<Membership>, mut machines: MachinePos
         membership.update_state(|state| {
             for record in &found {
                 let machine = MachineHash::from_machine_id(&record.machine_id);
-                state.partition.record_return(machine, record.position());
+                state
+                    .partition
+                    .record_return(machine, record.position(), &state.contacts);
             }
             state.has_changed = true;
         });

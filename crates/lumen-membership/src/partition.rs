@@ -7,6 +7,7 @@ use lumen_core::{Address, AddressRange};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::contacts::Contacts;
 use super::record::MachineHash;
 use super::timing::{ASSUMPTION_LIFETIME, EVENT_LIFETIME};
 use super::view::MAX_MEMBERS;
@@ -144,13 +145,18 @@ impl PartitionDetector {
         })
     }
 
-    /// Records that the peer at `position` on `machine` is online. It can have had another machine ID.
-    pub fn record_return(&mut self, machine: MachineHash, position: Address) {
-        (self.recent_losses).retain(|lost, loss| *lost != machine && loss.position != position);
+    /// Records that the peer at `position` on `machine` is online. It can have had another machine ID,
+    /// unless `contacts` has several peers at `position`.
+    pub fn record_return(&mut self, machine: MachineHash, position: Address, contacts: &Contacts) {
+        let has_returned = |lost_machine: MachineHash, lost_position: Address| {
+            lost_position == position
+                && (lost_machine == machine || !contacts.is_position_shared(position))
+        };
+        (self.recent_losses)
+            .retain(|lost, loss| *lost != machine && !has_returned(*lost, loss.position));
         self.departures.remove(&machine);
         self.suspicion.take_if(|(suspicion, _)| {
-            (suspicion.missing_machines)
-                .retain(|_, missing_position| *missing_position != position);
+            (suspicion.missing_machines).retain(|lost, position| !has_returned(*lost, *position));
             if suspicion.missing_machines.contains_key(&machine) {
                 self.reachable_machines.insert(machine);
             }
@@ -268,16 +274,31 @@ impl PartitionDetector {
 }
 
 #[test]
-#[should_panic(expected = "another peer at an equal position ends the suspicion")]
-fn known_issue_peer_at_the_position_of_a_lost_one_counts_as_its_return() {
+fn peer_at_the_position_of_a_lost_one_does_not_count_as_its_return() {
+    let mut ids_by_position = BTreeMap::new();
+    let colliding_ids = (0u32..)
+        .find_map(|index| {
+            let mut peer_id = lumen_core::PeerId([0; 32]);
+            peer_id.0[28..].copy_from_slice(&index.to_le_bytes());
+            Some([
+                ids_by_position.insert(peer_id.position(), peer_id)?,
+                peer_id,
+            ])
+        })
+        .unwrap();
+    let position = colliding_ids[0].position();
+    let contacts = Contacts {
+        neighbors: colliding_ids
+            .map(|peer_id| lumen_net::PeerAddress::new(peer_id, Vec::new()))
+            .into(),
+        ..Contacts::default()
+    };
     let hash_machine = |index: u32| MachineHash::from_machine_id(&index.to_string());
     let mut detector = PartitionDetector::default();
-    detector.record_return(hash_machine(4), 0);
-    let lost_machines = (0..4).map(|index| (hash_machine(index), index));
+    let lost_machines = (0..4).map(|index| (hash_machine(index), position ^ index));
     assert!(detector.record_losses(lost_machines.collect(), 6, Instant::now()));
-    detector.record_return(hash_machine(4), 0);
-    assert!(
-        detector.is_partition_suspected(),
-        "another peer at an equal position ends the suspicion"
-    );
+    detector.record_return(hash_machine(4), position, &contacts);
+    assert!(detector.is_partition_suspected());
+    detector.record_return(hash_machine(0), position, &contacts);
+    assert!(!detector.is_partition_suspected());
 }

@@ -264,8 +264,10 @@ impl State {
         }
         let expected_count = missing.len();
         for member in self.view.iter_online() {
-            (self.partition).record_return(member.machine, member.position);
-            missing.retain(|_, position| *position != member.position);
+            (self.partition).record_return(member.machine, member.position, &self.contacts);
+            missing.retain(|_, position| {
+                *position != member.position || self.contacts.is_position_shared(*position)
+            });
         }
         for machine in self.list_machines(self.view.iter_online()).into_keys() {
             missing.remove(&machine);
@@ -444,7 +446,7 @@ impl State {
         self.has_changed = true;
         self.table.remove_route(member.position);
         if member.is_online() {
-            (self.partition).record_return(member.machine, member.position);
+            (self.partition).record_return(member.machine, member.position, &self.contacts);
             self.contacts.record_return(&member.signed.record.address);
         } else if member.signed.has_departed
             && (self.view.iter_online()).all(|other| other.machine != member.machine)

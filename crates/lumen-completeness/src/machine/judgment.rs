@@ -221,7 +221,7 @@ impl Completeness {
             self.statuses.promote_chunk(Chunk { range, state }, version);
             if let Some(time) = reconciled_at {
                 self.statuses.reconciled_at.insert(range, time);
-                self.separated_holders.remove_range(range);
+                self.separated_holders.record_completion(range);
                 (self.evidence.reports.values_mut()).for_each(|reports| reports.remove(range));
             }
         }

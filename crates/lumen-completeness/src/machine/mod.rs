@@ -107,6 +107,8 @@ pub enum Event {
     HandoffFinished(PeerId, Announcement),
     /// An operator declares that the holders which are missing now will not return.
     LossAccepted,
+    /// An operator has declared, here or at a neighbor, that these separated holders will not return.
+    HoldersDismissed(Vec<PeerId>),
 }
 
 /// An output of [`Completeness`].
@@ -245,6 +247,7 @@ impl Completeness {
             }
             Event::GossipFailed(peer_id) => return self.gossip_failures.record_failure(peer_id),
             Event::ProofFailed(range, tally) => return self.note_failed_proof(now, range, &tally),
+            Event::HoldersDismissed(peer_ids) => self.separated_holders.remove_holders(&peer_ids),
             Event::LossAccepted => self.drop_vetoing_claims(now),
         }
         self.judge_pending_ranges(now, is_loss_accepted);
@@ -281,6 +284,7 @@ impl Completeness {
             self.gossip_failures = GossipFailures::default();
             self.reset_range(AddressRange::FULL, return_to_syncing);
         }
+        self.retain_unfinished_merges(&mut view);
         if view.merge_count != self.view.merge_count || view.merged_rings.is_empty() {
             self.merge_progress = MergeProgress::default();
         }
@@ -294,6 +298,8 @@ impl Completeness {
             &self.claims,
             self.statuses.range,
         );
+        // The claims also name this peer, which is in no view.
+        self.separated_holders.remove_holders(&[self.own_id]);
         if was_disrupted || is_new_epoch || previous_view.merge_count != self.view.merge_count {
             self.disrupted_at = self.statuses.advance_version();
         }
@@ -310,6 +316,27 @@ impl Completeness {
             self.evidence
                 .reports
                 .retain(|peer_id, _| is_online(peer_id));
+        }
+    }
+
+    /// Membership reports only recent merges. Adds to `view` each earlier ring with a due round in a
+    /// range where its unreconciled holders form a write quorum.
+    fn retain_unfinished_merges(&self, view: &mut View) {
+        for ring in &self.view.merged_rings {
+            if view.merged_rings.iter().any(|it| ring.is_subset(it)) {
+                continue;
+            }
+            let ranges = (self.separated_holders)
+                .list_ranges_with_quorum(self.statuses.range, |peer_id| ring.contains(&peer_id));
+            let has_due_round = |range| {
+                !(self
+                    .merge_progress
+                    .list_ring_rounds(view, ring, range, MergeLevel::Reconciled))
+                .is_empty()
+            };
+            if ranges.into_iter().any(has_due_round) {
+                view.merged_rings.push(ring.clone());
+            }
         }
     }
 
@@ -431,6 +458,13 @@ impl Completeness {
                 claim,
             };
             for part in self.statuses.list_ranges(range, is_valid) {
+                for holder in report.claim.separated_holders.iter() {
+                    if holder.peer_id != self.own_id
+                        && self.view.find_neighbor(holder.peer_id).is_none()
+                    {
+                        self.separated_holders.inherit_holder(now, holder, part);
+                    }
+                }
                 let reports = self.evidence.reports.entry(round.peer_id).or_default();
                 reports.insert(part, report.clone());
             }
@@ -444,6 +478,21 @@ impl Completeness {
             for (range, claim) in self.claims.iter_range(self.statuses.range) {
                 (self.recent_holders).add_stored_holders(now, range, &claim.last_holders.holders);
             }
+        }
+        // No view need have shown an inherited holder as one that acknowledges writes.
+        let separated_ranges = match self.view.is_partition_suspected {
+            true => vec![self.statuses.range],
+            false => {
+                (self.separated_holders).list_ranges_with_quorum(self.statuses.range, |_| true)
+            }
+        };
+        for range in separated_ranges {
+            let holders = Vec::from_iter(
+                self.separated_holders
+                    .iter_holders(range)
+                    .filter(|it| self.separated_holders.is_inherited(it.peer_id)),
+            );
+            self.recent_holders.add_stored_holders(now, range, &holders);
         }
         let own = Neighbor {
             peer_id: self.own_id,

@@ -10,7 +10,7 @@ use lumen_core::ranges::{
 use lumen_core::{AddressRange, Chunk, ChunkState, PeerId, RingMap, Slice, Timestamp};
 
 use super::{Completeness, REFRESH_INTERVAL};
-use crate::claim::MAX_LOST_HOLDER_COUNT;
+use crate::claim::{MAX_LOST_HOLDER_COUNT, MAX_SEPARATED_HOLDER_COUNT};
 use crate::quorum::count_machines;
 use crate::statuses::Status;
 use crate::{
@@ -85,6 +85,10 @@ impl Completeness {
                     .iter_dated_losses(now, part)
                     .take(MAX_LOST_HOLDER_COUNT);
                 claim.lost_holders = losses.map(|(it, time)| (it.clone(), time)).collect();
+                if self.view.is_partition_suspected {
+                    let holders = self.iter_offline_separated_holders(part);
+                    claim.separated_holders = holders.take(MAX_SEPARATED_HOLDER_COUNT).collect();
+                }
             } else {
                 claim.sent_at = Some(self.get_network_time(now));
             }
@@ -270,6 +274,15 @@ impl Completeness {
     /// had returned. Its return has ended the suspicion, but this store has not received its records.
     pub fn list_unmerged_holders(&self, next_view: &View) -> Vec<(PeerId, Arc<str>)> {
         self.separated_holders.list_unmerged(&self.view, next_view)
+    }
+
+    /// The offline holders of `range` that may have saved records beyond a partition.
+    pub fn iter_offline_separated_holders(
+        &self,
+        range: AddressRange,
+    ) -> impl Iterator<Item = Holder> {
+        (self.separated_holders.iter_holders(range))
+            .filter(|holder| self.view.find_neighbor(holder.peer_id).is_none())
     }
 
     /// The one function that decides whether this store has every saved record of `range`, apart

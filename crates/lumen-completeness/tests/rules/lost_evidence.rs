@@ -199,6 +199,16 @@ fn withdrawn_range_keeps_its_partial_holders_only_if_they_are_missing() {
 }
 
 #[test]
+fn partial_holder_with_a_lost_store_does_not_count_as_a_replica() {
+    let view = create_view(&[], ChunkState::Syncing);
+    let (mut peer, _) = return_after_outage(Peer::start(RingMap::default(), 5 * HOUR, view));
+    let mut claim = wait_in_outage(3 * HOUR).get_remote_claim();
+    claim.mark_as_lost();
+    peer.finish_round(1, claim, None);
+    assert_eq!(peer.get_state(0), Some(ChunkState::Partial));
+}
+
+#[test]
 fn damaged_partial_holder_does_not_count_as_a_replica() {
     let view = create_view(&[], ChunkState::Syncing);
     let (mut peer, _) = return_after_outage(Peer::start(RingMap::default(), 5 * HOUR, view));

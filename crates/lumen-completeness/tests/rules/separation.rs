@@ -58,10 +58,16 @@ fn departure_before_a_round_is_a_possible_loss_until_it_is_accepted() {
 }
 
 #[test]
-fn departure_after_a_round_is_churn() {
+fn departure_after_rounds_that_intersect_every_quorum_is_churn() {
     for is_merge in [false, true] {
         let peer = lose_returned_holders(is_merge, |peer| {
-            peer.finish_round(2, peer.get_remote_claim(), Some(MergeLevel::Reconciled));
+            for number in 2..=4 {
+                peer.finish_round(
+                    number,
+                    peer.get_remote_claim(),
+                    Some(MergeLevel::Reconciled),
+                );
+            }
         });
         assert!(is_confirming(&peer));
     }
@@ -69,13 +75,106 @@ fn departure_after_a_round_is_churn() {
 
 /// Holder 2 may belong to a third group, which lacks the records that the holders 3 to 6 have saved.
 #[test]
-#[should_panic(expected = "one round stands for every separated holder")]
-fn known_issue_round_with_a_third_group_ends_the_wait_for_the_writers() {
+fn round_with_a_third_group_does_not_end_the_wait_for_the_writers() {
     let peer = lose_returned_holders(false, |peer| {
         peer.finish_round(2, peer.get_remote_claim(), Some(MergeLevel::Reconciled));
     });
+    assert!(!is_confirming(&peer));
+}
+
+/// The holders 2 to 6 are beyond the partition.
+fn create_partitioned_peer() -> Peer {
+    let mut peer = Peer::found_network();
+    apply_view(&mut peer, create_view(&ALL, ChunkState::Complete));
+    let view = View {
+        is_partition_suspected: true,
+        ..create_view(&[1], ChunkState::Complete)
+    };
+    apply_view(&mut peer, view);
+    peer
+}
+
+#[test]
+fn peer_that_joins_in_a_partition_inherits_the_separated_holders() {
+    let source = create_partitioned_peer();
+    let view = create_view(&[1], ChunkState::Complete);
+    let mut peer = Peer::start(RingMap::default(), source.now, view.clone());
+    peer.finish_round(1, source.get_remote_claim(), None);
+    assert_eq!(peer.get_state(0), Some(ChunkState::Complete));
+    apply_view(&mut peer, create_view(&ALL, ChunkState::Syncing));
+    apply_view(&mut peer, view);
+    peer.finish_round(1, peer.get_remote_claim(), None);
+    assert!(!is_confirming(&peer));
+}
+
+#[test]
+fn brief_return_reports_no_dismissed_holder_as_lost() {
+    for (dismissed_numbers, expected_count) in [(&[][..], 5), (&ALL[1..], 0)] {
+        let mut peer = create_partitioned_peer();
+        let view = create_view(&[1], ChunkState::Complete);
+        apply_view(&mut peer, view.clone());
+        let peer_ids = dismissed_numbers.iter().copied().map(get_id).collect();
+        peer.send_event(Event::HoldersDismissed(peer_ids));
+        apply_view(&mut peer, create_view(&[1, 2], ChunkState::Complete));
+        assert_eq!(
+            peer.machine.list_unmerged_holders(&view).len(),
+            expected_count
+        );
+    }
+}
+
+#[test]
+fn merge_that_membership_has_dropped_vetoes_until_its_rounds_finish() {
+    let mut peer = Peer::found_network();
+    for merged_rings in [vec![[2, 3, 4, 5, 6].map(get_id).into()], Vec::new()] {
+        let view = View {
+            merge_count: 1,
+            merged_rings,
+            ..create_view(&ALL, ChunkState::Complete)
+        };
+        apply_view(&mut peer, view);
+    }
+    for number in [2, 3] {
+        assert_eq!(peer.get_answer().verdict, Verdict::Vetoed(Veto::Merge));
+        peer.finish_round(
+            number,
+            peer.get_remote_claim(),
+            Some(MergeLevel::Reconciled),
+        );
+    }
+    assert!(is_confirming(&peer));
+}
+
+#[test]
+#[should_panic(expected = "images from before the partition count as replicas")]
+fn known_issue_old_images_end_the_wait_for_separated_holders() {
+    let mut image = Peer::found_network();
+    apply_view(&mut image, create_view(&ALL, ChunkState::Complete));
+    let mut peer = lose_returned_holders(false, |_| {});
+    let mut view = create_view(&[1, 2, 3, 4], ChunkState::Syncing);
+    view.neighbors[0].slice = Slice::with_state(FULL, ChunkState::Complete);
+    peer.send_event(Event::ViewChanged(view));
+    for number in 2..=4 {
+        peer.finish_round(number, image.get_claim(0).clone(), None);
+    }
     assert!(
         !is_confirming(&peer),
-        "one round stands for every separated holder"
+        "images from before the partition count as replicas"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the restart has dropped the separated holders")]
+fn known_issue_restart_during_a_brief_return_drops_the_separated_holders() {
+    let mut source = create_partitioned_peer();
+    let view = create_view(&[1, 2], ChunkState::Complete);
+    apply_view(&mut source, view.clone());
+    let mut peer = Peer::start(source.machine.claims().clone(), source.now, view);
+    peer.finish_round(1, source.get_remote_claim(), None);
+    let next_view = create_view(&[1], ChunkState::Complete);
+    assert!(!source.machine.list_unmerged_holders(&next_view).is_empty());
+    assert!(
+        !peer.machine.list_unmerged_holders(&next_view).is_empty(),
+        "the restart has dropped the separated holders"
     );
 }

@@ -57,6 +57,8 @@ impl Driver {
             neighborhood.is_partition_suspected,
         );
         let has_reconnected = self.connectivity.replace(connectivity) != Some(connectivity);
+        let has_merge =
+            !neighborhood.merged_rings.is_empty() || !repair.slice.list_merge_rounds().is_empty();
         let now = Instant::now();
         let State { queue, saves, .. } = &mut *repair.state.lock();
         saves.set_slice(slice_range);
@@ -65,7 +67,7 @@ impl Driver {
             queue.handle_reconnection(now);
         }
         // Further rounds become due as holders appear and chunks become complete.
-        if !neighborhood.merged_rings.is_empty() && !queue.has_work(Task::Merge) {
+        if has_merge && !queue.has_work(Task::Merge) {
             queue.handle_request(now, Task::Merge);
         }
         while let Some(job) = queue.poll_job(now) {

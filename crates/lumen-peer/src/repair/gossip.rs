@@ -23,14 +23,20 @@ pub(super) async fn run_gossip_job(repair: &Repair) -> Progress {
     let mut progress = Progress::default();
     let mut compared_ranges = Vec::new();
     let mut failed_peers = Vec::new();
+    let count_retries = || (repair.slice.lock_state().completeness.list_gossip_retries()).len();
     for _ in 0..MAX_ROUNDS_PER_JOB {
         let Some((peer, range)) = choose_round(repair, &compared_ranges, &failed_peers) else {
             break;
         };
+        let retry_count = count_retries();
         let round = run_background_round(&repair.replication, &peer, range, RoundKind::Gossip);
         let mut uncovered = vec![range];
         if let Some(outcome) = round.await {
             progress.has_repaired |= outcome.report.records_sent > 0;
+            // While retries succeed, the next one follows at once.
+            if (1..retry_count).contains(&count_retries()) {
+                continue;
+            }
             uncovered = subtract_ranges(
                 uncovered,
                 outcome.remote_chunks.iter().map(|chunk| chunk.range),
@@ -80,7 +86,7 @@ fn choose_round(
             }
         }
     }
-    // Only the first round of a job is a retry, so that the reachable holders still get theirs.
+    // Retries end with the first failure of a job, so that the reachable holders still get theirs.
     if compared_ranges.is_empty() && failed_peers.is_empty() {
         let state = repair.slice.lock_state();
         let find_candidate =

@@ -11,9 +11,7 @@ use lumen_completeness::{
     Action, Answer, Claim, Completeness, Duties, Event, Neighbor, Verdict, Version, Veto, View,
 };
 use lumen_core::ranges::{merge_ranges, subtract_ranges};
-use lumen_core::{
-    Address, AddressRange, Chunk, ChunkState, RING_LENGTH, RingMap, Slice, Timestamp,
-};
+use lumen_core::{Address, AddressRange, Chunk, ChunkState, RING_LENGTH, RingMap, Slice};
 use lumen_store::{Origin, Store, StoreError};
 use lumen_sync::IndexEntry;
 use parking_lot::{Mutex, MutexGuard};
@@ -112,10 +110,9 @@ impl SliceManager {
         // The claims may describe a store that has been lost.
         let is_store_lost = services.store.is_new() && persisted.claims != RingMap::default();
         if is_store_lost {
-            let clear_records = |claim: &mut Claim| claim.stored_through = Timestamp::MIN;
             persisted
                 .claims
-                .update_range(AddressRange::FULL, clear_records);
+                .update_range(AddressRange::FULL, Claim::mark_as_lost);
         }
         let own_id = services.identity.peer_key.peer_id();
         let stored_handoffs = StoredHandoffs::load(&services.environment).await?;

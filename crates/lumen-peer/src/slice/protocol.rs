@@ -113,6 +113,7 @@ pub(crate) async fn handle_stream(
                 (neighborhood.neighbors.iter()).any(|peer| peer.peer_id() == stream.remote_id);
             if is_neighbor {
                 slice.membership.dismiss_machines(&machines).await;
+                super::recovery::dismiss_separated_holders(slice, &machines);
             }
             stream.sender.send_message(&is_neighbor).await
         }

@@ -35,6 +35,7 @@ pub(crate) async fn accept_missing_holders(
     slice.persist_state().await?;
     // Any one holder that still suspects the partition would veto every miss.
     slice.membership.dismiss_suspicion().await;
+    dismiss_separated_holders(slice, &missing_machines);
     join_all(
         neighborhood
             .neighbors
@@ -46,6 +47,19 @@ pub(crate) async fn accept_missing_holders(
         completed_ranges,
         was_partition_suspected: neighborhood.is_partition_suspected,
     })
+}
+
+/// Keeps a brief return of one of `machines` from restoring the suspicion of all. Call it after
+/// membership has dismissed them, because a view with the suspicion adds the holders again.
+pub(super) fn dismiss_separated_holders(slice: &SliceManager, machines: &[MachineHash]) {
+    let mut state = slice.lock_state();
+    let peer_ids = (state
+        .completeness
+        .iter_offline_separated_holders(AddressRange::FULL))
+    .filter(|holder| machines.contains(&MachineHash::from_machine_id(&holder.machine_id)))
+    .map(|holder| holder.peer_id)
+    .collect();
+    slice.apply_event(&mut state, Event::HoldersDismissed(peer_ids));
 }
 
 /// The machines that this peer waits for: those behind a suspected partition, and the offline last
