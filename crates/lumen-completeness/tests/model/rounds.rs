@@ -220,6 +220,14 @@ impl World {
             {
                 self.run_round(index, holder, Some(MergeLevel::Reconciled));
             }
+            let merge_rounds = (self.peers[index].process.as_ref())
+                .map(|process| process.list_merge_rounds(AddressRange::EMPTY))
+                .unwrap_or_default();
+            for holder in self.get_responsive_peers(index).iter() {
+                if (merge_rounds.iter()).any(|(peer_id, ..)| *peer_id == get_peer_id(holder)) {
+                    self.run_round(index, holder, Some(MergeLevel::Reconciled));
+                }
+            }
             let has_copy =
                 |it: usize| self.peers[it].disk.has_record && self.peers[it].was_complete;
             let sources = self.get_responsive_peers(index);
