@@ -39,6 +39,7 @@ One build failed `--kinds=27 224`. Two peers had started in a partition, had nev
 `partial` holders in a third ring, which merged 88 s after the heal. The two reads came 62 and 79 s after it. The manual allows a miss until the sides have found each other, and
 the checker allowed the same miss at the other members of that ring. So the checker was wrong: it looked in the other ring only for a saving peer or a complete holder.
 It accepts a copy there too, if the reader's ring has none. The recorded history fails the former rule and passes this one (`copy_on_a_partial_holder_is_unreachable_until_its_ring_merges`).
+Another model compared the changed rule with the manual, and agrees.
 
 ## Allowances of the checker and the model
 
