@@ -26,3 +26,6 @@ enable them until a whole probe passes (arithmetic). A join and 100 records take
 
 **Open.** On such a path, a hop to or from release 0.2.0 still carries no large packet, and the status lists no problem for it.
 `known_issue_peer_without_reassembly_receives_packets_over_a_small_mtu` shows that.
+
+**Follow-up.** The third network tester, a model, found that a peer never joined at an MTU of 576, because only packets over 1,000 B started a probe. Every packet that
+may need fragments counts: `packets_just_above_the_smallest_mtu_start_a_probe`. A link also keeps its fragments if its peer is downgraded to 0.2.0, which is not supported.

@@ -19,8 +19,7 @@ const FRAGMENT_PAYLOAD_BYTES: usize = MAX_FRAGMENT_BYTES - 4;
 const MAX_FRAGMENT_COUNT: usize = MAX_PACKET_BYTES.div_ceil(FRAGMENT_PAYLOAD_BYTES);
 /// The bound on the fragments of incomplete packets, over all links.
 const MAX_PENDING_FRAGMENTS: usize = 256;
-/// A link is probed after [`PACKETS_PER_PROBE`] packets of more than this length.
-const LARGE_PACKET_BYTES: usize = 1000;
+/// A link is probed after this many packets of more than [`MAX_FRAGMENT_BYTES`].
 const PACKETS_PER_PROBE: u8 = 8;
 /// The minimum time from an answered probe to the next one.
 const PROBE_INTERVAL: Duration = Duration::from_secs(60);
@@ -113,8 +112,7 @@ impl Router {
             && matches!(link, Link::Udp(SocketAddr::V4(address)) if !address.ip().is_loopback())
             && let Some(state) = self.links.get_mtu_state(link)
         {
-            let increment = u8::from(byte_count > LARGE_PACKET_BYTES);
-            state.large_packet_count = state.large_packet_count.saturating_add(increment);
+            state.large_packet_count = state.large_packet_count.saturating_add(1);
             return !state.needs_fragments;
         }
         true

@@ -73,6 +73,20 @@ async fn packets_are_fragmented_only_while_the_path_drops_large_datagrams() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn packets_just_above_the_smallest_mtu_start_a_probe() {
+    let (fixture, [sender, receiver]) = create_fragmenting_pair(HostKind::Public).await;
+    (fixture.switch.packets)
+        .set_filter(|_, sent| (sent.transmit.packet.len() + 28 <= 576).then_some(Duration::ZERO));
+    for _ in 0..100 {
+        sender.time_request(&receiver.get_address()).await;
+        sender
+            .host
+            .send_quic(receiver.host.peer_id, &QUIC_PACKET[..677]);
+    }
+    assert!(!receiver.host.quic_packets.lock().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
 async fn reassembly_accepts_any_order_and_refuses_unknown_links_and_invalid_headers() {
     let (_fixture, [sender, receiver]) = create_fragmenting_pair(HostKind::Public).await;
     let link = Link::Udp(sender.get_address().socket_addresses[0]);
