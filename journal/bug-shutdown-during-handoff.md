@@ -12,3 +12,6 @@ Comparing digests with 3 holders before the withdrawal was rejected: under write
 **Test.** `offline_announcers_veto_misses_only_if_they_form_a_write_quorum`.
 
 **Cost.** One byte per announcement. Announcements of 0.2.0 keep their veto.
+
+**Open.** The second absence tester, a model, stopped a peer during `leave` a minute after two clean shutdowns. Misses were `unavailable` for 180 s in 2 of 3 runs, because
+`partition_senders` counts every holder that was lost in the last 10 minutes. No fix was tried, and there is no test yet.

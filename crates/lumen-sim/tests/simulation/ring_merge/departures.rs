@@ -127,3 +127,25 @@ fn suspicion_of_the_smaller_side_outlasts_the_peers_that_saw_the_loss() {
         assert_eq!(count_absent_records(&peers[0], &records).await, 20);
     });
 }
+
+#[test]
+#[should_panic(expected = "the dismissed suspicion vetoes misses")]
+fn known_issue_peer_that_missed_the_dismissal_restores_the_suspicion() {
+    run_simulation(1, async |simulation| {
+        let peers = create_network(&simulation, 10).await;
+        peers[5..].iter().for_each(SimulatedPeer::kill);
+        sleep(Duration::from_secs(60)).await;
+        shut_down_peers(&peers[4..5]).await;
+        peers[0].peer().accept_missing_holders().await.unwrap();
+        sleep(Duration::from_secs(200)).await;
+        let records = simulation.create_records(20, 10);
+        assert_eq!(count_absent_records(&peers[0], &records).await, 20);
+        peers[4].start().await;
+        sleep(Duration::from_secs(200)).await;
+        assert_eq!(
+            count_absent_records(&peers[0], &records).await,
+            20,
+            "the dismissed suspicion vetoes misses"
+        );
+    });
+}
