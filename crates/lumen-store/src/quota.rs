@@ -100,13 +100,14 @@ fn estimate_escape_factor(catalog: &Catalog) -> f64 {
 }
 
 impl Store {
-    /// The part of the quota that the records in `range` take. Own records lie on the whole ring and
-    /// can differ in size from replicas, so each origin has its own mean.
+    /// The part of the quota that the records in `range` take as replicas. Own records lie on the whole
+    /// ring and can differ in size from replicas, so each origin has its own mean.
     pub fn estimate_range_bytes(&self, range: AddressRange) -> f64 {
         let catalog = self.catalog.read();
         let own_count = catalog.outbox.count_range(range) + catalog.receipts.count_range(range);
         let replica_count = (self.get_index().count_range(range)).saturating_sub(own_count);
-        own_count as f64 * estimate_record_cost(&catalog, Origin::Own)
+        let receipt_bytes = (OWN_RECORD_OVERHEAD_BYTES - REPLICA_OVERHEAD_BYTES) as f64;
+        own_count as f64 * (estimate_record_cost(&catalog, Origin::Own) - receipt_bytes)
             + replica_count as f64 * estimate_record_cost(&catalog, Origin::Replica)
     }
 

@@ -6,6 +6,8 @@
 use std::io;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
+use parking_lot::Mutex;
+
 use crate::catalog::Catalog;
 use crate::error::is_space_error;
 use crate::file_system::open_or_create_file;
@@ -16,6 +18,10 @@ pub(crate) const RESERVE_NAME: &str = "reserve";
 const GROWTH_DIVISOR: u64 = 8;
 /// The least space for the replacement of a state file.
 const MIN_STATE_FILE_BYTES: u64 = 16 << 10;
+
+/// Held while borrowed space moves, which is then in neither the free space nor the reserve's length.
+/// It is global because state files borrow without a [`Store`].
+static BORROWING_LOCK: Mutex<()> = Mutex::new(());
 
 pub(crate) struct ReserveState {
     /// The operations that are using the space of the reserve.
@@ -44,9 +50,12 @@ pub fn retry_with_reserve<T>(
         result => return result,
     }
     let reserve = open_or_create_file(file_system, RESERVE_NAME)?;
+    let guard = BORROWING_LOCK.lock();
     let length = reserve.get_length()?;
     reserve.set_length(0)?;
+    drop(guard);
     let result = operation();
+    let _guard = BORROWING_LOCK.lock();
     // After a failure, the next append allocates the reserve or is refused.
     let _ = (file_system.get_free_bytes())
         .and_then(|free_bytes| reserve.allocate_space(length.min(free_bytes)));
@@ -171,12 +180,14 @@ impl Store {
     /// Keeps the previous capacity if the file system fails.
     pub(crate) fn measure_disk_capacity(&self) {
         let file_system = &*self.log_files.file_system;
+        let guard = BORROWING_LOCK.lock();
         let Ok(free_bytes) = file_system.get_free_bytes() else {
             return;
         };
         let reserve_bytes = (file_system.open_file(RESERVE_NAME))
             .and_then(|file| file.get_length())
             .unwrap_or(0);
+        drop(guard);
         let total_bytes = free_bytes
             .saturating_add(reserve_bytes + self.get_directory_bytes(&self.catalog.read()))
             .saturating_sub(2 * self.other_file_bytes.load(Ordering::Relaxed));

@@ -408,3 +408,18 @@ fn own_records_are_stored_within_a_quota_slightly_above_the_store_size() {
         }
     }
 }
+
+#[test]
+fn author_reports_the_density_that_its_records_have_as_replicas() {
+    let [own_bytes, replica_bytes] = [Origin::Own, Origin::Replica].map(|origin| {
+        let (_disk, store) = create_store_with_quota();
+        store
+            .append_records(&create_records(0..100, 295), origin)
+            .unwrap();
+        store.estimate_range_bytes(lumen_core::AddressRange::FULL)
+    });
+    assert!(
+        (own_bytes / replica_bytes - 1.0).abs() < 0.01,
+        "{own_bytes} and {replica_bytes}"
+    );
+}
