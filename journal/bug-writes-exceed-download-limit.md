@@ -19,3 +19,5 @@ only with their next look-up.
 
 **Cost.** An overloaded holder gets records by gossip, up to a minute later. If the quorum needs it, writes slow down to its limit. A 0.2.0 sender ignores the notice.
 Each sender learns only from its own first write, so very many authors that each send one can still exceed the limit.
+
+**Follow-up.** `writes_are_saved_within_the_limit_if_every_holder_has_one` failed on 3 of 8 seeds: small writes exceeded the limit by 24 to 41% (simulated), because their packet headers did not count. They do since.

@@ -277,10 +277,14 @@ impl Exchanges {
         });
         self.send_replies(key, origin, replies);
         let Some(message) = message else { return };
+        let header_bytes =
+            message.len().div_ceil(FRAGMENT_BYTES) * (crate::MAX_PACKET_BYTES - FRAGMENT_BYTES);
         let delay_end = (network.sent_backoffs.get_delay_end(&key.remote_id))
             .filter(|_| service == Service::Write && expects_response);
         if service == Service::Write
-            && let Some(notice) = network.rate_limits.count_incoming_write(message.len())
+            && let Some(notice) = network
+                .rate_limits
+                .count_incoming_write(message.len() + header_bytes)
         {
             network.sent_backoffs.add_notice(key.remote_id, notice);
             let payload = encode_packet(key, origin.clock, Body::Backoff(notice));
