@@ -5,8 +5,9 @@
 **Symptom.** Of 29 other peers, 8 to 12 hold an address of the leaving peer, and the fsyncs of all but 3 of them fail. After 20 minutes, `leave` still keeps its slice, although at least 20 peers
 are healthy. That happened with 6 of 6 seeds, and with none of their controls. No record is lost.
 
-**Cause.** Not traced. Probably the failing holders stay `complete` to their neighbors, so no healthy peer grows over the address, and only 3 can confirm the record.
+**Cause.** The failing holders are `syncing`, which placement counts as a holder, so no healthy peer grows over the address, and only 3 can confirm the record.
 
-**Fix.** None was attempted.
+**Fix.** None was attempted. A peer with a failed disk could advertise a maximum slice length of 0. The same bug later blocked an unrelated second record in
+`leave_waits_for_the_fourth_copy_of_an_own_record_of_any_age`, which was removed from its set-up.
 
 **Test.** `known_issue_holders_with_failing_disks_block_a_departure`.

@@ -19,14 +19,20 @@ fn count_copies(peers: &[SimulatedPeer], record: &VerifiedRecord) -> usize {
     peers.iter().filter(has_copy).count()
 }
 
-/// Returns the author of one saved record outside its slice, and the 29 other peers.
-async fn save_record_outside_slice(
-    simulation: &Simulation,
-) -> (SimulatedPeer, Vec<SimulatedPeer>, VerifiedRecord) {
+/// Returns one peer, and the 29 others.
+async fn create_network(simulation: &Simulation) -> (SimulatedPeer, Vec<SimulatedPeer>) {
     simulation.set_replication(5);
     let mut others = simulation.add_peers(30).await;
     let author = others.pop().unwrap();
     sleep(Duration::from_secs(60)).await;
+    (author, others)
+}
+
+/// Returns the author of one saved record outside its slice, and the 29 other peers.
+async fn save_record_outside_slice(
+    simulation: &Simulation,
+) -> (SimulatedPeer, Vec<SimulatedPeer>, VerifiedRecord) {
+    let (author, others) = create_network(simulation).await;
     let mut records = simulation.create_records(100, 100);
     records.retain(|record| !author.peer().get_status().slice.contains(record.address()));
     author.save_records(&records[..1]).await;
@@ -49,7 +55,7 @@ fn author_with_the_last_copy_cannot_leave_a_larger_network() {
 #[test]
 fn leave_waits_for_the_fourth_copy_of_an_own_record_of_any_age() {
     run_simulation(5, async |simulation| {
-        let (author, others, _) = save_record_outside_slice(&simulation).await;
+        let (author, others) = create_network(&simulation).await;
         // A receipt without replicas stands for a save that no task remembers and no holder has.
         let slice = author.peer().get_status().slice;
         let mut records = simulation.create_records(100, 100);
