@@ -33,3 +33,16 @@ name a run. Of the successors of the deleted Python process tests, only the name
 | The `internet` fixture skips without namespaces | Its tests were skipped then too. Two of them guard fixes, so CI must have namespaces. |
 | Python tests of fixed bugs in relays, NATs, quotas, limits, handoffs, partitions, replays and commands, deleted | Each has a deterministic test for the same trigger. None of those uses real NATs or a frozen file system. |
 | Other expected failures that became ordinary tests | Each keeps its assertion or adds cases. |
+
+## Later changes
+
+Another model that wrote none of them read the changes from 3ff073b to 2a2feb4. None hides an unlisted bug.
+
+| Change | Verdict |
+|---|---|
+| The `leave` test lost its second record | Weaker: it had failed on an open bug. That set-up is restored as an expected failure. |
+| A departure is churn after 3 rounds instead of 1 | Weaker on availability; the former assertion was unsafe. |
+| The model's `pass_time` runs due merge rounds | As strict |
+| Two cases of `formatted_number_keeps_its_meaning` | Both are expected failures and known issues. |
+| `is_record_in_another_ring` | Weaker, and as the manual says |
+| `Miss::is_exempt` and the outage witnesses | Stricter |

@@ -54,8 +54,24 @@ fn author_with_the_last_copy_cannot_leave_a_larger_network() {
 
 #[test]
 fn leave_waits_for_the_fourth_copy_of_an_own_record_of_any_age() {
+    check_wait_for_fourth_copy(false);
+}
+
+/// Only 3 holders of the further record keep a working disk, and no other peer replaces the rest.
+#[test]
+#[should_panic(expected = "pending_handoff_count: 1")]
+fn known_issue_failing_holders_of_a_saved_record_block_a_departure() {
+    check_wait_for_fourth_copy(true);
+}
+
+fn check_wait_for_fourth_copy(has_further_record: bool) {
     run_simulation(5, async |simulation| {
-        let (author, others) = create_network(&simulation).await;
+        let (author, others) = if has_further_record {
+            let (author, others, _) = save_record_outside_slice(&simulation).await;
+            (author, others)
+        } else {
+            create_network(&simulation).await
+        };
         // A receipt without replicas stands for a save that no task remembers and no holder has.
         let slice = author.peer().get_status().slice;
         let mut records = simulation.create_records(100, 100);
