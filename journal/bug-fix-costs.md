@@ -13,3 +13,18 @@ Figures are thousands of rows per second, in the order of the runs. The host was
 
 Under churn alone, a tester, a model, counted 0 of 7,528 misses as `unavailable` among 20 real peers, against 99 of 7,743 for 7c5a24b, and 561 of 8,053 in a network with half of each.
 The stores had only 3,000 records, so handoffs took seconds.
+
+## The fixes of networks, quotas, transfers and clients
+
+The same command and machine, with eb3a0f1 and b45146a alternately. The last row is from `store_benchmark`. Only the ranges of the export as records do not overlap.
+
+| Step | eb3a0f1 | b45146a | Ratio of the medians |
+|---|---|---|---|
+| Import | 41, 44, 48 | 43, 43, 43 | 0.97 |
+| Export as JSON Lines | 286, 402, 389 | 393, 422, 380 | 1.01 |
+| Export as records | 434, 404, 409 | 389, 398, 386 | 0.95 |
+| Export as CSV | 236, 262, 257 | 254, 252, 264 | 0.99 |
+| Repeated import | 110, 109, 106 | 109, 106, 112 | 1.00 |
+| Store ingest | 956, 1051, 911 | 1118, 915, 950 | 0.99 |
+
+Not measured: catch-up, fragmentation on paths with a small MTU, and single writes or slow disks, where the second fsync of each commit matters most.
