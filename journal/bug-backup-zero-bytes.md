@@ -8,8 +8,10 @@
 
 **Fix.** That part is undone: the import names both causes, and asks for `--format records`.
 
-**Open.** A valid export without records needs that option too. The two files are identical.
+An export in [the format `backup`](bug-backup-cut-between-records.md) is never empty, and restores without an option.
 
-**Tests.** `zero_byte_backup_causes_a_question`. `known_issue_export_without_records_needs_a_format_to_restore` is expected to fail.
+**No fix possible for `records`.** A valid stream without records needs that option too. The two files are identical.
+
+**Tests.** `zero_byte_backup_causes_a_question`. `backup_restores_from_a_file_or_a_pipe_even_without_records`. `known_issue_empty_record_stream_needs_a_format_to_restore` is expected to fail.
 
 **Cost.** The open case.

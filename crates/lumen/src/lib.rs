@@ -2,6 +2,7 @@
 //! tests.
 
 pub mod api;
+mod backup_marker;
 pub mod client;
 pub mod cluster;
 pub mod commands;

@@ -51,6 +51,7 @@ pub async fn export_to_stream(
     query.refuse_cursor()?;
     let columns = query.parse_columns()?;
     let mut output = BufWriter::new(output);
+    output.write_all(&query.format.encode_header())?;
     let mut table = Table::new(query.format, columns.clone())
         .map(|table| tempfile::tempfile().map(|file| (table, file)))
         .transpose()?;
@@ -72,6 +73,7 @@ pub async fn export_to_stream(
         table.write_rows(read_from_start(file)?, &mut output)?;
         warn_of_blank_columns(table);
     }
+    output.write_all(&query.format.encode_trailer(report.record_count))?;
     output.flush()?;
     Ok(report)
 }
@@ -115,7 +117,7 @@ pub async fn export_to_file(
         let entries = read_entries(read_from_start(&file.file)?, query.format);
         cursor_file.prepare_update(entries.map(|entry| Ok(entry?.0)))?;
     }
-    file.finish_output(table.as_ref())?;
+    file.finish_output(table.as_ref(), report.record_count)?;
     cursor_file.map(CursorFile::commit_update).transpose()?;
     table.iter().for_each(warn_of_blank_columns);
     Ok(report)

@@ -109,12 +109,15 @@ impl PartialFile {
         self.file.set_len(0)
     }
 
-    /// Returns the ascending IDs that an interrupted export has written, if any. Pages must omit them.
+    /// Writes the header. Returns the ascending IDs that an interrupted export has written, if any.
+    /// Pages must omit them.
     pub fn start_resumption(
         &mut self,
         cursor: Option<&CursorFile>,
     ) -> anyhow::Result<Option<impl Iterator<Item = io::Result<IdPrefix>> + use<>>> {
+        let header = self.query.format.encode_header();
         if self.file.metadata()?.len() == 0 {
+            HashingWriter(&self.file, &mut self.hasher).write_all(&header)?;
             return Ok(None);
         }
         tracing::info!(
@@ -126,6 +129,7 @@ impl PartialFile {
         let merged_file = open_for_appending(&get_temporary_path(&self.output_path))?;
         merged_file.try_lock()?;
         merged_file.set_len(0)?;
+        HashingWriter(&merged_file, &mut self.hasher).write_all(&header)?;
         self.resumption = Some((resumed, merged_file));
         Ok(Some(ids))
     }
@@ -186,13 +190,17 @@ impl PartialFile {
     }
 
     /// Creates the durable output file, as a `table` if one is given, and removes the other two.
-    pub fn finish_output(self, table: Option<&Table>) -> anyhow::Result<()> {
+    pub fn finish_output(mut self, table: Option<&Table>, record_count: u64) -> anyhow::Result<()> {
         if let Some(table) = table {
             self.rename_to_output(write_temporary_file(&self.output_path, |output| {
                 table.write_rows(read_from_start(&self.file)?, output)
             })?)?;
             std::fs::remove_file(&self.partial_path)?;
         } else {
+            (self
+                .file
+                .write_all(&self.query.format.encode_trailer(record_count)))
+            .with_context(|| format!("cannot write {}", self.partial_path.display()))?;
             self.file.sync_all()?;
             self.rename_to_output(self.partial_path.clone())?;
         }
@@ -314,7 +322,7 @@ mod tests {
             let file = PartialFile::open(&path, &query, String::new())?;
             std::fs::write(&path, "notes")?;
             let table = Table::new(format, None);
-            assert!(file.finish_output(table.as_ref()).is_err());
+            assert!(file.finish_output(table.as_ref(), 0).is_err());
             assert_eq!(std::fs::read_to_string(&path)?, "notes");
         }
         Ok(())
@@ -334,6 +342,32 @@ mod tests {
             let resumed_count = file.append_page(&[0, 0, 0, 1, run_index as u8], None)?;
             assert_eq!(resumed_count, run_index as u64);
         }
+        Ok(())
+    }
+
+    #[test]
+    fn resumed_backup_has_one_header_and_one_trailer() -> anyhow::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let path = directory.path().join("output");
+        let query: ExportQuery = serde_json::from_str(r#"{"format":"backup"}"#)?;
+        let entry = [0, 0, 0, 1, 7];
+        // The first two runs fail after the trailer, because their output exists.
+        for (content, is_last) in [(&[][..], false), (&entry, false), (&[], true)] {
+            let mut file = PartialFile::open(&path, &query, String::new())?;
+            file.start_resumption(None)?;
+            let record_count = file.append_page(content, None)?;
+            if !is_last {
+                std::fs::write(&path, "")?;
+            }
+            if file.finish_output(None, record_count).is_err() {
+                std::fs::remove_file(&path)?;
+            }
+        }
+        let (header, trailer) = (query.format.encode_header(), query.format.encode_trailer(1));
+        assert_eq!(
+            std::fs::read(path)?,
+            [&header[..], &entry, &trailer].concat()
+        );
         Ok(())
     }
 

@@ -8,6 +8,7 @@ use lumen_query::{Columns, FilterOptions};
 use serde::{Deserialize, Serialize};
 
 use crate::api::ListParameters;
+use crate::backup_marker::{BACKUP_VERSION, BackupMarker};
 use crate::client::Client;
 use crate::ring_walk::{Listing, RingWalk};
 
@@ -21,8 +22,31 @@ pub enum ExportFormat {
     Csv,
     /// The same table with typed columns
     Parquet,
-    /// The signed records: an exact backup that `import` restores
+    /// The signed records as a record stream, for programs
     Records,
+    /// The signed records between a header and a trailer: an exact backup that `import` restores
+    Backup,
+}
+
+impl ExportFormat {
+    /// The bytes before the first encoded page.
+    pub(super) fn encode_header(self) -> Vec<u8> {
+        self.encode_marker(BackupMarker::Header {
+            version: BACKUP_VERSION,
+        })
+    }
+
+    /// The bytes after the last encoded page.
+    pub(super) fn encode_trailer(self, record_count: u64) -> Vec<u8> {
+        self.encode_marker(BackupMarker::Trailer { record_count })
+    }
+
+    fn encode_marker(self, marker: BackupMarker) -> Vec<u8> {
+        match self {
+            Self::Backup => marker.to_bytes(),
+            _ => Vec::new(),
+        }
+    }
 }
 
 /// The records to export. A cursor file stores this as JSON.
@@ -132,8 +156,9 @@ impl ExportQuery {
     pub(super) fn parse_columns(&self) -> anyhow::Result<Option<Columns>> {
         self.selection.filter.build_filter()?;
         ensure!(
-            self.columns.is_empty() || self.format != ExportFormat::Records,
-            "--columns does not apply to the format records, because a signature covers the whole payload"
+            self.columns.is_empty()
+                || !matches!(self.format, ExportFormat::Records | ExportFormat::Backup),
+            "--columns does not apply to the formats records and backup, because a signature covers the whole payload"
         );
         Ok(Columns::parse(&self.columns)?)
     }

@@ -13,6 +13,7 @@ use lumen_core::{IdPrefix, RecordId};
 use super::ExportFormat;
 use super::cursor_file::CursorFile;
 use super::encoding::parse_line_id;
+use crate::backup_marker::BackupMarker;
 use crate::record_file::{read_entry, write_entry};
 use crate::ring_walk::IdSource;
 
@@ -111,12 +112,14 @@ pub(super) fn read_entries(
             let id = parse_line_id(&line).map_err(io::Error::other)?;
             return Ok(Some((id, line.into_bytes())));
         }
-        let Some(record) = read_entry(&mut reader)? else {
-            return Ok(None);
-        };
-        let mut bytes = Vec::new();
-        write_entry(&mut bytes, &record)?;
-        Ok(Some((RecordId::from_record_bytes(&record).prefix(), bytes)))
+        while let Some(entry) = read_entry(&mut reader)? {
+            if BackupMarker::from_entry(&entry).is_none() {
+                let mut bytes = Vec::new();
+                write_entry(&mut bytes, &entry)?;
+                return Ok(Some((RecordId::from_record_bytes(&entry).prefix(), bytes)));
+            }
+        }
+        Ok(None)
     };
     std::iter::from_fn(move || read_next().transpose())
 }

@@ -137,7 +137,7 @@ pub fn check_column_names(names: &[&str]) -> anyhow::Result<()> {
             && !OPAQUE_COLUMNS.iter().all(|name| names.contains(name))
             && !names.starts_with(&JSON_METADATA_NAMES),
         "this is the output of `lumen export`, and importing it would publish its rows again. \
-         To restore records, export them with --format records"
+         To restore records, export them with --format backup"
     );
     let mut distinct_names =
         foldhash::HashSet::with_capacity_and_hasher(names.len(), Default::default());

@@ -241,7 +241,7 @@ pub enum ImportFormat {
     Json,
     /// One JSON object per line
     Jsonl,
-    /// Signed records from `export --format records`
+    /// Signed records from `export --format backup` or `records`
     Records,
     /// An Excel workbook
     Xlsx,

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::Result;
-use lumen_core::append_to_record_stream;
+use lumen_core::{append_to_record_stream, split_record_stream};
 
 use crate::support::{
     TestCluster, assert_failure, create_records_of_size, get_stdout, save_records, sign_record,
@@ -97,16 +97,21 @@ async fn future_record_does_not_prevent_the_restore_of_the_others() -> Result<()
     Ok(())
 }
 
-async fn assert_truncated_backup_fails(record_count: u32) -> Result<()> {
+async fn assert_truncated_backup_fails(name: &str, record_count: u32) -> Result<()> {
     let (cluster, directory) = (TestCluster::start(4).await?, tempfile::tempdir()?);
     let records = create_records_of_size(0..record_count, 100);
     save_records(cluster.get_client(0), &records).await?;
-    let path = directory.path().join("backup.records");
+    let path = directory.path().join(name);
     let path = path.to_str().unwrap();
     get_stdout(&mut cluster.build_command(0, &["export", "--output", path]));
     get_stdout(&mut cluster.build_command(0, &["import", path]));
     let backup = std::fs::read(path)?;
-    std::fs::write(path, &backup[..backup.len() / 2])?;
+    let entries = split_record_stream(backup.into())?;
+    let mut first_half = Vec::new();
+    for entry in &entries[..entries.len() / 2] {
+        append_to_record_stream(&mut first_half, entry);
+    }
+    std::fs::write(path, first_half)?;
     assert_failure(
         &mut cluster.build_command(1, &["import", path]),
         1,
@@ -117,13 +122,16 @@ async fn assert_truncated_backup_fails(record_count: u32) -> Result<()> {
 
 #[tokio::test]
 async fn restore_of_a_backup_that_is_cut_between_records_fails() -> Result<()> {
-    assert_truncated_backup_fails(200).await
+    assert_truncated_backup_fails("all.backup", 2).await?;
+    assert_truncated_backup_fails("all.records", 200).await
 }
 
 #[tokio::test]
 #[should_panic(expected = "Unexpected return code")]
-async fn known_issue_backup_without_its_last_few_records_is_restored() {
-    assert_truncated_backup_fails(2).await.unwrap();
+async fn known_issue_record_stream_without_its_last_few_records_is_restored() {
+    assert_truncated_backup_fails("all.records", 2)
+        .await
+        .unwrap();
 }
 
 #[tokio::test]
@@ -139,11 +147,40 @@ async fn zero_byte_backup_causes_a_question() -> Result<()> {
 
 #[tokio::test]
 #[should_panic(expected = "the backup has 0 bytes")]
-async fn known_issue_export_without_records_needs_a_format_to_restore() {
+async fn known_issue_empty_record_stream_needs_a_format_to_restore() {
     let cluster = TestCluster::start(4).await.unwrap();
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("backup.records");
     let path = path.to_str().unwrap();
     get_stdout(&mut cluster.build_command(0, &["export", "--output", path]));
     get_stdout(&mut cluster.build_command(0, &["import", path]));
+}
+
+#[tokio::test]
+async fn backup_restores_from_a_file_or_a_pipe_even_without_records() -> Result<()> {
+    let (cluster, directory) = (TestCluster::start(4).await?, tempfile::tempdir()?);
+    for record_count in [0, 3] {
+        if record_count > 0 {
+            save_records(
+                cluster.get_client(0),
+                &create_records_of_size(0..record_count, 100),
+            )
+            .await?;
+        }
+        let path = directory.path().join(format!("{record_count}.backup"));
+        get_stdout(cluster.build_command(0, &["export", "--output"]).arg(&path));
+        let backup = std::fs::read(&path)?;
+        let mut export = cluster.build_command(0, &["export", "--format=backup"]);
+        export.assert().success().stdout(backup.clone());
+        let output = get_stdout(
+            cluster
+                .build_command(1, &["import", "-"])
+                .write_stdin(backup),
+        );
+        assert!(
+            output.contains(&format!("{record_count} records restored")),
+            "{output}"
+        );
+    }
+    Ok(())
 }

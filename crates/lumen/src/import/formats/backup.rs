@@ -1,4 +1,4 @@
-//! Reads and verifies the signed records of `lumen export --format records`.
+//! Reads and verifies the signed records of a backup or a record stream.
 
 use std::io::BufRead;
 
@@ -6,16 +6,17 @@ use anyhow::{Context, ensure};
 use lumen_core::{RING_LENGTH, Timestamp, verify_batch};
 use rayon::prelude::*;
 
+use crate::backup_marker::{BACKUP_VERSION, BackupMarker};
 use crate::import::rows::RowCollector;
 use crate::import::submission::read_batch;
 
 const RECORDS_PER_VERIFICATION_JOB: usize = 512;
-/// The probability that a whole backup counts as truncated.
+/// The probability that a whole record stream counts as truncated.
 const MAX_FALSE_TRUNCATION_PROBABILITY: f64 = 1e-9;
 /// The probability that the addresses of a full export count as not uniform.
 const MAX_FALSE_GAP_PROBABILITY: f64 = 1e-6;
 
-/// The distribution of ascending addresses.
+/// The distribution of ascending addresses, which is the only evidence in a file without a header.
 #[derive(Default)]
 struct AddressStatistics {
     count: u64,
@@ -41,6 +42,42 @@ impl AddressStatistics {
     }
 }
 
+/// Checks the headers and trailers of one backup, or of several concatenated ones.
+#[derive(Default)]
+struct MarkerValidator {
+    has_marker: bool,
+    /// The records since the header that has no trailer yet.
+    open_record_count: Option<u64>,
+    has_mismatch: bool,
+}
+
+impl MarkerValidator {
+    fn add_marker(&mut self, marker: BackupMarker) -> anyhow::Result<()> {
+        self.has_marker = true;
+        self.has_mismatch |= match marker {
+            BackupMarker::Header { version } => {
+                ensure!(
+                    version == BACKUP_VERSION,
+                    "the backup has the unknown version {version}. Upgrade lumen"
+                );
+                self.open_record_count.replace(0).is_some()
+            }
+            BackupMarker::Trailer { record_count } => {
+                self.open_record_count.take() != Some(record_count)
+            }
+        };
+        Ok(())
+    }
+
+    fn add_record(&mut self) {
+        self.open_record_count = self.open_record_count.map(|count| count + 1);
+    }
+
+    fn is_truncated(&self) -> bool {
+        self.has_mismatch || self.open_record_count.is_some()
+    }
+}
+
 pub fn read_backup(
     mut reader: impl BufRead,
     timestamp_limit: Timestamp,
@@ -49,6 +86,7 @@ pub fn read_backup(
     let (mut record_number, mut future_record_count) = (1_u64, 0_u64);
     let (mut last_id, mut is_sorted) = (None, true);
     let mut addresses = AddressStatistics::default();
+    let mut markers = MarkerValidator::default();
     loop {
         let mut batch = Vec::new();
         let read_result = read_batch(&mut reader, &mut batch);
@@ -56,7 +94,12 @@ pub fn read_backup(
         let results: Vec<_> = jobs
             .flat_map_iter(|records| verify_batch(records.to_vec()))
             .collect();
-        for result in results {
+        for (entry, result) in batch.iter().zip(results) {
+            if let Some(marker) = BackupMarker::from_entry(entry) {
+                markers.add_marker(marker)?;
+                continue;
+            }
+            markers.add_record();
             let record = result.with_context(|| format!("record {record_number}"))?;
             record_number += 1;
             is_sorted &= last_id.replace(record.id()) < Some(record.id());
@@ -82,11 +125,23 @@ pub fn read_backup(
              {future_record_count}). Check the clock, or import the file again after their time."
         ));
     }
-    if let Some(last_id) = last_id.filter(|_| is_sorted && addresses.is_truncated()) {
+    if markers.has_marker {
+        summary.omissions.extend(markers.is_truncated().then(|| {
+            "The backup is truncated: its header or trailer is missing, or the trailer has another \
+             record count. Copy or export it again."
+                .into()
+        }));
+    } else if let Some(last_id) = last_id.filter(|_| is_sorted && addresses.is_truncated()) {
         summary.omissions.push(format!(
             "The backup is truncated, unless it is the increment after an incomplete export: an export \
              is in ID order, and this one ends at {last_id}. Copy or export it again."
         ));
+    } else {
+        summary.notes.push(
+            "A record stream does not show whether its last records are missing. \
+             Use `lumen export --format backup` for backups."
+                .into(),
+        );
     }
     Ok(())
 }
@@ -112,7 +167,7 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "the increment counts as truncated")]
-    fn known_issue_increment_of_the_first_range_counts_as_truncated() {
+    fn known_issue_record_stream_of_the_first_range_counts_as_truncated() {
         assert!(!is_truncated(0..200), "the increment counts as truncated");
     }
 }

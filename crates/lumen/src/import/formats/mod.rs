@@ -36,6 +36,8 @@ use lumen_core::{RECORD_VERSION, Timestamp};
 
 use super::rows::RowCollector;
 use super::{ImportFormat, Question, QuestionKind, start_phase};
+use crate::backup_marker::BackupMarker;
+use crate::record_file::read_entry;
 use lines::LineReader;
 use zip_content::ZipContent;
 
@@ -90,7 +92,7 @@ pub fn read_file(
 ) -> anyhow::Result<()> {
     let (input, mut inferred_format) =
         decompress_file(open_seekable_file(path)?, progress, collector)?;
-    // An incremental backup can be empty, and then has no signature.
+    // A record stream can be empty, and then has no signature.
     let name = collector.options.file_name.as_deref().unwrap_or(path);
     if input.file.metadata()?.len() == 0 {
         if collector.options.format == Some(ImportFormat::Records) {
@@ -178,7 +180,9 @@ fn read_prefix(source: impl Read) -> io::Result<Vec<u8>> {
 }
 
 fn is_backup(prefix: &[u8]) -> bool {
+    let first_entry = read_entry(&mut &prefix[..]).ok().flatten();
     matches!(prefix, [0, 0 | 1, _, _, RECORD_VERSION, ..])
+        || first_entry.is_some_and(|entry| BackupMarker::from_entry(&entry).is_some())
 }
 
 fn recognize_signature(prefix: &[u8]) -> anyhow::Result<Signature> {

@@ -26,7 +26,7 @@ fn invalid_files_name_the_line() {
     assert_error(
         "{\"id\":1,\"author\":2,\"timestamp_us\":3}",
         "",
-        "--format records",
+        "--format backup",
     );
     assert_error([0, 0, 0, 200, 1, 2], "", "record 1: the file is truncated");
     assert_error(

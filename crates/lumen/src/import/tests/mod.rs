@@ -1,6 +1,7 @@
 //! Tests of validation, from the bytes of a file to its payloads.
 
 mod archives;
+mod backups;
 mod content;
 mod json;
 mod options;

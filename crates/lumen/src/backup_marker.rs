@@ -1,0 +1,38 @@
+//! The header and the trailer of a backup, by which an import tells whether the file is whole.
+
+/// Neither prefix starts with the version byte of a record.
+const HEADER_PREFIX: &[u8] = b"lumen-backup";
+const TRAILER_PREFIX: &[u8] = b"lumen-end";
+pub(crate) const BACKUP_VERSION: u32 = 1;
+
+/// An entry of a backup that is not a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum BackupMarker {
+    Header { version: u32 },
+    Trailer { record_count: u64 },
+}
+
+impl BackupMarker {
+    /// `entry` excludes its length prefix.
+    pub fn from_entry(entry: &[u8]) -> Option<Self> {
+        if let Some(bytes) = entry.strip_prefix(HEADER_PREFIX) {
+            let version = u32::from_be_bytes(bytes.try_into().ok()?);
+            return Some(Self::Header { version });
+        }
+        let record_count = u64::from_be_bytes(entry.strip_prefix(TRAILER_PREFIX)?.try_into().ok()?);
+        Some(Self::Trailer { record_count })
+    }
+
+    /// Includes the length prefix.
+    pub fn to_bytes(self) -> Vec<u8> {
+        let entry = match self {
+            Self::Header { version } => [HEADER_PREFIX, &version.to_be_bytes()].concat(),
+            Self::Trailer { record_count } => {
+                [TRAILER_PREFIX, &record_count.to_be_bytes()].concat()
+            }
+        };
+        let mut bytes = Vec::new();
+        lumen_core::append_to_record_stream(&mut bytes, &entry);
+        bytes
+    }
+}
