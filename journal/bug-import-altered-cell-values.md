@@ -8,8 +8,21 @@
 
 **Fix.** Both rules are undone. A stored number does not show whether its milliseconds are measured or a rounding error, nor a format whether its letter is a currency. Altering a correct value is worse than publishing the stored one.
 
-**Open.** As in 0.2.0, `"P"0` publishes `12`, and a series of formulas can publish `23:59:59.999` for midnight.
+That left two bugs of 0.2.0: `"P"0` published `12`, and a series of formulas could publish `23:59:59.999` for midnight.
 
-**Tests.** `formatted_number_keeps_its_meaning`. `known_issue_code_with_one_digit_placeholder_loses_its_prefix` and `known_issue_calculated_midnight_keeps_its_rounding_error` are expected to fail.
+**Second fix, for codes.** A letter before the value is published as displayed, also with `General` and `@`, unless the format has a decimal point or a thousands separator, as the
+currency formats that spreadsheets offer do. A hand-written `"R"0` gives `R12`: that is what the user sees, and a reader can remove a prefix, but cannot restore one.
 
-**Cost.** The two open cases.
+**Second fix, for times.** One number does not show its origin, but its column does. The error of a series starts at 0 and changes by under 10 µs per row, whereas entered times change by whole milliseconds.
+A fraction that continues the column's error, or is under 1 ms, is removed unless the format displays fractions.
+
+| Rejected | Reason |
+|---|---|
+| Rounding only the results of formulas | Pasted values have the same error, and `=A1+0.01/86400` has real fractions. |
+| Rounding all but whole milliseconds | A growing error passes through each whole millisecond. |
+
+**Limit.** A series that was pasted as values and then sorted keeps errors of 1 ms and more, which take about 4,800 hourly steps by arithmetic. Such a column equals one of measured times.
+
+**Tests.** `code_keeps_its_displayed_prefix`, `calculated_time_loses_its_rounding_error`, `measured_milliseconds_are_no_rounding_error`, `formatted_number_keeps_its_meaning`.
+
+**Cost.** An amount in the format `"R"0` is text. A time with microseconds can be off by 1 ms instead of 0.5 ms. A workbook with such cells that 0.2.0 imported causes the question about similar rows.

@@ -20,6 +20,34 @@ const SERIAL_DATE_1904_01_01: f64 = 1462.0;
 /// The Gregorian calendar repeats every 400 years.
 const DAYS_PER_2000_YEARS: f64 = 730_485.0;
 
+const SECONDS_PER_DAY: f64 = 86_400.0;
+/// The error that one addition and the storage with 15 digits can add to a serial date.
+const MAX_STEP_ERROR_SECONDS: f64 = 10e-6;
+/// Spreadsheets accept and display no finer time.
+const TIME_RESOLUTION_SECONDS: f64 = 1e-3;
+
+/// The rounding error that a series such as `=A1+1/24` has accumulated in one column. It starts at 0
+/// and changes by microseconds per row, unlike an entered or measured fraction of a second.
+#[derive(Default)]
+pub struct TimeDrift {
+    error_seconds: f64,
+}
+
+impl TimeDrift {
+    /// Rounds `serial` to a whole second if its fraction is a rounding error.
+    fn remove_error(&mut self, serial: f64) -> f64 {
+        let seconds = serial.fract() * SECONDS_PER_DAY;
+        let error_seconds = seconds - seconds.round();
+        if error_seconds.abs() > TIME_RESOLUTION_SECONDS - MAX_STEP_ERROR_SECONDS
+            && (error_seconds - self.error_seconds).abs() > MAX_STEP_ERROR_SECONDS
+        {
+            return serial;
+        }
+        self.error_seconds = error_seconds;
+        serial.trunc() + seconds.round() / SECONDS_PER_DAY
+    }
+}
+
 /// The meaning of a workbook's serial dates.
 #[derive(Clone, Copy, PartialEq)]
 pub enum DateSystem {
@@ -76,7 +104,8 @@ impl CellFormatter {
         color.is_some() && color == self.background_color
     }
 
-    pub fn format_value(&self, value: &DataRef) -> anyhow::Result<String> {
+    /// `drift` belongs to the column of `value`, whose cells must be formatted in order.
+    pub fn format_value(&self, value: &DataRef, drift: &mut TimeDrift) -> anyhow::Result<String> {
         if matches!(value, DataRef::Empty) {
             return Ok(String::new());
         }
@@ -87,8 +116,10 @@ impl CellFormatter {
             let text = format_text(value);
             let is_exempt = text.trim().is_empty() || matches!(value, DataRef::Error(_));
             return match format.get_text_section() {
-                Some(section) if !section.shows_value() && !is_exempt => format_label(section),
-                _ => Ok(text),
+                _ if is_exempt => Ok(text),
+                Some(section) if !section.shows_value() => format_label(section),
+                Some(section) => Ok(add_code_prefix(text, section)),
+                None => Ok(text),
             };
         };
         let section = format.select_section(number);
@@ -98,7 +129,7 @@ impl CellFormatter {
         let is_time = matches!(value, DataRef::DateTime(_));
         // The East Asian built-in formats have no code.
         if section.tokens.iter().any(is_time_token) || is_time && self.code == "General" {
-            self.format_serial_date(number, section)
+            self.format_serial_date(number, section, drift)
         } else if section.shows_value() {
             Ok(format_number(number, section))
         } else if number == 0.0
@@ -134,7 +165,12 @@ impl CellFormatter {
     }
 
     /// Uses ISO 8601, because the displayed form depends on the locale of the reader.
-    fn format_serial_date(&self, serial: f64, section: &Section) -> anyhow::Result<String> {
+    fn format_serial_date(
+        &self,
+        serial: f64,
+        section: &Section,
+        drift: &mut TimeDrift,
+    ) -> anyhow::Result<String> {
         let is_1904 = self.date_system == DateSystem::Excel1904;
         let days = serial + if is_1904 { SERIAL_DATE_1904_01_01 } else { 0.0 };
         let has_part = |letter| section.has_token(Token::DateTime(letter));
@@ -170,6 +206,11 @@ impl CellFormatter {
                 "spreadsheet programs disagree on dates in January and February 1900. Enter the date as text"
             ),
             _ => (serial + DAYS_PER_2000_YEARS, 2000),
+        };
+        let serial = if has_digits {
+            serial
+        } else {
+            drift.remove_error(serial)
         };
         let time = ExcelDateTime::new(serial, ExcelDateTimeType::DateTime, is_1904);
         Ok(format_date(&time, year_offset))
@@ -232,6 +273,28 @@ fn format_label(section: &Section) -> anyhow::Result<String> {
     Ok(section.iter_literals().collect())
 }
 
+/// Whether a letter precedes the value, as in `"P"0`. Letters that only follow it are a unit.
+fn has_code_prefix(section: &Section) -> bool {
+    let mut prefix = section.tokens.iter().map_while(|token| match token {
+        Token::Literal(character) => Some(character),
+        _ => None,
+    });
+    prefix.any(|character| character.is_alphabetic())
+}
+
+/// Applies a `section` without digit placeholders, such as `"P"General` or `"P"@`.
+fn add_code_prefix(text: String, section: &Section) -> String {
+    let is_value = |token: &Token| matches!(token, Token::General | Token::Text);
+    match section.tokens.iter().position(is_value) {
+        Some(index) if has_code_prefix(section) => {
+            let mut literals = section.iter_literals();
+            let prefix = String::from_iter(literals.by_ref().take(index));
+            format!("{prefix}{text}{}", String::from_iter(literals))
+        }
+        _ => text,
+    }
+}
+
 /// Applies only the formats that change the meaning: percentages, and codes such as `001-234`.
 fn format_number(number: f64, section: &Section) -> String {
     if section.has_token(Token::Percent) {
@@ -244,7 +307,10 @@ fn format_number(number: f64, section: &Section) -> String {
         tokens.iter().position(is_digit),
         tokens.iter().rposition(is_digit),
     ) else {
-        return digits;
+        return match number < 0.0 {
+            true => digits,
+            false => add_code_prefix(digits, section),
+        };
     };
     // A space or an apostrophe separates thousands.
     let is_infix = |token: &Token| matches!(token, Token::Literal(character) if !character.is_whitespace() && !"'’".contains(*character));
@@ -253,6 +319,7 @@ fn format_number(number: f64, section: &Section) -> String {
         .filter(|&&token| token == Token::Digit('0'))
         .count()
         > 1
+        || has_code_prefix(section)
         || tokens[first_index..last_index].iter().any(is_infix)
         || tokens[..first_index]
             .iter()

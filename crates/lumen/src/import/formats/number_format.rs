@@ -182,6 +182,10 @@ impl NumberFormat {
 
     /// `None` if text is displayed unchanged.
     pub fn get_text_section(&self) -> Option<&Section> {
-        self.0.get(3)
+        let last_section = self
+            .0
+            .last()
+            .filter(|section| section.has_token(Token::Text));
+        self.0.get(3).or(last_section)
     }
 }

@@ -7,7 +7,7 @@ use std::io::BufReader;
 use anyhow::ensure;
 use calamine::XlsxCellReader;
 
-use super::cell_text::{CellFormatter, DateSystem};
+use super::cell_text::{CellFormatter, DateSystem, TimeDrift};
 use super::lines::MAX_ROW_BYTES;
 use super::row::Row;
 use super::sheet_scan::SheetScan;
@@ -49,6 +49,8 @@ pub struct SheetReader<'a, 'file> {
     date_system: DateSystem,
     /// By style ID.
     formatters: HashMap<usize, CellFormatter>,
+    /// By column index.
+    time_drifts: foldhash::HashMap<u32, TimeDrift>,
     /// The first cell of the next row, with its row and column index.
     next_cell: Option<(u32, u32, Cell)>,
     is_at_end: bool,
@@ -65,6 +67,7 @@ impl<'a, 'file> SheetReader<'a, 'file> {
             scan,
             date_system,
             formatters: HashMap::new(),
+            time_drifts: Default::default(),
             next_cell: None,
             is_at_end: false,
             merged_cells: BTreeMap::new(),
@@ -191,7 +194,12 @@ impl<'a, 'file> SheetReader<'a, 'file> {
                 .entry(style_id.min(styles.len()))
                 .or_insert_with(|| CellFormatter::new(styles.get(style_id), self.date_system));
             let legacy_text = formatter.format_legacy_value(cell.get_value());
-            let (text, error) = match formatter.format_value(cell.get_value()) {
+            let (row_index, column_index) = cell.get_position();
+            let drift = self
+                .time_drifts
+                .entry(column_index.min(MAX_COLUMN_COUNT as u32))
+                .or_default();
+            let (text, error) = match formatter.format_value(cell.get_value(), drift) {
                 Ok(text) => (text, None),
                 Err(error) => (legacy_text.clone(), Some(error.to_string())),
             };
@@ -200,7 +208,6 @@ impl<'a, 'file> SheetReader<'a, 'file> {
                 is_invisible: formatter.is_invisible(cell.get_value()),
                 legacy_text: (legacy_text != text).then_some(legacy_text),
             };
-            let (row_index, column_index) = cell.get_position();
             self.next_cell = (!text.trim().is_empty()).then_some((
                 row_index,
                 column_index,

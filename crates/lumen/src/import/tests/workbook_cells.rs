@@ -79,7 +79,8 @@ fn formatted_number_keeps_its_meaning() {
         (25.0, r#"0"%""#, "25"),
         (1234.0, r"000\-000", "001-234"),
         (7.0, r#""P"000"#, "P007"),
-        (12.0, r#""R"0"#, "12"),
+        (12.0, r##""R"#,##0"##, "12"),
+        (12.0, r#""R"0.00"#, "12"),
         (
             45_657.999_999_988_4,
             "yyyy-mm-dd",
@@ -412,19 +413,67 @@ fn sheet_path_may_have_a_dot_segment() {
 }
 
 #[test]
-#[should_panic(expected = "the prefix is omitted")]
-fn known_issue_code_with_one_digit_placeholder_loses_its_prefix() {
-    let preview = get_preview(create_formatted_number(12.0, r#""P"0"#), "");
-    assert_eq!(preview.first_rows[0][1], "P12", "the prefix is omitted");
+fn code_keeps_its_displayed_prefix() {
+    for (code, expected) in [
+        (r#""P"0"#, "P12"),
+        (r"\P\-#", "P-12"),
+        (r#""Plot "General"#, "Plot 12"),
+        (r#""P"@"a""#, "P12a"),
+        (r#"0" g""#, "12"),
+        (r#""$"0"#, "12"),
+    ] {
+        let preview = get_preview(create_formatted_number(12.0, code), "");
+        assert_eq!(preview.first_rows[0][1], expected, "{code}");
+    }
+    let cell = r#"<c s="5" t="inlineStr"><is><t>12b</t></is></c>"#;
+    for (code, expected) in [
+        (r#""P"@"#, "P12b"),
+        (r#""P"0"#, "12b"),
+        (r#""P"0;@"#, "12b"),
+    ] {
+        let preview = get_preview(create_formatted_cell(cell, code), "");
+        assert_eq!(preview.first_rows[0][1], expected, "{code}");
+    }
+}
+
+/// The published texts of a column of `serials` in a format without fractions of a second.
+fn format_time_column(serials: impl IntoIterator<Item = f64>) -> Vec<String> {
+    let format_row = |serial| format!(r#"Heron,<c s="5"><v>{serial:.10}</v></c>"#);
+    let rows = Vec::from_iter(serials.into_iter().map(format_row)).join("\n");
+    let sheet = create_sheet(&format!("species,time\n{rows}"));
+    let workbook = create_workbook(&[(r#"name="Birds""#, &sheet)]);
+    let workbook = replace_xml(
+        &workbook,
+        r#"formatCode="000""#,
+        r#"formatCode="yyyy-mm-dd hh:mm:ss""#,
+    );
+    let mut entries = BufReader::new(validate_content(workbook, "").unwrap().entries);
+    std::iter::from_fn(|| read_entry(&mut entries).unwrap())
+        .map(|payload| serde_json::from_slice::<serde_json::Value>(&payload).unwrap())
+        .map(|row| row["time"].as_str().unwrap().into())
+        .collect()
 }
 
 #[test]
-#[should_panic(expected = "the rounding error is published")]
-fn known_issue_calculated_midnight_keeps_its_rounding_error() {
-    let workbook = create_formatted_number(45_512.999_999_99, "yyyy-mm-dd hh:mm:ss");
-    let preview = get_preview(workbook, "");
+fn calculated_time_loses_its_rounding_error() {
+    assert_eq!(format_time_column([45_512.999_999_99]), ["2024-08-09"]);
+    // The error of a year of hours reaches 2 ms.
+    let hours = std::iter::successors(Some(45_292.0), |serial| Some(serial + 1.0 / 24.0));
+    let texts = format_time_column(hours.take(366 * 24 + 1));
+    assert_eq!(texts.iter().find(|text| text.contains('.')), None);
+    assert_eq!(texts[366 * 24], "2025-01-01");
+}
+
+#[test]
+fn measured_milliseconds_are_no_rounding_error() {
+    let serials = (-2..=1).map(|offset_ms| 45_658.0 + f64::from(offset_ms) / 86_400_000.0);
     assert_eq!(
-        preview.first_rows[0][1], "2024-08-09",
-        "the rounding error is published"
+        format_time_column(serials),
+        [
+            "2024-12-31 23:59:59.998",
+            "2024-12-31 23:59:59.999",
+            "2025-01-01",
+            "2025-01-01 00:00:00.001"
+        ]
     );
 }
