@@ -8,9 +8,15 @@
 
 **Fix.** `log.end` durably names a file before the file takes a tombstone. Tombstones in a later file are therefore left over, and replay ignores them. The start then writes a snapshot, and compaction moves
 the records past their tombstones, so that a rebuild keeps them too. A leftover snapshot is rebuilt. A backup of 0.2.0 has no `log.end`, and is recognized if the log removes the last file of its snapshot.
-If that file was not compacted, the tombstones still apply, and the shortened file is reported as damage. Reporting damage in every case would end the wrong answers, but not the loss.
+If that file was not compacted, the tombstones still applied. Reporting damage in every case would end the wrong answers, but not the loss.
 Syncing `log.end` only after the first commit of a file failed the crash tests: an interrupted deletion then had different results with and without the snapshot.
 
-**Tests.** `later_tombstones_do_not_delete_*` in `store/restores.rs`.
+**Second fix**, by the store fixer, a model. The log cannot show such a restore: if the backup ends at a file boundary, the copy changes no log file. But the copy brings a `slice.state` of
+version 3, which each deletion first replaces. With one, replay ignores the tombstones of all files but the first, and a snapshot of a later version is left over.
+A relative affected backups of any release that had no snapshot yet: the leftover one lacked the deleted records, and its shortened last file passed for damage. It is rebuilt if the file
+reaches the restored `log.end`. The own records of a removed snapshot stay known, because without `log.end` a truncation looks the same.
 
-**Cost.** At most three more fsyncs per log file, and a compaction of the affected files after such a restore (arithmetic).
+**Tests.** `later_tombstones_do_not_delete_*` and `leftover_snapshot_does_not_delete_restored_records` in `store/restores.rs`, and `backup_of_release_0_2_0_keeps_the_replicas_that_were_deleted_since`.
+
+**Cost.** At most three more fsyncs per log file, and a compaction of the affected files after such a restore (arithmetic). A 0.2.0 peer that was killed before its upgrade
+repeats the handoffs since its snapshot. A backup of 0.2.0 that shortens the log is reported as damage.

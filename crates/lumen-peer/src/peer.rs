@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lumen_core::{PeerId, Record, RecordId, Slice, Timestamp};
 use lumen_net::{Network, Ticket, Transport};
-use lumen_store::{ScrubReport, Store, StoreError};
+use lumen_store::{ScrubReport, StateFiles, Store, StoreError};
 use tokio::sync::watch;
 
 use crate::identity::NetworkParameters;
@@ -78,7 +78,15 @@ impl Peer {
         let is_founder = is_first_start && is_new_network_requested;
         let opening_store = {
             let (file_system, options) = (environment.file_system.clone(), config.store.clone());
-            executor.run_disk_job(move || Store::open(file_system, options))
+            executor.run_disk_job(move || {
+                let files = StateFiles::new(file_system.clone());
+                let is_upgrade = PersistedState::is_from_earlier_release(&files)?;
+                let store = match is_upgrade {
+                    true => Store::open_from_earlier_release(file_system, options),
+                    false => Store::open(file_system, options),
+                };
+                store.map(|store| (Arc::new(store), is_upgrade))
+            })
         };
         let network = Network::start(
             transport,
@@ -127,7 +135,7 @@ impl Peer {
             try_write_contacts(&membership).await?;
             write_parameters().await?;
         }
-        let store = Arc::new(opening_store.await?);
+        let (store, is_upgrade) = opening_store.await?;
         let services = Arc::new(Services {
             config,
             environment,
@@ -140,6 +148,10 @@ impl Peer {
         });
         let write_losses = writes::WriteLosses::start(services.clone()).await?;
         let slice = Arc::new(SliceManager::load(services.clone(), persisted).await?);
+        // Otherwise each start would rebuild the index.
+        if is_upgrade && let Err(error) = slice.persist_state().await {
+            tracing::warn!(%error, "the converted slice state was not stored");
+        }
         if is_founder {
             // The parameters are stored last, so that the next start repeats an interrupted founding.
             slice.found_network().await?;

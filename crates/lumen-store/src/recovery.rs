@@ -11,15 +11,14 @@ use parking_lot::RwLock;
 
 use crate::author_tag::add_author_tags;
 use crate::catalog::Catalog;
-use crate::file_system::{format_temporary_name, remove_file_if_present};
 use crate::frame::{ControlEntry, LOG_VERSION, LogEntry, RECORD_OVERHEAD_BYTES};
 use crate::log_end::{LogEnd, LogEndWriter};
 use crate::log_files::{CacheMode, LogFiles, format_log_name, read_existing_bytes};
 use crate::log_reader::LogReader;
 use crate::reads::{MAX_MERGED_GAP_BYTES, read_indexed_records};
 use crate::scanner::LogItem;
-use crate::snapshot::{SNAPSHOT_NAME, Snapshot, read_snapshot};
-use crate::snapshot_check::find_contradicting_file;
+use crate::snapshot::Snapshot;
+use crate::snapshot_check::load_snapshot;
 use crate::writer::{ActiveFile, MAX_TRAILER_BYTES, WRITE_BUFFER_BYTES};
 use crate::{File, FileSystem, StoreError};
 
@@ -36,8 +35,9 @@ pub(crate) struct Recovery {
     pub snapshot_bytes: u64,
     /// Whether the snapshot has an earlier version, so that its migration is repeated until it is replaced.
     pub is_migrated: bool,
-    /// Whether replay kept records despite their tombstones. Only a snapshot makes that durable.
-    pub has_ignored_tombstones: bool,
+    /// Whether replay kept records despite their tombstones, or writes of a removed snapshot. Only a
+    /// snapshot makes that durable.
+    pub is_restored: bool,
 }
 
 /// The end of a replayed file.
@@ -80,14 +80,25 @@ pub fn read_stored_records(file_system: Arc<dyn FileSystem>) -> Result<Vec<Recor
     )?)
 }
 
-pub(crate) fn recover_store(log_files: &LogFiles) -> Result<Recovery, StoreError> {
+/// See [`Store::open_from_earlier_release`](crate::Store::open_from_earlier_release) for the flag.
+pub(crate) fn recover_store(
+    log_files: &LogFiles,
+    is_from_earlier_release: bool,
+) -> Result<Recovery, StoreError> {
     // Read first, so that it is a lower bound even for an inspection beside a running peer.
     let stored_end = LogEnd::read_file(&*log_files.file_system);
     let last_file_number = match stored_end.total_length {
+        // Any file but the first may be left over, and so is `log.end`.
+        _ if is_from_earlier_release => 0,
         0 => u32::MAX,
         _ => stored_end.file_number,
     };
-    recover_log(log_files, stored_end, last_file_number)
+    recover_log(
+        log_files,
+        stored_end,
+        last_file_number,
+        is_from_earlier_release,
+    )
 }
 
 /// Ignores the tombstones in the files after `last_file_number`. `log.end` names a file before it takes
@@ -97,13 +108,26 @@ fn recover_log(
     log_files: &LogFiles,
     stored_end: LogEnd,
     last_file_number: u32,
+    is_from_earlier_release: bool,
 ) -> Result<Recovery, StoreError> {
     let file_numbers = log_files.list_file_numbers()?;
+    let min_length = if is_from_earlier_release {
+        0
+    } else {
+        stored_end.file_length
+    };
+    let (snapshot, newer_catalog) = load_snapshot(
+        log_files,
+        &file_numbers,
+        (last_file_number, min_length),
+        is_from_earlier_release,
+    )?;
     let Snapshot {
         mut catalog,
         file_length: snapshot_bytes,
         lacks_author_tags,
-    } = load_snapshot(log_files, &file_numbers, last_file_number)?;
+        ..
+    } = snapshot;
     let replay_start = catalog.files.get_replay_start();
     let newest_file_number = (file_numbers.last()).map_or(replay_start, |last| {
         replay_start.max(*last).max(stored_end.file_number)
@@ -174,10 +198,17 @@ fn recover_log(
         && file_numbers.contains(&replay_start)
         && catalog.files.get(replay_start).is_none()
     {
-        return recover_log(log_files, stored_end, replay_start);
+        return recover_log(log_files, stored_end, replay_start, false);
     }
     catalog.index_staged_records();
     discard_lost_files(&mut catalog, &file_numbers, truncated_files);
+    if let Some(newer_catalog) = &newer_catalog {
+        catalog.add_missing_writes_of(newer_catalog);
+        if is_from_earlier_release {
+            // Without a `log.end` of the backup, a truncation looks the same.
+            catalog.damage.add_range(AddressRange::FULL);
+        }
+    }
     if lacks_author_tags {
         add_author_tags(log_files, &mut catalog);
     }
@@ -221,52 +252,8 @@ fn recover_log(
         replay_start,
         snapshot_bytes,
         is_migrated: lacks_author_tags,
-        has_ignored_tombstones,
+        is_restored: has_ignored_tombstones || newer_catalog.is_some(),
     })
-}
-
-/// Removes an unusable snapshot, and returns the default.
-fn load_snapshot(
-    log_files: &LogFiles,
-    file_numbers: &[u32],
-    last_file_number: u32,
-) -> io::Result<Snapshot> {
-    let file_system = &*log_files.file_system;
-    remove_file_if_present(file_system, &format_temporary_name(SNAPSHOT_NAME))?;
-    let reason = match read_snapshot(file_system) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Default::default()),
-        Err(error) => error.to_string(),
-        Ok(snapshot) if is_newer_than_log(log_files, &snapshot.catalog, last_file_number) => {
-            format!(
-                "the snapshot is newer than {}",
-                format_log_name(last_file_number)
-            )
-        }
-        Ok(snapshot) => {
-            let catalog = &snapshot.catalog;
-            let is_unknown = |number: &&u32| {
-                **number < catalog.files.next_file_number() && catalog.files.get(**number).is_none()
-            };
-            match file_numbers.iter().find(is_unknown) {
-                Some(number) => format!("the snapshot does not list {}", format_log_name(*number)),
-                None => match find_contradicting_file(log_files, catalog, file_numbers) {
-                    Some(number) => format!("the snapshot contradicts {}", format_log_name(number)),
-                    None => return Ok(snapshot),
-                },
-            }
-        }
-    };
-    tracing::warn!(reason, "rebuilding the index from the log files");
-    file_system.remove_file(SNAPSHOT_NAME)?;
-    Ok(Default::default())
-}
-
-/// Whether `catalog` has files after `last_file_number`, and more of that file than exists.
-fn is_newer_than_log(log_files: &LogFiles, catalog: &Catalog, last_file_number: u32) -> bool {
-    catalog.files.get_replay_start() > last_file_number
-        && (log_files.open_file(last_file_number))
-            .and_then(|file| file.get_length())
-            .is_ok_and(|length| length < catalog.files.get_length(last_file_number))
 }
 
 /// Applies every valid frame after the length that `catalog` has for the file.
@@ -317,6 +304,7 @@ fn replay_file(
                     // Compaction moves the record past the position that its tombstone names.
                     if let Some(location) = catalog.get_location(id) {
                         catalog.files.mark_stale(location.file_number());
+                        catalog.damage.event_count += 1;
                         tail.has_ignored_tombstones = true;
                     }
                 }

@@ -41,6 +41,8 @@ pub(crate) struct Snapshot {
     pub catalog: Catalog,
     pub file_length: u64,
     pub lacks_author_tags: bool,
+    /// Whether a release up to 0.2.0 wrote it.
+    pub is_from_earlier_release: bool,
 }
 
 /// Durably replaces the snapshot. Calls `handle_release` once `catalog` is freed, before the
@@ -168,6 +170,7 @@ pub(crate) fn read_snapshot(file_system: &dyn FileSystem) -> io::Result<Snapshot
         catalog,
         file_length,
         lacks_author_tags: version == UNTAGGED_VERSION,
+        is_from_earlier_release: version < LOST_WRITES_VERSION,
     })
 }
 

@@ -1,21 +1,77 @@
 //! Detects a snapshot of another log, as a backup that is copied over a data directory can leave.
 
 use std::collections::BTreeMap;
+use std::io;
 
 use lumen_core::{AddressRange, IdPrefix};
 
 use crate::Origin;
 use crate::catalog::Catalog;
+use crate::file_system::{format_temporary_name, remove_file_if_present};
 use crate::frame::{Frame, LogEntry, decode_frame};
 use crate::location::Location;
-use crate::log_files::{CacheMode, LogFiles};
+use crate::log_files::{CacheMode, LogFiles, format_log_name};
 use crate::log_reader::LogReader;
 use crate::reads::read_frame_bytes;
 use crate::scanner::LogItem;
+use crate::snapshot::{SNAPSHOT_NAME, Snapshot, read_snapshot};
+
+/// Returns the snapshot, or removes an unusable one and returns the default. The second result is the
+/// catalog of a removed snapshot that describes a later state of this log.
+///
+/// The log is known to extend to `min_length` in `last_file_number`. Later files may be left over.
+pub(crate) fn load_snapshot(
+    log_files: &LogFiles,
+    file_numbers: &[u32],
+    (last_file_number, min_length): (u32, u64),
+    is_from_earlier_release: bool,
+) -> io::Result<(Snapshot, Option<Catalog>)> {
+    let file_system = &*log_files.file_system;
+    remove_file_if_present(file_system, &format_temporary_name(SNAPSHOT_NAME))?;
+    let is_newer_than_log = |snapshot: &Snapshot| {
+        let files = &snapshot.catalog.files;
+        // A newest file below `min_length` was truncated by damage, and not by a restore.
+        let is_restored = |length| {
+            length < files.get_length(last_file_number)
+                && (files.get_replay_start() > last_file_number || length >= min_length)
+        };
+        is_from_earlier_release && !snapshot.is_from_earlier_release
+            || (log_files.open_file(last_file_number))
+                .and_then(|file| file.get_length())
+                .is_ok_and(is_restored)
+    };
+    let mut newer_catalog = None;
+    let reason = match read_snapshot(file_system) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Default::default()),
+        Err(error) => error.to_string(),
+        Ok(snapshot) => {
+            let catalog = &snapshot.catalog;
+            let is_unknown = |number: &&u32| {
+                **number < catalog.files.next_file_number() && catalog.files.get(**number).is_none()
+            };
+            if let Some(number) = file_numbers.iter().find(is_unknown) {
+                format!("the snapshot does not list {}", format_log_name(*number))
+            } else if let Some(number) = find_contradicting_file(log_files, catalog, file_numbers) {
+                format!("the snapshot contradicts {}", format_log_name(number))
+            } else if is_newer_than_log(&snapshot) {
+                newer_catalog = Some(snapshot.catalog);
+                format!(
+                    "the snapshot is newer than {}",
+                    format_log_name(last_file_number)
+                )
+            } else {
+                return Ok((snapshot, None));
+            }
+        }
+    };
+    tracing::warn!(reason, "rebuilding the index from the log files");
+    file_system.remove_file(SNAPSHOT_NAME)?;
+    Ok((Snapshot::default(), newer_catalog))
+}
 
 /// The first of `file_numbers` with a valid frame that contradicts `catalog`, which damage cannot
 /// cause. A file is scanned only if its last indexed record is not at its location.
-pub(crate) fn find_contradicting_file(
+fn find_contradicting_file(
     log_files: &LogFiles,
     catalog: &Catalog,
     file_numbers: &[u32],

@@ -122,11 +122,29 @@ impl Store {
         file_system: Arc<dyn FileSystem>,
         options: StoreOptions,
     ) -> Result<Self, StoreError> {
+        Self::open_directory(file_system, options, false)
+    }
+
+    /// Like [`Self::open`], if a release up to 0.2.0 has written the claims about this store. The directory
+    /// may then be a backup without `log.end` that was copied over a later one, so the replicas that
+    /// leftover files delete are kept.
+    pub fn open_from_earlier_release(
+        file_system: Arc<dyn FileSystem>,
+        options: StoreOptions,
+    ) -> Result<Self, StoreError> {
+        Self::open_directory(file_system, options, true)
+    }
+
+    fn open_directory(
+        file_system: Arc<dyn FileSystem>,
+        options: StoreOptions,
+        is_from_earlier_release: bool,
+    ) -> Result<Self, StoreError> {
         let options = options.apply_limits();
         let log_files = LogFiles::new(file_system.clone());
         // A store opens without its reserve.
         let _ = reallocate_reserve(&*file_system);
-        let mut recovery = recover_store(&log_files)?;
+        let mut recovery = recover_store(&log_files, is_from_earlier_release)?;
         let pending_ids = PendingIds::recover_writes(&*file_system, &mut recovery.catalog);
         let store = Self {
             is_new: recovery.catalog.files.next_file_number() == 0,
@@ -163,7 +181,7 @@ impl Store {
             store.measure_disk_capacity();
             store.grant_own_allowance();
         }
-        if (recovery.is_migrated || recovery.has_ignored_tombstones)
+        if (recovery.is_migrated || recovery.is_restored)
             && let Err(error) = store.write_snapshot()
         {
             tracing::warn!(%error, "writing the snapshot after recovery failed");

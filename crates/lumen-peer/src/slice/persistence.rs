@@ -58,6 +58,15 @@ impl PersistedState {
         Ok(state.filter(is_valid).unwrap_or_default())
     }
 
+    /// Blocks. Whether a release up to 0.2.0 has written the file. Each deletion first replaces it.
+    pub fn is_from_earlier_release(files: &StateFiles) -> Result<bool, StoreError> {
+        match files.read_value::<Self>(STATE_FILE, FORMAT_VERSION) {
+            Err(StoreError::UnsupportedVersion { version, .. }) => Ok(version <= 3),
+            Err(error @ StoreError::Io(_)) => Err(error),
+            _ => Ok(false),
+        }
+    }
+
     pub async fn store(self, environment: &Environment) -> Result<(), StoreError> {
         let write_file =
             move |files: StateFiles| files.write_value(STATE_FILE, FORMAT_VERSION, &self);

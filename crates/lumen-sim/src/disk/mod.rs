@@ -280,6 +280,15 @@ impl SimulatedDisk {
         Self::from_directory(ChaCha8Rng::from_seed(rng.get_seed()), files.collect())
     }
 
+    /// Copies all files to `target`, whose other files remain.
+    pub fn copy_files_to(&self, target: &Self) {
+        for (name, content) in self.read_files() {
+            (target.mount().create_file(&name))
+                .and_then(|file| file.write_all_at(&content, 0))
+                .expect("target has room and no fault");
+        }
+    }
+
     /// Returns the content of every file as a process reads it, without copying. Omits the files
     /// that only preallocate space.
     pub fn read_files(&self) -> BTreeMap<String, Arc<Vec<u8>>> {

@@ -1,5 +1,7 @@
 //! Peers whose disks flip bytes, fail reads or fail as a whole.
 
+mod restores;
+
 use std::time::Duration;
 
 use lumen_core::{AddressRange, ChunkState, VerifiedRecord};

@@ -1,19 +1,11 @@
 //! A backup that is copied over a data directory, whose other files remain.
 
 use lumen_sim::disk::SimulatedDisk;
-use lumen_store::Origin;
+use lumen_store::{Origin, Store};
 
 use crate::support::*;
 
 const LOG_FILE_BYTES: u64 = 10_000;
-
-fn copy_files(backup: &SimulatedDisk, disk: &SimulatedDisk) {
-    for (name, content) in backup.read_files() {
-        (disk.mount().create_file(&name).unwrap())
-            .write_all_at(&content, 0)
-            .unwrap();
-    }
-}
 
 #[test]
 fn later_compaction_does_not_remove_a_restored_file() {
@@ -29,7 +21,7 @@ fn later_compaction_does_not_remove_a_restored_file() {
         scrub_store(&store);
         finish_maintenance(&store, &disk, || {});
         assert!(!disk.read_files().contains_key(FIRST_LOG_NAME));
-        copy_files(&backup, &disk);
+        backup.copy_files_to(&disk);
         for _ in 0..2 {
             let store = open_store(&disk, LOG_FILE_BYTES);
             finish_maintenance(&store, &disk, || {});
@@ -53,7 +45,7 @@ fn snapshot_of_another_log_is_rebuilt() {
             .append_records(&other_records, Origin::Replica)
             .unwrap();
         store.write_snapshot().unwrap();
-        copy_files(&backup, &disk);
+        backup.copy_files_to(&disk);
         let store = open_store(&disk, LOG_FILE_BYTES);
         assert_holds_exactly(&store, &records);
         assert_eq!(store.get_statistics().pending_write_count, 20);
@@ -78,7 +70,7 @@ fn check_restore_after_deletion(omitted_name: Option<&str>, deletion_step: usize
     if compacts {
         finish_maintenance(&store, &disk, || {});
     }
-    copy_files(&backup, &disk);
+    backup.copy_files_to(&disk);
     let open_and_check = || {
         let store = open_store(&disk, LOG_FILE_BYTES);
         let stored_ids = read_all_ids(&store);
@@ -107,4 +99,42 @@ fn later_tombstones_do_not_delete_restored_records() {
 #[test]
 fn later_tombstones_do_not_delete_a_compacted_file_of_a_backup_without_log_end() {
     check_restore_after_deletion(Some("log.end"), 1, true);
+}
+
+/// The backup has no snapshot, so the later one remains.
+#[test]
+fn leftover_snapshot_does_not_delete_restored_records() {
+    for (record_count, later_count) in [(10, 0), (30, 25), (100, 25)] {
+        for (is_from_earlier_release, compacts) in
+            [(false, false), (false, true), (true, false), (true, true)]
+        {
+            let (disk, records) = (SimulatedDisk::new(0), create_records(0..record_count, 100));
+            let store = open_store(&disk, LOG_FILE_BYTES);
+            store.append_records(&records, Origin::Replica).unwrap();
+            let backup = disk.clone_image();
+            let later_records = create_records(200..200 + later_count, 100);
+            store.append_records(&later_records, Origin::Own).unwrap();
+            let ids = collect_ids(&records);
+            store.delete_records(&ids[1..]).unwrap();
+            store.write_snapshot().unwrap();
+            if compacts {
+                finish_maintenance(&store, &disk, || {});
+            }
+            if is_from_earlier_release {
+                backup.mount().remove_file(LOG_END_NAME).unwrap();
+            }
+            backup.copy_files_to(&disk);
+            if is_from_earlier_release {
+                Store::open_from_earlier_release(disk.mount(), create_options(LOG_FILE_BYTES))
+                    .unwrap();
+            }
+            let store = open_store(&disk, LOG_FILE_BYTES);
+            finish_maintenance(&store, &disk, || {});
+            let case = (record_count, is_from_earlier_release, compacts);
+            assert!(ids.iter().all(|id| store.contains_record(id)), "{case:?}");
+            let is_known = |id| store.is_write_pending(id) || store.is_write_lost(id);
+            let later_ids = collect_ids(&later_records);
+            assert!(compacts || later_ids.iter().all(is_known), "{case:?}");
+        }
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use lumen_core::{AddressRange, IdPrefix};
+use lumen_core::{AddressRange, IdPrefix, Timestamp};
 
 use super::Catalog;
 use crate::location::Location;
@@ -49,6 +49,33 @@ impl Damage {
 }
 
 impl Catalog {
+    /// Adds an own record that is known from another source than the log, unless it has an entry in the
+    /// index or a receipt. `saved_at` is `None` for a pending write.
+    pub fn add_missing_write(&mut self, id: IdPrefix, saved_at: Option<Timestamp>) {
+        if !self.is_known_write(&id) {
+            self.lost_writes.ids.insert(id, ());
+            self.lost_writes.total_count += u64::from(saved_at.is_none());
+            self.damage.event_count += 1;
+        }
+        if let Some(saved_at) = saved_at
+            && self.lost_writes.ids.get(&id).is_some()
+        {
+            self.lost_writes.save_times.insert(id, saved_at);
+        }
+    }
+
+    /// Calls [`Self::add_missing_write`] for each own record of `other`.
+    pub fn add_missing_writes_of(&mut self, other: &Self) {
+        for (id, receipt) in other.receipts.iter_after(None) {
+            self.add_missing_write(id, Some(receipt.saved_at));
+        }
+        for (id, ()) in
+            (other.outbox.iter_after(None)).chain(other.lost_writes.ids.iter_after(None))
+        {
+            self.add_missing_write(id, other.lost_writes.save_times.get(&id));
+        }
+    }
+
     /// Removes damaged records, except those that have moved from the given location.
     /// Returns the number removed.
     pub fn discard_records(&mut self, records: &[(IdPrefix, Location)]) -> usize {
