@@ -156,6 +156,10 @@ impl Lineage {
         self.end == Timestamp::MAX
     }
 
+    pub(crate) fn is_within_limits(&self) -> bool {
+        self.gaps.len() <= MAX_GAP_COUNT
+    }
+
     /// Whether this lineage continues `other`. It does not if `other` was complete in one of its
     /// gaps: the holders of `other` then went on unseen, and may have saved further records.
     pub(crate) fn descends_from(&self, other: &Self) -> bool {
@@ -289,7 +293,8 @@ pub struct Claim {
     /// In a round, the network time of an incomplete sender.
     #[serde(default)]
     pub sent_at: Option<Timestamp>,
-    /// In the claim of a complete peer that suspects a partition, the holders beyond it.
+    /// In the claim of a complete peer that suspects a partition, or awaits a round with the first
+    /// holders that have returned from one, the holders beyond it.
     #[serde(default)]
     pub separated_holders: Arc<[Holder]>,
 }
@@ -411,6 +416,12 @@ impl Claim {
                 && gap.end.saturating_duration_since(time) > TIME_RESOLUTION
         };
         time <= self.last_holders.recorded_at && !self.gaps.iter().any(contains_time)
+    }
+
+    /// Whether a complete store with this claim does not continue `lineage`.
+    pub(crate) fn lacks_lineage(&self, lineage: &Lineage) -> bool {
+        let (end, gaps) = (Timestamp::MAX, self.gaps.clone());
+        !lineage.is_current() && !(Lineage { end, gaps }).descends_from(lineage)
     }
 
     /// The time from which the claim clock resumes.

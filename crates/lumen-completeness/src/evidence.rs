@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use lumen_core::ranges::{iter_complete_ranges, subtract_ranges};
 use lumen_core::{Address, AddressRange, ChunkState, PeerId, RingMap, Timestamp};
 
 use crate::claim::{MAX_DEPARTED_COUNT, MAX_SHORT_OUTAGE};
@@ -51,6 +52,26 @@ impl Evidence {
         reports.filter(is_valid).collect()
     }
 
+    /// Drops the reports that `peer` is complete where it has ceased to be. If it becomes complete
+    /// again, that can be with another store.
+    pub fn remove_outdated_reports(&mut self, peer: &Neighbor, next_view: &View) {
+        let Some(reports) = self.reports.get_mut(&peer.peer_id) else {
+            return;
+        };
+        let remaining = (next_view.find_neighbor(peer.peer_id).into_iter())
+            .flat_map(|it| iter_complete_ranges(it.slice.chunks()));
+        for range in subtract_ranges(
+            iter_complete_ranges(peer.slice.chunks()).collect(),
+            remaining,
+        ) {
+            let parts = (reports.iter_range(range))
+                .filter_map(|(part, report)| report.claim.is_current().then_some(part));
+            for part in Vec::from_iter(parts) {
+                reports.remove(part);
+            }
+        }
+    }
+
     pub fn reset_range(&mut self, range: AddressRange) {
         self.reports
             .values_mut()
@@ -87,6 +108,8 @@ pub struct Duties {
     /// The lineages that block a range although it has a complete holder. Checks pass them on.
     /// One without an end stands for missing `partial` holders.
     pub open_lineages: Vec<(AddressRange, Lineage)>,
+    /// The missing `partial` holders that block a range although it has a complete holder.
+    pub missing_partial_holders: Vec<(AddressRange, PartialHistory)>,
 }
 
 /// The result of [`Situation::judge`].
@@ -101,6 +124,8 @@ pub(crate) enum Progress {
         reconciled_at: Option<Duration>,
         /// No source is complete, and the returned stores may be old images or too few.
         awaits_authors: bool,
+        /// The online holders without a check.
+        omitted_ids: Vec<PeerId>,
     },
 }
 
@@ -115,6 +140,8 @@ pub(crate) struct Judgment<'a> {
     pub partial_history: PartialHistory,
     /// See [`Duties::open_lineages`].
     pub open_lineage: Option<Lineage>,
+    /// See [`Duties::missing_partial_holders`].
+    pub missing_partial_holders: Option<PartialHistory>,
     /// The peers that the address concerns, and whether each needs a check.
     pub peers: Vec<(PeerId, bool)>,
 }
@@ -175,13 +202,18 @@ impl<'a> Situation<'a> {
         let awaited = (open_claims.iter().chain(&lagging_claims))
             .flat_map(|claim| self.iter_last_holders(claim));
         // The last holders may be old disk images, which only a peer that has withdrawn can expose.
-        let may_be_outdated = |claim: &&Claim| !self.is_recent(claim) || claim.is_founding();
+        let may_be_outdated =
+            |claim: &&Claim| !self.is_recent(claim) || claim.is_founding() || !claim.is_dated();
         let needs_all_neighbors = open_claims.iter().any(may_be_outdated);
         let mut awaited_ids = BTreeSet::from_iter(awaited.map(|holder| holder.peer_id));
         let partial_history = self.merge_partial_histories();
+        let mut missing_partial_holders = None;
         let missing_partial_quorum = partial_history.iter_holder_sets().find_map(|set| {
             let machine_ids = self.find_missing_partial_quorum(set)?;
             awaited_ids.extend(set.iter_holders_at(self.address).map(|it| it.peer_id));
+            missing_partial_holders = Some(partial_history.select_missing_holders(set, |it| {
+                it.range.contains(self.address) && !self.has_returned(it)
+            }));
             Some(machine_ids)
         });
         let lacks_partial_quorum = missing_partial_quorum.is_some();
@@ -205,11 +237,20 @@ impl<'a> Situation<'a> {
             .filter(|peer_id| self.find_claim(*peer_id).is_none());
         peers.extend(missing_ids.map(|peer_id| (peer_id, true)));
         let mut has_quorum = unreconciled.is_empty();
-        if !has_quorum && has_quorum_without(&unreconciled) && lagging_claims.is_empty() {
+        // Only a complete holder reports the replicas that were lost, which can include the own one.
+        let omits_all_sources =
+            !self.has_source() && unreconciled.iter().any(|it| is_complete(it, self.address));
+        let may_omit = has_quorum_without(&unreconciled) && !omits_all_sources;
+        if !has_quorum && may_omit && lagging_claims.is_empty() {
             let lost_holders = self.list_lost_holders();
+            let repaired_peers = self.list_peers_repaired_since_check();
             let machine_ids = (unreconciled.iter().map(|peer| &*peer.machine_id))
-                .chain(lost_holders.iter().map(|holder| &*holder.machine_id));
+                .chain(lost_holders.iter().map(|holder| &*holder.machine_id))
+                .chain(repaired_peers.iter().map(|peer| &*peer.machine_id));
             has_quorum = intersects_every_quorum(machine_ids);
+            for (peer_id, is_due) in peers.iter_mut().filter(|_| !has_quorum) {
+                *is_due |= repaired_peers.iter().any(|it| it.peer_id == *peer_id);
+            }
             // A lost holder can be back with its replicas, and a shorter slice.
             for peer in self.neighbors.iter().filter(|_| !has_quorum) {
                 let is_listed = peers.iter().any(|(peer_id, _)| *peer_id == peer.peer_id);
@@ -245,6 +286,7 @@ impl<'a> Situation<'a> {
                 reconciled_at: (self.reports.iter().filter_map(|(_, it)| it.checked_at))
                     .min()
                     .filter(|_| !self.is_loss_accepted),
+                omitted_ids: unreconciled.iter().map(|peer| peer.peer_id).collect(),
                 awaits_authors: !self.has_source()
                     && (self.is_loss_accepted || open_claims.iter().any(|it| !self.is_recent(it))),
             }
@@ -284,6 +326,7 @@ impl<'a> Situation<'a> {
                 && lagging_claims.is_empty(),
             inherited_claim,
             open_claims: (!is_early).then(|| OpenClaim::from_claims(&Vec::from_iter(others))),
+            missing_partial_holders: missing_partial_holders.filter(|_| open_lineage.is_some()),
             open_lineage,
             partial_history,
             peers,
@@ -335,23 +378,36 @@ impl<'a> Situation<'a> {
         let own_holders = self.iter_last_holders(self.own_claim).filter(|holder| {
             holder.peer_id == self.own_id && is_recent(self.own_claim.last_holders.recorded_at)
         });
-        // A holder that crashes just after it has become complete has stored no claim yet.
-        let is_intact = |claim: &Claim, lost_at: Timestamp| {
-            let claim_age = lost_at.saturating_duration_since(claim.stored_through);
-            !claim.is_dated()
-                || claim.is_handed_off
-                || (is_recent(claim.stored_through) && claim_age <= MAX_CLAIM_AGE_AT_LOSS)
-        };
         (self.iter_claims().flat_map(|it| it.lost_holders.iter()))
             .map(|(holder, lost_at)| (holder, *lost_at))
             .chain(self.lost_holders.iter().copied())
             .chain(own_holders.map(|holder| (holder, Timestamp::MIN)))
             .filter(|(holder, _)| holder.range.contains(self.address))
             .filter(|(holder, lost_at)| {
-                !(self.find_claim(holder.peer_id)).is_some_and(|it| is_intact(it, *lost_at))
+                !(self.find_claim(holder.peer_id)).is_some_and(|it| self.is_intact(it, *lost_at))
             })
             .map(|(holder, _)| holder)
             .collect()
+    }
+
+    /// The holders that may have lacked their replicas in their check, and have become complete since.
+    /// Nobody reports their loss any more, but this store does not have what they have fetched.
+    fn list_peers_repaired_since_check(&self) -> Vec<&'a Neighbor> {
+        let is_repaired = |peer: &&Neighbor| {
+            is_complete(peer, self.address)
+                && (self.find_check(peer.peer_id))
+                    .is_some_and(|check| !self.is_intact(&check.claim, self.time))
+        };
+        self.neighbors.iter().filter(is_repaired).collect()
+    }
+
+    /// Whether a holder that has returned with `claim` has the store that it had at `lost_at`.
+    fn is_intact(&self, claim: &Claim, lost_at: Timestamp) -> bool {
+        let get_age = |time: Timestamp| time.saturating_duration_since(claim.stored_through);
+        // A holder that crashes just after it has become complete has stored no claim yet.
+        !claim.is_dated()
+            || claim.is_handed_off
+            || (get_age(self.time) <= TIME_RESOLUTION && get_age(lost_at) <= MAX_CLAIM_AGE_AT_LOSS)
     }
 
     /// The claims of incomplete stores that no other store continues, newest first.
@@ -370,9 +426,9 @@ impl<'a> Situation<'a> {
                     .any(|(other_claim, other)| match other.end == lineage.end {
                         true => {
                             *other == lineage
-                                && self
-                                    .iter_last_holders(claim)
-                                    .eq(self.iter_last_holders(other_claim))
+                                && (!claim.is_dated()
+                                    || (self.iter_last_holders(claim))
+                                        .eq(self.iter_last_holders(other_claim)))
                         }
                         false => {
                             let holder_set = &other_claim.last_holders;
@@ -483,17 +539,22 @@ impl<'a> Situation<'a> {
     }
 
     /// Whether the holders that departed just before `claim` replace last holders that have all lost
-    /// records. Each of them is needed, because the order of their departures is unknown.
+    /// records. All of them must have returned, or enough to include an intact replica of every write.
     fn have_departed_holders_returned(&self, claim: &Claim) -> bool {
         let iter_departed_ids = || claim.departed_ids.iter().copied();
         let last_save_time = claim
             .quorum_lost_at
             .unwrap_or(claim.last_holders.recorded_at);
+        let last_machine_count = self.select_machines(claim, |_| true).len();
+        let lost_count = iter_departed_ids()
+            .filter(|peer_id| !self.has_records_through(*peer_id, last_save_time))
+            .count();
         // A write quorum of last holders may have saved records after those departures.
-        self.select_machines(claim, |_| true).len() < WRITE_QUORUM
+        last_machine_count < WRITE_QUORUM
             && claim.departed_ids.len() < MAX_DEPARTED_COUNT
-            && iter_departed_ids().all(|peer_id| self.find_claim(peer_id).is_some())
-            && iter_departed_ids().any(|peer_id| self.has_records_through(peer_id, last_save_time))
+            && lost_count < claim.departed_ids.len()
+            && (last_machine_count + lost_count < WRITE_QUORUM
+                || iter_departed_ids().all(|peer_id| self.find_claim(peer_id).is_some()))
     }
 
     /// Whether `peer_id` has returned with the store that it had at the time of `claim`.

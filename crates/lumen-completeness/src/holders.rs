@@ -97,6 +97,13 @@ impl RecentHolders {
         }
     }
 
+    /// Counts `holder` as a holder until `now`.
+    pub fn renew_holder(&mut self, now: Duration, holder: &Holder) {
+        let new_entry = || (holder.machine_id.clone(), RingMap::default());
+        let (_, end_times) = self.holders.entry(holder.peer_id).or_insert_with(new_entry);
+        end_times.insert(holder.range, Some(now));
+    }
+
     /// The addresses at which the set has a peer that is no holder any more.
     pub fn iter_ranges_with_former_holders(&self) -> impl Iterator<Item = AddressRange> {
         self.iter_end_times().map(|(range, _)| range)

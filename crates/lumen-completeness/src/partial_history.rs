@@ -8,12 +8,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::machine::REFRESH_INTERVAL;
 use crate::quorum::has_quorum;
-use crate::{Gap, HolderSet, View};
+use crate::{Gap, Holder, HolderSet, View};
 
 /// Beyond this many, the oldest periods are joined.
 const MAX_PERIOD_COUNT: usize = 4;
 /// Beyond this many, the oldest holder sets are joined.
 const MAX_HOLDER_SET_COUNT: usize = 4;
+/// Bounds the holders that a check names as missing.
+const MAX_MISSING_HOLDER_COUNT: usize = 16;
 
 /// The periods without a complete holder whose writes a store has, or knows where to find.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -67,6 +69,40 @@ impl PartialHistory {
         *self = Self {
             observed_set: self.observed_set.take(),
             ..Self::merge([&added, self])
+        };
+        self.apply_limits();
+    }
+
+    /// A history with only `holder_set`, which is one of this history's, and only its holders that
+    /// satisfy `is_missing`. Whoever awaits the whole set also awaits this part of it.
+    pub(crate) fn select_missing_holders(
+        &self,
+        holder_set: &Arc<HolderSet>,
+        is_missing: impl Fn(&Holder) -> bool,
+    ) -> Self {
+        let missing = holder_set.holders.iter().filter(|it| is_missing(it));
+        let holders = missing.take(MAX_MISSING_HOLDER_COUNT).cloned().collect();
+        let selected = Arc::new(HolderSet::new(holder_set.recorded_at, holders));
+        let mut history = Self::default();
+        match self.holder_sets.contains(holder_set) {
+            true => history.holder_sets.push(selected),
+            false => history.observed_set = Some(selected),
+        }
+        history
+    }
+
+    /// Adds the result of another store's [`Self::select_missing_holders`].
+    pub(crate) fn add_holder_sets(&mut self, other: &Self) {
+        let is_new = |set: &&Arc<HolderSet>| {
+            set.holders.len() <= MAX_MISSING_HOLDER_COUNT
+                && (self.iter_holder_sets()).all(|it| it.recorded_at != set.recorded_at)
+        };
+        let observed_set = other.observed_set.as_ref().filter(is_new);
+        let holder_set = other.holder_sets.first().filter(is_new);
+        self.holder_sets.extend(holder_set.cloned());
+        *self = Self {
+            observed_set: self.observed_set.take().or(observed_set.cloned()),
+            ..Self::merge([&*self])
         };
         self.apply_limits();
     }

@@ -96,14 +96,23 @@ impl SeparatedHolders {
     }
 
     /// Adds a holder that a source of this store awaits in `range`.
-    pub fn inherit_holder(&mut self, now: Duration, holder: &Holder, range: AddressRange) {
+    pub fn inherit_holder(
+        &mut self,
+        now: Duration,
+        holder: &Holder,
+        range: AddressRange,
+        view: &View,
+    ) {
         if holder.range.overlaps(range) {
             self.add_ranges(
                 holder.peer_id,
                 &holder.machine_id,
                 holder.range.intersect(range),
             );
-            (self.holders.entry(holder.peer_id)).and_modify(|it| it.is_inherited = true);
+            (self.holders.entry(holder.peer_id)).and_modify(|it| {
+                it.is_inherited = true;
+                it.has_returned |= view.find_neighbor(holder.peer_id).is_some();
+            });
             self.return_deadline = now + MAX_SHORT_OUTAGE;
         }
     }
@@ -188,9 +197,29 @@ impl SeparatedHolders {
         }
     }
 
-    /// Notes that checks have completed `range`. They do not cover the holders that have yet to return.
-    pub fn record_completion(&mut self, range: AddressRange) {
-        self.remove_range_if(range, |_, holder| holder.has_returned);
+    /// Notes that checks have completed `range`. They cover neither the holders that have yet to
+    /// return nor `omitted_ids`, which remain wherever they form a write quorum together.
+    pub fn record_completion(&mut self, range: AddressRange, omitted_ids: &[PeerId]) {
+        self.remove_range_if(range, |peer_id, holder| {
+            holder.has_returned && !omitted_ids.contains(&peer_id)
+        });
+        let awaited_ranges = self.select_ranges_with_quorum(range, |_, _| true);
+        for finished_range in subtract_ranges(vec![range], awaited_ranges) {
+            self.remove_range_if(finished_range, |_, holder| holder.has_returned);
+        }
+    }
+
+    /// The holders of the parts of `range` in which they form a write quorum, and one of them is in
+    /// `view`, but too few have returned to make the store lag. That return may have ended the suspicion.
+    pub fn list_holders_with_due_round(&self, range: AddressRange, view: &View) -> Vec<Holder> {
+        let online =
+            (self.iter_holders(range)).filter(|it| view.find_neighbor(it.peer_id).is_some());
+        let lagging_ranges = self.list_ranges_with_quorum(range, |_| true);
+        subtract_ranges(merge_ranges(online.map(|it| it.range)), lagging_ranges)
+            .into_iter()
+            .flat_map(|part| self.select_ranges_with_quorum(part, |_, _| true))
+            .flat_map(|part| self.iter_holders(part))
+            .collect()
     }
 
     fn remove_range_if(

@@ -55,9 +55,11 @@ impl Completeness {
 
         let mut duties = Duties::default();
         let mut open_lineages = RingMap::default();
+        let mut missing_partial_holders = RingMap::default();
         let mut due_ids = BTreeSet::new();
         let (mut promotions, mut new_claims) = (Vec::new(), Vec::new());
         let (mut completions, mut resumed_ranges) = (Vec::new(), Vec::new());
+        let mut omissions = Vec::new();
         let is_resuming = |status: &Status| status.state == ChunkState::Syncing && !status.is_new;
         let is_resuming = !(self
             .statuses
@@ -112,7 +114,9 @@ impl Completeness {
                     ancestors,
                     reconciled_at,
                     awaits_authors,
+                    omitted_ids,
                 } => {
+                    omissions.push((range, omitted_ids));
                     resumed_ranges.extend(awaits_authors.then_some(range));
                     let claim = Claim {
                         partial_history: judgment.partial_history,
@@ -143,6 +147,9 @@ impl Completeness {
             if let Some(lineage) = judgment.open_lineage {
                 open_lineages.insert(range, lineage);
             }
+            if let Some(history) = judgment.missing_partial_holders {
+                missing_partial_holders.insert(range, history);
+            }
             append_range(&mut duties.checked_ranges, range);
             if !judgment.has_quorum {
                 append_range(&mut duties.ranges_without_quorum, range);
@@ -157,6 +164,9 @@ impl Completeness {
         duties.open_lineages = open_lineages
             .map(|(range, it)| (range, it.clone()))
             .collect();
+        duties.missing_partial_holders = (missing_partial_holders.iter_range(self.statuses.range))
+            .map(|(range, it)| (range, it.clone()))
+            .collect();
         if duties != self.duties {
             self.duties = duties;
             self.actions.insert(Action::RunRounds);
@@ -164,6 +174,9 @@ impl Completeness {
         for (range, claim) in new_claims {
             self.claims.insert(range, claim);
             self.actions.insert(Action::PersistClaims);
+        }
+        for (range, omitted_ids) in omissions {
+            (self.separated_holders).record_completion(range, &omitted_ids);
         }
         for range in resumed_ranges {
             (self.audit_deadlines).insert(range, now + AUTHOR_AUDIT_TIMEOUT);
@@ -221,7 +234,6 @@ impl Completeness {
             self.statuses.promote_chunk(Chunk { range, state }, version);
             if let Some(time) = reconciled_at {
                 self.statuses.reconciled_at.insert(range, time);
-                self.separated_holders.record_completion(range);
                 (self.evidence.reports.values_mut()).for_each(|reports| reports.remove(range));
             }
         }

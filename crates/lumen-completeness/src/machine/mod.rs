@@ -5,6 +5,7 @@ mod partial_holders;
 mod queries;
 mod time;
 mod withdrawn_claims;
+mod witnesses;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -29,8 +30,8 @@ use crate::recent_rounds::RecentRounds;
 use crate::separation::SeparatedHolders;
 use crate::statuses::{Status, Statuses};
 use crate::{
-    Announcement, Claim, Duties, Gap, HolderSet, Lineage, MergeLevel, Neighbor, Tally, Version,
-    View,
+    Announcement, Claim, Duties, Gap, HolderSet, Lineage, MergeLevel, Neighbor, PartialHistory,
+    Tally, Version, View,
 };
 
 /// How long a round permits confirming absence, and how long a holder set keeps its time. It is
@@ -72,6 +73,8 @@ pub enum Event {
     ClaimTimeReceived(Timestamp),
     /// Another holder's [`Duties::open_lineages`].
     OpenLineagesReceived(Vec<(AddressRange, Lineage)>),
+    /// An entry of another holder's [`Duties::missing_partial_holders`].
+    MissingHoldersReceived(AddressRange, PartialHistory),
     /// The holder set is due: soon after each change of the view, and at least once a minute.
     Tick,
     /// The slice now covers this range.
@@ -196,9 +199,12 @@ impl Completeness {
                 for (range, lineage) in lineages {
                     match lineage == Lineage::for_partial_holders() {
                         true => self.mark_open_claim(range),
-                        false => self.compare_lineage(range, &lineage),
+                        false => self.store_open_lineage(range, &lineage),
                     }
                 }
+            }
+            Event::MissingHoldersReceived(range, history) => {
+                self.store_missing_holders(range, &history)
             }
             Event::Tick => {
                 let version = self.statuses.version;
@@ -304,6 +310,7 @@ impl Completeness {
             self.disrupted_at = self.statuses.advance_version();
         }
         for peer in &previous_view.neighbors {
+            self.evidence.remove_outdated_reports(peer, &self.view);
             if !is_new_epoch && self.view.find_neighbor(peer.peer_id).is_none() {
                 self.await_departed_source(peer);
             }
@@ -404,11 +411,8 @@ impl Completeness {
     /// Where this store is complete and does not continue `lineage`, it checks the holders again.
     /// It thereby learns the claim, and keeps it after its sender has left.
     fn compare_lineage(&mut self, range: AddressRange, lineage: &Lineage) {
-        let open_parts = self.claims.iter_range(range).filter_map(|(part, claim)| {
-            let (end, gaps) = (Timestamp::MAX, claim.gaps.clone());
-            (!lineage.is_current() && !(Lineage { end, gaps }).descends_from(lineage))
-                .then_some(part)
-        });
+        let open_parts = (self.claims.iter_range(range))
+            .filter_map(|(part, claim)| claim.lacks_lineage(lineage).then_some(part));
         for part in Vec::from_iter(open_parts) {
             self.mark_open_claim(part);
         }
@@ -459,10 +463,8 @@ impl Completeness {
             };
             for part in self.statuses.list_ranges(range, is_valid) {
                 for holder in report.claim.separated_holders.iter() {
-                    if holder.peer_id != self.own_id
-                        && self.view.find_neighbor(holder.peer_id).is_none()
-                    {
-                        self.separated_holders.inherit_holder(now, holder, part);
+                    if holder.peer_id != self.own_id {
+                        (self.separated_holders).inherit_holder(now, holder, part, &self.view);
                     }
                 }
                 let reports = self.evidence.reports.entry(round.peer_id).or_default();
@@ -493,6 +495,10 @@ impl Completeness {
                     .filter(|it| self.separated_holders.is_inherited(it.peer_id)),
             );
             self.recent_holders.add_stored_holders(now, range, &holders);
+        }
+        let separated = &self.separated_holders;
+        for holder in separated.list_holders_with_due_round(self.statuses.range, &self.view) {
+            self.recent_holders.renew_holder(now, &holder);
         }
         let own = Neighbor {
             peer_id: self.own_id,

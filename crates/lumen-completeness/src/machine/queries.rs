@@ -85,10 +85,12 @@ impl Completeness {
                     .iter_dated_losses(now, part)
                     .take(MAX_LOST_HOLDER_COUNT);
                 claim.lost_holders = losses.map(|(it, time)| (it.clone(), time)).collect();
-                if self.view.is_partition_suspected {
-                    let holders = self.iter_offline_separated_holders(part);
-                    claim.separated_holders = holders.take(MAX_SEPARATED_HOLDER_COUNT).collect();
-                }
+                let mut holders = match self.view.is_partition_suspected {
+                    true => self.iter_offline_separated_holders(part).collect(),
+                    false => (self.separated_holders).list_holders_with_due_round(part, &self.view),
+                };
+                holders.truncate(MAX_SEPARATED_HOLDER_COUNT);
+                claim.separated_holders = holders.into();
             } else {
                 claim.sent_at = Some(self.get_network_time(now));
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use lumen_completeness::{Outage, WRITE_QUORUM};
 use lumen_core::ChunkState;
 
-use crate::world::{PeerSet, WAIT_DURATION, World, get_peer_id};
+use crate::world::{PeerSet, WAIT_DURATION, World};
 
 /// The last moment at which a store was complete.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -164,10 +164,7 @@ impl World {
                     && !(self.list_outages(index, responsive.with(index)).iter())
                         .all(Outage::resembles_churn)
             });
-            // See `known_issue_claim_is_forgotten_if_its_witness_departs_before_it_is_checked`.
-            let has_pending_check =
-                |it| (self.get_process(it).duties().checks).contains_key(&get_peer_id(index));
-            for source in sources.filter(|it| !has_pending_check(it)).iter() {
+            for source in sources.iter() {
                 let ancestry = &mut self.peers[source].disk.ancestry;
                 ancestry.knows_partial_replicas |= witness.knows_partial_replicas;
                 ancestry.reported_completion = (ancestry.reported_completion.into_iter())

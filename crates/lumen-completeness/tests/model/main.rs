@@ -160,8 +160,7 @@ fn has_miss_after_witness_departure(step_count: usize) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "the complete holder forgets the lineage that it has received")]
-fn known_issue_claim_is_forgotten_if_its_witness_departs_before_it_is_checked() {
+fn claim_outlasts_a_witness_that_departs_before_it_is_checked() {
     assert!(!has_miss_after_witness_departure(1));
     assert!(
         !has_miss_after_witness_departure(0),

@@ -29,6 +29,10 @@ impl World {
         if !lineages.is_empty() {
             self.send_event(responder, Event::OpenLineagesReceived(lineages));
         }
+        let duties = self.get_process(initiator).duties();
+        for (range, history) in duties.missing_partial_holders.clone() {
+            self.send_event(responder, Event::MissingHoldersReceived(range, history));
+        }
         let remote = self.get_process(responder);
         Snapshot {
             initiator,

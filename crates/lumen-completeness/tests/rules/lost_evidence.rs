@@ -19,9 +19,9 @@ fn damaged_last_holder_is_no_evidence_also_after_a_restart() {
 }
 
 #[test]
-fn damaged_last_holder_completes_with_all_holders_that_departed_before_it() {
+fn damaged_last_holder_completes_once_the_returned_holders_intersect_every_quorum() {
     let claim = Claim {
-        departed_ids: [1, 2].map(get_id).into(),
+        departed_ids: [1, 2, 3].map(get_id).into(),
         ..create_claim(get_time(HOUR + Duration::from_mins(1)), &[0])
     };
     let view = View::default();
@@ -29,7 +29,7 @@ fn damaged_last_holder_completes_with_all_holders_that_departed_before_it() {
     peer.send_event(Event::RecordsDamaged(FULL));
     peer.send_event(Event::ViewChanged(create_view(&[], ChunkState::Syncing)));
     for (number, expected) in [(1, ChunkState::Partial), (2, ChunkState::Complete)] {
-        peer.finish_round(number, create_claim(get_time(HOUR), &[0, 1, 2]), None);
+        peer.finish_round(number, create_claim(get_time(HOUR), &[0, 1, 2, 3]), None);
         assert_eq!(peer.get_state(0), Some(expected));
     }
 }
@@ -279,11 +279,11 @@ fn damaged_holder_that_was_alone_for_hours_completes_with_its_former_holders() {
             gaps: gaps[..1].into(),
             ..create_claim(get_time(HOUR + Duration::from_secs(1)), &[0, 1, 2, 3, 4])
         };
-        for number in 1..=3 {
+        for number in 1..=2 {
             peer.finish_round(number, former_claim.clone(), None);
         }
-        let missing = (!has_later_source).then(|| get_machine_id(4));
-        let obstacle = Obstacle::MissingHolders(missing.into_iter().collect());
+        let missing = (!has_later_source).then(|| [3, 4].map(get_machine_id));
+        let obstacle = Obstacle::MissingHolders(missing.into_iter().flatten().collect());
         assert_eq!(peer.machine.duties().obstacles, [(FULL, obstacle)]);
         peer.finish_round(4, former_claim, None);
         // The later source had records that the former holders lack.
@@ -291,5 +291,39 @@ fn damaged_holder_that_was_alone_for_hours_completes_with_its_former_holders() {
             peer.get_state(0) == Some(ChunkState::Partial),
             has_later_source
         );
+    }
+}
+
+#[test]
+fn partial_holders_outlast_a_witness_that_departs_before_it_is_checked() {
+    let view = create_view(&[], ChunkState::Syncing);
+    let (witness, mut source) =
+        return_after_outage(Peer::start(RingMap::default(), 5 * HOUR, view));
+    for (range, history) in witness.machine.duties().missing_partial_holders.clone() {
+        source.send_event(Event::MissingHoldersReceived(range, history));
+    }
+    source.send_event(Event::Tick);
+    assert!(!is_proven(&[source.get_answer()]));
+    source.finish_round(1, wait_in_outage(3 * HOUR).get_remote_claim(), None);
+    assert!(is_proven(&[source.get_answer()]));
+}
+
+#[test]
+fn lineage_of_a_departed_witness_vetoes_until_its_last_holders_return() {
+    let (mut source, claim) = resume_old_image();
+    let claims = RingMap::from_iter([(FULL, claim.clone())]);
+    let mut witness = Peer::start(claims, 5 * HOUR, create_view(&[4], ChunkState::Complete));
+    witness.finish_round(4, source.get_remote_claim(), None);
+    let lineages = witness.machine.duties().open_lineages.clone();
+    source.send_event(Event::OpenLineagesReceived(lineages));
+    let view = create_view(&[], ChunkState::Syncing);
+    let restarted = Peer::start(source.machine.claims().clone(), source.now, view);
+    for mut peer in [source, restarted] {
+        for number in [1, 2, 3] {
+            assert!(!is_proven(&[peer.get_answer()]));
+            assert!(!peer.machine.duties().obstacles.is_empty());
+            peer.finish_round(number, claim.clone(), None);
+        }
+        assert!(is_proven(&[peer.get_answer()]));
     }
 }

@@ -131,3 +131,48 @@ fn known_issue_image_from_the_last_minutes_counts_as_intact() {
         "the image counts as a replica"
     );
 }
+
+#[test]
+fn founder_image_does_not_omit_all_complete_holders() {
+    let image = Peer::found_network().machine.claims().clone();
+    let view = create_view(&[4, 5], ChunkState::Complete);
+    let mut peer = Peer::start(image, 2 * HOUR, view);
+    for peer_id in [4, 5].map(get_id) {
+        peer.send_event(Event::TransferFailed(peer_id));
+        peer.send_event(Event::CheckFailed(peer_id, peer.machine.get_version()));
+    }
+    assert_eq!(peer.get_state(0), Some(ChunkState::Partial));
+    peer.finish_round(4, create_claim(Timestamp::MAX, &[]), None);
+    assert_eq!(peer.get_state(0), Some(ChunkState::Complete));
+}
+
+/// Holder 3 has lost its replica, and fetches it from 4 or 5 after its check.
+#[test]
+fn holder_that_was_repaired_after_its_check_is_checked_again() {
+    let complete_view = create_view(&[3, 4, 5, 6], ChunkState::Complete);
+    let mut peer = Peer::start(RingMap::default(), 2 * HOUR, complete_view.clone());
+    let mut view = complete_view.clone();
+    view.neighbors[0].slice = Slice::with_state(FULL, ChunkState::Syncing);
+    peer.send_event(Event::ViewChanged(view));
+    let mut lost_claim = create_claim(get_time(2 * HOUR), &[3, 4, 5, 6]);
+    lost_claim.mark_as_lost();
+    peer.finish_round(3, lost_claim, None);
+    omit_two_holders(&mut peer, create_claim(Timestamp::MAX, &[]));
+    peer.send_event(Event::ViewChanged(complete_view));
+    assert_eq!(peer.get_state(0), Some(ChunkState::Partial));
+    assert!(peer.machine.duties().checks.contains_key(&get_id(3)));
+    peer.finish_round(3, create_claim(Timestamp::MAX, &[]), None);
+    assert_eq!(peer.get_state(0), Some(ChunkState::Complete));
+}
+
+#[test]
+fn source_that_has_restarted_since_its_check_is_checked_again() {
+    let mut peer = Peer::start(RingMap::default(), HOUR, create_remaining_view());
+    peer.finish_round(6, create_claim(Timestamp::MAX, &[]), None);
+    peer.finish_round(5, create_claim(Timestamp::MAX, &[]), None);
+    let mut view = create_remaining_view();
+    view.neighbors[2].slice = Slice::with_state(FULL, ChunkState::Syncing);
+    peer.send_event(Event::ViewChanged(view));
+    peer.send_event(Event::ViewChanged(create_remaining_view()));
+    assert!(peer.machine.duties().checks.contains_key(&get_id(6)));
+}

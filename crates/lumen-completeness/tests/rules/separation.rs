@@ -163,18 +163,41 @@ fn known_issue_old_images_end_the_wait_for_separated_holders() {
     );
 }
 
-#[test]
-#[should_panic(expected = "the restart has dropped the separated holders")]
-fn known_issue_restart_during_a_brief_return_drops_the_separated_holders() {
-    let mut source = create_partitioned_peer();
+/// Holder 2 has returned, which has ended the suspicion, and has had no round.
+fn create_peer_with_returned_holder() -> (Peer, View) {
+    let mut peer = create_partitioned_peer();
     let view = create_view(&[1, 2], ChunkState::Complete);
-    apply_view(&mut source, view.clone());
-    let mut peer = Peer::start(source.machine.claims().clone(), source.now, view);
-    peer.finish_round(1, source.get_remote_claim(), None);
-    let next_view = create_view(&[1], ChunkState::Complete);
-    assert!(!source.machine.list_unmerged_holders(&next_view).is_empty());
-    assert!(
-        !peer.machine.list_unmerged_holders(&next_view).is_empty(),
-        "the restart has dropped the separated holders"
-    );
+    peer.now += HOUR;
+    apply_view(&mut peer, view.clone());
+    (peer, view)
+}
+
+#[test]
+fn rolling_restart_during_a_brief_return_keeps_the_separated_holders() {
+    let (mut source, view) = create_peer_with_returned_holder();
+    for _ in 0..2 {
+        let mut peer = Peer::start(source.machine.claims().clone(), source.now, view.clone());
+        peer.finish_round(1, source.get_remote_claim(), None);
+        peer.send_event(Event::CheckFailed(get_id(2), peer.machine.get_version()));
+        assert_eq!(peer.get_state(0), Some(ChunkState::Complete));
+        let next_view = create_view(&[1], ChunkState::Complete);
+        assert_eq!(peer.machine.list_unmerged_holders(&next_view).len(), 5);
+        source = peer;
+    }
+}
+
+#[test]
+fn outage_awaits_the_separated_holders_unless_the_returned_one_has_had_a_round() {
+    for (has_round, expected) in [(false, ChunkState::Partial), (true, ChunkState::Complete)] {
+        let (mut peer, _) = create_peer_with_returned_holder();
+        if has_round {
+            peer.finish_round(2, peer.get_remote_claim(), Some(MergeLevel::Reconciled));
+        }
+        peer.now += Duration::from_secs(15);
+        peer.send_event(Event::Tick);
+        let view = create_view(&[1], ChunkState::Syncing);
+        let mut restarted = Peer::start(peer.machine.claims().clone(), peer.now, view);
+        restarted.finish_round(1, restarted.get_remote_claim(), None);
+        assert_eq!(restarted.get_state(0), Some(expected));
+    }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lumen_completeness::{Announcement, Claim, Lineage};
+use lumen_completeness::{Announcement, Claim, Lineage, PartialHistory};
 use lumen_core::{AddressRange, Chunk, IdPrefix, PeerId, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,8 @@ pub const MIN_PROGRESS_BYTES: u64 = 1000;
 
 /// The limit of [`Request::open_lineages`].
 pub(super) const MAX_OPEN_LINEAGE_COUNT: usize = 8;
+/// The limit of [`Request::missing_partial_holders`].
+pub(super) const MAX_PARTIAL_HOLDER_SET_COUNT: usize = 2;
 
 /// The initiator's first frame.
 #[derive(Serialize, Deserialize)]
@@ -53,6 +55,9 @@ pub struct Request {
     /// Whether the initiator knows [`Frame::Progress`].
     #[serde(default)]
     pub supports_progress: bool,
+    /// The missing `partial` holders that keep the initiator from becoming complete. Only in a cross-check.
+    #[serde(default)]
+    pub missing_partial_holders: Vec<(AddressRange, PartialHistory)>,
 }
 
 /// Why the initiator runs the round.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lumen_completeness::{Claim, Event, Lineage};
+use lumen_completeness::{Claim, Duties, Event};
 use lumen_core::{AddressRange, Chunk, ChunkState, IdPrefix, Timestamp};
 use lumen_net::{
     MAX_FRAME_BYTES, NetError, Service, Stream, Traffic, TrafficMeter, TransferProgress,
@@ -14,7 +14,8 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 
 use super::frame::{
-    Acceptance, Frame, KnownHolders, MAX_OPEN_LINEAGE_COUNT, Purpose, Request, Response, Selection,
+    Acceptance, Frame, KnownHolders, MAX_OPEN_LINEAGE_COUNT, MAX_PARTIAL_HOLDER_SET_COUNT, Purpose,
+    Request, Response, Selection,
 };
 use super::monitor::RoundMonitor;
 use super::session::{Entries, Role, Session, create_offer, create_round_input, is_low_on_space};
@@ -405,29 +406,30 @@ impl Initiator<'_> {
             is_low_on_space: is_low_on_space(self.replication),
             known_holders: self.list_known_holders(),
             claim_time: self.replication.slice.get_claim_time(),
-            open_lineages: self.list_open_lineages(),
+            open_lineages: self.sample_duties(|it| &it.open_lineages, MAX_OPEN_LINEAGE_COUNT),
+            missing_partial_holders: self.sample_duties(
+                |it| &it.missing_partial_holders,
+                MAX_PARTIAL_HOLDER_SET_COUNT,
+            ),
             is_audit: self.is_audit,
             supports_claim_clock: true,
             supports_progress: true,
         }
     }
 
-    /// Checks repeat while a lineage is open, so a random sample delivers all of them.
-    fn list_open_lineages(&self) -> Vec<(AddressRange, Lineage)> {
+    /// Checks repeat while a range is blocked, so a random sample delivers all of the selected entries.
+    fn sample_duties<T: Clone>(
+        &self,
+        select_entries: impl Fn(&Duties) -> &Vec<(AddressRange, T)>,
+        max_count: usize,
+    ) -> Vec<(AddressRange, T)> {
         if !matches!(self.purpose, Purpose::CrossCheck { .. }) {
             return Vec::new();
         }
         let slice = &self.replication.slice;
-        let lineages = slice
-            .lock_state()
-            .completeness
-            .duties()
-            .open_lineages
-            .clone();
-        let lineages = lineages
-            .into_iter()
-            .filter(|(range, _)| range.overlaps(self.range));
-        (slice.environment).with_rng(|rng| lineages.sample(rng, MAX_OPEN_LINEAGE_COUNT))
+        let entries = select_entries(slice.lock_state().completeness.duties()).clone();
+        let entries = (entries.into_iter()).filter(|(range, _)| range.overlaps(self.range));
+        (slice.environment).with_rng(|rng| entries.sample(rng, max_count))
     }
 
     /// Restores the holders that `acceptance` omits, and applies its claim clock.

@@ -10,7 +10,8 @@ use lumen_sync::Round;
 
 use super::SyncError;
 use super::frame::{
-    Acceptance, MAX_OPEN_LINEAGE_COUNT, MAX_REQUEST_BYTES, Purpose, Refusal, Request, Response,
+    Acceptance, MAX_OPEN_LINEAGE_COUNT, MAX_PARTIAL_HOLDER_SET_COUNT, MAX_REQUEST_BYTES, Purpose,
+    Refusal, Request, Response,
 };
 use super::monitor::RoundMonitor;
 use super::running_rounds::RoundRegistration;
@@ -106,6 +107,10 @@ async fn serve_round(
         replication
             .slice
             .handle_event(Event::OpenLineagesReceived(lineages));
+    }
+    let histories = std::mem::take(&mut request.missing_partial_holders).into_iter();
+    for (range, history) in histories.take(MAX_PARTIAL_HOLDER_SET_COUNT) {
+        (replication.slice).handle_event(Event::MissingHoldersReceived(range, history));
     }
     // A handoff that ends after the snapshot has delivered records that the round omits.
     let announcements = match request.purpose {

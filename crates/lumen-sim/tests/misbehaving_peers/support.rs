@@ -66,6 +66,7 @@ pub async fn start_round(
         known_holders: Default::default(),
         claim_time: None,
         open_lineages: Vec::new(),
+        missing_partial_holders: Vec::new(),
         range,
         message: message.into(),
     };
