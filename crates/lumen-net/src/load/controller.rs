@@ -110,6 +110,8 @@ pub(super) struct LoadController {
     service_times: QueuingDelayEstimator,
     /// The peak of both estimates. It and the following sums decay with [`DECAY_SECONDS`].
     peak_seconds: f64,
+    /// The same without the constant part of the round trips, which fewer writes would not reduce.
+    variable_peak_seconds: f64,
     write_bytes: f64,
     total_bytes: f64,
     saved_record_count: f64,
@@ -129,6 +131,7 @@ impl LoadController {
             round_trips: QueuingDelayEstimator::new(now),
             service_times: QueuingDelayEstimator::new(now),
             peak_seconds: 0.0,
+            variable_peak_seconds: 0.0,
             write_bytes: 0.0,
             total_bytes: 0.0,
             saved_record_count: 0.0,
@@ -144,6 +147,11 @@ impl LoadController {
         let service_delay = self.service_times.get_queuing_delay(now, MAX_SAMPLE_AGE);
         let delay = service_delay.max(self.get_queuing_delay());
         self.peak_seconds = delay.as_secs_f64().max(self.peak_seconds * decay);
+        let constant_delay = self.round_trips.get_constant_delay();
+        let variable_delay =
+            service_delay.max(self.get_queuing_delay().saturating_sub(constant_delay));
+        self.variable_peak_seconds =
+            (variable_delay.as_secs_f64()).max(self.variable_peak_seconds * decay);
         self.write_bytes *= decay;
         self.total_bytes *= decay;
         self.saved_record_count *= decay;
@@ -279,7 +287,9 @@ impl LoadController {
     /// The delay to which `priority` reacts.
     fn get_delay_seconds(&self, priority: Priority) -> f64 {
         match priority {
-            Priority::Write | Priority::Request => self.peak_seconds * self.write_attribution,
+            Priority::Write | Priority::Request => {
+                self.variable_peak_seconds * self.write_attribution
+            }
             // A transfer keeps the disk and the link busy by design, and its checks follow at once.
             Priority::CatchUp => self.get_queuing_delay().as_secs_f64(),
             Priority::Maintenance | Priority::Listing => self.peak_seconds,

@@ -41,3 +41,31 @@ async fn batch_is_admitted_after_a_move_to_a_link_with_a_long_round_trip() {
     add_round_trips(&load, Duration::from_millis(1100), 300).await;
     assert!(load.admit_request(1000, MAX_WAIT, || 0).await.is_ok());
 }
+
+#[tokio::test(start_paused = true)]
+async fn batch_is_admitted_a_minute_after_a_lasting_rise_of_the_round_trip() {
+    let load = create_delayed_load(Duration::from_millis(1100), 50).await;
+    assert!(load.admit_request(1000, MAX_WAIT, || 0).await.is_err());
+    add_round_trips(&load, Duration::from_millis(1200), 15).await;
+    assert!(load.admit_request(1000, MAX_WAIT, || 0).await.is_ok());
+    assert!(load.get_queuing_delay() > Duration::from_secs(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn overload_is_detected_during_and_after_a_constant_delay() {
+    let load = create_delayed_load(Duration::from_millis(1100), 65).await;
+    add_round_trips(&load, Duration::from_millis(2100), 120).await;
+    assert!(load.admit_request(1000, MAX_WAIT, || 0).await.is_err());
+    add_round_trips(&load, Duration::from_millis(100), 30).await;
+    add_round_trips(&load, Duration::from_millis(1100), 5).await;
+    assert!(load.admit_request(1000, MAX_WAIT, || 0).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn varying_delay_stays_an_overload() {
+    let load = create_delayed_load(Duration::ZERO, 0).await;
+    for time_ms in [1100, 1500].repeat(5) {
+        add_round_trips(&load, Duration::from_millis(time_ms), 20).await;
+        assert!(load.admit_request(1000, MAX_WAIT, || 0).await.is_err());
+    }
+}
