@@ -25,6 +25,9 @@ const INTRODUCED_INTERVAL_FACTOR: u32 = 4;
 /// In a ring of more known ranges than this, many peers share each contact. The intervals then grow
 /// with the ring, so that the load on a ticket's contacts does not.
 const MAX_UNSCALED_RANGE_COUNT: u64 = 4;
+/// Only the neighbors of its position share an unlisted contact, so its interval has this bound in a
+/// ring of any size. It leaves 2 of the 10 minutes after a heal for the merge.
+const MAX_UNLISTED_INTERVAL: Duration = REFRESH_INTERVAL.saturating_mul(8);
 /// Covers the longest lists of contacts within 2 minutes, with about 200 B/s.
 const PROBES_PER_TICK: usize = 4;
 const MAX_CONCURRENT_LOOKUPS: usize = 4;
@@ -149,6 +152,9 @@ impl ProbeScheduler {
                 1
             };
             schedule.interval = factor * self.max_interval.min(2 * schedule.interval);
+            if schedule.is_unlisted {
+                schedule.interval = schedule.interval.min(MAX_UNLISTED_INTERVAL);
+            }
             // Without jitter, all peers lost in one partition would be probed at the same time.
             schedule.due_at = now + schedule.interval.mul_f64(rng.random_range(0.5..1.0));
             schedule.pinged_at = Some(now);
@@ -234,14 +240,18 @@ mod tests {
     use crate::create_connected_address;
 
     /// The seconds at which each of `contact_count` silent contacts is pinged within an hour.
-    fn record_ping_times(contact_count: u8, known_length: u64) -> BTreeMap<PeerId, Vec<u64>> {
+    fn record_ping_times(
+        contact_count: u8,
+        known_length: u64,
+        is_unlisted: bool,
+    ) -> BTreeMap<PeerId, Vec<u64>> {
         let (mut scheduler, start) = (ProbeScheduler::default(), Instant::now());
         let mut rng = rand_chacha::ChaCha12Rng::seed_from_u64(1);
         let mut ping_times: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for seconds in (0..3600).step_by(TICK_INTERVAL.as_secs() as usize) {
             let contacts = (0..contact_count).map(|index| AbsentContact {
                 address: create_connected_address(PeerId([index; 32])),
-                is_unlisted: true,
+                is_unlisted,
                 is_recent: false,
             });
             let now = start + Duration::from_secs(seconds);
@@ -260,7 +270,7 @@ mod tests {
 
     #[test]
     fn longest_lists_of_a_small_ring_are_probed_every_two_minutes() {
-        for times in record_ping_times(240, RING_LENGTH).values() {
+        for times in record_ping_times(240, RING_LENGTH, true).values() {
             // New contacts take precedence until their intervals have grown.
             let mut pairs = times.windows(2).filter(|pair| pair[0] >= 600);
             assert!(pairs.all(|pair| pair[1] - pair[0] <= 122), "{times:?}");
@@ -269,15 +279,26 @@ mod tests {
 
     #[test]
     fn probes_decay_further_in_a_large_ring() {
-        let count_pings = |known_length| record_ping_times(1, known_length)[&PeerId([0; 32])].len();
-        assert!((44..=56).contains(&count_pings(RING_LENGTH)));
-        assert!(count_pings(RING_LENGTH / 600) <= 9);
+        let count_pings = |known_length, is_unlisted| {
+            record_ping_times(1, known_length, is_unlisted)[&PeerId([0; 32])].len()
+        };
+        assert!((44..=56).contains(&count_pings(RING_LENGTH, true)));
+        assert!(count_pings(RING_LENGTH / 600, true) <= 16);
+        assert!(count_pings(RING_LENGTH / 60, false) <= 4);
+    }
+
+    #[test]
+    fn large_ring_probes_an_unlisted_contact_every_eight_minutes() {
+        let times = &record_ping_times(1, RING_LENGTH / 600, true)[&PeerId([0; 32])];
+        let times = [times.as_slice(), &[3600]].concat();
+        let mut pairs = times.windows(2);
+        assert!(pairs.all(|pair| pair[1] - pair[0] <= 482), "{times:?}");
     }
 
     #[test]
     #[should_panic(expected = "the only contact is not probed for over 10 minutes")]
-    fn known_issue_large_ring_finds_another_through_one_contact_late() {
-        let times = &record_ping_times(1, RING_LENGTH / 600)[&PeerId([0; 32])];
+    fn known_issue_large_ring_probes_a_contact_outside_the_known_range_late() {
+        let times = &record_ping_times(1, RING_LENGTH / 60, false)[&PeerId([0; 32])];
         assert!(
             times.windows(2).all(|pair| pair[1] - pair[0] <= 600),
             "the only contact is not probed for over 10 minutes"
