@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use lumen::api::WriteStatus;
 use lumen::cluster::{PeerProcess, PeerSpec, poll_until};
-use lumen_core::{ChunkState, RING_LENGTH};
+use lumen_core::{AddressRange, ChunkState, RING_LENGTH};
 
 use crate::support::*;
 
@@ -139,15 +139,18 @@ async fn lowered_disk_quota_shrinks_the_slice_by_handoff() -> Result<()> {
 
 #[tokio::test]
 async fn survivors_of_an_outage_confirm_no_absence_until_an_operator_runs_recover() -> Result<()> {
-    let mut cluster = TestCluster::start(6).await?;
+    // All 6 must hold every address, because the loss of 2 of 5 holders counts as churn.
+    let mut cluster = TestCluster::start_with(6, |spec| spec.replication = 6).await?;
     let records = create_records(0..2);
     save_records(cluster.get_client(0), &records[..1]).await?;
-    // Each peer's stored holder set must name all 6.
+    let encoded_holders = (cluster.peers.iter())
+        .map(|peer| postcard::to_vec(&(&peer.spec.machine_id, AddressRange::FULL)))
+        .collect::<Result<Vec<_>, _>>()?;
     poll_until("the holder sets to be stored", TIMEOUT, || async {
         let has_all_machines = |index| {
             let state = std::fs::read(cluster.get_data_directory(index).join("slice.state"));
-            let state = String::from_utf8_lossy(&state.unwrap_or_default()).into_owned();
-            (cluster.peers.iter()).all(|peer| state.contains(&peer.spec.machine_id))
+            let state = state.unwrap_or_default();
+            (encoded_holders.iter()).all(|it| state.windows(it.len()).any(|bytes| bytes == it))
         };
         Ok((0..3).all(has_all_machines).then_some(()))
     })
