@@ -463,6 +463,14 @@ impl Claim {
         }
     }
 
+    /// Notes that the store lacks a part of the log that it had at `loss_time`, unless it has been
+    /// complete since.
+    pub(crate) fn mark_as_reverted(&mut self, loss_time: Timestamp) {
+        if !self.is_current() && !self.is_handed_off && self.stored_through <= loss_time {
+            self.stored_through = DAMAGED;
+        }
+    }
+
     pub(crate) fn is_damaged(&self) -> bool {
         self.stored_through == DAMAGED
     }

@@ -244,8 +244,12 @@ impl<'a> Situation<'a> {
         if !has_quorum && may_omit && lagging_claims.is_empty() {
             let lost_holders = self.list_lost_holders();
             let repaired_peers = self.list_peers_repaired_since_check();
+            // A founder's first image names nobody who could report that it has lost replicas.
+            let founders = (open_claims.iter().filter(|it| it.is_founding()))
+                .flat_map(|claim| self.iter_last_holders(claim));
             let machine_ids = (unreconciled.iter().map(|peer| &*peer.machine_id))
                 .chain(lost_holders.iter().map(|holder| &*holder.machine_id))
+                .chain(founders.map(|holder| &*holder.machine_id))
                 .chain(repaired_peers.iter().map(|peer| &*peer.machine_id));
             has_quorum = intersects_every_quorum(machine_ids);
             for (peer_id, is_due) in peers.iter_mut().filter(|_| !has_quorum) {
@@ -405,7 +409,7 @@ impl<'a> Situation<'a> {
     fn is_intact(&self, claim: &Claim, lost_at: Timestamp) -> bool {
         let get_age = |time: Timestamp| time.saturating_duration_since(claim.stored_through);
         // A holder that crashes just after it has become complete has stored no claim yet.
-        !claim.is_dated()
+        (!claim.is_dated() && !claim.is_damaged())
             || claim.is_handed_off
             || (get_age(self.time) <= TIME_RESOLUTION && get_age(lost_at) <= MAX_CLAIM_AGE_AT_LOSS)
     }

@@ -3,6 +3,7 @@
 mod judgment;
 mod partial_holders;
 mod queries;
+mod reverted_stores;
 mod time;
 mod withdrawn_claims;
 mod witnesses;
@@ -23,6 +24,7 @@ use crate::clock::ClaimClock;
 use crate::evidence::{Evidence, Report};
 use crate::gossip_failures::GossipFailures;
 use crate::holders::RecentHolders;
+use crate::log_extents::LogExtents;
 use crate::lost_holders::LostHolders;
 use crate::merge::MergeProgress;
 use crate::quorum::has_quorum;
@@ -30,8 +32,8 @@ use crate::recent_rounds::RecentRounds;
 use crate::separation::SeparatedHolders;
 use crate::statuses::{Status, Statuses};
 use crate::{
-    Announcement, Claim, Duties, Gap, HolderSet, Lineage, MergeLevel, Neighbor, PartialHistory,
-    Tally, Version, View,
+    Announcement, Claim, Duties, Gap, HolderSet, Lineage, LogExtent, MergeLevel, Neighbor,
+    PartialHistory, Tally, Version, View,
 };
 
 /// How long a round permits confirming absence, and how long a holder set keeps its time. It is
@@ -75,6 +77,12 @@ pub enum Event {
     OpenLineagesReceived(Vec<(AddressRange, Lineage)>),
     /// An entry of another holder's [`Duties::missing_partial_holders`].
     MissingHoldersReceived(AddressRange, PartialHistory),
+    /// The [`Completeness::get_log_extent`] in a peer's response, or the own extent at the start.
+    LogExtentRead(PeerId, LogExtent),
+    /// The same in a peer's request, which can be a replay.
+    LogExtentReceived(PeerId, LogExtent),
+    /// A holder's [`Completeness::list_forwarded_extents`], or the stored extents at the start.
+    LogExtentsInherited(Vec<(PeerId, LogExtent)>),
     /// The holder set is due: soon after each change of the view, and at least once a minute.
     Tick,
     /// The slice now covers this range.
@@ -143,6 +151,7 @@ pub struct Completeness {
     duties: Duties,
     recent_holders: RecentHolders,
     lost_holders: LostHolders,
+    log_extents: LogExtents,
     recent_rounds: RecentRounds,
     /// The last holder set before this process or epoch. It also names holders of other ranges.
     observed_set: Option<Arc<HolderSet>>,
@@ -179,6 +188,7 @@ impl Completeness {
             recent_holders: RecentHolders::default(),
             partial_holders: PartialHolders::default(),
             lost_holders: LostHolders::default(),
+            log_extents: LogExtents::default(),
             recent_rounds: RecentRounds::default(),
             merge_progress: MergeProgress::default(),
             separated_holders: SeparatedHolders::default(),
@@ -206,7 +216,19 @@ impl Completeness {
             Event::MissingHoldersReceived(range, history) => {
                 self.store_missing_holders(range, &history)
             }
+            Event::LogExtentRead(peer_id, extent) => {
+                return self.log_extents.set_current(peer_id, extent);
+            }
+            Event::LogExtentReceived(peer_id, extent) => {
+                return self.log_extents.insert_extent(peer_id, extent);
+            }
+            Event::LogExtentsInherited(extents) => {
+                if !self.inherit_extents(extents) {
+                    return;
+                }
+            }
             Event::Tick => {
+                self.prune_extents(now);
                 let version = self.statuses.version;
                 self.record_holder_set(now);
                 if self.statuses.version == version {
@@ -452,7 +474,11 @@ impl Completeness {
             }
         }
         let is_valid = |status: &Status| status.is_pending() && status.reset_at <= round.version;
-        for (range, claim) in truncate_claims(round.remote_claims) {
+        let loss_time = self.log_extents.find_loss_time(round.peer_id);
+        for (range, mut claim) in truncate_claims(round.remote_claims) {
+            if let Some(time) = loss_time {
+                claim.mark_as_reverted(time);
+            }
             if let Some(time) = claim.find_min_clock_time() {
                 self.advance_clock(now, time);
             }

@@ -95,7 +95,8 @@ fn read_after_losses_omits_a_holder_only_with_a_recent_valid_round() {
 }
 
 /// The state of a peer that its source lost `claim_age` after the claim with which it returns.
-fn restore_recent_image(claim_age: Duration) -> Option<ChunkState> {
+/// Its log has 100 bytes, and the source has seen it with `known_log_end`.
+fn restore_recent_image(claim_age: Duration, known_log_end: u64) -> Option<ChunkState> {
     let own_claim = create_claim(get_time(HOUR), &[0, 4, 5, 6]);
     let loss = (
         own_claim.last_holders.holders[0].clone(),
@@ -107,6 +108,9 @@ fn restore_recent_image(claim_age: Duration) -> Option<ChunkState> {
         HOUR + Duration::from_mins(12),
         create_remaining_view(),
     );
+    peer.send_event(Event::LogExtentRead(get_id(0), create_extent(2, 100..100)));
+    let extent = create_extent(1, 0..known_log_end);
+    peer.send_event(Event::LogExtentsInherited(vec![(get_id(0), extent)]));
     let claim = Claim {
         lost_holders: [loss].into(),
         ..create_claim(Timestamp::MAX, &[])
@@ -117,24 +121,40 @@ fn restore_recent_image(claim_age: Duration) -> Option<ChunkState> {
 #[test]
 fn image_whose_claim_was_overdue_at_its_loss_counts_as_omitted() {
     assert_eq!(
-        restore_recent_image(Duration::from_mins(8)),
+        restore_recent_image(Duration::from_mins(8), 100),
         Some(ChunkState::Partial)
     );
 }
 
 #[test]
-#[should_panic(expected = "the image counts as a replica")]
-fn known_issue_image_from_the_last_minutes_counts_as_intact() {
-    assert_eq!(
-        restore_recent_image(Duration::from_mins(4)),
-        Some(ChunkState::Partial),
-        "the image counts as a replica"
-    );
+fn image_from_the_last_minutes_counts_as_omitted_if_its_log_was_longer() {
+    for (known_log_end, expected) in [(100, ChunkState::Complete), (101, ChunkState::Partial)] {
+        assert_eq!(
+            restore_recent_image(Duration::from_mins(4), known_log_end),
+            Some(expected)
+        );
+    }
 }
 
 #[test]
-fn founder_image_does_not_omit_all_complete_holders() {
+fn founder_image_counts_as_omitted() {
     let image = Peer::found_network().machine.claims().clone();
+    let mut peer = Peer::start(
+        image,
+        2 * HOUR,
+        create_view(&[4, 5, 6], ChunkState::Partial),
+    );
+    assert_eq!(
+        omit_two_holders(&mut peer, Claim::default()),
+        Some(ChunkState::Partial)
+    );
+    peer.finish_round(4, Claim::default(), None);
+    assert_eq!(peer.get_state(0), Some(ChunkState::Complete));
+}
+
+#[test]
+fn last_holder_does_not_omit_all_complete_holders() {
+    let image = RingMap::from_iter([(FULL, create_claim(get_time(HOUR), &[0]))]);
     let view = create_view(&[4, 5], ChunkState::Complete);
     let mut peer = Peer::start(image, 2 * HOUR, view);
     for peer_id in [4, 5].map(get_id) {

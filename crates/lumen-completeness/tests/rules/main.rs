@@ -8,14 +8,15 @@ mod holder_sets;
 mod lost_evidence;
 mod lost_replicas;
 mod outages;
+mod reverted_stores;
 mod separation;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_completeness::{
-    Announcement, Answer, Claim, Completeness, Event, Gap, Holder, HolderSet, MergeLevel, Neighbor,
-    Obstacle, Round, Tally, Verdict, Veto, View,
+    Announcement, Answer, Claim, Completeness, Event, Gap, Holder, HolderSet, LogExtent,
+    MergeLevel, Neighbor, Obstacle, Round, Tally, Verdict, Veto, View,
 };
 use lumen_core::{AddressRange, ChunkState, PeerId, RingMap, Slice, Timestamp};
 
@@ -59,6 +60,16 @@ fn create_claim(recorded_at: Timestamp, numbers: &[u8]) -> Claim {
         Arc::new(HolderSet::new(recorded_at, holders.collect())),
         Arc::default(),
     )
+}
+
+/// The extent of a process that has written `offsets` of the first log file by hour 2.
+fn create_extent(process_id: u32, offsets: std::ops::Range<u64>) -> LogExtent {
+    LogExtent {
+        process_id,
+        start: (0, offsets.start),
+        end: (0, offsets.end),
+        time: get_time(2 * HOUR),
+    }
 }
 
 /// Peer 0, whose network time equals its monotonic time.

@@ -146,21 +146,29 @@ fn merge_that_membership_has_dropped_vetoes_until_its_rounds_finish() {
 }
 
 #[test]
-#[should_panic(expected = "images from before the partition count as replicas")]
-fn known_issue_old_images_end_the_wait_for_separated_holders() {
-    let mut image = Peer::found_network();
-    apply_view(&mut image, create_view(&ALL, ChunkState::Complete));
-    let mut peer = lose_returned_holders(false, |_| {});
-    let mut view = create_view(&[1, 2, 3, 4], ChunkState::Syncing);
-    view.neighbors[0].slice = Slice::with_state(FULL, ChunkState::Complete);
-    peer.send_event(Event::ViewChanged(view));
-    for number in 2..=4 {
-        peer.finish_round(number, image.get_claim(0).clone(), None);
+fn returned_holders_end_the_wait_only_with_the_logs_that_they_had() {
+    for (log_start, expected) in [(100, false), (200, true)] {
+        let mut image = Peer::found_network();
+        apply_view(&mut image, create_view(&ALL, ChunkState::Complete));
+        let mut peer = lose_returned_holders(false, |peer| {
+            for peer_id in [2, 3, 4].map(get_id) {
+                peer.send_event(Event::LogExtentReceived(peer_id, create_extent(1, 0..200)));
+            }
+        });
+        let extents = peer
+            .machine
+            .list_forwarded_extents(peer.now, get_id(1), FULL);
+        assert_eq!(extents.len(), 3);
+        let mut view = create_view(&[1, 2, 3, 4], ChunkState::Syncing);
+        view.neighbors[0].slice = Slice::with_state(FULL, ChunkState::Complete);
+        peer.send_event(Event::ViewChanged(view));
+        for number in 2..=4 {
+            let extent = create_extent(2, log_start..300);
+            peer.send_event(Event::LogExtentRead(get_id(number), extent));
+            peer.finish_round(number, image.get_claim(0).clone(), None);
+        }
+        assert_eq!(is_confirming(&peer), expected);
     }
-    assert!(
-        !is_confirming(&peer),
-        "images from before the partition count as replicas"
-    );
 }
 
 /// Holder 2 has returned, which has ended the suspicion, and has had no round.

@@ -1,0 +1,88 @@
+//! Exposes a store that was set back to an old image, however recent that image is.
+//!
+//! A log only grows, so each process opens it at or after the end that any earlier one has reported.
+
+use std::collections::BTreeMap;
+
+use lumen_core::{PeerId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+/// The processes of one peer that are kept.
+const MAX_PROCESS_COUNT: usize = 3;
+
+/// The number of a log file, and an offset in it.
+pub type LogPosition = (u32, u64);
+
+/// The part of its log that one process has made durable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LogExtent {
+    /// Random for each process.
+    pub process_id: u32,
+    /// The end of the log when the process opened it.
+    pub start: LogPosition,
+    /// The end of the log at `time`.
+    pub end: LogPosition,
+    /// The time of the process's claim clock.
+    pub time: Timestamp,
+}
+
+/// The latest known extent of each process, by peer, in the order of their arrival.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct LogExtents {
+    known: BTreeMap<PeerId, Vec<LogExtent>>,
+    /// The extent in each peer's latest response, and the own one.
+    current: BTreeMap<PeerId, LogExtent>,
+}
+
+impl LogExtents {
+    /// Notes that `extent` is from the process of `peer_id` that runs now.
+    pub fn set_current(&mut self, peer_id: PeerId, extent: LogExtent) {
+        self.current.insert(peer_id, extent);
+        self.insert_extent(peer_id, extent);
+    }
+
+    pub fn get_current(&self, peer_id: PeerId) -> Option<LogExtent> {
+        self.current.get(&peer_id).copied()
+    }
+
+    pub fn insert_extent(&mut self, peer_id: PeerId, extent: LogExtent) {
+        let extents = self.known.entry(peer_id).or_default();
+        let supersedes =
+            |later: &LogExtent, earlier: &LogExtent| match later.process_id == earlier.process_id {
+                true => (later.end, later.time) >= (earlier.end, earlier.time),
+                false => later.start >= earlier.end && later.time >= earlier.time,
+            };
+        if !extents.iter().any(|it| supersedes(it, &extent)) {
+            extents.retain(|it| !supersedes(&extent, it));
+            extents.push(extent);
+            extents.drain(..extents.len().saturating_sub(MAX_PROCESS_COUNT));
+        }
+    }
+
+    /// The latest time at which `peer_id` had a part of its log that its current process lacks.
+    pub fn find_loss_time(&self, peer_id: PeerId) -> Option<Timestamp> {
+        let current = self.current.get(&peer_id)?;
+        (self.known.get(&peer_id)?.iter())
+            .filter(|it| it.process_id != current.process_id && it.end > current.start)
+            .map(|it| it.time)
+            .max()
+    }
+
+    pub fn list_extents(
+        &self,
+        peer_ids: impl IntoIterator<Item = PeerId>,
+    ) -> Vec<(PeerId, LogExtent)> {
+        let iter_extents =
+            |id| (self.known.get(&id).into_iter().flatten()).map(move |extent| (id, *extent));
+        peer_ids.into_iter().flat_map(iter_extents).collect()
+    }
+
+    pub fn count_peers(&self) -> usize {
+        self.known.len()
+    }
+
+    pub fn retain_peers(&mut self, predicate: impl Fn(&PeerId) -> bool) {
+        self.known.retain(|peer_id, _| predicate(peer_id));
+        self.current.retain(|peer_id, _| predicate(peer_id));
+    }
+}
