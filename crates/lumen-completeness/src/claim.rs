@@ -22,6 +22,8 @@ pub(crate) const MAX_DEPARTED_COUNT: usize = 64;
 const MAX_OPEN_CLAIM_COUNT: usize = 4;
 /// Bounds [`Claim::lost_holders`]. Two machines already keep a catch-up from omitting any other.
 pub(crate) const MAX_LOST_HOLDER_COUNT: usize = 16;
+/// Bounds [`Claim::reconciled_holders`].
+pub(crate) const MAX_RECONCILED_HOLDER_COUNT: usize = 16;
 /// Bounds [`Claim::separated_holders`].
 pub(crate) const MAX_SEPARATED_HOLDER_COUNT: usize = 64;
 /// Bounds the holders of a claim that stays open for weeks.
@@ -297,6 +299,10 @@ pub struct Claim {
     /// holders that have returned from one, the holders beyond it.
     #[serde(default)]
     pub separated_holders: Arc<[Holder]>,
+    /// With `lost_holders`, the holders that the peer has had a round with since
+    /// those losses, each with the time up to which it has their records.
+    #[serde(default)]
+    pub reconciled_holders: Arc<[(PeerId, Timestamp)]>,
 }
 
 /// The claim of a store that knows nothing about a range.
@@ -321,6 +327,7 @@ impl Claim {
             quorum_lost_at: None,
             sent_at: None,
             separated_holders: Arc::default(),
+            reconciled_holders: Arc::default(),
         }
     }
 
@@ -513,6 +520,7 @@ pub(crate) fn truncate_claims(
             && claim.open_claims.len() <= MAX_OPEN_CLAIM_COUNT + 1
             && claim.partial_history.is_within_limits()
             && claim.lost_holders.len() <= MAX_LOST_HOLDER_COUNT
+            && claim.reconciled_holders.len() <= MAX_RECONCILED_HOLDER_COUNT
             && claim.gaps.len() <= MAX_GAP_COUNT
             && claim.departed_ids.len() <= MAX_DEPARTED_COUNT
     })

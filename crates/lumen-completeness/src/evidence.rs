@@ -247,18 +247,29 @@ impl<'a> Situation<'a> {
             // A founder's first image names nobody who could report that it has lost replicas.
             let founders = (open_claims.iter().filter(|it| it.is_founding()))
                 .flat_map(|claim| self.iter_last_holders(claim));
-            let machine_ids = (unreconciled.iter().map(|peer| &*peer.machine_id))
-                .chain(lost_holders.iter().map(|holder| &*holder.machine_id))
-                .chain(founders.map(|holder| &*holder.machine_id))
-                .chain(repaired_peers.iter().map(|peer| &*peer.machine_id));
-            has_quorum = intersects_every_quorum(machine_ids);
+            let losses = Vec::from_iter(
+                (lost_holders
+                    .iter()
+                    .map(|(it, time)| (&*it.machine_id, *time)))
+                .chain(founders.map(|it| (&*it.machine_id, Timestamp::MAX)))
+                .chain(
+                    repaired_peers
+                        .iter()
+                        .map(|it| (&*it.machine_id, Timestamp::MAX)),
+                ),
+            );
+            has_quorum = self.has_quorum_after_losses(&unreconciled, &losses);
             for (peer_id, is_due) in peers.iter_mut().filter(|_| !has_quorum) {
                 *is_due |= repaired_peers.iter().any(|it| it.peer_id == *peer_id);
             }
             // A lost holder can be back with its replicas, and a shorter slice.
             for peer in self.neighbors.iter().filter(|_| !has_quorum) {
                 let is_listed = peers.iter().any(|(peer_id, _)| *peer_id == peer.peer_id);
-                if !is_listed && lost_holders.iter().any(|it| it.peer_id == peer.peer_id) {
+                if !is_listed
+                    && lost_holders
+                        .iter()
+                        .any(|(it, _)| it.peer_id == peer.peer_id)
+                {
                     peers.push((peer.peer_id, self.find_check(peer.peer_id).is_none()));
                 }
             }
@@ -375,22 +386,46 @@ impl<'a> Situation<'a> {
         (lost_count >= WRITE_QUORUM && !machine_ids.is_empty()).then_some(machine_ids)
     }
 
+    /// Whether a checked store has every saved record that `omitted_peers` have, despite `losses`, each a
+    /// machine ID and a time. A round after those losses has fetched what its peer shared with them.
+    fn has_quorum_after_losses(
+        &self,
+        omitted_peers: &[&Neighbor],
+        losses: &[(&str, Timestamp)],
+    ) -> bool {
+        let last_loss_time = losses.iter().map(|(_, time)| *time).max();
+        let is_reconciled = |peer_id| {
+            (self
+                .reports
+                .iter()
+                .filter(|(_, it)| it.checked_at.is_some()))
+            .flat_map(|(_, check)| check.claim.reconciled_holders.iter())
+            .any(|&(id, time)| id == peer_id && Some(time) > last_loss_time)
+        };
+        let unreconciled =
+            Vec::from_iter(omitted_peers.iter().filter(|it| !is_reconciled(it.peer_id)));
+        let machine_ids = (unreconciled.iter().map(|peer| &*peer.machine_id))
+            .chain(losses.iter().map(|(machine_id, _)| *machine_id));
+        unreconciled.is_empty() || intersects_every_quorum(machine_ids)
+    }
+
     /// The holders that were lost recently, and are not known to be back with their stores. They
-    /// count as omitted. That includes this peer.
-    fn list_lost_holders(&self) -> Vec<&'a Holder> {
+    /// count as omitted. That includes this peer. Each has the latest time at which it can have been lost.
+    fn list_lost_holders(&self) -> Vec<(&'a Holder, Timestamp)> {
         let is_recent = |time| self.time.saturating_duration_since(time) <= TIME_RESOLUTION;
         let own_holders = self.iter_last_holders(self.own_claim).filter(|holder| {
-            holder.peer_id == self.own_id && is_recent(self.own_claim.last_holders.recorded_at)
+            holder.peer_id == self.own_id
+                && is_recent(self.own_claim.last_holders.recorded_at)
+                && !self.is_intact(self.own_claim, Timestamp::MIN)
         });
         (self.iter_claims().flat_map(|it| it.lost_holders.iter()))
             .map(|(holder, lost_at)| (holder, *lost_at))
             .chain(self.lost_holders.iter().copied())
-            .chain(own_holders.map(|holder| (holder, Timestamp::MIN)))
             .filter(|(holder, _)| holder.range.contains(self.address))
             .filter(|(holder, lost_at)| {
                 !(self.find_claim(holder.peer_id)).is_some_and(|it| self.is_intact(it, *lost_at))
             })
-            .map(|(holder, _)| holder)
+            .chain(own_holders.map(|holder| (holder, Timestamp::MAX)))
             .collect()
     }
 

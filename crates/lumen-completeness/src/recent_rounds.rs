@@ -23,6 +23,18 @@ impl RecentRounds {
         self.0.values_mut().for_each(|times| times.remove(range));
     }
 
+    /// The peers with rounds in all of `range`, each with the start of the oldest of those rounds.
+    pub fn iter_start_times(
+        &self,
+        range: AddressRange,
+    ) -> impl Iterator<Item = (PeerId, Duration)> {
+        (self.0.iter())
+            .filter(move |(_, times)| times.iter_gaps(range).next().is_none())
+            .filter_map(move |(id, times)| {
+                Some((*id, times.iter_range(range).map(|it| *it.1).min()?))
+            })
+    }
+
     /// The positions of the peers with recent rounds in all of `range`.
     pub fn list_positions(&self, now: Duration, range: AddressRange) -> BTreeSet<Address> {
         (self.0.iter())

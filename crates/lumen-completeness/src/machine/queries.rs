@@ -10,7 +10,9 @@ use lumen_core::ranges::{
 use lumen_core::{AddressRange, Chunk, ChunkState, PeerId, RingMap, Slice, Timestamp};
 
 use super::{Completeness, REFRESH_INTERVAL};
-use crate::claim::{MAX_LOST_HOLDER_COUNT, MAX_SEPARATED_HOLDER_COUNT};
+use crate::claim::{
+    MAX_LOST_HOLDER_COUNT, MAX_RECONCILED_HOLDER_COUNT, MAX_SEPARATED_HOLDER_COUNT,
+};
 use crate::quorum::count_machines;
 use crate::statuses::Status;
 use crate::{
@@ -85,6 +87,18 @@ impl Completeness {
                     .iter_dated_losses(now, part)
                     .take(MAX_LOST_HOLDER_COUNT);
                 claim.lost_holders = losses.map(|(it, time)| (it.clone(), time)).collect();
+                if let Some(&(_, last_loss_time)) = claim.lost_holders.first() {
+                    claim.reconciled_holders = (self.recent_rounds.iter_start_times(part))
+                        .map(|(id, start)| {
+                            (
+                                id,
+                                self.get_time(now).saturating_sub(now.saturating_sub(start)),
+                            )
+                        })
+                        .filter(|(_, time)| *time > last_loss_time)
+                        .take(MAX_RECONCILED_HOLDER_COUNT)
+                        .collect();
+                }
                 let mut holders = match self.view.is_partition_suspected {
                     true => self.iter_offline_separated_holders(part).collect(),
                     false => (self.separated_holders).list_holders_with_due_round(part, &self.view),

@@ -1,11 +1,11 @@
-//! The claims outside the slice, which veto only this peer's own reads.
+//! The claims outside the slice, which no holder asks for.
 
 use std::time::Duration;
 
-use lumen_core::{AddressRange, RingMap};
+use lumen_core::{AddressRange, RingMap, Timestamp};
 
 use super::{Action, Completeness};
-use crate::{Claim, Holder, Tally};
+use crate::{Claim, Holder, Lineage, Tally};
 
 /// How long after a failed read its cause is reported.
 const REPORT_LIFETIME: Duration = Duration::from_mins(10);
@@ -20,6 +20,15 @@ impl Completeness {
             holder.peer_id != self.own_id && self.view.find_neighbor(holder.peer_id).is_none()
         });
         (!ranges.is_empty()).then(|| missing.cloned().collect())
+    }
+
+    /// The lineages outside the slice. A complete holder of each range must receive them as
+    /// [`Event::OpenLineagesReceived`](crate::Event), because they can expose it as an old image.
+    pub fn list_withdrawn_lineages(&self) -> Vec<(AddressRange, Lineage)> {
+        (self.claims.iter_range(self.statuses.range.complement()))
+            .flat_map(|(range, claim)| claim.iter_lineages().map(move |it| (range, it)))
+            .filter(|(_, lineage)| lineage.end > Timestamp::MIN)
+            .collect()
     }
 
     pub(super) fn note_failed_proof(&mut self, now: Duration, range: AddressRange, tally: &Tally) {

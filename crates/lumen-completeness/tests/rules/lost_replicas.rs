@@ -196,3 +196,25 @@ fn source_that_has_restarted_since_its_check_is_checked_again() {
     peer.send_event(Event::ViewChanged(create_remaining_view()));
     assert!(peer.machine.duties().checks.contains_key(&get_id(6)));
 }
+
+#[test]
+fn catch_up_after_losses_omits_a_holder_only_if_its_source_has_had_a_round_with_it_since() {
+    for is_round_after_losses in [false, true] {
+        let run_round = |source: &mut Peer| {
+            let claim = create_claim(Timestamp::MAX, &[]);
+            source.finish_round(1, claim, Some(MergeLevel::Reconciled));
+        };
+        let mut source = lose_three_holders(run_round);
+        if is_round_after_losses {
+            run_round(&mut source);
+        }
+        let view = create_view(&[1, 6], ChunkState::Complete);
+        let mut peer = Peer::start(RingMap::default(), source.now, view);
+        peer.finish_round(6, source.get_remote_claim(), None);
+        peer.send_event(Event::CheckFailed(get_id(1), peer.machine.get_version()));
+        assert_eq!(
+            peer.get_state(0) == Some(ChunkState::Complete),
+            is_round_after_losses
+        );
+    }
+}
