@@ -8,9 +8,13 @@
 
 **Fix.** Only a decrease in the number of unsaved writes counts. `pending.ids` identifies the losses that later writes could hide, and a start without `writes.state` adds the outbox to it.
 
-**Open.** The author still forgets such a save, which stays readable in the network. A listing by author would not find records that a client signed with another key, and would take another
-machine's records with the same key for this peer's. The remaining option, not built, is a second durable copy of the ID of every save. A write that was saved in the 5 s before a kill can still count as lost if the next start finds damage.
+**Second fix**, by the store fixer, a model. The author still forgot such a save. A listing by author would not find records that a client signed with another key, and would take another
+machine's records with the same key for this peer's. So the ID of every save enters `pending.ids` before the save is reported.
 
-**Tests.** `destroyed_save_is_not_counted_as_a_lost_pending_write`, and `known_issue_save_that_is_destroyed_with_its_receipt_before_a_snapshot_is_forgotten`.
+**Third fix.** A write that was saved in the 5 s before a kill counted as lost if the next start found any damage, because `writes.state` still had it as unsaved, and later writes
+could hide a decrease of the total. `log.end`, which each append syncs anyway, has the exact total, and no more writes count as lost than that has fallen by.
+Updating `writes.state` before each receipt would have cost two more fsyncs, and could hide a loss. If `log.end` is destroyed too, the earlier, pessimistic rule applies.
 
-**Cost.** 32 B per pending write at the first start after an upgrade.
+**Tests.** `destroyed_save_is_not_counted_as_a_lost_pending_write`, `save_that_is_destroyed_with_its_receipt_before_a_snapshot_stays_saved` and `save_just_before_a_kill_is_not_lost_to_other_damage`.
+
+**Cost** (arithmetic). One more fsync per batch of receipts, the fourth at the author in a save. 32 B on disk and 48 B in memory per save until the next snapshot. `log.end` gains fields.

@@ -14,7 +14,7 @@ The problem promised to fetch them again, and was gone after a restart.
 - The status counts both kinds in `lost_write_count`, with a problem that lasts until the records return or the user dismisses it. A repeated row can get a new ID, so no rule could end it.
 - A pending import becomes unfinished at any loss, because the log does not know which import a record belongs to. Repeating it publishes what is missing.
 
-A crash within 5 s of a late save, followed by other damage, can report that save as lost.
+A crash within 5 s of a late save, followed by other damage, could report that save as lost, until [a later fix](bug-destroyed-saves-counted-as-lost.md).
 
 **Tests.** `destroyed_pending_writes_are_reported_until_they_are_dismissed`, `pending_import_is_unfinished_only_after_a_loss_since_its_publication`, and `test_lost_writes.py` in both browsers.
 

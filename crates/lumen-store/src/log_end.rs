@@ -1,8 +1,9 @@
 //! The file `log.end`, by which recovery detects that a part of the log has vanished.
 //!
 //! It has two copies of: version (u16), file number (u32), file length (u64), total length (u64),
-//! damage flag (u8), CRC-32 (u32). Integers are little-endian. It is overwritten after each commit,
-//! so it is a lower bound of the durable log, and is synced before a record is acknowledged.
+//! damage flag (u8), write count (u64), revocation count (u64), CRC-32 (u32). Integers are little-endian.
+//! It is overwritten after each commit, so it is a lower bound of the durable log, and is synced before
+//! a record is acknowledged.
 
 use std::io;
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use crate::{File, FileSystem, StoreError};
 
 const LOG_END_NAME: &str = "log.end";
 const LOG_END_VERSION: u16 = 1;
-const COPY_BYTES: usize = 27;
+const COPY_BYTES: usize = 43;
 
 /// The extent of the log after one commit.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -29,6 +30,10 @@ pub(crate) struct LogEnd {
     pub total_length: u64,
     /// Whether the peer has yet to make the consequences of some damage durable.
     pub has_unacknowledged_damage: bool,
+    /// See [`Catalog::get_write_count`].
+    pub write_count: u64,
+    /// The number of revoked receipts, or 0 once all their records are saved again.
+    pub revocation_count: u64,
 }
 
 impl LogEnd {
@@ -39,6 +44,11 @@ impl LogEnd {
             file_length,
             total_length: catalog.files.get_total_length(),
             has_unacknowledged_damage: catalog.damage.is_unacknowledged(),
+            write_count: catalog.get_write_count(),
+            revocation_count: match catalog.revocations.ids.len() {
+                0 => 0,
+                _ => catalog.revocations.total_count,
+            },
         }
     }
 
@@ -80,6 +90,8 @@ impl LogEnd {
                 file_length: fields.get_u64_le(),
                 total_length: fields.get_u64_le(),
                 has_unacknowledged_damage: fields.get_u8() != 0,
+                write_count: fields.get_u64_le(),
+                revocation_count: fields.get_u64_le(),
             })
             .filter(|value| value.file_number <= MAX_FILE_NUMBER)
     }
@@ -90,6 +102,8 @@ impl LogEnd {
         copy.put_u64_le(self.file_length);
         copy.put_u64_le(self.total_length);
         copy.put_u8(self.has_unacknowledged_damage.into());
+        copy.put_u64_le(self.write_count);
+        copy.put_u64_le(self.revocation_count);
         copy.put_u32_le(crc32fast::hash(&copy));
         copy
     }

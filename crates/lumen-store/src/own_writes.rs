@@ -2,6 +2,7 @@
 
 use lumen_core::{IdPrefix, Timestamp};
 
+use crate::catalog::Catalog;
 use crate::id_map::IdMap;
 use crate::{Store, StoreError};
 
@@ -29,6 +30,40 @@ impl LostWrites {
     }
 }
 
+/// The saved records that a resubmission has returned to the outbox.
+#[derive(Clone, Default)]
+pub(crate) struct Revocations {
+    /// Those that are not saved again.
+    pub ids: IdMap<()>,
+    /// The number of insertions into `ids`.
+    pub total_count: u64,
+}
+
+impl Catalog {
+    /// The number of own records, missing ones included.
+    pub fn get_write_count(&self) -> u64 {
+        (self.outbox.len() + self.receipts.len() + self.lost_writes.ids.len()) as u64
+    }
+
+    /// If recovery has found fewer revocations than `expected_count`, any receipt may be revoked, so all
+    /// stored own records return to the outbox. Returns whether they have.
+    pub fn revoke_doubtful_receipts(&mut self, expected_count: u64) -> bool {
+        if self.revocations.total_count >= expected_count {
+            return false;
+        }
+        let ids = self.receipts.iter_after(None).map(|(id, _)| id);
+        let ids = Vec::from_iter(ids.filter(|id| self.is_own_record(id)));
+        tracing::warn!(
+            record_count = ids.len(),
+            "damage destroyed the ID of a pending resubmission, so all writes are saved again"
+        );
+        self.apply_revocation(&ids, 0);
+        self.revocations.total_count = self.revocations.total_count.max(expected_count);
+        self.damage.event_count += 1;
+        true
+    }
+}
+
 impl Store {
     /// Blocks until durable. Returns saved own records to the outbox. Ignores other IDs.
     pub fn revoke_receipts(&self, mut ids: Vec<IdPrefix>) -> Result<(), StoreError> {
@@ -43,7 +78,19 @@ impl Store {
             self.pending_ids.lock().written_ids.remove(id);
         }
         self.persist_pending_ids(&ids);
-        Ok(())
+        self.writer.lock().sync_log_end(&self.catalog)
+    }
+
+    /// Whether the own record has a receipt, or had one until a resubmission.
+    pub fn was_write_saved(&self, id: &IdPrefix) -> bool {
+        let catalog = self.catalog.read();
+        catalog.receipts.get(id).is_some() || catalog.revocations.ids.get(id).is_some()
+    }
+
+    /// The number of own records, missing ones included, after the last commit before `open`.
+    /// `None` if `log.end` was absent or damaged.
+    pub fn get_committed_write_count(&self) -> Option<u64> {
+        self.committed_write_count
     }
 
     /// Whether damage has removed the own record before it was saved.

@@ -1,14 +1,16 @@
-//! The file `pending.ids`, a second copy of the IDs of the pending writes that no snapshot lists yet.
+//! The file `pending.ids`, a second copy of the IDs of the writes that no snapshot lists yet.
 //!
 //! Replay cannot tell what a damaged part of the log contained. With this file, it still identifies a
 //! destroyed write and repeats a destroyed revocation. An entry is: ID prefix, file number (u32) and
-//! offset (u64) of the log's end when the write was pending, CRC-32 (u32). Integers are little-endian.
+//! offset (u32) of the log's end, the write's [`State`] at that end (u32), CRC-32 (u32). Integers are
+//! little-endian.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use bytes::{Buf, BufMut};
-use lumen_core::IdPrefix;
+use lumen_core::{IdPrefix, Timestamp};
+use parking_lot::MutexGuard;
 
 use crate::catalog::Catalog;
 use crate::file_system::{open_or_create_file, remove_file_if_present, replace_file};
@@ -22,17 +24,52 @@ const ENTRY_BYTES: usize = FIELD_BYTES + 4;
 /// A file number and an offset.
 type LogPosition = (u32, u64);
 
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    Pending,
+    /// Pending after the revocation of its receipt.
+    Resubmitted,
+    /// The file has the time in whole seconds.
+    Saved(Timestamp),
+}
+
+impl State {
+    fn encode(self) -> u32 {
+        match self {
+            Self::Pending => 0,
+            Self::Resubmitted => 1,
+            Self::Saved(time) => (time.0 / 1_000_000).clamp(2, u32::MAX.into()) as u32,
+        }
+    }
+
+    fn decode(value: u32) -> Self {
+        match value {
+            0 => Self::Pending,
+            1 => Self::Resubmitted,
+            seconds => Self::Saved(Timestamp(i64::from(seconds) * 1_000_000)),
+        }
+    }
+
+    fn get_save_time(self) -> Option<Timestamp> {
+        match self {
+            Self::Saved(time) => Some(time),
+            Self::Pending | Self::Resubmitted => None,
+        }
+    }
+}
+
 #[derive(Clone, Copy)]
 struct Entry {
     id: IdPrefix,
     log_end: LogPosition,
+    state: State,
 }
 
 /// The content of the file.
 #[derive(Default)]
 pub(crate) struct PendingIds {
     entries: Vec<Entry>,
-    /// The IDs for which this process has written one of `entries` since their last revocation.
+    /// The IDs for which this process has written a pending entry since their last revocation.
     pub written_ids: BTreeSet<IdPrefix>,
     /// The ends of the log and of the snapshot at the latest search for obsolete entries.
     pruned_at: Option<(LogPosition, LogPosition)>,
@@ -43,7 +80,8 @@ fn encode_entries(entries: &[Entry]) -> Vec<u8> {
     for entry in entries {
         content.put_slice(&entry.id.0);
         content.put_u32_le(entry.log_end.0);
-        content.put_u64_le(entry.log_end.1);
+        content.put_u32_le(entry.log_end.1 as u32);
+        content.put_u32_le(entry.state.encode());
         content.put_u32_le(crc32fast::hash(&content[content.len() - FIELD_BYTES..]));
     }
     content
@@ -53,7 +91,8 @@ fn decode_entry(bytes: &[u8; ENTRY_BYTES]) -> Option<Entry> {
     let (mut fields, checksum) = bytes.split_at(FIELD_BYTES);
     (checksum == crc32fast::hash(fields).to_le_bytes()).then(|| Entry {
         id: IdPrefix(fields.get_u128().to_be_bytes()),
-        log_end: (fields.get_u32_le(), fields.get_u64_le()),
+        log_end: (fields.get_u32_le(), fields.get_u32_le().into()),
+        state: State::decode(fields.get_u32_le()),
     })
 }
 
@@ -80,21 +119,23 @@ fn replace_entries(file_system: &dyn FileSystem, entries: &[Entry]) -> io::Resul
 }
 
 impl PendingIds {
-    /// Reads the file, and makes each write without a later receipt pending or lost in the replayed `catalog`.
+    /// Reads the file, and adds the writes and the revocations that the replayed `catalog` lacks.
     pub fn recover_writes(file_system: &dyn FileSystem, catalog: &mut Catalog) -> Self {
         let mut entries = read_entries(file_system)
             .inspect_err(|error| tracing::warn!(%error, "{PENDING_IDS_NAME} is unreadable"))
             .unwrap_or_default();
-        for &Entry { id, log_end } in &entries {
-            if (catalog.get_receipt_location(&id)).is_some_and(|it| it.position() < log_end) {
+        let latest_entries = BTreeMap::from_iter(entries.iter().map(|entry| (entry.id, *entry)));
+        for Entry { id, log_end, state } in latest_entries.into_values() {
+            let is_revoked = (catalog.get_receipt_location(&id))
+                .map_or(state == State::Resubmitted, |it| it.position() < log_end);
+            if is_revoked
+                && state.get_save_time().is_none()
+                && catalog.revocations.ids.get(&id).is_none()
+            {
                 catalog.apply_revocation(&[id], 0);
                 catalog.damage.event_count += 1;
             }
-            if !catalog.is_known_write(&id) {
-                catalog.lost_writes.ids.insert(id, ());
-                catalog.lost_writes.total_count += 1;
-                catalog.damage.event_count += 1;
-            }
+            catalog.add_missing_write(id, state.get_save_time());
         }
         // After a truncation, later receipts reuse the lost positions.
         let log_end = catalog.files.get_end_position();
@@ -118,20 +159,45 @@ impl Store {
     /// Blocks until those of `ids` that are in the outbox have a second durable copy. Call it before a
     /// write is reported as pending. A failure is only logged, because the write itself is durable.
     pub fn persist_pending_ids(&self, ids: &[IdPrefix]) {
-        let mut pending_ids = self.pending_ids.lock();
-        let mut entries = {
+        let pending_ids = self.pending_ids.lock();
+        let entries = {
             // The writer's lock excludes a partly applied commit.
             let _writer = self.writer.lock();
             let catalog = self.catalog.read();
             let log_end = catalog.files.get_end_position();
             let ids = ids.iter().filter(|id| catalog.outbox.get(id).is_some());
-            Vec::from_iter(ids.map(|&id| Entry { id, log_end }))
+            Vec::from_iter(ids.map(|&id| {
+                let state = match catalog.revocations.ids.get(&id) {
+                    Some(()) => State::Resubmitted,
+                    None => State::Pending,
+                };
+                Entry { id, log_end, state }
+            }))
         };
+        self.append_id_entries(pending_ids, entries);
+    }
+
+    /// Like [`Self::persist_pending_ids`], for those of `ids` that have a receipt. One damaged page can
+    /// hold both a record and its receipt.
+    pub fn persist_saved_ids<'a>(&self, ids: impl Iterator<Item = &'a IdPrefix>) {
+        let pending_ids = self.pending_ids.lock();
+        let catalog = self.catalog.read();
+        let log_end = catalog.files.get_end_position();
+        let entries = Vec::from_iter(ids.filter_map(|&id| {
+            let state = State::Saved(catalog.receipts.get(&id)?.saved_at);
+            Some(Entry { id, log_end, state })
+        }));
+        drop(catalog);
+        self.append_id_entries(pending_ids, entries);
+    }
+
+    fn append_id_entries(&self, mut pending_ids: MutexGuard<PendingIds>, mut entries: Vec<Entry>) {
         if entries.is_empty() {
             return;
         }
+        let is_pending = |entry: &Entry| entry.state.get_save_time().is_none();
         // A repeated submission still syncs, because the first one's fsync may be running.
-        entries.retain(|entry| !pending_ids.written_ids.contains(&entry.id));
+        entries.retain(|entry| !(is_pending(entry) && pending_ids.written_ids.contains(&entry.id)));
         let file_system = &*self.log_files.file_system;
         let result = self.retry_with_reserve(|| {
             let file = open_or_create_file(file_system, PENDING_IDS_NAME)?;
@@ -143,7 +209,8 @@ impl Store {
             Ok(file)
         });
         if result.is_ok() {
-            (pending_ids.written_ids).extend(entries.iter().map(|entry| entry.id));
+            let pending_entries = entries.iter().filter(|entry| is_pending(entry));
+            (pending_ids.written_ids).extend(pending_entries.map(|entry| entry.id));
             pending_ids.entries.extend(entries);
         }
         // Concurrent requests do not wait for each other's fsync.
@@ -153,7 +220,7 @@ impl Store {
         }
     }
 
-    /// Removes the entries that are saved or precede `snapshot_end`, once they exceed an eighth of all.
+    /// Removes the entries that a receipt outdates or that precede `snapshot_end`, once they exceed an eighth of all.
     pub(crate) fn prune_pending_ids(&self, snapshot_end: LogPosition) -> io::Result<()> {
         let mut pending_ids = self.pending_ids.lock();
         let catalog = self.catalog.read();
@@ -163,9 +230,12 @@ impl Store {
         }
         let receipts = catalog.receipts.clone();
         drop(catalog);
-        let mut entries = pending_ids.entries.clone();
-        entries.retain(|entry| entry.log_end > snapshot_end && receipts.get(&entry.id).is_none());
-        if 8 * entries.len() < 7 * pending_ids.entries.len() {
+        let required_entries = pending_ids.entries.iter().filter(|entry| {
+            entry.log_end > snapshot_end
+                && (entry.state.get_save_time().is_some() || receipts.get(&entry.id).is_none())
+        });
+        if 8 * required_entries.clone().count() < 7 * pending_ids.entries.len() {
+            let entries = Vec::from_iter(required_entries.copied());
             let file_system = &*self.log_files.file_system;
             if entries.is_empty() {
                 remove_file_if_present(file_system, PENDING_IDS_NAME)?;

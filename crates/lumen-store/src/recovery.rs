@@ -30,6 +30,8 @@ pub(crate) struct Recovery {
     /// The newest log file, unless it is missing, truncated or partly unreadable.
     pub active_file: Option<ActiveFile>,
     pub log_end: LogEndWriter,
+    /// The content of `log.end` before recovery.
+    pub stored_end: LogEnd,
     /// The first file that the snapshot does not cover completely.
     pub replay_start: u32,
     pub snapshot_bytes: u64,
@@ -234,7 +236,12 @@ fn recover_log(
                 has_unacknowledged_damage: has_damage,
                 ..stored_end
             },
-            false => LogEnd::from_catalog(&catalog),
+            // The counts are compared again if this start fails before it has stored the result.
+            false => LogEnd {
+                write_count: stored_end.write_count,
+                revocation_count: stored_end.revocation_count,
+                ..LogEnd::from_catalog(&catalog)
+            },
         };
         match log_end.sync_value(value) {
             // A peer on a full disk must start. Maintenance repeats the call.
@@ -249,6 +256,7 @@ fn recover_log(
         catalog,
         active_file,
         log_end,
+        stored_end,
         replay_start,
         snapshot_bytes,
         is_migrated: lacks_author_tags,

@@ -1,8 +1,8 @@
 //! The snapshot file, a cache of the catalog that bounds replay.
 //!
 //! The content is: version (u16), metadata length (u64), postcard metadata and unreadable gaps, outbox,
-//! receipts, lost writes, region index. It is cut into blocks, each followed by its CRC-32, so that the
-//! streaming reader never parses unchecked bytes.
+//! receipts, lost writes, revocations, region index. It is cut into blocks, each followed by its CRC-32,
+//! so that the streaming reader never parses unchecked bytes.
 
 use std::io::{self, Read, Write};
 use std::sync::Arc;
@@ -95,6 +95,11 @@ pub(crate) fn write_snapshot(
             let saved_at = lost_writes.save_times.get(&id).unwrap_or(REVOCATION_TIME);
             writer.write_all(&saved_at.0.to_le_bytes())?;
         }
+        writer.write_all(&catalog.revocations.total_count.to_le_bytes())?;
+        writer.write_all(&(catalog.revocations.ids.len() as u64).to_le_bytes())?;
+        for (id, ()) in catalog.revocations.ids.iter_after(None) {
+            writer.write_all(&id.0)?;
+        }
         let index = catalog.index.get_snapshot();
         // The shards would retain the parts that `write_to` releases.
         drop(catalog);
@@ -163,6 +168,13 @@ pub(crate) fn read_snapshot(file_system: &dyn FileSystem) -> io::Result<Snapshot
             if saved_at != REVOCATION_TIME {
                 lost_writes.save_times.insert(id, saved_at);
             }
+        }
+        catalog.revocations.total_count = u64::from_le_bytes(reader.read_field()?);
+        for _ in 0..u64::from_le_bytes(reader.read_field()?) {
+            catalog
+                .revocations
+                .ids
+                .insert(IdPrefix(reader.read_field()?), ());
         }
     }
     catalog.index = Arc::new(RegionIndex::read_from(&mut reader)?.into());

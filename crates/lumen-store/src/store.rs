@@ -113,6 +113,7 @@ pub struct Store {
     pub(crate) reserve: ReserveState,
     /// The bytes that own records may still take while replicas exceed a lowered quota.
     pub(crate) own_allowance_bytes: AtomicU64,
+    pub(crate) committed_write_count: Option<u64>,
     is_new: bool,
 }
 
@@ -146,7 +147,11 @@ impl Store {
         let _ = reallocate_reserve(&*file_system);
         let mut recovery = recover_store(&log_files, is_from_earlier_release)?;
         let pending_ids = PendingIds::recover_writes(&*file_system, &mut recovery.catalog);
+        let stored_end = recovery.stored_end;
+        let has_revoked_receipts =
+            (recovery.catalog).revoke_doubtful_receipts(stored_end.revocation_count);
         let store = Self {
+            committed_write_count: (stored_end.total_length > 0).then_some(stored_end.write_count),
             is_new: recovery.catalog.files.next_file_number() == 0,
             other_file_bytes: measure_other_files(&*file_system)?.into(),
             snapshot_bytes: recovery.snapshot_bytes.into(),
@@ -181,7 +186,7 @@ impl Store {
             store.measure_disk_capacity();
             store.grant_own_allowance();
         }
-        if (recovery.is_migrated || recovery.is_restored)
+        if (recovery.is_migrated || recovery.is_restored || has_revoked_receipts)
             && let Err(error) = store.write_snapshot()
         {
             tracing::warn!(%error, "writing the snapshot after recovery failed");
@@ -192,6 +197,12 @@ impl Store {
     /// Whether `open` found no earlier store in the directory.
     pub fn is_new(&self) -> bool {
         self.is_new
+    }
+
+    /// The number and the durable length of the newest log file. A loss or a restore lowers it, and a
+    /// power loss can lower it by one commit frame.
+    pub fn get_log_end(&self) -> (u32, u64) {
+        self.catalog.read().files.get_end_position()
     }
 
     /// A snapshot of the index, which holds only durable records.

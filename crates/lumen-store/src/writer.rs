@@ -12,7 +12,7 @@ use crate::frame::{ControlEntry, Frame, LOG_VERSION, LogEntry, encode_frame};
 use crate::location::MAX_FILE_NUMBER;
 use crate::log_end::{LogEnd, LogEndWriter};
 use crate::log_files::format_log_name;
-use crate::{File, FileSystem, StoreError};
+use crate::{File, FileSystem, Origin, StoreError};
 
 /// A batch is written in parts of about this size.
 pub(crate) const WRITE_BUFFER_BYTES: usize = 256 << 10;
@@ -319,7 +319,16 @@ impl LogWriter {
         let is_record = |frame: &Frame| matches!(frame.entry, LogEntry::Record { .. });
         let has_new_records =
             unindexed.is_some() && (!replicas.is_empty() || frames.iter().any(is_record));
-        let log_end = LogEnd::from_catalog(&catalog.read()).extend_file(file_number, length);
+        let log_end = {
+            let catalog = catalog.read();
+            let is_new_write = |frame: &&Frame| {
+                matches!(&frame.entry, LogEntry::Record { id, origin: Origin::Own, .. }
+                    if !catalog.is_known_write(id))
+            };
+            let mut value = LogEnd::from_catalog(&catalog).extend_file(file_number, length);
+            value.write_count += frames.iter().filter(is_new_write).count() as u64;
+            value
+        };
         let requires_sync = has_new_records || file_number != self.log_end.synced_value.file_number;
         // Without the fsync, a log that loses this commit would look like one that never had it.
         // After a failure the commit is still applied, because `log_end` may be durable.
@@ -343,6 +352,7 @@ impl LogWriter {
             catalog.index_staged_records();
             RwLockWriteGuard::bump(&mut catalog);
         }
+        let log_end = LogEnd::from_catalog(&catalog);
         drop(catalog);
         // An earlier value remains a lower bound.
         if !requires_sync {

@@ -176,7 +176,9 @@ pub(super) async fn store_receipts(
     let saved_at = writes.membership.get_network_time();
     let receipts = (writes.ingest.disk)
         .run_write(writes, move |store| {
-            store.mark_saved(&receipts, saved_at).map(|()| receipts)
+            store.mark_saved(&receipts, saved_at)?;
+            store.persist_saved_ids(receipts.iter().flat_map(|(ids, _)| ids));
+            Ok::<_, StoreError>(receipts)
         })
         .await?;
     writes.update_queue(|queue| {

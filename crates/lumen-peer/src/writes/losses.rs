@@ -38,15 +38,18 @@ impl WriteCounts {
     }
 
     /// How many of the unsaved writes may have vanished from a `store` that has just been opened.
-    fn count_vanished_writes(self, store: &StoreStatistics) -> u64 {
+    /// `committed_count` is its [`Store::get_committed_write_count`].
+    fn count_vanished_writes(self, store: &StoreStatistics, committed_count: Option<u64>) -> u64 {
         let current = Self::from_statistics(store);
         // `write_count` also falls if a saved record vanishes with its receipt.
         let deficit = self.unsaved_count.saturating_sub(current.unsaved_count);
-        match store.damaged_record_count {
-            0 => deficit.min(self.write_count.saturating_sub(current.write_count)),
+        if committed_count.is_none() && store.damaged_record_count > 0 {
             // Later writes can hide the decrease of `write_count`.
-            _ => deficit,
+            return deficit;
         }
+        // `deficit` includes the writes that were saved after these counts were stored.
+        let write_count = self.write_count.max(committed_count.unwrap_or(0));
+        deficit.min(write_count.saturating_sub(current.write_count))
     }
 }
 
@@ -102,7 +105,9 @@ impl WriteLosses {
         let (mut state, statistics) = (stored_state, services.store.get_statistics());
         state.apply_returns(services.store.get_unidentified_return_count());
         let counts = WriteCounts::from_statistics(&statistics);
-        let lost_count = state.counts.count_vanished_writes(&statistics);
+        let lost_count = state
+            .counts
+            .count_vanished_writes(&statistics, services.store.get_committed_write_count());
         state.unidentified_count += lost_count;
         state.unreported_count +=
             (state.counts.write_count).saturating_sub(counts.write_count + lost_count);
@@ -158,11 +163,16 @@ impl WriteLosses {
 
     /// The lost writes that have neither returned nor been dismissed.
     pub fn get_reported_count(&self, store: &StoreStatistics) -> u64 {
+        let dismissed_count = self.state.lock().dismissed_counts.1;
+        let identified_count = self.store.get_write_loss_count() - dismissed_count;
+        identified_count.min(store.missing_pending_record_count) + self.get_unidentified_count()
+    }
+
+    /// The part of [`Self::get_reported_count`] whose IDs are unknown.
+    pub fn get_unidentified_count(&self) -> u64 {
         let mut state = *self.state.lock();
         state.apply_returns(self.store.get_unidentified_return_count());
-        let identified_count = self.store.get_write_loss_count() - state.dismissed_counts.1;
-        identified_count.min(store.missing_pending_record_count)
-            + (state.unidentified_count - state.dismissed_counts.0)
+        state.unidentified_count - state.dismissed_counts.0
     }
 
     pub async fn dismiss_losses(&self) -> Result<(), StoreError> {

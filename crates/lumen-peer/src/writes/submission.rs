@@ -154,7 +154,12 @@ pub(crate) async fn get_write_result(
     if writes.store.is_write_lost(&id.prefix()) {
         return Ok(Some(WriteResult::new(id, WriteStatus::Lost)));
     }
-    Ok(state?.map(|state| {
+    let state = state?;
+    if state.is_none() && writes.losses.get_unidentified_count() > 0 {
+        let message = "damage destroyed pending writes and their IDs, so this write may be lost";
+        return Err(StoreError::from(std::io::Error::other(message)).into());
+    }
+    Ok(state.map(|state| {
         let mut result = WriteResult::new(id, WriteStatus::Pending);
         if let WriteState::Saved { replicas, .. } = state {
             result.set_saved(replicas);

@@ -184,6 +184,33 @@ fn receipt_after_a_revocation_survives_a_restart() {
 }
 
 #[test]
+fn identified_revocation_leaves_the_other_receipts_valid() {
+    let (disk, store, records) = create_pending_writes();
+    let ids = collect_ids(&records);
+    store
+        .mark_saved(&[(ids[1..].to_vec(), create_replicas(1))], Timestamp(1))
+        .unwrap();
+    let length = disk.read_files()[FIRST_LOG_NAME].len() as u64;
+    store
+        .mark_saved(&[(vec![ids[0]], create_replicas(1))], Timestamp(1))
+        .unwrap();
+    store.revoke_receipts(vec![ids[0]]).unwrap();
+    let (intact, truncated) = (disk.clone_durable_image(), disk.clone_durable_image());
+    truncated
+        .mount()
+        .open_file(FIRST_LOG_NAME)
+        .unwrap()
+        .set_length(length)
+        .unwrap();
+    store.write_snapshot().unwrap();
+    for image in [intact, truncated, disk.clone_durable_image()] {
+        let store = open_store(&image, LOG_FILE_BYTES);
+        assert_eq!(store.get_statistics().pending_write_count, 1);
+        assert!(store.was_write_saved(&ids[0]));
+    }
+}
+
+#[test]
 fn receipt_after_a_truncation_survives_a_restart() {
     let (disk, store, records) = create_pending_writes();
     let ids = collect_ids(&records);

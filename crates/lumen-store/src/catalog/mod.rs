@@ -18,7 +18,7 @@ use crate::author_tag::compute_author_tag;
 use crate::frame::{ControlEntry, Frame, LogEntry};
 use crate::id_map::IdMap;
 use crate::location::Location;
-use crate::own_writes::{LostWrites, REVOCATION_TIME};
+use crate::own_writes::{LostWrites, REVOCATION_TIME, Revocations};
 use crate::sharded_index::ShardedIndex;
 
 /// Bounds the memory of replay. Larger batches insert faster.
@@ -61,6 +61,7 @@ pub(crate) struct Catalog {
     /// An entry outlives damage to its record, so the record is an own record when it returns.
     pub receipts: IdMap<ReceiptEntry>,
     pub lost_writes: LostWrites,
+    pub revocations: Revocations,
     pub files: FileTable,
     pub totals: RecordTotals,
     /// Not part of a snapshot.
@@ -83,6 +84,7 @@ impl Clone for Catalog {
             outbox: self.outbox.clone(),
             receipts: self.receipts.clone(),
             lost_writes: self.lost_writes.clone(),
+            revocations: self.revocations.clone(),
             files: self.files.clone(),
             damage: self.damage.clone(),
             write_error: self.write_error.clone(),
@@ -260,6 +262,7 @@ impl Catalog {
         for id in ids {
             self.outbox.remove(id);
             self.lost_writes.remove_id(id);
+            self.revocations.ids.remove(id);
             self.files.add_reference(receipt.location.file_number());
             if let Some(previous) = self.receipts.insert(*id, receipt) {
                 // The ID count of the previous frame is unknown; the new frame's share estimates it.
@@ -279,6 +282,8 @@ impl Catalog {
                 self.files
                     .release_reference(previous.location.file_number(), garbage_bytes);
             }
+            let is_new = self.revocations.ids.insert(*id, ()).is_none();
+            self.revocations.total_count += u64::from(is_new);
             if self.is_own_record(id) {
                 self.outbox.insert(*id, ());
             }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lumen_core::{RecordId, VerifiedRecord};
 use lumen_peer::repair::LeaveProgress;
-use lumen_peer::writes::WriteStatus;
+use lumen_peer::writes::{WriteError, WriteStatus};
 use lumen_sim::{SimulatedPeer, Simulation, run_simulation};
 use tokio::time::sleep;
 
@@ -184,8 +184,7 @@ fn destroyed_save_is_not_counted_as_a_lost_pending_write() {
 }
 
 #[test]
-#[should_panic(expected = "the author has forgotten its save")]
-fn known_issue_save_that_is_destroyed_with_its_receipt_before_a_snapshot_is_forgotten() {
+fn save_that_is_destroyed_with_its_receipt_before_a_snapshot_stays_saved() {
     run_simulation(1, async |simulation| {
         let author = &simulation.add_peers(5).await[4];
         let id = restart_with_destroyed_save(&simulation, author).await;
@@ -231,5 +230,73 @@ fn bad_sector_at_the_end_of_the_log_does_not_block_later_writes() {
         author.save_records(&records).await;
         author.start().await;
         assert_eq!(author.peer().get_status().store.own_record_count, 2);
+    });
+}
+
+#[test]
+fn save_just_before_a_kill_is_not_lost_to_other_damage() {
+    run_simulation(1, async |simulation| {
+        let peers = simulation.add_peers(4).await;
+        let (author, records) = (&peers[3], simulation.create_records(4, 100));
+        peers[0].save_records(&records[..1]).await;
+        write_pending_records(author, &records[1..]).await;
+        let counts = author.disk().read_files()["writes.state"].clone();
+        author.peer().set_paused(false);
+        author.save_records(&records[1..]).await;
+        author.kill();
+        assert!(author.disk().read_files()["writes.state"] == counts);
+        damage_record(author, &records[0]);
+        author.start().await;
+        assert_ne!(author.peer().get_status().store.damaged_record_count, 0);
+        assert_eq!(get_lost_count(author), 0);
+    });
+}
+
+/// Submits `records` to the paused `author`, and destroys their log entries and `pending.ids`.
+async fn restart_without_pending_ids(author: &SimulatedPeer, records: &[VerifiedRecord]) {
+    let start_offset = author.peer().store().get_log_bytes();
+    write_pending_records(author, records).await;
+    let end_offset = author.peer().store().get_log_bytes();
+    author.kill();
+    (start_offset..end_offset).for_each(|offset| author.disk().flip_bits(LOG_NAME, offset, 1));
+    author.disk().mount().remove_file("pending.ids").unwrap();
+    author.start().await;
+}
+
+#[test]
+fn write_whose_id_is_destroyed_is_not_reported_as_never_taken() {
+    run_simulation(1, async |simulation| {
+        let author = &simulation.add_peers(5).await[4];
+        let records = simulation.create_records(1, 100);
+        restart_without_pending_ids(author, &records).await;
+        for _ in 0..2 {
+            assert_eq!(get_lost_count(author), 1);
+            let result = author.peer().get_write_result(records[0].id()).await;
+            assert!(matches!(result, Err(WriteError::Store(_))), "{result:?}");
+            author.start().await;
+        }
+        author.peer().dismiss_lost_writes().await.unwrap();
+        assert_eq!(get_write_status(author, records[0].id()).await, None);
+    });
+}
+
+#[test]
+fn resubmission_whose_id_is_destroyed_stays_pending() {
+    run_simulation(1, async |simulation| {
+        let author = &simulation.add_peers(5).await[4];
+        let records = simulation.create_records(3, 100);
+        author.save_records(&records).await;
+        restart_without_pending_ids(author, &records[..1]).await;
+        for _ in 0..2 {
+            let status = get_write_status(author, records[0].id()).await;
+            assert_eq!(
+                (status, get_lost_count(author)),
+                (Some(WriteStatus::Pending), 0)
+            );
+            author.start().await;
+        }
+        author.peer().set_paused(false);
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(author.start().await.get_status().pending_write_count, 0);
     });
 }
