@@ -1,4 +1,4 @@
-# Open: holders whose fsyncs fail block a neighbor's `leave`
+# Holders whose fsyncs failed blocked a neighbor's `leave`
 
 **Found by** a developer, a model, when a simulation test failed. The test's record was moved; [its reviewer](test-change-review-4.md), another model, isolated the case. It was not run on real processes.
 
@@ -7,7 +7,12 @@ are healthy. That happened with 6 of 6 seeds, and with none of their controls. N
 
 **Cause.** The failing holders are `syncing`, which placement counts as a holder, so no healthy peer grows over the address, and only 3 can confirm the record.
 
-**Fix.** None was attempted. A peer with a failed disk could advertise a maximum slice length of 0. The same bug later blocked an unrelated second record in
-`leave_waits_for_the_fourth_copy_of_an_own_record_of_any_age`, so that set-up is `known_issue_failing_holders_of_a_saved_record_block_a_departure`, and the test has no second record.
+**Fix.** A peer with a failed disk advertises a maximum slice length of 0, which placement counts as no holder. It keeps its slice, because it cannot store a withdrawal,
+and readers still need its replicas. The length returns with the first successful commit.
 
-**Test.** `known_issue_holders_with_failing_disks_block_a_departure`.
+**Tests.** `holders_with_failing_disks_are_replaced_for_a_departure` and `failing_holders_of_a_saved_record_do_not_block_a_departure`.
+
+Two tests had relied on the bug to keep a record at 3 copies. In `leave_waits_for_the_fourth_copy_of_an_own_record_of_any_age`, the disks of the possible substitutes now fail too,
+and are the ones that recover. `replica_outside_the_slice_is_deleted_only_after_four_machines_confirm_it` counts the copies at the moment of the deletion.
+
+**Cost.** A substitute fetches the range, and keeps it for a day even if the disk recovers. The usual grace periods apply, so that follows at once only below 4 working holders.

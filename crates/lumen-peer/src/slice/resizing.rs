@@ -197,10 +197,11 @@ fn get_lowest_state(state: &SliceState) -> Option<ChunkState> {
 fn update_max_slice_length(slice: &SliceManager) {
     let mut state = slice.lock_state();
     state.sizing.bytes_per_address = estimate_density(slice, &state);
-    // Rounding can lengthen a slice by a quarter, to 7/8 of the unreserved bytes.
-    let max_slice_length = if state.is_leaving {
+    // With 0, the neighbors' placement does not count this peer as a holder.
+    let max_slice_length = if state.is_leaving || slice.store.has_disk_failed() {
         0
     } else {
+        // Rounding can lengthen a slice by a quarter, to 7/8 of the unreserved bytes.
         compute_max_slice_length(
             slice.store.get_capacity_bytes(),
             slice.store.estimate_permanent_bytes() + slice.store.get_headroom_bytes() / 7 * 8,
@@ -222,6 +223,11 @@ fn update_max_slice_length(slice: &SliceManager) {
 /// Returns whether the slice is settled: neither waiting to grow nor to shrink.
 fn resize_slice(slice: &SliceManager, neighborhood: &Neighborhood, elapsed: Duration) -> bool {
     let mut state = slice.lock_state();
+    if state.is_sized && state.max_slice_length == 0 && !state.is_leaving {
+        // A failed disk cannot store a withdrawal, and readers find its replicas by the slice.
+        slice.apply_event(&mut state, Event::Tick);
+        return false;
+    }
     let position = slice.identity.peer_key.peer_id().position();
     let owned_range = AddressRange::new(position, state.sizing.length);
     let stored_ranges = state.completeness.iter_stored_ranges(owned_range);

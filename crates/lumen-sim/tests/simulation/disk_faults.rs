@@ -1,5 +1,6 @@
 //! Peers whose disks flip bytes, fail reads or fail as a whole.
 
+mod failing_holders;
 mod restores;
 
 use std::time::Duration;

@@ -1,6 +1,5 @@
 //! Open bugs. Each test asserts the correct behavior, and expects the message of that assertion.
 
-mod failing_disks;
 mod own_records;
 mod reads;
 mod stalling_holders;

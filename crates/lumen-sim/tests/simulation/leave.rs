@@ -57,10 +57,9 @@ fn leave_waits_for_the_fourth_copy_of_an_own_record_of_any_age() {
     check_wait_for_fourth_copy(false);
 }
 
-/// Only 3 holders of the further record keep a working disk, and no other peer replaces the rest.
+/// Only 3 holders of the further record keep a working disk, so other peers must replace the rest.
 #[test]
-#[should_panic(expected = "pending_handoff_count: 1")]
-fn known_issue_failing_holders_of_a_saved_record_block_a_departure() {
+fn failing_holders_of_a_saved_record_do_not_block_a_departure() {
     check_wait_for_fourth_copy(true);
 }
 
@@ -86,17 +85,20 @@ fn check_wait_for_fourth_copy(has_further_record: bool) {
         let is_holder =
             |peer: &&SimulatedPeer| peer.peer().get_status().slice.contains(record.address());
         let holders = Vec::from_iter(others.iter().filter(is_holder));
-        for holder in &holders[3..] {
-            holder.disk().fail_syncs(0, u64::MAX);
+        // These would replace the failing holders.
+        let substitutes = Vec::from_iter(others.iter().filter(|peer| !is_holder(peer)));
+        for peer in holders[3..].iter().chain(&substitutes) {
+            peer.disk().fail_syncs(0, u64::MAX);
         }
 
         let progress = author.peer().leave_network(Duration::from_secs(120)).await;
         assert_ne!(progress.pending_handoff_count, 0);
         assert_eq!(count_copies(&others, record), 3);
-        holders[3].disk().fail_syncs(0, 0);
+        assert!(has_further_record || !progress.is_slice_retained);
+        (substitutes.iter()).for_each(|peer| peer.disk().fail_syncs(0, 0));
         let progress = author.peer().leave_network(TIMEOUT).await;
         assert_eq!(progress, LeaveProgress::default());
-        assert_eq!(count_copies(&others, record), 4);
+        assert!(count_copies(&others, record) >= 4);
     });
 }
 

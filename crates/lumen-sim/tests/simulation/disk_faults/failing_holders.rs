@@ -7,8 +7,7 @@ use lumen_sim::run_simulation;
 use tokio::time::sleep;
 
 #[test]
-#[should_panic(expected = "no healthy peer takes over the slice, and has_failing_disks is true")]
-fn known_issue_holders_with_failing_disks_block_a_departure() {
+fn holders_with_failing_disks_are_replaced_for_a_departure() {
     for has_failing_disks in [false, true] {
         run_simulation(5, async |simulation| {
             simulation.set_replication(5);
