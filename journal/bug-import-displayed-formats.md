@@ -1,4 +1,4 @@
-# A workbook that was saved as CSV was published twice (partly open)
+# A workbook that was saved as CSV was published twice
 
 **Found by** the third clients tester, a model.
 
@@ -7,12 +7,13 @@ The format `"P"0` published `12` for `P12`, and a series of formulas published `
 
 **Cause.** The comparison lacked these readings. A code needed two zeros in its format, and a date kept its rounding error.
 
-**Fix.** The readings are added; a partial date is a rounded form of a date. The fixes for `"P"0` and for midnight were [undone](bug-import-altered-cell-values.md).
+**Fix.** The readings are added; a partial date is a rounded form of a date. The fixes for `"P"0` and for midnight were [undone and redone](bug-import-altered-cell-values.md).
 
-**Open.** `(3.25)` for -3.25, `1/2` for 0.5, and a date whose format omits its time. In field data, parentheses mark doubt and `1/2` counts two sexes, and a date would match every
-observation of its day. With those readings, `--similar-rows skip` would omit distinct rows. They were not tried.
+**Second fix.** `(3.25)` for -3.25, `1/2` for 0.5, and a date whose format omits its time were still repeated. In field data, parentheses mark doubt and `1/2` counts two sexes,
+and a workbook's sample at midnight is a bare date that would match any later sample of its day. So these readings are ambiguous: they are paired last, and count only if most new rows
+of the file, or most remaining rows of the published table, are paired. The import then asks.
 
-**Tests.** `only_other_spellings_of_a_value_agree_with_it`, `partial_dates_are_found_among_many_records`, `formatted_number_keeps_its_meaning`.
-`known_issue_ambiguous_display_of_a_value_is_another_value` is expected to fail.
+**Tests.** `only_other_spellings_of_a_value_agree_with_it`, `partial_dates_are_found_among_many_records`, `table_with_ambiguous_displays_is_similar`,
+`later_samples_of_a_day_are_not_its_midnight_sample`, `dates_without_their_times_are_found_among_many_records`.
 
-**Cost.** By arithmetic: 32 B per distinct date of the new rows. The import cache is rebuilt once.
+**Cost.** By arithmetic: 48 B per distinct date of the new rows, and a bare date is compared with each time of its day. The import cache is rebuilt once, and selects records by day instead of minute.

@@ -12,7 +12,7 @@ were those of all rows together.
 are similar only if each cell that both state has a common reading. Evidence that also occurs by chance, such as a subset of the columns, counts if most rows show it.
 Nested objects are compared by their members.
 
-**Limits.** Names of months are known in English and some western European languages. A row whose value is respelled in an unknown way is new.
+**Limits.** A row whose value is respelled in an unknown way is new.
 
 **Tests.** `import_identity::similar_rows`, `only_other_spellings_of_a_value_agree_with_it`, and `test_doubtful_repeats_cause_questions` in the browser.
 

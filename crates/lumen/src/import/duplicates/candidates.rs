@@ -95,7 +95,7 @@ fn list_short_hashes(row: &ComparableRow) -> Vec<u32> {
         let spelling = Spelling::from_text(&cell.text, None);
         hashes.extend(
             spelling
-                .iter_keys()
+                .iter_coarse_keys()
                 .flat_map(|key| [cell.compute_short_hash(key), key as u32]),
         );
     }

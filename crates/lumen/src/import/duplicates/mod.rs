@@ -6,12 +6,15 @@ mod comparison;
 mod digest;
 mod history;
 mod legacy_cells;
+mod local_dates;
 mod outline_cache;
 mod plan;
 mod renamed_columns;
 mod rounding;
 mod row_index;
 mod similarity;
+#[cfg(test)]
+mod similarity_tests;
 mod spelling;
 pub mod stamp;
 mod time_readings;

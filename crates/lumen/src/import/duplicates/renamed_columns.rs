@@ -1,23 +1,30 @@
 //! Infers from the values which columns of a file are published columns under another name.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use foldhash::{HashMap, HashSet};
 
 use super::comparable_row::ComparableRow;
 use super::digest::DateOrders;
-use super::row_index::{RowIndex, find_range};
+use super::row_index::{RowIndex, ValueIndex, find_range};
 use super::spelling::hash_value;
 
 /// Fewer cells, such as one species and count, can be equal under other names by chance.
 pub const MIN_RENAMED_CELL_COUNT: usize = 3;
 /// The maximum number of searches for one published row.
 const MAX_MAPPING_COUNT: usize = 8;
+/// Bounds the memory of [`RenameDetector::respelled_columns`].
+const MAX_CACHED_TEXT_COUNT: usize = 1 << 16;
 
 #[derive(Default)]
 pub struct RenameDetector {
     /// The result of [`RowIndex::list_value_columns`], once a published row needs it.
     value_columns: Option<Vec<(u64, u64)>>,
+    /// Created once a published row has a text of the file, and one that the file lacks.
+    value_index: Option<ValueIndex>,
+    /// By the hash of a text, the sorted columns of the file that have a value that agrees with it.
+    respelled_columns: HashMap<u64, Vec<u64>>,
     /// The number of matches for each pair of a published column and a column of the file.
     match_counts: HashMap<(u64, u64), usize>,
 }
@@ -45,34 +52,68 @@ impl RenameDetector {
             return Vec::new();
         }
         let value_columns = (self.value_columns).get_or_insert_with(|| index.list_value_columns());
-        let (mut choices, mut shared_count) = (Vec::new(), 0);
-        for cell in &row.cells {
-            let hash = hash_value(&*cell.text);
-            let entries = find_range(value_columns, hash, hash, |entry| entry.0);
-            if !is_in_file(cell.column) {
-                choices.push((cell.column, entries));
-            } else if entries.binary_search(&(hash, cell.column)).is_ok() {
-                shared_count += 1;
-            } else {
+        let find_entries = |text: &str| {
+            let hash = hash_value(text);
+            find_range(value_columns, hash, hash, |entry| entry.0)
+        };
+        if row
+            .cells
+            .iter()
+            .all(|cell| find_entries(&cell.text).is_empty())
+        {
+            return Vec::new();
+        }
+        if self.respelled_columns.len() > MAX_CACHED_TEXT_COUNT {
+            self.respelled_columns.clear();
+        }
+        let mut find_respelled_columns = |text: &str| {
+            let entry = self.respelled_columns.entry(hash_value(text));
+            let columns = entry.or_insert_with(|| {
+                let values = (self.value_index).get_or_insert_with(|| index.create_value_index());
+                let entries = values.find_texts(text).flat_map(find_entries);
+                Vec::from_iter(BTreeSet::from_iter(entries.map(|entry| entry.1)))
+            });
+            columns.clone()
+        };
+        let mut shared_count = 0;
+        for cell in row.cells.iter().filter(|cell| is_in_file(cell.column)) {
+            if find_entries(&cell.text)
+                .binary_search_by_key(&cell.column, |entry| entry.1)
+                .is_err()
+                && !find_respelled_columns(&cell.text).contains(&cell.column)
+            {
                 return Vec::new();
             }
+            shared_count += 1;
         }
+        // The cells with an equal text choose their columns first.
+        let (mut choices, mut respelled_choices) = (Vec::new(), Vec::new());
+        for cell in row.cells.iter().filter(|cell| !is_in_file(cell.column)) {
+            match find_entries(&cell.text) {
+                [] => respelled_choices.push((cell.column, find_respelled_columns(&cell.text))),
+                entries => {
+                    choices.push((cell.column, entries.iter().map(|entry| entry.1).collect()))
+                }
+            }
+        }
+        choices.append(&mut respelled_choices);
         let is_blank = |column: &u64| {
             row.cells
                 .binary_search_by_key(column, |cell| cell.column)
                 .is_err()
         };
         let mut mappings = vec![Vec::<(u64, u64)>::new()];
-        for (column, entries) in choices {
+        for (column, new_columns) in choices {
             let extensions = mappings.iter().flat_map(|mapping| {
-                // `mapping` and `entries` are both sorted by the column of the file.
+                // `mapping` and `new_columns` are both sorted by the column of the file.
                 let mut used_columns = mapping.iter().map(|pair| pair.1).peekable();
                 let is_unused = move |new_column: &u64| {
                     while used_columns.next_if(|used| used < new_column).is_some() {}
                     used_columns.peek() != Some(new_column)
                 };
-                let new_columns = entries.iter().map(|entry| entry.1);
                 new_columns
+                    .iter()
+                    .copied()
                     .filter(is_unused)
                     .filter(is_blank)
                     .map(|new_column| {

@@ -12,6 +12,16 @@ const SPREADSHEET_DIGIT_COUNT: usize = 15;
 /// The suffixes that are units even without a space. NFKC turns `m²` into `m2`.
 const UNITS: &str = "mg g kg mm cm m km ml l ha min cm2 m2 km2 cm3 m3";
 const CURRENCY_SYMBOLS: [char; 4] = ['$', '€', '£', '¥'];
+/// Half of the largest gap between two fractions with denominators of one digit.
+const MAX_FRACTION_ERROR: f64 = 1.0 / 36.0;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Notation {
+    Decimal,
+    /// A negative number, as in accounting.
+    Parentheses,
+    Fraction,
+}
 
 #[derive(Clone, Copy)]
 pub struct NumberReading {
@@ -24,9 +34,15 @@ pub struct NumberReading {
     is_unit_optional: bool,
     /// Reads the mark in `1,234` as a thousands separator.
     is_alternative: bool,
+    notation: Notation,
 }
 
 impl NumberReading {
+    /// In field data, parentheses often mark doubt, and `1/2` often counts two sexes.
+    pub fn is_ambiguous(self) -> bool {
+        self.notation != Notation::Decimal
+    }
+
     /// The maximum difference from another form of this number that has `decimal_count` decimals.
     /// It includes both results of a tie.
     pub fn compute_tolerance(self, decimal_count: i8) -> f64 {
@@ -42,7 +58,10 @@ impl NumberReading {
             (Some(left), Some(right)) => left == right,
             _ => self.is_unit_optional && other.is_unit_optional,
         };
+        let has_fraction = [self.notation, other.notation].contains(&Notation::Fraction);
         has_same_unit
+            && !(self.is_ambiguous() && other.is_ambiguous())
+            && (!has_fraction || (self.value - other.value).abs() <= MAX_FRACTION_ERROR)
             && !(self.is_alternative && other.is_alternative)
             && (self.value.abs() < MAX_EXACT_NUMBER || self.decimal_count != other.decimal_count)
             && (self.value - other.value).abs() <= self.compute_tolerance(other.decimal_count)
@@ -50,6 +69,44 @@ impl NumberReading {
 }
 
 pub fn list_number_readings(text: &str) -> Vec<NumberReading> {
+    let amount = text.trim_start_matches(CURRENCY_SYMBOLS).trim_start();
+    if let Some(amount) = amount
+        .strip_prefix('(')
+        .and_then(|text| text.strip_suffix(')'))
+    {
+        let negate_reading = |reading: NumberReading| NumberReading {
+            value: -reading.value.abs(),
+            notation: Notation::Parentheses,
+            ..reading
+        };
+        return list_decimal_readings(amount)
+            .into_iter()
+            .map(negate_reading)
+            .collect();
+    }
+    parse_fraction(text).map_or_else(|| list_decimal_readings(text), |reading| vec![reading])
+}
+
+/// Reads a proper fraction with an optional whole part, as in `-2 3/4`.
+fn parse_fraction(text: &str) -> Option<NumberReading> {
+    let (sign, text) = text
+        .strip_prefix('-')
+        .map_or((1.0, text), |text| (-1.0, text));
+    let (prefix, denominator) = text.split_once('/')?;
+    let (whole, numerator) = prefix.trim().split_once(' ').unwrap_or(("0", prefix));
+    let parse_part = |part: &str| part.trim().parse::<u32>().ok().map(f64::from);
+    let fraction = parse_part(numerator)? / parse_part(denominator)?;
+    (0.0 < fraction && fraction < 1.0).then_some(NumberReading {
+        value: sign * (parse_part(whole)? + fraction),
+        decimal_count: 0,
+        unit: None,
+        is_unit_optional: true,
+        is_alternative: false,
+        notation: Notation::Fraction,
+    })
+}
+
+fn list_decimal_readings(text: &str) -> Vec<NumberReading> {
     let without_exponent = (text.strip_suffix(['2', '3'])).filter(|prefix| prefix.ends_with('m'));
     let digits = without_exponent
         .unwrap_or(text)
@@ -75,6 +132,7 @@ pub fn list_number_readings(text: &str) -> Vec<NumberReading> {
             || suffix.trim().starts_with('°')
             || suffix.starts_with(' ') && !suffix.contains(['%', '?', '+']),
         is_alternative: false,
+        notation: Notation::Decimal,
     };
     let mut readings = vec![reading];
     if (1.0..1000.0).contains(&value.abs())

@@ -93,6 +93,19 @@ impl ColumnValues {
     }
 }
 
+/// The distinct values of a whole file.
+#[derive(Default)]
+pub struct ValueIndex(ColumnValues);
+
+impl ValueIndex {
+    /// The texts that agree with `text`, the best first.
+    pub fn find_texts(&self, text: &str) -> impl Iterator<Item = &str> {
+        let values = self.0.find_values(&Spelling::from_text(text, None));
+        (values.into_iter())
+            .filter_map(|(.., index)| Some(&**self.0.spellings.get_index(index as usize)?.0))
+    }
+}
+
 /// The difference of the closest numeric readings. In a tie, rounding away from zero is closer.
 fn compute_distance(left: &Spelling, right: &Spelling) -> f64 {
     let pairs =
@@ -132,6 +145,8 @@ pub struct Tolerance {
     pub allows_rounding: bool,
     pub allows_cleared_cells: bool,
     pub allows_fragments: bool,
+    /// See [`Agreement::Ambiguous`].
+    pub allows_ambiguity: bool,
     /// Yields one match per distinct row, even if it has no unpaired copy.
     pub allows_paired_rows: bool,
 }
@@ -141,8 +156,17 @@ impl Tolerance {
         allows_rounding: true,
         allows_cleared_cells: true,
         allows_fragments: true,
+        allows_ambiguity: true,
         allows_paired_rows: false,
     };
+
+    fn allows_agreement(self, agreement: Agreement) -> bool {
+        match agreement {
+            Agreement::Equal => true,
+            Agreement::Rounded => self.allows_rounding,
+            Agreement::Ambiguous => self.allows_ambiguity,
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -152,6 +176,7 @@ pub struct RowMatch {
     /// The sum of [`compute_distance`] over the rounded cells.
     distance: f64,
     pub is_rounded: bool,
+    pub is_ambiguous: bool,
     /// One row has all cells of the other, and these are under two thirds of its own.
     pub is_fragment: bool,
 }
@@ -240,6 +265,21 @@ impl RowIndex {
         }));
         entries.sort_unstable();
         entries
+    }
+
+    /// Indexes the values of all columns together.
+    pub fn create_value_index(&self) -> ValueIndex {
+        let mut index = ValueIndex::default();
+        for text in self
+            .columns
+            .values()
+            .flat_map(|values| values.spellings.keys())
+        {
+            (index.0.spellings.entry(text.clone()))
+                .or_insert_with(|| Spelling::from_text(text, None));
+        }
+        index.0.index_values();
+        index
     }
 
     /// A row that fills a cell in one of these columns, and clears another, matches nothing.
@@ -449,9 +489,7 @@ impl Query<'_> {
             self.index.columns[column as usize].find_values(cell.get_spelling(self.date_orders))
         });
         (values.iter())
-            .take_while(|(agreement, ..)| {
-                self.tolerance.allows_rounding || *agreement == Agreement::Equal
-            })
+            .take_while(|(agreement, ..)| self.tolerance.allows_agreement(*agreement))
             .map(|&(.., value)| Some(value))
             .chain(self.tolerance.allows_cleared_cells.then_some(None))
             .try_for_each(|value| {
@@ -464,15 +502,16 @@ impl Query<'_> {
         if row_indexes.is_empty() && !self.tolerance.allows_paired_rows {
             return None;
         }
-        let (mut shared_count, mut is_rounded) = (0, false);
+        let (mut shared_count, mut max_agreement) = (0, Agreement::Equal);
         let (mut distance, mut has_filled_cell) = (0.0, false);
         for &(column, value) in cells {
             match self.cells.get(&column) {
                 Some(cell) => {
                     let spelling = &self.index.columns[column as usize].spellings[value as usize];
                     let published_spelling = cell.get_spelling(self.date_orders);
-                    if published_spelling.compare_value(spelling)? == Agreement::Rounded {
-                        is_rounded = true;
+                    let agreement = published_spelling.compare_value(spelling)?;
+                    max_agreement = max_agreement.max(agreement);
+                    if agreement != Agreement::Equal {
                         distance += compute_distance(published_spelling, spelling);
                     }
                     shared_count += 1;
@@ -488,13 +527,14 @@ impl Query<'_> {
         // A count under `wren` instead of `robin` is another observation.
         let is_allowed = (!has_cleared_cell
             || self.tolerance.allows_cleared_cells && !has_filled_cell)
-            && (!is_rounded || self.tolerance.allows_rounding)
+            && self.tolerance.allows_agreement(max_agreement)
             && (!is_fragment || self.tolerance.allows_fragments);
         (is_similar && is_allowed).then_some(RowMatch {
             distinct_row,
             shared_count,
             distance,
-            is_rounded,
+            is_rounded: max_agreement != Agreement::Equal,
+            is_ambiguous: max_agreement == Agreement::Ambiguous,
             is_fragment,
         })
     }

@@ -1,7 +1,7 @@
 //! Pairs the new rows of a file with the similar ones among the published rows that it lacks.
 //!
-//! Rounding, a fragment of a row, and the same text in other columns also occur by chance. Such a
-//! pair counts only if most rows of its group, in the file or among the published rows, are paired,
+//! Rounding, an ambiguous display, a fragment of a row, and the same text in other columns also occur by
+//! chance. Such a pair counts only if most rows of its group, in the file or among the published rows, are paired,
 //! or if several pairs share too many values for a coincidence.
 
 use std::cmp::Reverse;
@@ -102,11 +102,14 @@ enum PairKind {
     Fragment,
     /// The same text has other column names or cell boundaries.
     OtherLayout,
+    /// A value agrees only in an ambiguous reading, or only after renaming its column and rounding.
+    Ambiguous,
 }
 
 impl PairKind {
     fn from_match(row_match: RowMatch) -> Self {
         match (row_match.is_fragment, row_match.is_rounded) {
+            _ if row_match.is_ambiguous => Self::Ambiguous,
             (true, _) => Self::Fragment,
             (false, true) => Self::Rounded,
             (false, false) => Self::Respelled,
@@ -252,7 +255,7 @@ impl RowMatcher {
         let has_other_columns = match kind {
             PairKind::Fragment => true,
             PairKind::OtherLayout => candidate.comparable_cell_count < cell_count,
-            PairKind::Respelled | PairKind::Rounded => false,
+            PairKind::Respelled | PairKind::Rounded | PairKind::Ambiguous => false,
         };
         let has_date =
             || (row.cells.iter()).any(|cell| Spelling::from_text(&cell.text, None).is_date());
@@ -324,6 +327,7 @@ impl RowMatcher {
             {
                 Some(original_match) => PairKind::from_match(original_match),
                 None if row_match.shared_count < MIN_RENAMED_CELL_COUNT => continue,
+                None if row_match.is_rounded => PairKind::Ambiguous,
                 None if row_match.is_fragment => PairKind::Fragment,
                 None => PairKind::OtherLayout,
             };
@@ -344,6 +348,7 @@ impl RowMatcher {
             allows_rounding: true,
             allows_cleared_cells: false,
             allows_fragments: false,
+            allows_ambiguity: false,
             allows_paired_rows,
         };
         // Each step has the index of a displaced pair, and the previous step.
@@ -453,18 +458,21 @@ impl RowMatcher {
                 self.pair_by_content(candidate, date_orders);
             }
         }
-        for (allows_fragments, allows_cleared_cells, allows_rounding) in [
-            (false, false, false),
-            (false, false, true),
-            (false, true, false),
-            (false, true, true),
-            (true, false, true),
-            (true, true, true),
+        for (allows_ambiguity, allows_fragments, allows_cleared_cells, allows_rounding) in [
+            (false, false, false, false),
+            (false, false, false, true),
+            (false, false, true, false),
+            (false, false, true, true),
+            (false, true, false, true),
+            (false, true, true, true),
+            (true, false, false, true),
+            (true, true, true, true),
         ] {
             let tolerance = Tolerance {
                 allows_rounding,
                 allows_cleared_cells,
                 allows_fragments,
+                allows_ambiguity,
                 allows_paired_rows: false,
             };
             for candidate in &mut candidates {
@@ -550,6 +558,9 @@ impl RowMatcher {
                         || file_group.fraction_digit_count != group.fraction_digit_count
                 }
                 PairKind::Fragment => is_table_paired && !is_lookup_table || is_file_mostly_paired,
+                PairKind::Ambiguous => {
+                    table.is_mostly_paired() && !is_lookup_table || is_file_mostly_paired
+                }
                 PairKind::OtherLayout => {
                     is_table_paired
                         || is_file_mostly_paired

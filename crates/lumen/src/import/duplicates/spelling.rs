@@ -17,6 +17,8 @@ use crate::import::columns::{hash_characters, is_separator};
 pub enum Agreement {
     Equal,
     Rounded,
+    /// One cell displays the other in some format, but often means another value, as `1/2` does.
+    Ambiguous,
 }
 
 /// The readings of a cell.
@@ -35,7 +37,11 @@ impl Spelling {
         let (mut numbers, mut times) = (Vec::new(), Vec::new());
         if text.contains(|character: char| character.is_ascii_digit()) {
             numbers = list_number_readings(&text);
-            times = list_time_readings(&text, numbers.first(), date_order);
+            times = list_time_readings(
+                &text,
+                numbers.first().filter(|number| !number.is_ambiguous()),
+                date_order,
+            );
         }
         Self {
             text_hash: hash_normalized_text(&text),
@@ -66,7 +72,7 @@ impl Spelling {
         })
     }
 
-    /// Two cells that agree share a key, unless they agree as numbers or one is a partial date.
+    /// Two cells that agree share a key, unless they agree as numbers or one is a part of a date.
     pub fn iter_keys(&self) -> impl Iterator<Item = u64> {
         self.times
             .iter()
@@ -74,16 +80,22 @@ impl Spelling {
             .chain([self.text_hash])
     }
 
-    /// The key of a text, or of a time with one reading.
+    /// Like [`Self::iter_keys`], but a day shares a key with its times.
+    pub fn iter_coarse_keys(&self) -> impl Iterator<Item = u64> {
+        (self.times.iter().map(|time| time.get_coarse_key())).chain([self.text_hash])
+    }
+
+    /// The coarse key of a text, or of a time with one reading.
     pub fn get_required_key(&self) -> Option<u64> {
-        self.iter_keys().next().filter(|_| {
+        self.iter_coarse_keys().next().filter(|_| {
             self.numbers.is_empty() && self.times.len() <= 1 && self.partial_date_keys.is_empty()
         })
     }
 
     /// `None` if no reading of this cell is one of `other`.
     pub fn compare_value(&self, other: &Self) -> Option<Agreement> {
-        if self.text_hash == other.text_hash && self.numbers.is_empty() && other.numbers.is_empty()
+        if self.text_hash == other.text_hash
+            && (self.numbers.iter().chain(&other.numbers)).all(|number| number.is_ambiguous())
         {
             return Some(Agreement::Equal);
         }
@@ -101,7 +113,9 @@ impl Spelling {
         pairs
             .filter_map(|(left, right)| {
                 let is_equal = left.value == right.value;
-                let agreement = if is_equal {
+                let agreement = if left.is_ambiguous() || right.is_ambiguous() {
+                    Agreement::Ambiguous
+                } else if is_equal {
                     Agreement::Equal
                 } else {
                     Agreement::Rounded
@@ -155,20 +169,51 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "no displayed form agrees")]
-    fn known_issue_ambiguous_display_of_a_value_is_another_value() {
-        let pairs = [
+    fn display_with_another_common_meaning_is_ambiguous() {
+        for pair in [
             ["-3.25", "(3.25)"],
+            ["-1234.5", "($1,234.50)"],
+            ["-3.25", "$ (3.25)"],
+            ["-25%", "(25%)"],
             ["0.5", "1/2"],
+            ["0.3", "2/7"],
+            ["-2.75", "-2 3/4"],
             ["2024-05-17 06:30", "2024-05-17"],
-        ];
-        let spellings = pairs.map(|pair| pair.map(|text| Spelling::from_text(text, None)));
-        assert!(
-            spellings
-                .iter()
-                .any(|[left, right]| left.compare_value(right).is_some()),
-            "no displayed form agrees"
-        );
+            ["2024-05-17 23:30:10", "5/17/24"],
+            ["2024-10-17", "17 listopada 2024"],
+            ["2024-11-17", "17 listopada 2024"],
+        ] {
+            let [left, right] = pair.map(|text| Spelling::from_text(text, None));
+            for agreement in [left.compare_value(&right), right.compare_value(&left)] {
+                assert_eq!(agreement, Some(Agreement::Ambiguous), "{pair:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn month_names_of_many_languages_are_read() {
+        let date = Spelling::from_text("2024-05-17", None);
+        for text in [
+            "17 maja 2024",
+            "17. května 2024",
+            "17. toukokuuta 2024",
+            "2024. május 17.",
+            "17 мая 2024 г.",
+            "17 Μαΐου 2024",
+            "17 Mayıs 2024 Cuma",
+            "viernes, 17 de mayo de 2024",
+            "2024 m. gegužės 17 d.",
+            "2024년 5월 17일",
+            "17 tháng 5 2024",
+            "17 मई 2024",
+            "17 مايو 2024",
+            "17-kvě-24",
+            "vrijdag 17 mei 2024",
+            "May 17th, 2024",
+        ] {
+            let agreement = Spelling::from_text(text, None).compare_value(&date);
+            assert_eq!(agreement, Some(Agreement::Equal), "{text}");
+        }
     }
 
     #[test]
@@ -262,6 +307,19 @@ mod tests {
             ("5", "5a", false),
             ("5", ".5", false),
             ("5 m", "5 km", false),
+            ("3.25", "(3.25)", false),
+            ("(3,25)", "(3.25)", true),
+            ("(3.2)", "(3.25)", false),
+            ("1/2", "2/4", false),
+            ("1/2", "1-2", true),
+            ("1/2", "1", false),
+            ("1/2", "0.6", false),
+            ("3/2", "1.5", false),
+            ("2024-05-17 06:30", "17 mei 2024 6:30", true),
+            ("2024-05-17 06:30", "2024-05-18", false),
+            ("2024-05-17 06:30", "1924-05-17", false),
+            ("2024-05-17 06:30", "2024-05-17 00:00", false),
+            ("2024-05-17", "before 17 maja 2024", false),
         ] {
             let [first, second] = [left, right].map(|text| Spelling::from_text(text, None));
             for agreement in [first.compare_value(&second), second.compare_value(&first)] {

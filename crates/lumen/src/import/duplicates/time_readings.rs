@@ -3,31 +3,17 @@
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 
+use super::local_dates::{find_months, list_local_dates};
 use super::rounding::NumberReading;
 use super::spelling::{Agreement, hash_value};
 use crate::import::DateOrder;
-use crate::import::dates::{is_weekday, parse_timestamp};
+use crate::import::dates::{is_weekday, parse_timestamp, split_time};
 
 /// A spreadsheet's serial date counts days.
 const UNIX_EPOCH_SERIAL_DATE: f64 = 25_569.0;
 const SECONDS_PER_DAY: f64 = 86_400.0;
 const SECOND_NS: i64 = 1_000_000_000;
 const MINUTE_NS: i64 = 60 * SECOND_NS;
-/// Dutch, German, French, Spanish, Italian, Portuguese and Scandinavian names.
-const LOCAL_MONTH_NAMES: [&str; 12] = [
-    "januari jänner janvier enero gennaio janeiro",
-    "februari février febrero febbraio fevereiro",
-    "maart mrt märz mrz mars marzo março marts",
-    "aprile avril abril",
-    "mei mayo maggio maio maj",
-    "junio juin giugno junho",
-    "julio juillet luglio julho",
-    "augustus augusti août agosto",
-    "september septembre septiembre settembre setembro",
-    "oktober octobre octubre ottobre outubro",
-    "november novembre noviembre novembro",
-    "december dezember décembre diciembre dicembre dezembro desember",
-];
 
 #[derive(Clone, Copy, PartialEq)]
 pub struct TimeReading {
@@ -44,6 +30,10 @@ pub struct TimeReading {
     needs_century: bool,
     /// The year within its century, the month and the day.
     date: Option<(i16, i8, i8)>,
+    /// The text is a date without a time, as a date format displays any time of that day.
+    is_whole_day: bool,
+    /// The name of the month means another month in another language.
+    is_ambiguous: bool,
 }
 
 impl TimeReading {
@@ -56,6 +46,8 @@ impl TimeReading {
             is_alternative,
             needs_century: false,
             date: None,
+            is_whole_day: false,
+            is_ambiguous: false,
         }
     }
 
@@ -63,13 +55,23 @@ impl TimeReading {
         self.date.is_some() && !self.is_alternative
     }
 
+    /// Covers only the day of a date. Readings that agree have the same one.
+    pub fn get_coarse_key(self) -> u64 {
+        self.date.map_or(self.key, hash_value)
+    }
+
     /// The values of [`list_partial_date_keys`] for this date without its year, and without its day.
+    /// The last key of a whole day is the complement of that of its times.
     pub fn iter_partial_date_keys(self) -> impl Iterator<Item = u64> {
         let date = self.date.filter(|_| self.is_date());
-        date.into_iter().flat_map(|(year, month, day)| {
+        date.into_iter().flat_map(move |(year, month, day)| {
             [
                 hash_month_and_day(month, day),
                 hash_year_and_month(year, month),
+                match self.is_whole_day {
+                    true => !self.get_coarse_key(),
+                    false => self.get_coarse_key(),
+                },
             ]
         })
     }
@@ -82,13 +84,17 @@ impl TimeReading {
         };
         let difference_ns = fine.offset_ns - coarse.offset_ns;
         let centuries = self.century.zip(other.century);
-        let is_match = self.key == other.key
-            && !(self.is_alternative && other.is_alternative)
+        let is_comparable = !(self.is_alternative && other.is_alternative)
             && centuries.is_none_or(|(left, right)| left == right)
             && (!(self.needs_century || other.needs_century)
-                || self.century.or(other.century).is_some())
-            && difference_ns.abs() < coarse.resolution_ns;
-        is_match.then_some(match difference_ns {
+                || self.century.or(other.century).is_some());
+        let is_same_time = self.key == other.key && difference_ns.abs() < coarse.resolution_ns;
+        let is_time_of_day = self.is_whole_day != other.is_whole_day
+            && self.is_date()
+            && other.is_date()
+            && self.date == other.date;
+        (is_comparable && (is_same_time || is_time_of_day)).then_some(match difference_ns {
+            _ if !is_same_time || self.is_ambiguous || other.is_ambiguous => Agreement::Ambiguous,
             0.. => Agreement::Equal,
             _ => Agreement::Rounded,
         })
@@ -119,6 +125,8 @@ fn iter_minute_readings(
             is_alternative: false,
             needs_century: false,
             date: has_date.then_some(date),
+            is_whole_day: false,
+            is_ambiguous: false,
         })
     })
 }
@@ -140,9 +148,11 @@ fn iter_text_readings(
     };
     let has_century =
         (text.as_bytes().windows(4)).any(|bytes| bytes.iter().all(u8::is_ascii_digit));
+    let is_whole_day = matches!(split_time(text), Some((_, None, "")));
     iter_minute_readings(timestamp, resolution_ns, [0, margin_ns], has_date).map(move |reading| {
         TimeReading {
             century: reading.century.filter(|_| has_century),
+            is_whole_day,
             ..reading
         }
     })
@@ -189,24 +199,23 @@ fn hash_year_and_month(year: i16, month: i8) -> u64 {
 pub fn list_partial_date_keys(text: &str) -> Vec<u64> {
     let parse_fields = |name: &str, digits: &str| {
         let number: i16 = digits.trim().parse().ok()?;
-        let name = Some(name.trim()).filter(|name| name.chars().all(char::is_alphabetic))?;
-        let date = expand_date(&format!("1 {name} 2000"))?;
-        let timestamp = parse_timestamp(&date, DateOrder::DayFirst, &TimeZone::UTC).ok()?;
-        Some((TimeZone::UTC.to_datetime(timestamp).month(), number))
+        (!name.contains(char::is_numeric)).then(|| (find_months(name), number))
     };
     let fields = text.split_once([' ', '-', '/', '.']);
-    let Some((month, number)) = fields
+    let Some((months, number)) = fields
         .and_then(|(first, last)| parse_fields(first, last).or_else(|| parse_fields(last, first)))
     else {
         return Vec::new();
     };
     let is_day = (1..=31).contains(&number);
     let is_year = !is_day || text.starts_with(char::is_alphabetic);
-    let keys = [
-        is_day.then(|| hash_month_and_day(month, number as i8)),
-        is_year.then(|| hash_year_and_month(number, month)),
-    ];
-    keys.into_iter().flatten().collect()
+    let list_keys = |month| {
+        [
+            is_day.then(|| hash_month_and_day(month, number as i8)),
+            is_year.then(|| hash_year_and_month(number, month)),
+        ]
+    };
+    months.into_iter().flat_map(list_keys).flatten().collect()
 }
 
 /// The only order in which `text` can be a numeric date.
@@ -244,6 +253,19 @@ pub fn list_time_readings(
         };
         readings = parse_date(text)
             .or_else(|| parse_date(&expand_date(text)?))
+            .or_else(|| {
+                let dates = list_local_dates(text)?;
+                let is_ambiguous = dates.len() > 1;
+                let readings = dates.iter().filter_map(|date| parse_date(date)).flatten();
+                Some(
+                    readings
+                        .map(|reading| TimeReading {
+                            is_ambiguous,
+                            ..reading
+                        })
+                        .collect(),
+                )
+            })
             .unwrap_or_default();
         readings.dedup();
         if let [_, _, b'-' | b'/', _, _, b'-' | b'/', _, _]
@@ -318,7 +340,7 @@ fn list_clock_readings(text: &str) -> Option<Vec<TimeReading>> {
     })
 }
 
-/// Gives a two-digit year a century, removes a weekday, and replaces a local name of a month.
+/// Gives a two-digit year a century, and removes a weekday.
 fn expand_date(text: &str) -> Option<String> {
     fn split_field(text: &str) -> Option<(&str, &str)> {
         const SEPARATORS: [char; 5] = [' ', '-', '/', '.', ','];
@@ -328,19 +350,15 @@ fn expand_date(text: &str) -> Option<String> {
     let text = split_field(text)
         .filter(|(field, _)| is_weekday(field))
         .map_or(text, |(_, tail)| tail);
-    let (day, tail) = split_field(text)?;
-    let (month, tail) = split_field(tail)?;
-    let (year, time) = tail.split_at(tail.bytes().take_while(u8::is_ascii_digit).count());
-    let century = match year.len() {
+    let (_, tail) = split_field(text)?;
+    let (_, tail) = split_field(tail)?;
+    let century = match tail.bytes().take_while(u8::is_ascii_digit).count() {
         2 => "20",
         4 => "",
         _ => return None,
     };
-    let month = month.to_lowercase();
-    let has_month =
-        |names: &&str| month.len() >= 3 && names.split(' ').any(|name| name.starts_with(&month));
-    Some(match LOCAL_MONTH_NAMES.iter().position(has_month) {
-        Some(index) => format!("{century}{year}-{:02}-{day:0>2}{time}", index + 1),
-        None => format!("{}{century}{tail}", &text[..text.len() - tail.len()]),
-    })
+    Some(format!(
+        "{}{century}{tail}",
+        &text[..text.len() - tail.len()]
+    ))
 }

@@ -137,3 +137,21 @@ async fn history_entry_without_a_header_line_matches_a_table_below_a_title() -> 
     );
     Ok(())
 }
+
+#[tokio::test]
+async fn dates_without_their_times_are_found_among_many_records() -> Result<()> {
+    let cluster = TestCluster::start(4).await?;
+    let create_table =
+        |template, year, row_count| format!("{HEADER}\n{}", format_rows(template, year, row_count));
+    let timed_row = "DATE 06:30,SPECIES,Wood,COUNT,m";
+    for (peer_index, [first, second]) in
+        [[ROW, timed_row], [timed_row, ROW]].into_iter().enumerate()
+    {
+        for table in [create_table(ROW, 2023, 50), create_table(first, 2024, 20)] {
+            import_content(&cluster, peer_index, &table, &[]);
+        }
+        let mut command = build_import(&cluster, peer_index, create_table(second, 2024, 20), &[]);
+        assert_failure(&mut command, 1, "(such rows: 20)");
+    }
+    Ok(())
+}

@@ -1,0 +1,91 @@
+//! Which tables count as other forms of a published table.
+
+use lumen_core::Timestamp;
+
+use super::comparable_row::ComparableRow;
+use super::digest::{DateOrders, PublishedRow};
+use super::similarity::RowMatcher;
+
+/// Each table is a header and row templates. A template yields 10 rows, with `#` from 0 to 9.
+fn count_similar_rows(published_table: &[&str], file_table: &[&str]) -> usize {
+    let [published_payloads, file_payloads] = [published_table, file_table].map(|table| {
+        let rows = table[1..]
+            .iter()
+            .flat_map(|template| (0..10).map(|digit| template.replace('#', &digit.to_string())));
+        Vec::from_iter(
+            rows.map(|row| lumen_query::encode_object(table[0].split(';').zip(row.split(';')))),
+        )
+    });
+    let (mut matcher, date_orders) = (RowMatcher::default(), DateOrders::default());
+    for (index, payload) in file_payloads.iter().enumerate() {
+        let row = ComparableRow::from_payload(payload, None).unwrap();
+        matcher.add_file_row(index, &row, &date_orders);
+    }
+    matcher.finish_file(file_payloads.len());
+    for (payload, time) in published_payloads.iter().zip(0..) {
+        let row = ComparableRow::from_payload(payload, None).unwrap();
+        let (digest, timestamp) = (row.exact_hash, Timestamp(time));
+        matcher.add_published_row(&row, PublishedRow { digest, timestamp }, &date_orders);
+    }
+    matcher.into_similar_rows(&date_orders).len()
+}
+
+#[track_caller]
+fn assert_similar_count(left: &[&str], right: &[&str], expected: usize) {
+    let counts = [
+        count_similar_rows(left, right),
+        count_similar_rows(right, left),
+    ];
+    assert_eq!(counts, [expected; 2], "{left:?} and {right:?}");
+}
+
+#[test]
+fn table_with_ambiguous_displays_is_similar() {
+    for (stored_row, displayed_row) in [
+        ("Tit;-#.25", "Tit;(#.25)"),
+        ("Tit;1#.5", "Tit;1# 1/2"),
+        ("Tit;2024-05-17 06:3#", "Tit;17/05/2024"),
+        ("Tit;2024-11-2#", "Tit;2# listopada 2024"),
+    ] {
+        assert_similar_count(
+            &["species;value", stored_row],
+            &["species;value", displayed_row],
+            10,
+        );
+    }
+}
+
+#[test]
+fn later_samples_of_a_day_are_not_its_midnight_sample() {
+    assert_similar_count(
+        &[
+            "time;count",
+            "2024-05-2#;0",
+            "2024-05-2# 04:00;0",
+            "2024-05-2# 08:00;0",
+        ],
+        &[
+            "time;count",
+            "2024-05-2# 12:00;0",
+            "2024-05-2# 16:00;0",
+            "2024-05-2# 20:00;0",
+        ],
+        0,
+    );
+}
+
+#[test]
+fn table_with_renamed_columns_and_respelled_values_is_similar() {
+    let table = ["species;date;lat;lon", "Tit;2024-05-2#;51.#234;4.#678"];
+    for edited_table in [
+        ["taxon;day;y;x", "Tit;2#/05/2024;51,#234;4,#678"],
+        ["x;taxon;date;y", "4.#7;Tit;2# May 2024;51.#2"],
+    ] {
+        assert_similar_count(&table, &edited_table, 10);
+    }
+    assert_similar_count(
+        &table,
+        &["taxon;date;y;x", "Tit;2#/06/2024;51,#234;4,#678"],
+        0,
+    );
+}
