@@ -2,7 +2,7 @@
 //!
 //! A record is excluded if the file lacks its content, and one of its texts or dates in a column without
 //! blank cells. Numbers exclude nothing, because either side may have rounded them. A record
-//! without a column of the file is excluded unless the file has all its texts and dates.
+//! without a column of the file is excluded if too few of its values can be in the file.
 
 use std::sync::Arc;
 
@@ -15,6 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::comparable_row::{ComparableRow, parse_rows};
 use super::outline_cache::{Block, OutlineCache, PARTITION_COUNT, PARTITION_LENGTH};
+use super::renamed_columns::MIN_RENAMED_CELL_COUNT;
 use super::spelling::Spelling;
 use super::time_readings::list_partial_date_keys;
 use crate::api::{IdSum, WriteListParameters};
@@ -41,6 +42,8 @@ struct Selector {
     columns: foldhash::HashMap<u64, bool>,
     /// The short hashes of each row of the file, and of each cell with and without its column.
     cell_hashes: foldhash::HashSet<u32>,
+    /// The number of cells in the shortest row of the file.
+    min_cell_count: usize,
 }
 
 pub async fn select_candidates(
@@ -51,9 +54,14 @@ pub async fn select_candidates(
 ) -> anyhow::Result<Candidates> {
     let mut cell_hashes = foldhash::HashSet::default();
     let mut cell_counts = foldhash::HashMap::<u64, usize>::default();
+    let mut min_cell_count = usize::MAX;
     block_in_place(|| {
         file.read_batches(|payloads| {
             let rows = Vec::from_iter(parse_rows(payloads, None).into_iter().flatten());
+            min_cell_count = rows
+                .iter()
+                .map(|row| row.cells.len())
+                .fold(min_cell_count, usize::min);
             for cell in rows.iter().flat_map(|row| &row.cells) {
                 *cell_counts.entry(cell.column).or_default() +=
                     usize::from(list_partial_date_keys(cell.text.trim()).is_empty());
@@ -70,6 +78,7 @@ pub async fn select_candidates(
             .map(|(column, count)| (column, count == file.summary.row_count))
             .collect(),
         cell_hashes,
+        min_cell_count,
     });
     let mut results = stream::iter(0..PARTITION_COUNT)
         .map(|partition| tokio::spawn(selector.clone().scan_partition(partition)))
@@ -187,6 +196,10 @@ impl Selector {
                     .iter()
                     .map(|column| self.columns.get(&column.key) == Some(&true)),
             );
+            let min_shared_count = (2 * columns.len())
+                .div_ceil(3)
+                .min(self.min_cell_count)
+                .max(MIN_RENAMED_CELL_COUNT);
             for (id, mut hashes) in group.iter_entries() {
                 let has_content = hashes
                     .next()
@@ -197,10 +210,10 @@ impl Selector {
                 let has_values = match is_comparable {
                     true => hashes.zip(&required_flags).all(is_in_file),
                     false => {
-                        !hashed_columns.is_empty()
-                            && hashes.zip(&hashed_columns).all(|(hash, column)| {
-                                self.cell_hashes.contains(&(hash ^ column.key as u32))
-                            })
+                        let missing_cells = hashes.zip(&hashed_columns).filter(|(hash, column)| {
+                            !self.cell_hashes.contains(&(hash ^ column.key as u32))
+                        });
+                        columns.len() - missing_cells.count() >= min_shared_count
                     }
                 };
                 if has_content || has_values {

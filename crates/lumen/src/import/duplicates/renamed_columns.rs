@@ -5,15 +5,17 @@ use std::collections::BTreeSet;
 
 use foldhash::{HashMap, HashSet};
 
-use super::comparable_row::ComparableRow;
+use super::comparable_row::{Cell, ComparableRow};
 use super::digest::DateOrders;
-use super::row_index::{RowIndex, ValueIndex, find_range};
+use super::row_index::{RowIndex, Tolerance, ValueIndex, find_range};
 use super::spelling::hash_value;
 
 /// Fewer cells, such as one species and count, can be equal under other names by chance.
 pub const MIN_RENAMED_CELL_COUNT: usize = 3;
 /// The maximum number of searches for one published row.
 const MAX_MAPPING_COUNT: usize = 8;
+/// A value in more columns of a row, such as 0, does not tell them apart.
+const MAX_EQUAL_CELL_COUNT: usize = 8;
 /// Bounds the memory of [`RenameDetector::respelled_columns`].
 const MAX_CACHED_TEXT_COUNT: usize = 1 << 16;
 
@@ -26,27 +28,87 @@ pub struct RenameDetector {
     /// By the hash of a text, the sorted columns of the file that have a value that agrees with it.
     respelled_columns: HashMap<u64, Vec<u64>>,
     /// The number of matches for each pair of a published column and a column of the file.
-    match_counts: HashMap<(u64, u64), usize>,
+    match_counts: HashMap<(u64, u64), MatchCounts>,
 }
 
+/// The strongest evidence is first.
+#[derive(Default, PartialEq, Eq, PartialOrd, Ord)]
+struct MatchCounts {
+    /// Both columns have one value in two rows, of which one has all values of the other.
+    whole_row_count: usize,
+    /// The same in two rows that are only similar.
+    partial_row_count: usize,
+    /// One of the first mappings of a row pairs both columns, and has a match.
+    mapping_count: usize,
+}
+
+/// A published column that the file lacks, with the sorted columns of the file that have its value.
+type ColumnChoice = (u64, Vec<u64>);
+
 impl RenameDetector {
-    /// Returns whether `row` has a match in `index` after renaming columns that the file lacks.
+    /// Returns whether `row` can have a match in `index` after renaming columns that the file lacks.
     pub fn add_published_row(
         &mut self,
         row: &ComparableRow,
         index: &mut RowIndex,
         date_orders: &DateOrders,
     ) -> bool {
-        let mut mappings = self.list_mappings(row, index);
+        let choices = self.list_choices(row, index);
+        if choices.is_empty() {
+            return false;
+        }
+        let mut mappings = list_mappings(row, &choices);
+        let mapping_count = choices
+            .iter()
+            .map(|choice| choice.1.len().max(1))
+            .fold(1, usize::saturating_mul);
+        let has_counterpart = mapping_count > MAX_MAPPING_COUNT
+            && self.add_aligned_row(row, &choices, index, date_orders);
         mappings.retain(|mapping| index.has_match(&row.rename_columns(mapping), date_orders));
         for (&column, &new_column) in mappings.iter().flatten() {
-            *self.match_counts.entry((column, new_column)).or_default() += 1;
+            self.match_counts
+                .entry((column, new_column))
+                .or_default()
+                .mapping_count += 1;
         }
-        !mappings.is_empty()
+        has_counterpart || !mappings.is_empty()
     }
 
-    /// The ways to assign the cells of `row` to columns of the file that have their values.
-    fn list_mappings(&mut self, row: &ComparableRow, index: &RowIndex) -> Vec<HashMap<u64, u64>> {
+    /// Counts the match under the mapping of [`align_row`]. Returns whether any mapping can have one.
+    fn add_aligned_row(
+        &mut self,
+        row: &ComparableRow,
+        choices: &[ColumnChoice],
+        index: &mut RowIndex,
+        date_orders: &DateOrders,
+    ) -> bool {
+        let Some((groups, is_whole)) = align_row(row, choices, index, date_orders) else {
+            return false;
+        };
+        let pairs = groups
+            .iter()
+            .flat_map(|[left, right]| std::iter::zip(left, right));
+        let mapping = HashMap::from_iter(pairs.map(|(&column, &new_column)| (column, new_column)));
+        if !index.has_match(&row.rename_columns(&mapping), date_orders) {
+            return true;
+        }
+        for [columns, new_columns] in groups
+            .iter()
+            .filter(|group| group[1].len() <= MAX_EQUAL_CELL_COUNT)
+        {
+            for &column in columns {
+                for &new_column in new_columns {
+                    let counts = self.match_counts.entry((column, new_column)).or_default();
+                    counts.whole_row_count += usize::from(is_whole);
+                    counts.partial_row_count += usize::from(!is_whole);
+                }
+            }
+        }
+        true
+    }
+
+    /// Sorted by column. Empty if `row` can have no match under other names.
+    fn list_choices(&mut self, row: &ComparableRow, index: &RowIndex) -> Vec<ColumnChoice> {
         let is_in_file = |column| index.find_column(column).is_some();
         if row.cells.iter().all(|cell| is_in_file(cell.column)) {
             return Vec::new();
@@ -75,7 +137,6 @@ impl RenameDetector {
             });
             columns.clone()
         };
-        let mut shared_count = 0;
         for cell in row.cells.iter().filter(|cell| is_in_file(cell.column)) {
             if find_entries(&cell.text)
                 .binary_search_by_key(&cell.column, |entry| entry.1)
@@ -84,7 +145,6 @@ impl RenameDetector {
             {
                 return Vec::new();
             }
-            shared_count += 1;
         }
         // The cells with an equal text choose their columns first.
         let (mut choices, mut respelled_choices) = (Vec::new(), Vec::new());
@@ -97,40 +157,7 @@ impl RenameDetector {
             }
         }
         choices.append(&mut respelled_choices);
-        let is_blank = |column: &u64| {
-            row.cells
-                .binary_search_by_key(column, |cell| cell.column)
-                .is_err()
-        };
-        let mut mappings = vec![Vec::<(u64, u64)>::new()];
-        for (column, new_columns) in choices {
-            let extensions = mappings.iter().flat_map(|mapping| {
-                // `mapping` and `new_columns` are both sorted by the column of the file.
-                let mut used_columns = mapping.iter().map(|pair| pair.1).peekable();
-                let is_unused = move |new_column: &u64| {
-                    while used_columns.next_if(|used| used < new_column).is_some() {}
-                    used_columns.peek() != Some(new_column)
-                };
-                new_columns
-                    .iter()
-                    .copied()
-                    .filter(is_unused)
-                    .filter(is_blank)
-                    .map(|new_column| {
-                        let (left, right) =
-                            mapping.split_at(mapping.partition_point(|pair| pair.1 < new_column));
-                        [left, &[(column, new_column)], right].concat()
-                    })
-            });
-            let extensions = Vec::from_iter(extensions.take(MAX_MAPPING_COUNT));
-            if !extensions.is_empty() {
-                mappings = extensions;
-            }
-        }
-        mappings.retain(|mapping| {
-            !mapping.is_empty() && shared_count + mapping.len() >= MIN_RENAMED_CELL_COUNT
-        });
-        mappings.into_iter().map(HashMap::from_iter).collect()
+        choices
     }
 
     /// One mapping for all rows, because the values of a single row can fit other columns by chance.
@@ -145,4 +172,113 @@ impl RenameDetector {
         }
         mapping
     }
+}
+
+/// The first ways to assign the cells of `row` to columns of the file that have their values.
+fn list_mappings(row: &ComparableRow, choices: &[ColumnChoice]) -> Vec<HashMap<u64, u64>> {
+    let shared_count = row.cells.len() - choices.len();
+    let is_blank = |column: &u64| {
+        row.cells
+            .binary_search_by_key(column, |cell| cell.column)
+            .is_err()
+    };
+    let mut mappings = vec![Vec::<(u64, u64)>::new()];
+    for &(column, ref new_columns) in choices {
+        let extensions = mappings.iter().flat_map(|mapping| {
+            // `mapping` and `new_columns` are both sorted by the column of the file.
+            let mut used_columns = mapping.iter().map(|pair| pair.1).peekable();
+            let is_unused = move |new_column: &u64| {
+                while used_columns.next_if(|used| used < new_column).is_some() {}
+                used_columns.peek() != Some(new_column)
+            };
+            new_columns
+                .iter()
+                .copied()
+                .filter(is_unused)
+                .filter(is_blank)
+                .map(|new_column| {
+                    let (left, right) =
+                        mapping.split_at(mapping.partition_point(|pair| pair.1 < new_column));
+                    [left, &[(column, new_column)], right].concat()
+                })
+        });
+        let extensions = Vec::from_iter(extensions.take(MAX_MAPPING_COUNT));
+        if !extensions.is_empty() {
+            mappings = extensions;
+        }
+    }
+    mappings.retain(|mapping| {
+        !mapping.is_empty() && shared_count + mapping.len() >= MIN_RENAMED_CELL_COUNT
+    });
+    mappings.into_iter().map(HashMap::from_iter).collect()
+}
+
+/// The published columns and the columns of the file that have one value in a pair of rows.
+type ColumnGroup = [Vec<u64>; 2];
+
+/// Finds the counterpart of `row` by the cells that fit only one column, because k counts have k!
+/// mappings. Returns the groups of the renamed columns, and whether they cover either row.
+fn align_row(
+    row: &ComparableRow,
+    choices: &[ColumnChoice],
+    index: &mut RowIndex,
+    date_orders: &DateOrders,
+) -> Option<(Vec<ColumnGroup>, bool)> {
+    let (mut key_row, mut key_groups, mut open_values) =
+        (ComparableRow::default(), Vec::new(), Vec::new());
+    for cell in &row.cells {
+        let column = match find_range(choices, cell.column, cell.column, |choice| choice.0) {
+            [] => cell.column,
+            [(_, columns)] if columns.len() == 1 => {
+                key_groups.push([vec![cell.column], columns.clone()]);
+                columns[0]
+            }
+            _ => {
+                open_values.push((hash_value(&*cell.text), cell.column));
+                continue;
+            }
+        };
+        key_row.cells.push(Cell {
+            column,
+            text: cell.text.clone(),
+        });
+    }
+    key_row.cells.sort_by_key(|cell| cell.column);
+    let key_columns = HashSet::from_iter(key_row.cells.iter().map(|cell| cell.column));
+    if key_columns.len() < key_row.cells.len() || choices.iter().all(|choice| choice.1.len() <= 1) {
+        return None;
+    }
+    open_values.sort_unstable();
+    let tolerance = Tolerance {
+        min_fragment_length: 1,
+        allows_cleared_cells: false,
+        ..Tolerance::MAX
+    };
+    let matches = index.find_matches(&key_row, date_orders, tolerance, MAX_MAPPING_COUNT);
+    let alignments = matches.iter().map(|row_match| {
+        let values = index.iter_row_values(row_match.distinct_row);
+        let mut values = Vec::from_iter(values.filter(|entry| !key_columns.contains(&entry.1)));
+        values.sort_unstable();
+        let groups = Vec::from_iter(open_values.chunk_by(|left, right| left.0 == right.0).map(
+            |entries| {
+                [
+                    entries,
+                    find_range(&values, entries[0].0, entries[0].0, |entry| entry.0),
+                ]
+                .map(|entries| Vec::from_iter(entries.iter().map(|entry| entry.1)))
+            },
+        ));
+        let pair_count: usize = groups
+            .iter()
+            .map(|[left, right]| left.len().min(right.len()))
+            .sum();
+        (
+            pair_count,
+            groups,
+            pair_count == open_values.len().min(values.len()),
+        )
+    });
+    let (_, mut groups, is_whole) = alignments.max_by_key(|alignment| alignment.0)?;
+    groups.append(&mut key_groups);
+    Some((groups, is_whole))
 }

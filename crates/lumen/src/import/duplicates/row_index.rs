@@ -149,15 +149,18 @@ pub struct Tolerance {
     pub allows_ambiguity: bool,
     /// Yields one match per distinct row, even if it has no unpaired copy.
     pub allows_paired_rows: bool,
+    /// The minimum number of cells of a fragment.
+    pub min_fragment_length: usize,
 }
 
 impl Tolerance {
-    const MAX: Self = Self {
+    pub const MAX: Self = Self {
         allows_rounding: true,
         allows_cleared_cells: true,
         allows_fragments: true,
         allows_ambiguity: true,
         allows_paired_rows: false,
+        min_fragment_length: 2,
     };
 
     fn allows_agreement(self, agreement: Agreement) -> bool {
@@ -265,6 +268,22 @@ impl RowIndex {
         }));
         entries.sort_unstable();
         entries
+    }
+
+    /// The entries of [`Self::list_value_columns`] for the cells of one row.
+    pub fn iter_row_values(&self, distinct_row: u32) -> impl Iterator<Item = (u64, u64)> {
+        let cells = self
+            .rows
+            .get_index(distinct_row as usize)
+            .into_iter()
+            .flat_map(|row| row.0);
+        cells.filter_map(|&(column, value)| {
+            let (&key, values) = self.columns.get_index(column as usize)?;
+            Some((
+                hash_value(&**values.spellings.get_index(value as usize)?.0),
+                key,
+            ))
+        })
     }
 
     /// Indexes the values of all columns together.
@@ -522,7 +541,12 @@ impl Query<'_> {
             }
         }
         let is_fragment = 3 * shared_count < 2 * self.cell_count.max(cells.len());
-        let is_similar = !is_fragment || shared_count >= self.cell_count.min(cells.len()).max(2);
+        let is_similar = !is_fragment
+            || shared_count
+                >= self
+                    .cell_count
+                    .min(cells.len())
+                    .max(self.tolerance.min_fragment_length);
         let has_cleared_cell = shared_count < self.cells.len();
         // A count under `wren` instead of `robin` is another observation.
         let is_allowed = (!has_cleared_cell

@@ -350,6 +350,7 @@ impl RowMatcher {
             allows_fragments: false,
             allows_ambiguity: false,
             allows_paired_rows,
+            ..Tolerance::MAX
         };
         // Each step has the index of a displaced pair, and the previous step.
         let mut steps = Vec::<(usize, Option<usize>)>::new();
@@ -473,7 +474,7 @@ impl RowMatcher {
                 allows_cleared_cells,
                 allows_fragments,
                 allows_ambiguity,
-                allows_paired_rows: false,
+                ..Tolerance::MAX
             };
             for candidate in &mut candidates {
                 self.pair_renamed_row(candidate, date_orders, tolerance);

@@ -5,6 +5,7 @@ use lumen_core::Timestamp;
 use super::comparable_row::ComparableRow;
 use super::digest::{DateOrders, PublishedRow};
 use super::similarity::RowMatcher;
+use super::spelling::hash_value;
 
 /// Each table is a header and row templates. A template yields 10 rows, with `#` from 0 to 9.
 fn count_similar_rows(published_table: &[&str], file_table: &[&str]) -> usize {
@@ -88,4 +89,38 @@ fn table_with_renamed_columns_and_respelled_values_is_similar() {
         &["taxon;date;y;x", "Tit;2#/06/2024;51,#234;4,#678"],
         0,
     );
+}
+
+#[test]
+fn renamed_and_moved_count_columns_are_similar() {
+    // The cells beside the counts, the number of count columns, and the inverse share of nonzero counts.
+    for (key_cells, column_count, sparsity) in [
+        (["Tit #", "Day "], 5, 1),
+        (["Tit #", "Day "], 30, 5),
+        (["#", "Day "], 8, 2),
+    ] {
+        let [published_table, file_table] = ["old", "new"].map(|prefix| {
+            let header =
+                Vec::from_iter((0..column_count + 2).map(|index| format!("{prefix}{index}")));
+            let rows = (0..20).map(|day| {
+                let counts = (0..column_count).map(|index| {
+                    (hash_value((day, index)) % (10 * sparsity))
+                        .saturating_sub(10 * (sparsity - 1))
+                        .to_string()
+                });
+                Vec::from_iter(
+                    [key_cells[0].into(), format!("{}{day}", key_cells[1])]
+                        .into_iter()
+                        .chain(counts),
+                )
+            });
+            Vec::from_iter([header].into_iter().chain(rows).map(|mut cells| {
+                cells.rotate_left(usize::from(prefix == "new"));
+                cells.join(";")
+            }))
+        });
+        let [left, right] = [&published_table, &file_table]
+            .map(|table| Vec::from_iter(table.iter().map(String::as_str)));
+        assert_similar_count(&left, &right, 200);
+    }
 }

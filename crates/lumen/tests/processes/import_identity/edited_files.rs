@@ -17,7 +17,7 @@ fn format_rows(template: &str, year: usize, row_count: usize) -> String {
 
 #[tokio::test]
 async fn combined_column_edits_cause_a_question() -> Result<()> {
-    let cluster = TestCluster::start(5).await?;
+    let cluster = TestCluster::start(6).await?;
     let cases = [
         // With 100 other rows, the cache selects the records to compare.
         (
@@ -39,6 +39,12 @@ async fn combined_column_edits_cause_a_question() -> Result<()> {
             0,
         ),
         ("day,taxon,locality,total,sex", ROW, 30, 25),
+        (
+            "day,taxon,locality,total",
+            "DATE,SPECIES,Wood,COUNT",
+            100,
+            0,
+        ),
         (
             "date,species,site,count,sex,lat,lon,observer",
             "DATE,SPECIES,Wood,COUNT,m,51.2,4.4,Ann",
