@@ -4,6 +4,7 @@
 //! temporary file of payloads. `import_rows` compares those with the author's earlier records,
 //! and signs and saves the new ones.
 
+mod booleans;
 mod columns;
 mod dates;
 mod duplicates;

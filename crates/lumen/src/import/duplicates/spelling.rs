@@ -10,6 +10,7 @@ use unicode_normalization::UnicodeNormalization;
 use super::rounding::{NumberReading, list_number_readings};
 use super::time_readings::{TimeReading, list_partial_date_keys, list_time_readings};
 use crate::import::DateOrder;
+use crate::import::booleans::parse_boolean;
 use crate::import::columns::{hash_characters, is_separator};
 
 /// How two cells can state one value. The closest is first.
@@ -23,8 +24,10 @@ pub enum Agreement {
 
 /// The readings of a cell.
 pub struct Spelling {
-    /// Covers the letters, digits and symbols in any case and Unicode form.
+    /// Covers the letters, digits and symbols in any case and Unicode form. A boolean has that of its English word.
     text_hash: u64,
+    /// The hash of a boolean's word in another language.
+    local_boolean_hash: Option<u64>,
     pub numbers: Vec<NumberReading>,
     times: Vec<TimeReading>,
     partial_date_keys: Box<[u64]>,
@@ -43,8 +46,13 @@ impl Spelling {
                 date_order,
             );
         }
+        let literal_hash = hash_normalized_text(&text);
+        let text_hash = parse_boolean(&text).map_or(literal_hash, |value| {
+            hash_normalized_text(if value { "true" } else { "false" })
+        });
         Self {
-            text_hash: hash_normalized_text(&text),
+            text_hash,
+            local_boolean_hash: (literal_hash != text_hash).then_some(literal_hash),
             numbers,
             times,
             partial_date_keys: list_partial_date_keys(&text).into(),
@@ -94,6 +102,12 @@ impl Spelling {
 
     /// `None` if no reading of this cell is one of `other`.
     pub fn compare_value(&self, other: &Self) -> Option<Agreement> {
+        // Words of two languages, such as `Sand` and `Vero`, are more often two names.
+        if (self.local_boolean_hash.zip(other.local_boolean_hash))
+            .is_some_and(|(left, right)| left != right)
+        {
+            return None;
+        }
         if self.text_hash == other.text_hash
             && (self.numbers.iter().chain(&other.numbers)).all(|number| number.is_ambiguous())
         {
@@ -204,6 +218,7 @@ mod tests {
             "viernes, 17 de mayo de 2024",
             "2024 m. gegužės 17 d.",
             "2024년 5월 17일",
+            "2024年05月17日（金曜日）",
             "17 tháng 5 2024",
             "17 मई 2024",
             "17 مايو 2024",
@@ -307,6 +322,17 @@ mod tests {
             ("5", "5a", false),
             ("5", ".5", false),
             ("5 m", "5 km", false),
+            ("TRUE", "WAAR", true),
+            ("false", "ЛОЖЬ", true),
+            ("TRUE", "ONWAAR", false),
+            ("SAND", "Sand", true),
+            ("Sand", "Vero", false),
+            ("18:45", "6:45 nachm.", true),
+            ("2024-05-17 18:45", "17/05/2024 6:45 p. m.", true),
+            ("06:45", "6:45 nachm.", false),
+            ("2024-08-17", "17 VIII. 2024", true),
+            ("2024-08-17", "17 8月 2024", true),
+            ("2024-05-17", "V 17", false),
             ("3.25", "(3.25)", false),
             ("(3,25)", "(3.25)", true),
             ("(3.2)", "(3.25)", false),

@@ -3,7 +3,7 @@
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 
-use super::local_dates::{find_months, list_local_dates};
+use super::local_dates::{find_months, list_local_dates, translate_meridiem};
 use super::rounding::NumberReading;
 use super::spelling::{Agreement, hash_value};
 use crate::import::DateOrder;
@@ -235,6 +235,8 @@ pub fn list_time_readings(
     number: Option<&NumberReading>,
     date_order: Option<DateOrder>,
 ) -> Vec<TimeReading> {
+    let translation = translate_meridiem(text);
+    let text = translation.as_deref().unwrap_or(text);
     let mut readings = list_clock_readings(text).unwrap_or_default();
     if let Some(number) = number.filter(|number| number.unit.is_none()) {
         if let Some(timestamp) = convert_number_to_date(text, number.value) {

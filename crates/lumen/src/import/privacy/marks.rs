@@ -4,6 +4,7 @@
 
 use super::contacts::{has_contact_details, is_dialable_number};
 use super::phrases::{has_private_mark, has_private_word};
+use crate::import::booleans::parse_boolean;
 use crate::import::columns::Column;
 use crate::import::vocabulary::{is_listed, is_missing_value, is_numeric, separate_words};
 
@@ -181,11 +182,15 @@ impl ColumnRole {
             _ if text.is_empty() => false,
             Self::PrivateFlag | Self::PrivacyLevel => !is_negation(text),
             Self::PrivateValueOrFlag | Self::AmbiguousFlag
-                if is_value_listed(TRUE_VALUES, text) =>
+                if is_value_listed(TRUE_VALUES, text) || parse_boolean(text) == Some(true) =>
             {
                 true
             }
-            Self::Consent if is_value_listed(FALSE_VALUES, text) => true,
+            Self::Consent
+                if is_value_listed(FALSE_VALUES, text) || parse_boolean(text) == Some(false) =>
+            {
+                true
+            }
             Self::Land if text.eq_ignore_ascii_case("private") => false,
             Self::Access if is_value_listed(RESTRICTED_VALUES, text) => true,
             _ if iter_embedded_cells(text).next().is_none() => has_private_mark(text),
@@ -209,7 +214,9 @@ impl ColumnRole {
             Self::Contact if is_numeric(text) => true,
             Self::TelephoneOrGrid if is_dialable_number(text) => true,
             Self::PrivateValueOrFlag | Self::PrivateFlag | Self::Contact => {
-                !is_negation(text) && !is_value_listed(TRUE_VALUES, text)
+                !is_negation(text)
+                    && !is_value_listed(TRUE_VALUES, text)
+                    && !is_uppercase_boolean(text, true)
             }
             Self::Private => !is_missing_value(text),
             _ => {
@@ -228,9 +235,15 @@ fn is_value_listed(list: &str, text: &str) -> bool {
     is_listed(list, &text.to_lowercase())
 }
 
+/// In lowercase, such a word can be a private name, as `Salah` or `Sand` is.
+fn is_uppercase_boolean(text: &str, value: bool) -> bool {
+    parse_boolean(text) == Some(value) && !text.contains(char::is_lowercase)
+}
+
 fn is_negation(text: &str) -> bool {
     is_missing_value(text) && text != "?"
         || is_value_listed(FALSE_VALUES, text)
+        || is_uppercase_boolean(text, false)
         || is_value_listed(OPEN_VALUES, text)
 }
 

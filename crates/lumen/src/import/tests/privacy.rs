@@ -337,3 +337,22 @@ fn bare_number_is_private_under_or_beside_a_telephone_label() {
     let ordinary = "gbifID,device,seen,latitude\n1058581247,phone,2024-01-31,51.12345678\n";
     assert_eq!(get_preview(ordinary, "").row_count, 1);
 }
+
+#[test]
+fn localized_boolean_is_a_flag() {
+    for (name, public_value, private_value) in [
+        ("publicar", "VERDADERO", "FALSO"),
+        ("public", "sant", "falskt"),
+        ("public", "PRAWDA", "FAŁSZ"),
+        ("protected", "FALSO", "VERO"),
+        ("sensitive", "EPÄTOSI", "TOSI"),
+    ] {
+        let table = format!("species,count,{name}\nTit,1,{public_value}\n");
+        assert_eq!(get_preview(&table, "").row_count, 1);
+        assert_error(
+            format!("{table}Eagle,1,{private_value}\n"),
+            "",
+            "line 3 is marked private",
+        );
+    }
+}
