@@ -123,7 +123,7 @@ impl IdSummary {
     }
 }
 
-fn compute_digest(ids: &[IdPrefix]) -> [u8; 32] {
+pub(super) fn compute_digest(ids: &[IdPrefix]) -> [u8; 32] {
     let mut hasher = blake3::Hasher::new();
     for chunk in ids.chunks(MAX_LISTED_ID_COUNT) {
         hasher.update(Vec::from_iter(chunk.iter().map(|id| id.0)).as_flattened());

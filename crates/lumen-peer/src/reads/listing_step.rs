@@ -18,6 +18,7 @@ use rand::seq::SliceRandom;
 use tokio::time::timeout;
 
 use super::announcers::Announcers;
+use super::authors::{compute_author_digests, list_differing_authors, list_possible_authors};
 use super::coverage::get_last_unknown_address;
 use super::hedging::ask_hedged;
 use super::id_summary::IdSummary;
@@ -165,13 +166,26 @@ async fn scan_holders(group: &RequestGroup<'_>, mut query: StepQuery<'_>) -> (Sc
         candidates,
         has_complete_holder,
     };
-    (comparison.compare_holders(group, &holders, &mut tally, &mut scan)).await;
+    let holder_ids = Vec::from_iter(holders.iter().map(|holder| holder.peer_id()));
+    let authors = list_possible_authors(reads, &holder_ids);
+    let known_digests = match authors.is_empty() {
+        true => Vec::new(),
+        false => compute_author_digests(&scan.records),
+    };
+    let ((), authors) = tokio::join!(
+        biased;
+        comparison.compare_holders(group, &holders, &mut tally, &mut scan),
+        list_differing_authors(group, authors, comparison.query, &known_digests),
+    );
     let mut announcers = Announcers::default();
     while let Some(peers) = announcers.start_pass(reads, &tally).await {
         (comparison.compare_announcers(group, &peers, &mut announcers, &mut scan)).await;
         tally = create_step_tally();
         tally.answered_announcer_ids = announcers.answered_ids.clone();
         (comparison.compare_holders(group, &holders, &mut tally, &mut scan)).await;
+    }
+    if !authors.is_empty() && tally.is_proven() {
+        comparison.compare_authors(group, &authors, &mut scan).await;
     }
     for (peer_id, _) in tally.iter_silent_holders().filter(|(id, _)| *id != own_id) {
         report_failure(reads, peer_id, &NetError::Timeout);
@@ -298,6 +312,24 @@ impl Comparison<'_> {
         for peer_id in peer_ids {
             if let Some(answer) = tally.get_answer(peer_id) {
                 announcers.record_answer(peer_id, answer);
+            }
+        }
+    }
+
+    /// Adds the records of `authors` to `scan`. One that has reported a save and does not deliver it
+    /// keeps its open report in `group`.
+    async fn compare_authors(
+        &self,
+        group: &RequestGroup<'_>,
+        authors: &[Arc<PeerRecord>],
+        scan: &mut Scan,
+    ) {
+        let mut tally = Tally::default();
+        (authors.iter()).for_each(|author| tally.add_holder(author.peer_id(), &author.machine_id));
+        self.compare_holders(group, authors, &mut tally, scan).await;
+        for peer_id in authors.iter().map(|author| author.peer_id()) {
+            if (tally.get_answer(peer_id)).is_some_and(|answer| !answer.covers_own_store()) {
+                group.add_report(peer_id);
             }
         }
     }

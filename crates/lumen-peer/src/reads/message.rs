@@ -22,6 +22,8 @@ pub(super) const MAX_REQUEST_BYTES: usize = MAX_SUMMARY_BYTES + (16 << 10);
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 /// With this `target_bytes`, a holder sends records of any size.
 pub(super) const LARGE_TARGET_BYTES: usize = 64 << 10;
+/// The most IDs of a [`SaveList`].
+pub(super) const MAX_SAVE_COUNT: usize = 1 << 14;
 /// A larger record takes one more round trip.
 const EXPECTED_RECORD_BYTES: usize = 1500;
 /// The response to a probe, with a few lineages in its answer.
@@ -35,12 +37,15 @@ pub(super) enum Request {
     Scan(Box<ScanRequest>),
     /// Answered by the `Slice` that the holder's status shows, in which a lagging range is `partial`.
     ReportedSlice,
+    /// Answered by a [`SaveList`].
+    ListSaves(Box<SaveRequest>),
 }
 
 impl Request {
     pub fn get_max_response_bytes(&self) -> usize {
         match self {
             Self::Scan(request) if !request.is_probe() => MAX_BATCH_BYTES * 9 / 8,
+            Self::ListSaves(_) => (MAX_SAVE_COUNT + 4) * size_of::<IdPrefix>(),
             _ => lumen_core::MAX_RECORD_BYTES + 16,
         }
     }
@@ -49,7 +54,7 @@ impl Request {
     pub fn get_short_response_bytes(&self) -> Option<usize> {
         match self {
             Self::Get(_) => Some(EXPECTED_RECORD_BYTES),
-            Self::ReportedSlice => Some(EXPECTED_PROBE_BYTES),
+            Self::ReportedSlice | Self::ListSaves(_) => Some(EXPECTED_PROBE_BYTES),
             Self::Scan(request) => request.is_probe().then_some(EXPECTED_PROBE_BYTES),
         }
     }
@@ -126,6 +131,23 @@ impl ScanRequest {
     pub(super) fn is_probe(&self) -> bool {
         self.known_ids.get_cell_count() == Some(0)
     }
+}
+
+/// Asks a peer for the IDs of its own saves among the candidates that match `filter`.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct SaveRequest {
+    pub scope: ScanScope,
+    pub filter: Option<Filter>,
+    /// The digests of sets of IDs that the reader has. An empty list stands for any of them.
+    pub known_digests: Vec<[u8; 32]>,
+}
+
+/// Answers a [`SaveRequest`].
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct SaveList {
+    /// The list covers the IDs from `first_id` to this one, inclusive. `None` if the store failed.
+    pub last_id: Option<IdPrefix>,
+    pub ids: Vec<IdPrefix>,
 }
 
 /// Answers a [`ScanRequest`]. Its records are a batch, or `None` if there are none.

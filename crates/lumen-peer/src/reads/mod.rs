@@ -1,6 +1,7 @@
 //! Verified reads, the network-wide listing and the coverage walk.
 
 mod announcers;
+mod authors;
 mod coverage;
 mod hedging;
 mod id_summary;

@@ -10,12 +10,13 @@ use futures::future::{FusedFuture, join_all, maybe_done};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use lumen_completeness::{Event, Tally};
-use lumen_core::{AddressRange, Record, RecordId, VerifiedRecord};
+use lumen_core::{AddressRange, PeerId, Record, RecordId, VerifiedRecord};
 use lumen_net::NetError;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Reads;
 use super::announcers::Announcers;
+use super::authors::{list_possible_authors, receive_next_response};
 use super::hedging::ask_hedged;
 use super::is_future_record;
 use super::message::{Absence, GetResponse, REQUEST_TIMEOUT, Request};
@@ -227,6 +228,7 @@ async fn collect_answers(
         holders = poll_requests => holders,
     };
     let holders = holders.ok_or(ReadError::Unavailable)?;
+    let holder_ids = Vec::from_iter(holders.iter().map(|holder| holder.peer_id()));
     let (mut tally, mut requests) = (
         create_tally(reads, &holders, id.address()),
         FuturesUnordered::new(),
@@ -286,11 +288,35 @@ async fn collect_answers(
             }
             Some((_, None)) => {}
             None if is_absent_at_holders(&tally) && tally.is_proven() => {
-                return Err(ReadError::NotFound);
+                return ask_authors(group, id, &holder_ids).await.map(Ok);
             }
             None => return Ok(Err(tally)),
         }
     }
+}
+
+/// Decides a read whose absence `holder_ids` have proven.
+async fn ask_authors(
+    group: &RequestGroup<'_>,
+    id: RecordId,
+    holder_ids: &[PeerId],
+) -> Result<Record, ReadError> {
+    let mut responses = FuturesUnordered::new();
+    for peer in list_possible_authors(group.reads, holder_ids) {
+        responses.push(async move { ask_holder(group, &peer, id).await });
+    }
+    let mut is_unreadable = false;
+    while let Some(response) = receive_next_response(group, &mut responses).await {
+        match response {
+            Some(Ok(record)) => return Ok(record),
+            Some(Err(absence)) => is_unreadable |= !absence.answer.covers_own_store(),
+            None => {}
+        }
+    }
+    Err(match is_unreadable || group.has_open_report() {
+        true => ReadError::Unavailable,
+        false => ReadError::NotFound,
+    })
 }
 
 /// `None` if the holder failed or sent anything other than the valid record.

@@ -7,13 +7,15 @@ use std::time::Duration;
 use lumen_core::{Address, AddressRange, IdPrefix, Record, Timestamp};
 use lumen_net::MAX_BATCH_BYTES;
 use lumen_query::Filter;
-use lumen_store::{Store, StoreError};
+use lumen_store::{Origin, Store, StoreError};
 use lumen_sync::{IndexEntry, RegionIndex};
 use tokio::time::Instant;
 
 use super::Reads;
-use super::id_summary::IdSummary;
-use super::message::{Mismatch, ScanOutcome, ScanPage, ScanRequest, ScanScope};
+use super::id_summary::{IdSummary, compute_digest};
+use super::message::{
+    MAX_SAVE_COUNT, Mismatch, SaveList, SaveRequest, ScanOutcome, ScanPage, ScanRequest, ScanScope,
+};
 
 /// The most index entries that one scan visits.
 const MAX_VISITED_ENTRY_COUNT: usize = 1 << 17;
@@ -49,7 +51,11 @@ pub(super) async fn scan_local_records(
 ) -> Option<ScanOutcome<Vec<Record>>> {
     let range = get_address_range(&request.scope);
     let timestamp_limit = reads.membership.get_timestamp_limit();
-    let scanning = run_scan(reads, request, timestamp_limit);
+    let selector = CandidateSelector {
+        store: reads.store.clone(),
+        kind: CandidateKind::All { timestamp_limit },
+    };
+    let scanning = run_scan(reads, request, selector);
     let (result, answer) = reads.slice.answer_look_up(range, scanning).await;
     match result {
         Ok(Ok((scan, candidates))) => {
@@ -69,6 +75,38 @@ pub(super) async fn scan_local_records(
     }
 }
 
+/// Reads records only to evaluate a filter.
+pub(super) async fn list_local_saves(reads: &Reads, request: SaveRequest) -> SaveList {
+    let scope = request.scope;
+    let selector = CandidateSelector {
+        store: reads.store.clone(),
+        kind: CandidateKind::OwnSaves,
+    };
+    let (last_id, mut ids) = if request.filter.is_none() {
+        let index = reads.store.get_index();
+        let list_ids = move || selector.list_candidates(&index, scope, MAX_SAVE_COUNT);
+        run_index_job(reads, list_ids).await
+    } else {
+        let scan_request = ScanRequest {
+            scope,
+            filter: request.filter,
+            max_record_count: MAX_SAVE_COUNT,
+            known_ids: IdSummary::List(Vec::new()),
+            target_bytes: None,
+        };
+        let Ok(Ok((scan, _))) = run_scan(reads, scan_request, selector).await else {
+            return SaveList::default();
+        };
+        let ids = scan.records.iter().map(|record| record.id().prefix());
+        (scan.last_id, ids.collect())
+    };
+    if request.known_digests.contains(&compute_digest(&ids)) {
+        ids.clear();
+    }
+    let last_id = Some(last_id);
+    SaveList { last_id, ids }
+}
+
 /// Runs a job that reads only the index, so it waits for no disk.
 async fn run_index_job<T: Send + 'static>(
     reads: &Reads,
@@ -82,10 +120,10 @@ async fn run_index_job<T: Send + 'static>(
 async fn run_scan(
     reads: &Reads,
     request: ScanRequest,
-    timestamp_limit: Timestamp,
+    selector: CandidateSelector,
 ) -> Result<Result<(StoreScan, Option<IdSummary>), Mismatch>, StoreError> {
-    let (started_at, store) = (Instant::now(), reads.store.clone());
-    let start_scan = move || StoreScan::start(store, request, timestamp_limit);
+    let started_at = Instant::now();
+    let start_scan = move || StoreScan::start(request, selector);
     let mut scan = match run_index_job(reads, start_scan).await {
         Ok(scan) => scan,
         Err(mismatch) => return Ok(Err(mismatch)),
@@ -119,15 +157,44 @@ fn iter_entries(index: &RegionIndex, scope: ScanScope) -> impl Iterator<Item = I
 /// Decides which index entries are candidates.
 struct CandidateSelector {
     store: Arc<Store>,
-    timestamp_limit: Timestamp,
+    kind: CandidateKind,
+}
+
+enum CandidateKind {
+    /// A pending write from the future is no candidate: it is not saved, and no reader accepts it.
+    All {
+        timestamp_limit: Timestamp,
+    },
+    OwnSaves,
 }
 
 impl CandidateSelector {
-    /// A pending write from the future is no candidate: it is not saved, and no reader accepts it.
     fn is_candidate(&self, scope: &ScanScope, entry: &IndexEntry) -> bool {
+        let is_pending = || self.store.is_write_pending(&entry.id);
         scope.contains_entry(entry)
-            && !({ entry.timestamp } > self.timestamp_limit
-                && self.store.is_write_pending(&entry.id))
+            && match self.kind {
+                CandidateKind::All { timestamp_limit } => {
+                    timestamp_limit >= { entry.timestamp } || !is_pending()
+                }
+                CandidateKind::OwnSaves => Store::get_origin(entry) == Origin::Own && !is_pending(),
+            }
+    }
+
+    /// The last covered ID, and the candidates among the first `max_entry_count` entries of `scope`.
+    fn list_candidates(
+        &self,
+        index: &RegionIndex,
+        scope: ScanScope,
+        max_entry_count: usize,
+    ) -> (IdPrefix, Vec<IdPrefix>) {
+        let mut ids = Vec::new();
+        for (visited_count, entry) in (1..).zip(iter_entries(index, scope)) {
+            ids.extend(self.is_candidate(&scope, &entry).then_some(entry.id));
+            if visited_count == max_entry_count {
+                return (entry.id, ids);
+            }
+        }
+        (scope.last_id, ids)
     }
 }
 
@@ -155,28 +222,17 @@ struct StoreScan {
 }
 
 impl StoreScan {
-    fn start(
-        store: Arc<Store>,
-        request: ScanRequest,
-        timestamp_limit: Timestamp,
-    ) -> Result<Self, Mismatch> {
+    fn start(request: ScanRequest, selector: CandidateSelector) -> Result<Self, Mismatch> {
         let scope = request.scope;
-        let index = store.get_index().clone_range(get_address_range(&scope));
-        let selector = CandidateSelector {
-            store,
-            timestamp_limit,
-        };
+        let index = selector
+            .store
+            .get_index()
+            .clone_range(get_address_range(&scope));
         let is_probe = request.is_probe();
         let (mut last_id, mut candidate_count) = (scope.last_id, 0);
         let list_candidates = || {
-            let mut ids = Vec::new();
-            for (visited_count, entry) in (1..).zip(iter_entries(&index, scope)) {
-                ids.extend(selector.is_candidate(&scope, &entry).then_some(entry.id));
-                if visited_count == MAX_VISITED_ENTRY_COUNT {
-                    last_id = entry.id;
-                    break;
-                }
-            }
+            let ids;
+            (last_id, ids) = selector.list_candidates(&index, scope, MAX_VISITED_ENTRY_COUNT);
             candidate_count = ids.len();
             ids
         };

@@ -10,7 +10,7 @@ use super::message::{
     Absence, GetResponse, LARGE_TARGET_BYTES, MAX_REQUEST_BYTES, REQUEST_TIMEOUT, Request,
     ScanOutcome, ScanResponse,
 };
-use super::scan::scan_local_records;
+use super::scan::{list_local_saves, scan_local_records};
 
 /// Serves one request of the read service. A response may take as long as the reader's link needs,
 /// because the response budget preempts a stalled one.
@@ -44,6 +44,10 @@ pub(crate) async fn handle_stream(reads: &Reads, mut stream: Stream) -> Result<(
         Request::ReportedSlice => {
             let slice = reads.slice.watch_reported_slice().borrow().clone();
             stream.sender.send_message(&slice).await
+        }
+        Request::ListSaves(request) => {
+            let saves = timeout(REQUEST_TIMEOUT, list_local_saves(reads, *request)).await?;
+            stream.sender.send_urgent_response(&saves).await
         }
         Request::Scan(request) => {
             let small_target = (request.target_bytes).filter(|bytes| *bytes < LARGE_TARGET_BYTES);

@@ -19,7 +19,7 @@ use crate::reads::get_sorted_ids;
 const RECORD_BYTES: u64 = 400;
 
 /// Records whose field `n` cycles from 0 to 99, with timestamps in 1970.
-fn create_records(simulation: &Simulation, record_count: usize) -> Vec<VerifiedRecord> {
+pub fn create_records(simulation: &Simulation, record_count: usize) -> Vec<VerifiedRecord> {
     let key = simulation.create_key();
     let create_record = |index| {
         let nonce: u128 = simulation.with_rng(|rng| rng.random());
@@ -30,7 +30,7 @@ fn create_records(simulation: &Simulation, record_count: usize) -> Vec<VerifiedR
 }
 
 /// Stores each record at those of `peers` whose slice covers it.
-fn store_records(peers: &[SimulatedPeer], records: &[VerifiedRecord]) {
+pub fn store_records(peers: &[SimulatedPeer], records: &[VerifiedRecord]) {
     for peer in peers.iter().map(SimulatedPeer::peer) {
         let (slice, mut replicas) = (peer.get_status().slice, records.to_vec());
         replicas.retain(|record| slice.contains(record.address()));
@@ -46,7 +46,7 @@ pub fn create_filter(range: &str) -> Option<Filter> {
     options.build_filter().unwrap()
 }
 
-fn create_query(known_records: &[VerifiedRecord]) -> ListQuery {
+pub fn create_query(known_records: &[VerifiedRecord]) -> ListQuery {
     ListQuery {
         known_ids: Vec::from_iter(known_records.iter().map(|record| record.id().prefix())),
         max_record_count: 10_000,
@@ -56,7 +56,7 @@ fn create_query(known_records: &[VerifiedRecord]) -> ListQuery {
 
 /// Asserts that `query` gives exactly `expected`. Returns the bytes that all disks have read, and the
 /// bytes that `reader` has sent and received.
-async fn measure_listing(
+pub async fn measure_listing(
     simulation: &Simulation,
     reader: &SimulatedPeer,
     query: ListQuery,
@@ -87,7 +87,8 @@ fn cost_of_each_query_follows_its_result() {
         store_records(&peers, &all_records);
         let archive_bytes = all_records.len() as u64 * RECORD_BYTES;
         let new_bytes = new_records.len() as u64 * RECORD_BYTES;
-        let max_overhead_bytes = 5000 * peers.len() as u64;
+        // Each step also asks the peers that are no holders for their saves.
+        let max_overhead_bytes = ((5000 + 200 * (peers.len() - 5)) * peers.len()) as u64;
         let measure = async |query, expected: &[VerifiedRecord]| {
             measure_listing(&simulation, &peers[15], query, expected).await
         };

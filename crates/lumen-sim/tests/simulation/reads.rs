@@ -1,5 +1,6 @@
 //! Reads, the listing and the coverage walk.
 
+mod authors;
 pub mod silent_holders;
 mod slow_links;
 
