@@ -193,8 +193,8 @@ async fn search_range(
             for departure in search.departures {
                 state.partition.record_departure(departure, state.now);
             }
-            if !state.is_discovered && search.suspicion.is_some() {
-                state.partition.received_suspicion = search.suspicion;
+            if !state.is_discovered && known_range.is_empty() {
+                state.partition.received_report = Some(search.losses);
             }
         });
         return Some((answer.range, answer.entries));

@@ -7,7 +7,7 @@ use lumen_core::{Address, AddressRange, PeerId, Timestamp};
 use lumen_net::PeerAddress;
 use serde::{Deserialize, Serialize};
 
-use super::partition::{Departure, Suspicion};
+use super::partition::{Departure, LossReport};
 use super::record::{Fingerprint, MachineHash, PeerRecord, SignedRecord};
 use super::routing::get_ring_distance;
 
@@ -144,9 +144,9 @@ pub(super) enum Reply {
         range: AddressRange,
         entries: Vec<Entry>,
         departures: Vec<Departure>,
-        /// The responder's suspicion, if it may be on the smaller side of a partition.
+        /// Empty unless the query excludes no range.
         #[serde(default)]
-        suspicion: Option<Suspicion>,
+        losses: LossReport,
     },
     Referral {
         responder: Entry,

@@ -64,6 +64,24 @@ pub(super) struct Departure {
     pub age_seconds: u16,
 }
 
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct ReportedLoss {
+    machine: MachineHash,
+    position: Address,
+    machine_count: u16,
+    age_seconds: u16,
+}
+
+/// What a peer knows about missing machines. A view carries it to a peer that has not seen them fail.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct LossReport {
+    /// With its remaining lifetime.
+    suspicion: Option<(Suspicion, Duration)>,
+    /// They can be the first losses of a partition.
+    recent_losses: Vec<ReportedLoss>,
+    dismissed_machines: MachinePositions,
+}
+
 #[derive(Default)]
 pub(super) struct PartitionDetector {
     /// The position of each departed machine, and when no restarting peer can still expect it.
@@ -73,8 +91,11 @@ pub(super) struct PartitionDetector {
     suspicion: Option<(Suspicion, Instant)>,
     /// The missing machines on which a peer other than the lost one has appeared.
     reachable_machines: BTreeSet<MachineHash>,
-    /// The [`Self::get_lasting_suspicion`] of the peer whose view the running discovery has received.
-    pub received_suspicion: Option<Suspicion>,
+    /// The machines that an operator has declared gone, for as long as the view would show their
+    /// return. An older dismissal could end the suspicion of a later partition.
+    dismissed_machines: MachinePositions,
+    /// From the peer whose view the running discovery has received.
+    pub received_report: Option<LossReport>,
 }
 
 impl PartitionDetector {
@@ -93,6 +114,7 @@ impl PartitionDetector {
             .retain(|_, loss| now - loss.lost_at <= EVENT_LIFETIME);
         for (machine, position) in machines {
             self.reachable_machines.remove(&machine);
+            self.dismissed_machines.remove(&machine);
             self.departures.remove(&machine);
             self.recent_losses.insert(
                 machine,
@@ -155,6 +177,9 @@ impl PartitionDetector {
         (self.recent_losses)
             .retain(|lost, loss| *lost != machine && !has_returned(*lost, loss.position));
         self.departures.remove(&machine);
+        (self.dismissed_machines).retain(|dismissed, position| {
+            *dismissed != machine && !has_returned(*dismissed, *position)
+        });
         self.suspicion.take_if(|(suspicion, _)| {
             (suspicion.missing_machines).retain(|lost, position| !has_returned(*lost, *position));
             if suspicion.missing_machines.contains_key(&machine) {
@@ -164,10 +189,11 @@ impl PartitionDetector {
         });
     }
 
-    /// Forgets the single losses and departures outside `known_range`. A suspicion keeps its
+    /// Forgets the single losses, departures and dismissals outside `known_range`. A suspicion keeps its
     /// machines: joins on this side of a partition shorten the range too.
     pub fn restrict_range(&mut self, known_range: AddressRange) {
         (self.departures).retain(|_, (position, _)| known_range.contains(*position));
+        (self.dismissed_machines).retain(|_, position| known_range.contains(*position));
         self.recent_losses
             .retain(|_, loss| known_range.contains(loss.position));
     }
@@ -208,12 +234,17 @@ impl PartitionDetector {
     }
 
     pub fn dismiss_suspicion(&mut self) {
-        self.suspicion = None;
+        let missing_machines = self.list_missing_outside(AddressRange::EMPTY);
+        self.dismiss_machines(&Vec::from_iter(missing_machines.into_keys()));
         self.recent_losses.clear();
     }
 
     /// Stops waiting for `machines`. The suspicion ends unless the others are a mass loss too.
     pub fn dismiss_machines(&mut self, machines: &[MachineHash]) {
+        let mut dismissed = self.list_missing_outside(AddressRange::EMPTY);
+        dismissed.extend((self.recent_losses.iter()).map(|(it, loss)| (*it, loss.position)));
+        dismissed.retain(|machine, _| machines.contains(machine));
+        self.add_dismissed_machines(dismissed);
         self.recent_losses
             .retain(|machine, _| !machines.contains(machine));
         self.suspicion.take_if(|(suspicion, _)| {
@@ -222,31 +253,85 @@ impl PartitionDetector {
         });
     }
 
-    /// The suspicion, if no timeout ends it.
-    pub fn get_lasting_suspicion(&self) -> Option<&Suspicion> {
-        let (suspicion, _) = self.suspicion.as_ref()?;
-        (suspicion.may_be_smaller_side(&self.reachable_machines)).then_some(suspicion)
+    fn add_dismissed_machines(&mut self, machines: MachinePositions) {
+        let free_count = MAX_MEMBERS.saturating_sub(self.dismissed_machines.len());
+        (self.dismissed_machines).extend(machines.into_iter().take(free_count));
     }
 
-    /// Counts the machines of `received_suspicion` as lost, apart from `online_machines` and those
-    /// outside `known_range`. The suspicion thus outlasts the peers that saw the loss.
-    pub fn adopt_suspicion(
+    /// Forgets what is valid only while the view is maintained.
+    pub fn start_epoch(&mut self) {
+        self.dismissed_machines.clear();
+        self.received_report = None;
+    }
+
+    /// During a discovery, it repeats the received report.
+    pub fn create_report(&self, now: Instant) -> LossReport {
+        if let Some(report) = &self.received_report {
+            return report.clone();
+        }
+        let mut suspicion = self.export_suspicion(now);
+        if let Some((suspicion, _)) = &mut suspicion {
+            // The receiver has not seen `reachable_machines`, and must not renew what expires here.
+            suspicion.has_merged = !suspicion.may_be_smaller_side(&self.reachable_machines);
+        }
+        let recent_losses = (self.recent_losses.iter())
+            .filter(|(_, loss)| now - loss.lost_at <= EVENT_LIFETIME)
+            .map(|(&machine, loss)| ReportedLoss {
+                machine,
+                position: loss.position,
+                machine_count: loss.machine_count as u16,
+                age_seconds: (now - loss.lost_at).as_secs() as u16,
+            });
+        LossReport {
+            suspicion,
+            recent_losses: recent_losses.collect(),
+            dismissed_machines: self.dismissed_machines.clone(),
+        }
+    }
+
+    /// Applies `received_report`, apart from `online_machines`. A suspicion thus outlasts the peers that
+    /// saw the loss, and ends when theirs does. With `has_seen_losses`, only the dismissals apply.
+    pub fn adopt_report(
         &mut self,
-        online_machines: &MachinePositions,
-        known_range: AddressRange,
+        online_machines: &BTreeSet<MachineHash>,
+        has_seen_losses: bool,
         now: Instant,
     ) {
-        if let Some(mut received) = self.received_suspicion.take()
-            && self.suspicion.is_none()
-        {
-            received.missing_machines.retain(|machine, position| {
-                known_range.contains(*position) && !online_machines.contains_key(machine)
-            });
-            self.record_losses(
-                received.missing_machines,
-                received.original_machine_count,
-                now,
-            );
+        let mut report = self.received_report.take().unwrap_or_default();
+        let is_offline = |machine: &MachineHash| !online_machines.contains(machine);
+        if !has_seen_losses {
+            report.recent_losses.retain(|it| is_offline(&it.machine));
+            for reported in report.recent_losses.into_iter().take(MAX_MEMBERS) {
+                let age = Duration::from_secs(reported.age_seconds.into());
+                self.recent_losses.entry(reported.machine).or_insert(Loss {
+                    lost_at: now.checked_sub(age).unwrap_or(now),
+                    position: reported.position,
+                    machine_count: reported.machine_count.into(),
+                });
+            }
+            if let Some((mut suspicion, lifetime)) = report.suspicion {
+                (suspicion.missing_machines).retain(|machine, _| is_offline(machine));
+                self.add_suspicion(suspicion, now + lifetime.min(ASSUMPTION_LIFETIME));
+            }
+        }
+        (report.dismissed_machines).retain(|machine, _| is_offline(machine));
+        self.add_dismissed_machines(report.dismissed_machines);
+        self.dismiss_machines(&Vec::from_iter(self.dismissed_machines.keys().copied()));
+    }
+
+    fn add_suspicion(&mut self, mut added: Suspicion, expires_at: Instant) {
+        added.original_machine_count = added.original_machine_count.min(2 * MAX_MEMBERS);
+        added.missing_machines = (added.missing_machines.into_iter().take(MAX_MEMBERS)).collect();
+        match &mut self.suspicion {
+            _ if added.is_resolved() => {}
+            None => self.suspicion = Some((added, expires_at)),
+            Some((own, own_expires_at)) => {
+                own.missing_machines.extend(added.missing_machines);
+                own.original_machine_count =
+                    own.original_machine_count.min(added.original_machine_count);
+                own.has_merged &= added.has_merged;
+                *own_expires_at = expires_at.max(*own_expires_at);
+            }
         }
     }
 

@@ -11,7 +11,7 @@ use rand::RngExt;
 use tokio::time::sleep;
 
 use super::message::{Entry, Query, Reply, Request, Response, Scope};
-use super::partition::{Departure, Suspicion};
+use super::partition::{Departure, LossReport};
 use super::record::{create_connected_address, is_address_bounded};
 use super::routing::{MAX_REFERRAL_CONTACTS, get_ring_distance, rank_candidate, select_nearest};
 use super::server::MAX_NEAREST_CONTACTS;
@@ -78,7 +78,7 @@ pub(super) struct Search<'a> {
     pub claimed_ranges: Vec<AddressRange>,
     /// Those that came with the answer to [`Scope::View`].
     pub departures: Vec<Departure>,
-    pub suspicion: Option<Suspicion>,
+    pub losses: LossReport,
 }
 
 impl<'a> Search<'a> {
@@ -109,7 +109,7 @@ impl<'a> Search<'a> {
             referrers: Vec::new(),
             claimed_ranges: Vec::new(),
             departures: Vec::new(),
-            suspicion: None,
+            losses: LossReport::default(),
         }
     }
 
@@ -278,14 +278,14 @@ impl<'a> Search<'a> {
                 range,
                 entries,
                 departures,
-                suspicion,
+                losses,
             } if !expects_holders => {
                 let is_valid = range.contains(self.query.target)
                     && entries.len() <= MAX_MEMBERS + 1
                     && entries
                         .iter()
                         .all(|entry| entry.signed.verify_record().is_ok());
-                (self.departures, self.suspicion) = (departures, suspicion);
+                (self.departures, self.losses) = (departures, losses);
                 return is_valid.then_some(Answer {
                     responder_id,
                     range,

@@ -170,9 +170,10 @@ fn answer_query(state: &mut State, query: Query) -> Reply {
                 departures: (state.partition.iter_departures(state.now))
                     .filter(|departure| !excluded_range.contains(departure.position))
                     .collect(),
-                suspicion: (state.partition.get_lasting_suspicion())
-                    .filter(|_| excluded_range.is_empty())
-                    .cloned(),
+                losses: match excluded_range.is_empty() {
+                    true => state.partition.create_report(state.now),
+                    false => Default::default(),
+                },
             };
             let shorter_ranges = [3, 4, 6].map(|divisor| {
                 restrict_to_radius(known_range, query.target, known_range.length() / divisor)

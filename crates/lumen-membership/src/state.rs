@@ -209,6 +209,7 @@ impl State {
         self.view = View::new(self.own.position);
         self.table = RoutingTable::new(self.own.position);
         self.links = Links::default();
+        self.partition.start_epoch();
         self.update_view_clocks();
         self.epoch += 1;
         self.jump_sum = Duration::ZERO;
@@ -276,13 +277,10 @@ impl State {
             && self
                 .partition
                 .record_losses(missing, expected_count, self.now);
-        if downtime <= MAX_COMPARABLE_FILE_AGE {
-            // This peer has seen the loss too, and its operator may have dismissed it.
-            self.partition.received_suspicion = None;
-        }
-        let mut online_machines = self.list_machines(self.view.iter_online());
-        online_machines.insert(self.own.machine, self.own.position);
-        (self.partition).adopt_suspicion(&online_machines, self.view.known_range(), self.now);
+        let online_machines = self.iter_online().map(|member| member.machine).collect();
+        // This peer has then counted the losses itself, and its operator may have dismissed them.
+        let has_seen_losses = downtime <= MAX_COMPARABLE_FILE_AGE;
+        (self.partition).adopt_report(&online_machines, has_seen_losses, self.now);
         let absent = self
             .contacts
             .neighbors

@@ -1,6 +1,7 @@
 //! Slices and chunk states through a partition and the merge of its rings.
 
 mod departures;
+mod loss_reports;
 
 use std::time::Duration;
 

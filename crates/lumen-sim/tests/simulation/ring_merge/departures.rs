@@ -5,7 +5,7 @@ use lumen_core::VerifiedRecord;
 use super::*;
 use crate::catch_up::append_records;
 
-async fn shut_down_peers(peers: &[SimulatedPeer]) {
+pub async fn shut_down_peers(peers: &[SimulatedPeer]) {
     for peer in peers {
         peer.shut_down().await;
         sleep(Duration::from_secs(2)).await;
@@ -13,7 +13,7 @@ async fn shut_down_peers(peers: &[SimulatedPeer]) {
     sleep(Duration::from_secs(35)).await;
 }
 
-async fn count_absent_records(reader: &SimulatedPeer, records: &[VerifiedRecord]) -> usize {
+pub async fn count_absent_records(reader: &SimulatedPeer, records: &[VerifiedRecord]) -> usize {
     let reader = reader.peer();
     let results = join_all(records.iter().map(|it| reader.read_record(it.id()))).await;
     (results
@@ -125,27 +125,5 @@ fn suspicion_of_the_smaller_side_outlasts_the_peers_that_saw_the_loss() {
         sleep(Duration::from_mins(10)).await;
         let records = simulation.create_records(20, 10);
         assert_eq!(count_absent_records(&peers[0], &records).await, 20);
-    });
-}
-
-#[test]
-#[should_panic(expected = "the dismissed suspicion vetoes misses")]
-fn known_issue_peer_that_missed_the_dismissal_restores_the_suspicion() {
-    run_simulation(1, async |simulation| {
-        let peers = create_network(&simulation, 10).await;
-        peers[5..].iter().for_each(SimulatedPeer::kill);
-        sleep(Duration::from_secs(60)).await;
-        shut_down_peers(&peers[4..5]).await;
-        peers[0].peer().accept_missing_holders().await.unwrap();
-        sleep(Duration::from_secs(200)).await;
-        let records = simulation.create_records(20, 10);
-        assert_eq!(count_absent_records(&peers[0], &records).await, 20);
-        peers[4].start().await;
-        sleep(Duration::from_secs(200)).await;
-        assert_eq!(
-            count_absent_records(&peers[0], &records).await,
-            20,
-            "the dismissed suspicion vetoes misses"
-        );
     });
 }

@@ -1,0 +1,98 @@
+//! What joining and returning peers learn about missing machines.
+
+use super::departures::{count_absent_records, shut_down_peers};
+use super::*;
+
+fn is_partition_suspected(peer: &SimulatedPeer) -> bool {
+    (peer.peer().watch_neighborhood().borrow()).is_partition_suspected
+}
+
+async fn join_through_peer(simulation: &Simulation, contact: &SimulatedPeer) -> SimulatedPeer {
+    let peer = simulation.create_peer(simulation.allocate_machine());
+    let ticket = contact.peer().create_ticket();
+    peer.configure(|config| config.network = lumen_peer::NetworkChoice::Join(vec![ticket]));
+    peer.start().await;
+    sleep(Duration::from_secs(30)).await;
+    peer
+}
+
+#[test]
+fn joined_peers_suspect_the_loss_of_a_third_until_an_hour_after_it() {
+    run_simulation(1, async |simulation| {
+        let peers = create_network(&simulation, 12).await;
+        let (network, (witnesses, writers)) = (simulation.network(), peers.split_at(8));
+        network.partition_machines(writers.iter().map(SimulatedPeer::machine), Direction::Both);
+        sleep(Duration::from_secs(60)).await;
+        let records = simulation.create_records(20, 10);
+        writers[0].save_records(&records).await;
+        sleep(Duration::from_mins(20)).await;
+        let mut reader = witnesses[0].clone();
+        for _ in 0..4 {
+            reader = join_through_peer(&simulation, &reader).await;
+        }
+        shut_down_peers(witnesses).await;
+        assert_eq!(count_absent_records(&reader, &records).await, 0);
+        assert!(is_partition_suspected(&reader));
+        sleep(Duration::from_mins(38)).await;
+        assert_eq!(count_absent_records(&reader, &records).await, 20);
+    });
+}
+
+#[test]
+fn peer_that_joins_between_two_losses_counts_both() {
+    run_simulation(1, async |simulation| {
+        let peers = create_network(&simulation, 12).await;
+        peers[10..].iter().for_each(SimulatedPeer::kill);
+        sleep(Duration::from_secs(40)).await;
+        let joined_peer = join_through_peer(&simulation, &peers[0]).await;
+        assert!(!is_partition_suspected(&joined_peer));
+        peers[8..10].iter().for_each(SimulatedPeer::kill);
+        sleep(Duration::from_secs(40)).await;
+        assert!(is_partition_suspected(&joined_peer));
+    });
+}
+
+#[test]
+fn peer_that_was_offline_learns_the_dismissal() {
+    for has_seen_loss in [true, false] {
+        run_simulation(1, async |simulation| {
+            let peers = create_network(&simulation, 10).await;
+            peers[5..].iter().for_each(SimulatedPeer::kill);
+            if has_seen_loss {
+                sleep(Duration::from_secs(60)).await;
+            }
+            shut_down_peers(&peers[4..5]).await;
+            assert!(is_partition_suspected(&peers[0]));
+            peers[0].peer().accept_missing_holders().await.unwrap();
+            // No process that has received the dismissal directly remains.
+            for peer in &peers[..5] {
+                peer.start().await;
+                sleep(Duration::from_secs(40)).await;
+            }
+            let joined_peer = join_through_peer(&simulation, &peers[4]).await;
+            let records = simulation.create_records(20, 10);
+            assert_eq!(count_absent_records(&joined_peer, &records).await, 20);
+        });
+    }
+}
+
+#[test]
+fn dismissal_does_not_apply_to_a_later_loss_of_the_same_machines() {
+    run_simulation(1, async |simulation| {
+        let peers = create_network(&simulation, 10).await;
+        peers[5..].iter().for_each(SimulatedPeer::kill);
+        sleep(Duration::from_secs(60)).await;
+        peers[0].peer().accept_missing_holders().await.unwrap();
+        for peer in &peers[5..] {
+            peer.start().await;
+        }
+        sleep(Duration::from_secs(120)).await;
+        peers[5..].iter().for_each(SimulatedPeer::kill);
+        sleep(Duration::from_secs(60)).await;
+        for peer in &peers[..5] {
+            peer.start().await;
+            sleep(Duration::from_secs(10)).await;
+            assert!(is_partition_suspected(peer));
+        }
+    });
+}
