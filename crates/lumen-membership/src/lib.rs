@@ -33,6 +33,7 @@ mod state;
 mod tests;
 mod tickets;
 mod timing;
+mod unreached_holders;
 mod view;
 
 use std::collections::BTreeSet;
@@ -85,6 +86,8 @@ pub struct Neighborhood {
     pub neighbors: Vec<Arc<PeerRecord>>,
     /// The `neighbors` that failed a probe and have not yet refuted that.
     pub suspected_ids: BTreeSet<PeerId>,
+    /// The peers that acknowledged writes shortly before their departure, and did not reach this one.
+    pub separated_departure_ids: BTreeSet<PeerId>,
     /// Over a quarter of the neighbor machines, and at least 4, were lost within 5 minutes, and
     /// they have not returned. It ends after an hour, unless half are missing and no merge followed.
     pub is_partition_suspected: bool,
@@ -137,6 +140,8 @@ pub struct Membership {
     clocks_probed_at: tokio::sync::Mutex<Option<Instant>>,
     /// Locked while clocks are sampled before a refusal.
     clocks_resampled_at: tokio::sync::Mutex<Option<Instant>>,
+    /// When this peer last acknowledged a write.
+    acknowledged_at: Mutex<Option<Instant>>,
     tasks: Mutex<Vec<Task<()>>>,
 }
 
@@ -224,6 +229,7 @@ impl Membership {
             contacts_file_lock: Arc::default(),
             clocks_probed_at: Default::default(),
             clocks_resampled_at: Default::default(),
+            acknowledged_at: Mutex::default(),
             tasks: Mutex::default(),
         });
         persistence::offer_forwarders(&membership).await;
@@ -473,12 +479,13 @@ impl Membership {
         self.update_state(State::restart_discovery);
     }
 
-    /// Stores the contacts and tells every neighbor that this peer goes offline, within a second.
+    /// Stores the contacts and tells every neighbor that this peer goes offline, within 5 s.
     /// Links that shut down at the same time would forward nothing.
     pub async fn announce_departure(&self) {
+        let unreached_positions = Box::pin(self.list_unreached_positions()).await;
         self.tasks.lock().clear();
         let (entry, link_ids, mut addresses) = self.update_state(|state| {
-            state.has_departed = true;
+            state.unreached_positions = Some(unreached_positions);
             state.update_own_record(|_| {});
             let members = state.view.iter_online();
             (

@@ -80,6 +80,9 @@ pub(super) struct SignedContent {
     pub record: Arc<PeerRecord>,
     /// The peer announces that it goes offline.
     pub has_departed: bool,
+    /// In a departure: the fellow holders that did not answer, and may lack the peer's latest writes.
+    #[serde(default)]
+    pub unreached_positions: Vec<Address>,
 }
 
 /// A peer record with the signature of the peer that it describes.
@@ -98,11 +101,17 @@ impl std::ops::Deref for SignedRecord {
 }
 
 impl SignedRecord {
-    pub fn sign_record(key: &SecretKey, record: PeerRecord, has_departed: bool) -> Self {
+    /// With `unreached_positions`, the record announces a departure.
+    pub fn sign_record(
+        key: &SecretKey,
+        record: PeerRecord,
+        unreached_positions: Option<Vec<Address>>,
+    ) -> Self {
         let record = Arc::new(record);
         let content = Encoded::new(SignedContent {
             record,
-            has_departed,
+            has_departed: unreached_positions.is_some(),
+            unreached_positions: unreached_positions.unwrap_or_default(),
         })
         .expect("a peer record is serializable");
         Self {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lumen_core::{AddressRange, PeerId, SecretKey, Timestamp};
+use lumen_core::{Address, AddressRange, PeerId, SecretKey, Timestamp};
 use lumen_net::{NetError, PeerAddress};
 use tokio::time::Instant;
 
@@ -40,8 +40,8 @@ pub(super) struct State {
     peer_key: SecretKey,
     pub replication: u8,
     pub own: Member,
-    /// Whether further own records announce a departure.
-    pub has_departed: bool,
+    /// `Some` if further own records announce a departure.
+    pub unreached_positions: Option<Vec<Address>>,
     pub view: View,
     pub links: Links,
     pub table: RoutingTable<PeerAddress>,
@@ -90,7 +90,7 @@ impl State {
             read_at: now,
         };
         let own = Member::new(
-            SignedRecord::sign_record(&peer_key, record, false),
+            SignedRecord::sign_record(&peer_key, record, None),
             now + JOINING_PERIOD,
             ClockReading {
                 time: wall_time,
@@ -107,7 +107,7 @@ impl State {
             links: Links::default(),
             table: RoutingTable::new(own.position),
             own,
-            has_departed: false,
+            unreached_positions: None,
             time: NetworkTime::new(
                 wall_time,
                 (contacts.updated_at, contacts.clock_errors.clone()),
@@ -351,7 +351,8 @@ impl State {
         let mut record = PeerRecord::clone(&self.own.signed.record);
         change(&mut record);
         record.version = record.version.saturating_add(1);
-        let signed = SignedRecord::sign_record(&self.peer_key, record, self.has_departed);
+        let signed =
+            SignedRecord::sign_record(&self.peer_key, record, self.unreached_positions.clone());
         self.own = Member::new(
             signed,
             self.own.established_at,
@@ -423,6 +424,7 @@ impl State {
         }
         // These changes follow a failure, which may have broken links too.
         let is_urgent = has_moved
+            || !entry.signed.unreached_positions.is_empty()
             || previous
                 .is_some_and(|old| entry.is_suspected || old.liveness == Liveness::Suspected);
         let forward_entry = |links: &mut Links, member: &Member| match source {
@@ -446,7 +448,20 @@ impl State {
         if member.is_online() {
             (self.partition).record_return(member.machine, member.position, &self.contacts);
             self.contacts.record_return(&member.signed.record.address);
-        } else if member.signed.has_departed
+        }
+        forward_entry(&mut self.links, &member);
+        if !member.is_online() {
+            self.record_departure(&member);
+        }
+        if matches!(source, Source::Peer(_)) && transition == Transition::CameOnline {
+            self.detect_merge(&member);
+        }
+        Ok(())
+    }
+
+    /// Applies if the offline `member` has announced its departure, and was the last on its machine.
+    fn record_departure(&mut self, member: &Member) {
+        if member.signed.has_departed
             && (self.view.iter_online()).all(|other| other.machine != member.machine)
         {
             let departure = Departure {
@@ -456,11 +471,6 @@ impl State {
             };
             self.partition.record_departure(departure, self.now);
         }
-        forward_entry(&mut self.links, &member);
-        if matches!(source, Source::Peer(_)) && transition == Transition::CameOnline {
-            self.detect_merge(&member);
-        }
-        Ok(())
     }
 
     fn detect_merge(&mut self, arrived: &Member) {
@@ -495,8 +505,10 @@ impl State {
             return;
         }
         self.has_changed = true;
+        (failed_members.iter()).for_each(|member| self.record_departure(member));
         let remaining = self.list_machines(self.view.iter_online());
-        let mut lost = self.list_machines(failed_members.iter());
+        let mut lost =
+            self.list_machines(failed_members.iter().filter(|it| !it.signed.has_departed));
         lost.retain(|machine, _| !remaining.contains_key(machine));
         let machine_count = remaining.len() + lost.len();
         let is_mass_loss = self.partition.record_losses(lost, machine_count, now);
@@ -555,6 +567,10 @@ impl State {
                 .collect(),
             suspected_ids: (self.view.iter_online())
                 .filter(|member| member.has_failed())
+                .map(Member::peer_id)
+                .collect(),
+            separated_departure_ids: (self.view.iter())
+                .filter(|it| it.signed.unreached_positions.contains(&self.own.position))
                 .map(Member::peer_id)
                 .collect(),
             is_partition_suspected: self.partition.is_partition_suspected(),

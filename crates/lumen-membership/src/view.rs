@@ -246,6 +246,9 @@ impl View {
         // at different times could revive a dead peer in each other indefinitely.
         if !member.is_relevant_to(self.known_range) {
             member.liveness = Liveness::OutOfRange;
+        } else if was_online && !member.signed.unreached_positions.is_empty() {
+            // Until the unreached holders have this record, a new holder must not catch up from them alone.
+            member.liveness = Liveness::Suspected;
         } else if member.signed.has_departed || (entry.is_suspected && !was_online) {
             member.liveness = Liveness::Offline;
         } else if entry.is_suspected {

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -19,13 +20,21 @@ use crate::slice::SliceManager;
 const PASS_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Pings each holder that has refuted a suspicion, and all holders if one of those does not answer.
+/// It also pings all after the departure of a peer that did not reach this one.
 pub(super) async fn run_detection_loop(slice: Arc<SliceManager>) {
     let (refuting_ids, refutation) = (Mutex::new(BTreeSet::new()), Notify::new());
+    let has_separated_departure = AtomicBool::new(false);
     let collect_refutations = async {
         let mut changes = slice.membership.watch_neighborhood();
-        let mut suspected_ids = BTreeSet::new();
+        let (mut suspected_ids, mut departure_ids) = (BTreeSet::new(), BTreeSet::new());
         while changes.changed().await.is_ok() {
-            let current_ids = changes.borrow_and_update().suspected_ids.clone();
+            let neighborhood = changes.borrow_and_update().clone();
+            if !(neighborhood.separated_departure_ids).is_subset(&departure_ids) {
+                has_separated_departure.store(true, Ordering::Relaxed);
+                refutation.notify_one();
+            }
+            departure_ids.clone_from(&neighborhood.separated_departure_ids);
+            let current_ids = neighborhood.suspected_ids.clone();
             for peer_id in suspected_ids.difference(&current_ids) {
                 refuting_ids.lock().insert(*peer_id);
                 refutation.notify_one();
@@ -39,9 +48,10 @@ pub(super) async fn run_detection_loop(slice: Arc<SliceManager>) {
             let peer_ids = std::mem::take(&mut *refuting_ids.lock());
             // Under saturation, suspicions are frequent and pings time out.
             if !slice.network.is_saturated()
-                && !list_silent_holders(&slice, |id| peer_ids.contains(&id))
-                    .await
-                    .is_empty()
+                && (has_separated_departure.swap(false, Ordering::Relaxed)
+                    || !list_silent_holders(&slice, |id| peer_ids.contains(&id))
+                        .await
+                        .is_empty())
             {
                 for peer_id in list_silent_holders(&slice, |_| true).await {
                     slice.handle_event(Event::HolderUnreachable(peer_id));

@@ -312,6 +312,10 @@ impl SliceManager {
             Arc::ptr_eq(known, &neighborhood) && *had_conflict == has_conflict
         };
         if !state.view.as_ref().is_some_and(is_unchanged) {
+            // The event applies only to a holder in the previous view.
+            for peer_id in &neighborhood.separated_departure_ids {
+                self.apply_event(&mut state, Event::HolderUnreachable(*peer_id));
+            }
             let mut view = create_view(&neighborhood, has_conflict);
             let unmerged_holders = state.completeness.list_unmerged_holders(&view);
             if !unmerged_holders.is_empty() {
@@ -497,6 +501,7 @@ fn view_of_the_maximum_size_covers_only_its_known_range() {
         is_merging: false,
         merged_rings: Vec::new(),
         suspected_ids: Default::default(),
+        separated_departure_ids: Default::default(),
         is_partition_suspected: false,
     };
     assert_eq!(

@@ -59,6 +59,61 @@ fn shutdowns_beyond_a_bridged_partition_are_churn_only_after_the_heal() {
 }
 
 #[test]
+fn shutdowns_at_the_start_of_a_bridged_partition_hide_no_save() {
+    for (writer_count, pause_seconds) in [(4, 0), (5, 0), (4, 3), (4, 12)] {
+        run_simulation(1, async |simulation| {
+            simulation.set_replication(5);
+            let peers = create_network(&simulation, 11).await;
+            sleep(Duration::from_mins(10)).await;
+            let record = &simulation.create_records(1, 100)[..];
+            let (mut writers, others): (Vec<_>, Vec<_>) = (peers.into_iter())
+                .partition(|it| it.peer().get_status().slice.contains(record[0].address()));
+            let reader = writers.pop().unwrap();
+            writers.truncate(writer_count - 1);
+            writers.push(others[0].clone());
+            let network = simulation.network();
+            network.set_bridge_machine(others[1].machine());
+            network.partition_machines(writers.iter().map(SimulatedPeer::machine), Direction::Both);
+            others[0].save_records(record).await;
+            let shut_down = async |(index, peer): (u64, &SimulatedPeer)| {
+                sleep(Duration::from_secs(index * pause_seconds)).await;
+                peer.shut_down().await;
+            };
+            join_all((0..).zip(&writers).map(shut_down)).await;
+            sleep(Duration::from_mins(11)).await;
+            let result = reader.peer().read_record(record[0].id()).await;
+            assert_eq!(
+                result,
+                Err(ReadError::Unavailable),
+                "writer_count is {writer_count}, and pause_seconds is {pause_seconds}"
+            );
+
+            network.heal_partitions();
+            join_all(writers.iter().map(SimulatedPeer::start)).await;
+            sleep(Duration::from_mins(3)).await;
+            assert!(reader.peer().read_record(record[0].id()).await.is_ok());
+            let records = simulation.create_records(20, 10);
+            assert_eq!(count_absent_records(&reader, &records).await, 20);
+        });
+    }
+}
+
+#[test]
+fn shutdowns_after_writes_and_a_crash_are_no_partition() {
+    run_simulation(1, async |simulation| {
+        let peers = create_network(&simulation, 11).await;
+        peers[0]
+            .save_records(&simulation.create_records(50, 10))
+            .await;
+        peers[5].kill();
+        join_all(peers[6..].iter().map(SimulatedPeer::shut_down)).await;
+        sleep(Duration::from_secs(60)).await;
+        let records = simulation.create_records(20, 10);
+        assert_eq!(count_absent_records(&peers[0], &records).await, 20);
+    });
+}
+
+#[test]
 fn shutdown_of_returned_holders_is_churn_only_after_their_transfer() {
     for (online_seconds, expected_absent_count) in [(8, 0), (600, 20)] {
         run_simulation(1, async |simulation| {
