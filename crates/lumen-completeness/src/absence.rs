@@ -92,6 +92,9 @@ pub struct Referral {
     pub announcer_ids: BTreeSet<PeerId>,
     /// The holder's conclusion about all other records.
     pub verdict: Verdict,
+    /// The offline announcers that a proof may omit like silent holders, after a recent round with them.
+    #[serde(default)]
+    pub omissible_ids: BTreeSet<PeerId>,
 }
 
 impl Answer {
@@ -157,13 +160,16 @@ impl Tally {
     /// Whether a proof may omit the silent holders. Recently lost ones count too, beside the silent
     /// ones whose old records no answering holder has fetched.
     pub fn has_enough_answers(&self) -> bool {
-        let unreconciled = self.iter_silent_holders().filter(|(peer_id, _)| {
-            let position = peer_id.position();
-            (self.iter_answers()).all(|(_, it)| !it.reconciled_positions.contains(&position))
-        });
+        let unreconciled = (self.iter_silent_holders()).filter(|(id, _)| !self.is_reconciled(*id));
         self.required_ids.is_empty()
             && intersects_every_quorum(self.iter_silent_holders().map(|(_, machine_id)| machine_id))
             && !self.has_quorum_with_lost_machines(unreconciled.map(|(_, id)| id))
+    }
+
+    /// Whether an answering holder has fetched the records of `peer_id` in the last 5 minutes.
+    fn is_reconciled(&self, peer_id: PeerId) -> bool {
+        let position = peer_id.position();
+        (self.iter_answers()).any(|(_, it)| it.reconciled_positions.contains(&position))
     }
 
     /// Whether the silent holders and the recently lost ones may be all replicas of a write.
@@ -184,11 +190,16 @@ impl Tally {
         self.holders.get(&peer_id)?.1.as_ref()
     }
 
-    /// The announcers that the answers name, without [`Self::answered_announcer_ids`].
+    /// The announcers that the answers name, without [`Self::answered_announcer_ids`] and those
+    /// that a proof may omit.
     pub fn list_unanswered_announcers(&self) -> BTreeSet<PeerId> {
         (self.iter_answers())
             .filter_map(|(_, answer)| answer.get_referral())
-            .flat_map(|referral| &referral.announcer_ids - &self.answered_announcer_ids)
+            .flat_map(|referral| {
+                let mut ids = &referral.announcer_ids - &self.answered_announcer_ids;
+                ids.retain(|id| !referral.omissible_ids.contains(id) || !self.is_reconciled(*id));
+                ids
+            })
             .collect()
     }
 
@@ -232,6 +243,19 @@ impl Tally {
             .filter(|answer| matches!(answer.verdict, Verdict::Confirmed { .. }))
             .peekable();
         confirmations.peek().is_some() && !confirmations.any(|it| it.continues_lineage(lineage))
+    }
+
+    /// The machine of each holder with a veto, apart from announcements that a referral lists.
+    pub fn iter_vetoes(&self) -> impl Iterator<Item = (&str, Veto)> {
+        self.iter_answers().filter_map(|(machine_id, answer)| {
+            match answer
+                .get_referral()
+                .map_or(answer.verdict, |it| it.verdict)
+            {
+                Verdict::Vetoed(veto) => Some((machine_id, veto)),
+                Verdict::Confirmed { .. } => None,
+            }
+        })
     }
 
     fn iter_answers(&self) -> impl Iterator<Item = (&str, &Answer)> {

@@ -29,6 +29,13 @@ pub struct Announcement {
     pub was_reconciled: bool,
 }
 
+/// The announcers that a [`Referral`] names.
+#[derive(Default)]
+pub(crate) struct AnnouncerIds {
+    all: BTreeSet<PeerId>,
+    omissible: BTreeSet<PeerId>,
+}
+
 /// The latest announcement of each process, with the time of its arrival.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Announcements {
@@ -96,6 +103,7 @@ impl Announcements {
 
     /// The senders that a reader of `range` must ask, and the offline ones that count as lost holders
     /// instead. Those must form no write quorum with `lost_ids`, so that each record has a replica left.
+    /// If they form one only with `lost_ids`, a recent round with them suffices too.
     pub fn partition_senders(
         &self,
         now: Duration,
@@ -103,43 +111,47 @@ impl Announcements {
         verdict: Verdict,
         is_offline: impl Fn(PeerId) -> bool,
         lost_ids: &BTreeSet<PeerId>,
-    ) -> (BTreeSet<PeerId>, BTreeSet<PeerId>) {
+    ) -> (AnnouncerIds, BTreeSet<PeerId>) {
         // An inherited announcement may have ended, so it only qualifies a confirmation.
         let is_confirmed = matches!(verdict, Verdict::Confirmed { .. });
         let announcements = (self.iter_current(now).map(|(id, it, _)| (id, it)))
             .chain(self.iter_inherited().filter(|_| is_confirmed));
-        let (mut required_ids, mut offline_ids) = (BTreeSet::new(), BTreeSet::new());
+        let (mut announcer_ids, mut offline_ids) = (AnnouncerIds::default(), BTreeSet::new());
         for (sender_id, announcement) in
             announcements.filter(|(_, announcement)| announcement.range.overlaps(range))
         {
             match announcement.was_reconciled && is_offline(sender_id) {
                 true => offline_ids.insert(sender_id),
-                false => required_ids.insert(sender_id),
+                false => announcer_ids.all.insert(sender_id),
             };
         }
         if offline_ids.union(lost_ids).count() >= WRITE_QUORUM {
-            required_ids.append(&mut offline_ids);
+            if offline_ids.len() < WRITE_QUORUM {
+                announcer_ids.omissible = &offline_ids - &announcer_ids.all;
+            }
+            announcer_ids.all.append(&mut offline_ids);
         }
-        (required_ids, offline_ids)
+        (announcer_ids, offline_ids)
     }
 
     /// The verdict and referral of a holder that would conclude `verdict` without `announcer_ids`.
     pub fn apply_to_verdict(
         &self,
         now: Duration,
-        announcer_ids: BTreeSet<PeerId>,
+        announcer_ids: AnnouncerIds,
         verdict: Verdict,
     ) -> (Verdict, Option<Referral>) {
         let veto = Verdict::Vetoed(Veto::PendingHandoff);
-        if now < self.overflow_expires_at || announcer_ids.len() > MAX_ANNOUNCER_COUNT {
+        if now < self.overflow_expires_at || announcer_ids.all.len() > MAX_ANNOUNCER_COUNT {
             (veto, None)
-        } else if announcer_ids.is_empty() {
+        } else if announcer_ids.all.is_empty() {
             (verdict, None)
         } else {
             (
                 veto,
                 Some(Referral {
-                    announcer_ids,
+                    announcer_ids: announcer_ids.all,
+                    omissible_ids: announcer_ids.omissible,
                     verdict,
                 }),
             )
