@@ -293,6 +293,7 @@ impl Peer {
         status.problems.extend(self.writes.find_problems());
         status.lost_write_count = self.writes.losses.get_reported_count(&status.store);
         (status.problems).extend(writes::describe_lost_writes(status.lost_write_count));
+        status.problems.extend(self.reads.find_problem());
         status
     }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use lumen_completeness::{Event, Tally};
+use lumen_completeness::Tally;
 use lumen_core::{Address, AddressRange, ChunkState, IdPrefix, PeerId, VerifiedRecord};
 use lumen_net::{NetError, Priority};
 use rand::seq::SliceRandom;
@@ -214,10 +214,9 @@ async fn scan_holders(group: &RequestGroup<'_>, mut query: StepQuery<'_>) -> (Sc
             "the listing step is not proven"
         );
         let length = u64::from(query.scope.last_id.address().saturating_sub(address)) + 1;
-        reads.slice.handle_event(Event::ProofFailed(
-            AddressRange::new(address, length),
-            tally,
-        ));
+        reads.report_failed_proof(AddressRange::new(address, length), tally);
+    } else {
+        reads.failed_proofs.record_success(get_range(scan.last_id));
     }
     (scan, proof)
 }

@@ -3,6 +3,7 @@
 mod announcers;
 mod authors;
 mod coverage;
+mod failed_proofs;
 mod hedging;
 mod id_summary;
 mod listing;
@@ -20,9 +21,9 @@ mod unresolved_mismatches;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_completeness::Tally;
+use lumen_completeness::{Event, Tally};
 use lumen_core::{
-    Address, AddressRange, ChunkState, IdPrefix, MAX_FUTURE_OFFSET, PublicKey, Timestamp,
+    Address, AddressRange, ChunkState, IdPrefix, MAX_FUTURE_OFFSET, Problem, PublicKey, Timestamp,
     VerifiedRecord,
 };
 use lumen_query::Filter;
@@ -31,6 +32,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 pub(crate) use self::coverage::measure_coverage;
+use self::failed_proofs::FailedProofs;
 use self::hedging::TrialLimiter;
 pub(crate) use self::listing::list_records;
 use self::listing_window::ListingWindow;
@@ -133,6 +135,7 @@ pub(crate) struct Reads {
     /// left a mismatch unresolved.
     leading_holders: RecentPeers,
     unresolved_mismatches: UnresolvedMismatches,
+    failed_proofs: FailedProofs,
     /// The last epoch in which a listing waited in vain for the neighborhood to become known.
     offline_epoch: Mutex<Option<u64>>,
     /// Scans run at most one disk job per two cores, and leave the other threads to writes and catch-up.
@@ -158,11 +161,24 @@ impl Reads {
             trial_limiter: TrialLimiter::default(),
             leading_holders: RecentPeers::default(),
             unresolved_mismatches: UnresolvedMismatches::default(),
+            failed_proofs: FailedProofs::default(),
             offline_epoch: Mutex::default(),
             disk_job_permits: Semaphore::new(job_count),
             index_job_permits: Semaphore::new(job_count),
             response_budget: ByteBudget::default(),
         }
+    }
+
+    pub fn find_problem(&self) -> Option<Problem> {
+        self.failed_proofs.find_problem()
+    }
+
+    /// A cause in the own view has its own problem, which ends with it.
+    fn report_failed_proof(&self, range: AddressRange, tally: Tally) {
+        if self.slice.is_view_intact_since(self.slice.get_version()) {
+            self.failed_proofs.record_failure(range.start(), &tally);
+        }
+        self.slice.handle_event(Event::ProofFailed(range, tally));
     }
 }
 

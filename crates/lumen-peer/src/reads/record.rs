@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::{FusedFuture, join_all, maybe_done};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use lumen_completeness::{Event, Tally};
+use lumen_completeness::Tally;
 use lumen_core::{AddressRange, PeerId, Record, RecordId, VerifiedRecord};
 use lumen_net::NetError;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -69,6 +69,12 @@ pub(crate) async fn read_record(reads: &Reads, id: RecordId) -> Result<Record, R
         result = group
             .run_until_stall(REQUEST_TIMEOUT - READ_TIMEOUT, reading)
             .await;
+    }
+    let range = AddressRange::new(id.address(), 1);
+    match result {
+        Ok(Err(ReadError::Unavailable)) => {}
+        Ok(_) => reads.failed_proofs.record_success(range),
+        Err(_) => reads.report_failed_proof(range, Tally::default()),
     }
     result.unwrap_or(Err(ReadError::Unavailable))
 }
@@ -167,7 +173,7 @@ async fn ask_all_holders(
         let Some(peers) = announcers.start_pass(reads, &tally).await else {
             tracing::debug!(?id, ?tally, "the absence is not proven");
             let range = AddressRange::new(id.address(), 1);
-            reads.slice.handle_event(Event::ProofFailed(range, tally));
+            reads.report_failed_proof(range, tally);
             return Err(ReadError::Unavailable);
         };
         if let Some(record) = ask_announcers(group, id, peers, &mut announcers).await {
@@ -227,7 +233,9 @@ async fn collect_answers(
         holders = find_ranked_holders(reads, id, Freshness::Fresh) => holders,
         holders = poll_requests => holders,
     };
-    let holders = holders.ok_or(ReadError::Unavailable)?;
+    let Some(holders) = holders else {
+        return Ok(Err(Tally::default()));
+    };
     let holder_ids = Vec::from_iter(holders.iter().map(|holder| holder.peer_id()));
     let (mut tally, mut requests) = (
         create_tally(reads, &holders, id.address()),
@@ -288,7 +296,10 @@ async fn collect_answers(
             }
             Some((_, None)) => {}
             None if is_absent_at_holders(&tally) && tally.is_proven() => {
-                return ask_authors(group, id, &holder_ids).await.map(Ok);
+                return match ask_authors(group, id, &holder_ids).await {
+                    Err(ReadError::Unavailable) => Ok(Err(tally)),
+                    result => result.map(Ok),
+                };
             }
             None => return Ok(Err(tally)),
         }

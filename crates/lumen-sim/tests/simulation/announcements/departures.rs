@@ -4,15 +4,20 @@ use super::*;
 
 #[test]
 fn offline_announcers_veto_misses_only_if_they_form_a_write_quorum() {
-    for (leaving_count, expected_error) in [
-        (1, ReadError::NotFound),
-        (2, ReadError::NotFound),
-        (3, ReadError::Unavailable),
+    for (leaving_count, shutdown_count, expected_error) in [
+        (1, 0, ReadError::NotFound),
+        (2, 0, ReadError::NotFound),
+        (3, 0, ReadError::Unavailable),
+        (1, 2, ReadError::NotFound),
     ] {
         run_simulation(1, async |simulation| {
             let peers = simulation.add_peers(8).await;
             append_records(&peers, &simulation.create_records(1000, 10));
             sleep(Duration::from_secs(120)).await;
+            for peer in &peers[4..4 + shutdown_count] {
+                peer.shut_down().await;
+                sleep(Duration::from_secs(30)).await;
+            }
             let interrupt_handoff = async |peer: &SimulatedPeer| {
                 let handle = peer.peer();
                 let shut_down = async {
@@ -41,8 +46,7 @@ fn offline_announcers_veto_misses_only_if_they_form_a_write_quorum() {
 }
 
 #[test]
-#[should_panic(expected = "the reader lists no problem")]
-fn known_issue_veto_for_an_offline_announcer_is_not_in_the_status() {
+fn veto_for_an_offline_announcer_is_in_the_status_of_the_reader() {
     run_simulation(3, async |simulation| {
         simulation.set_replication(5);
         let mut peers = simulation.add_peers(16).await;
@@ -58,14 +62,21 @@ fn known_issue_veto_for_an_offline_announcer_is_not_in_the_status() {
         source.kill();
         sleep(Duration::from_secs(30)).await;
         records.retain(|record| !peers.iter().any(|peer| peer.has_record(record.id())));
-        let reader = peers[0].peer();
-        assert_eq!(
-            reader.read_record(records[0].id()).await,
-            Err(ReadError::Unavailable)
-        );
-        assert!(
-            !reader.get_status().problems.is_empty(),
-            "the reader lists no problem"
-        );
+        let (reader, id) = (peers[0].peer(), records[0].id());
+        let assert_problem = || {
+            let problem = reader.get_status().problems.pop().unwrap();
+            assert_eq!(problem.code, "reads_unavailable");
+            assert!(problem.message.contains("hands off"), "{problem:?}");
+        };
+        assert_eq!(reader.read_record(id).await, Err(ReadError::Unavailable));
+        assert_problem();
+        sleep(Duration::from_secs(100)).await;
+        assert_eq!(reader.get_status().problems, []);
+
+        lumen_sim::list_all_pages(&peers[0], lumen_sim::UNFILTERED_QUERY).await;
+        assert_problem();
+        sleep(Duration::from_secs(55)).await;
+        lumen_sim::list_all_pages(&peers[0], lumen_sim::UNFILTERED_QUERY).await;
+        assert_eq!(reader.get_status().problems, []);
     });
 }
