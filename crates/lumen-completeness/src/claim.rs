@@ -391,6 +391,13 @@ impl Claim {
         })
     }
 
+    /// Whether this store was last complete before the founder had a neighbor.
+    pub(crate) fn is_from_founding_gap(&self) -> bool {
+        self.stored_through > DAMAGED
+            && (self.gaps.first())
+                .is_some_and(|it| it.is_founding() && self.stored_through <= it.end)
+    }
+
     pub(crate) fn add_holder(&mut self, holder: &Holder) {
         HolderSet::add_holder(&mut self.last_holders, holder);
     }

@@ -150,6 +150,7 @@ pub(crate) struct Judgment<'a> {
 pub(crate) struct Situation<'a> {
     pub address: Address,
     pub own_id: PeerId,
+    pub own_machine_id: &'a str,
     pub own_claim: &'a Claim,
     pub neighbors: &'a [Neighbor],
     pub reports: Vec<(PeerId, &'a Report)>,
@@ -244,19 +245,13 @@ impl<'a> Situation<'a> {
         if !has_quorum && may_omit && lagging_claims.is_empty() {
             let lost_holders = self.list_lost_holders();
             let repaired_peers = self.list_peers_repaired_since_check();
-            // A founder's first image names nobody who could report that it has lost replicas.
-            let founders = (open_claims.iter().filter(|it| it.is_founding()))
-                .flat_map(|claim| self.iter_last_holders(claim));
+            let undated_losses = (self.list_outdated_machines(&open_claims).into_iter())
+                .chain(repaired_peers.iter().map(|peer| &*peer.machine_id));
             let losses = Vec::from_iter(
                 (lost_holders
                     .iter()
                     .map(|(it, time)| (&*it.machine_id, *time)))
-                .chain(founders.map(|it| (&*it.machine_id, Timestamp::MAX)))
-                .chain(
-                    repaired_peers
-                        .iter()
-                        .map(|it| (&*it.machine_id, Timestamp::MAX)),
-                ),
+                .chain(undated_losses.map(|machine_id| (machine_id, Timestamp::MAX))),
             );
             has_quorum = self.has_quorum_after_losses(&unreconciled, &losses);
             for (peer_id, is_due) in peers.iter_mut().filter(|_| !has_quorum) {
@@ -427,6 +422,29 @@ impl<'a> Situation<'a> {
             })
             .chain(own_holders.map(|holder| (holder, Timestamp::MAX)))
             .collect()
+    }
+
+    /// In an outage, no source reports losses. These machines have returned with a founder's first
+    /// image, or without the store that one of `open_claims` names.
+    fn list_outdated_machines(&self, open_claims: &[&Claim]) -> Vec<&'a str> {
+        let is_outdated = |peer_id| {
+            let lacks_records = |claim: &&Claim| {
+                self.iter_last_holders(claim)
+                    .any(|it| it.peer_id == peer_id)
+                    && !self.has_records(peer_id, claim)
+            };
+            (self.find_claim(peer_id)).is_some_and(|it| {
+                it.is_from_founding_gap() || open_claims.iter().any(lacks_records)
+            })
+        };
+        let has_source = self.has_source();
+        (self
+            .neighbors
+            .iter()
+            .map(|it| (it.peer_id, &*it.machine_id)))
+        .chain([(self.own_id, self.own_machine_id)])
+        .filter_map(|(id, machine_id)| (!has_source && is_outdated(id)).then_some(machine_id))
+        .collect()
     }
 
     /// The holders that may have lacked their replicas in their check, and have become complete since.

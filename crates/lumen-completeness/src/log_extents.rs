@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use lumen_core::{PeerId, Timestamp};
+use lumen_core::{MIN_RECORD_BYTES, PeerId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 /// The processes of one peer that are kept.
@@ -24,6 +24,19 @@ pub struct LogExtent {
     pub end: LogPosition,
     /// The time of the process's claim clock.
     pub time: Timestamp,
+}
+
+impl LogExtent {
+    /// Whether a record fits between `position` and `end`. A power loss can drop a shorter tail,
+    /// and a new file that has nothing else.
+    fn has_record_after(&self, (file_number, offset): LogPosition) -> bool {
+        match self.end.0.checked_sub(file_number) {
+            None => false,
+            Some(0) => self.end.1.saturating_sub(offset) >= MIN_RECORD_BYTES as u64,
+            Some(1) => self.end.1 >= MIN_RECORD_BYTES as u64,
+            Some(_) => true,
+        }
+    }
 }
 
 /// The latest known extent of each process, by peer, in the order of their arrival.
@@ -50,7 +63,7 @@ impl LogExtents {
         let supersedes =
             |later: &LogExtent, earlier: &LogExtent| match later.process_id == earlier.process_id {
                 true => (later.end, later.time) >= (earlier.end, earlier.time),
-                false => later.start >= earlier.end && later.time >= earlier.time,
+                false => !earlier.has_record_after(later.start) && later.time >= earlier.time,
             };
         if !extents.iter().any(|it| supersedes(it, &extent)) {
             extents.retain(|it| !supersedes(&extent, it));
@@ -63,7 +76,7 @@ impl LogExtents {
     pub fn find_loss_time(&self, peer_id: PeerId) -> Option<Timestamp> {
         let current = self.current.get(&peer_id)?;
         (self.known.get(&peer_id)?.iter())
-            .filter(|it| it.process_id != current.process_id && it.end > current.start)
+            .filter(|it| it.process_id != current.process_id && it.has_record_after(current.start))
             .map(|it| it.time)
             .max()
     }

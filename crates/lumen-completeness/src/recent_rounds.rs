@@ -8,6 +8,9 @@ use lumen_core::{Address, AddressRange, PeerId, RingMap};
 
 use crate::machine::REFRESH_INTERVAL;
 
+/// Exceeds the age of the arrivals that a gossip round leaves out.
+const ARRIVAL_MARGIN: Duration = Duration::from_secs(5);
+
 /// The start of the latest successful round with each peer at each address.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct RecentRounds(BTreeMap<PeerId, RingMap<Duration>>);
@@ -23,15 +26,17 @@ impl RecentRounds {
         self.0.values_mut().for_each(|times| times.remove(range));
     }
 
-    /// The peers with rounds in all of `range`, each with the start of the oldest of those rounds.
-    pub fn iter_start_times(
+    /// The peers with rounds in all of `range`, each with the age from which this store has its records.
+    pub fn iter_ages(
         &self,
+        now: Duration,
         range: AddressRange,
     ) -> impl Iterator<Item = (PeerId, Duration)> {
         (self.0.iter())
             .filter(move |(_, times)| times.iter_gaps(range).next().is_none())
-            .filter_map(move |(id, times)| {
-                Some((*id, times.iter_range(range).map(|it| *it.1).min()?))
+            .filter_map(move |(peer_id, times)| {
+                let started_at = times.iter_range(range).map(|(_, time)| *time).min()?;
+                Some((*peer_id, now.saturating_sub(started_at) + ARRIVAL_MARGIN))
             })
     }
 

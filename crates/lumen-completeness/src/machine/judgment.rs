@@ -85,6 +85,7 @@ impl Completeness {
             let situation = Situation {
                 address,
                 own_id: self.own_id,
+                own_machine_id: &self.machine_id,
                 own_claim,
                 neighbors: &self.view.neighbors,
                 reports,

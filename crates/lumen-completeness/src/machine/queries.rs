@@ -88,13 +88,8 @@ impl Completeness {
                     .take(MAX_LOST_HOLDER_COUNT);
                 claim.lost_holders = losses.map(|(it, time)| (it.clone(), time)).collect();
                 if let Some(&(_, last_loss_time)) = claim.lost_holders.first() {
-                    claim.reconciled_holders = (self.recent_rounds.iter_start_times(part))
-                        .map(|(id, start)| {
-                            (
-                                id,
-                                self.get_time(now).saturating_sub(now.saturating_sub(start)),
-                            )
-                        })
+                    claim.reconciled_holders = (self.recent_rounds.iter_ages(now, part))
+                        .map(|(id, age)| (id, self.get_time(now).saturating_sub(age)))
                         .filter(|(_, time)| *time > last_loss_time)
                         .take(MAX_RECONCILED_HOLDER_COUNT)
                         .collect();

@@ -128,7 +128,7 @@ fn image_whose_claim_was_overdue_at_its_loss_counts_as_omitted() {
 
 #[test]
 fn image_from_the_last_minutes_counts_as_omitted_if_its_log_was_longer() {
-    for (known_log_end, expected) in [(100, ChunkState::Complete), (101, ChunkState::Partial)] {
+    for (known_log_end, expected) in [(100, ChunkState::Complete), (300, ChunkState::Partial)] {
         assert_eq!(
             restore_recent_image(Duration::from_mins(4), known_log_end),
             Some(expected)
@@ -216,5 +216,22 @@ fn catch_up_after_losses_omits_a_holder_only_if_its_source_has_had_a_round_with_
             peer.get_state(0) == Some(ChunkState::Complete),
             is_round_after_losses
         );
+    }
+}
+
+#[test]
+fn last_holder_that_returns_from_an_old_image_counts_as_omitted() {
+    for (own_time, expected) in [
+        (2 * HOUR, ChunkState::Complete),
+        (HOUR, ChunkState::Partial),
+    ] {
+        let image = RingMap::from_iter([(FULL, create_claim(get_time(own_time), &[0, 6]))]);
+        let mut peer = Peer::start(
+            image,
+            3 * HOUR,
+            create_view(&[4, 5, 6], ChunkState::Partial),
+        );
+        let claim = create_claim(get_time(2 * HOUR), &[0, 6]);
+        assert_eq!(omit_two_holders(&mut peer, claim), Some(expected));
     }
 }

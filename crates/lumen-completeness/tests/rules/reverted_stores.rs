@@ -18,9 +18,9 @@ fn check_holder(peer: &mut Peer, claim: &Claim, extent: LogExtent) {
 #[test]
 fn stored_extent_exposes_an_image_unless_that_has_been_complete_since() {
     for (log_start, time, expected) in [
-        (200, HOUR, ChunkState::Complete),
-        (199, HOUR, ChunkState::Partial),
-        (199, HOUR / 2, ChunkState::Complete),
+        (183, HOUR, ChunkState::Complete),
+        (50, HOUR, ChunkState::Partial),
+        (50, HOUR / 2, ChunkState::Complete),
     ] {
         let (mut earlier, _) = start_after_outage();
         let extent = LogExtent {
@@ -43,12 +43,12 @@ fn stored_extent_exposes_an_image_unless_that_has_been_complete_since() {
 fn extent_that_arrives_after_a_check_requires_another_check() {
     for (process_id, expected) in [(2, ChunkState::Partial), (1, ChunkState::Complete)] {
         let (mut peer, claim) = start_after_outage();
-        check_holder(&mut peer, &claim, create_extent(2, 100..100));
-        let extent = create_extent(1, 100..200);
+        check_holder(&mut peer, &claim, create_extent(2, 50..50));
+        let extent = create_extent(1, 50..200);
         peer.send_event(Event::LogExtentsInherited(vec![(get_id(1), extent)]));
         peer.finish_round(2, claim.clone(), None);
         assert!(peer.machine.duties().checks.contains_key(&get_id(1)));
-        check_holder(&mut peer, &claim, create_extent(process_id, 100..200));
+        check_holder(&mut peer, &claim, create_extent(process_id, 50..200));
         assert_eq!(peer.get_state(0), Some(expected));
     }
 }
@@ -56,7 +56,7 @@ fn extent_that_arrives_after_a_check_requires_another_check() {
 #[test]
 fn reverted_store_is_no_evidence_after_its_next_restart() {
     let (mut peer, claim) = start_after_outage();
-    peer.send_event(Event::LogExtentRead(get_id(0), create_extent(2, 100..100)));
+    peer.send_event(Event::LogExtentRead(get_id(0), create_extent(2, 50..50)));
     let extent = create_extent(1, 0..200);
     peer.send_event(Event::LogExtentsInherited(vec![(get_id(0), extent)]));
     let view = create_view(&[1, 2], ChunkState::Syncing);

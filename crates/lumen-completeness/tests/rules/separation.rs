@@ -147,7 +147,7 @@ fn merge_that_membership_has_dropped_vetoes_until_its_rounds_finish() {
 
 #[test]
 fn returned_holders_end_the_wait_only_with_the_logs_that_they_had() {
-    for (log_start, expected) in [(100, false), (200, true)] {
+    for (log_start, expected) in [(50, false), (200, true)] {
         let mut image = Peer::found_network();
         apply_view(&mut image, create_view(&ALL, ChunkState::Complete));
         let mut peer = lose_returned_holders(false, |peer| {
