@@ -37,4 +37,8 @@ clocks; `5,3,1,1:FastClock+SlowClock` passes with 2.5 million states. The six re
 **Not repaired.** Where 0.2.0 has already rewritten a founding gap, the range needs `lumen recover` once. A founding gap that it has dropped stays lost.
 Its claim from a fast clock cannot be recognized once that time has passed. In run A, a member records holders 1 to 3 at hour 2 and stops; peer 0 takes over through churn, and records itself
 alone at hour 3. In run B, peer 0 wrote that claim at hour 1 with a clock 2 hours fast, and is restored to it. The release stored no other clock, so the two `slice.state` files are equal
-in both runs. A must complete, so B does. See also [an image with its clock](bug-image-restored-with-its-clock.md).
+in both runs. A must complete, so B does.
+
+In B, the member can also have an old record that peer 0 lacks. So can it in A: an author with an old timestamp wrote it to the member just before both stopped, and it was never saved. A replica's frame has
+no arrival time and no mark that it was saved, so the logs are equal too. Release 0.2.0 reported no [log extents](bug-old-images-end-separation.md).
+See also [an image with its clock](bug-image-restored-with-its-clock.md).

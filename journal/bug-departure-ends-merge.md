@@ -15,7 +15,7 @@ A suspicion can also end when only 1 or 2 machines return. If one of those goes 
 which suspects the partition again if they are a mass loss. Gossip tries the returned holders first, so that this period is short. Counting the machines that never returned
 toward the lagging rule was rejected: the returned holder could not become complete, and an ordinary mass failure would need `lumen recover`.
 
-**Not covered.** Separated holders are not stored. If every remaining holder restarts between the return and the departure, the departure counts as churn. `known_issue_restart_during_a_brief_return_drops_the_separated_holders` shows it. No fix was tried, for lack of time.
+**Not covered** at first: [a restart between the return and the departure](bug-restart-drops-separated-holders.md).
 
 **Tests.** The rules in `separation.rs`, and `shutdown_of_returned_holders_is_churn_only_after_their_transfer`.
 

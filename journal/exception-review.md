@@ -46,7 +46,7 @@ Another model compared the changed rule with the manual, and agrees.
 | Allowance | Outcome |
 |---|---|
 | A returned `partial` holder is no evidence | Removed: `Miss::has_missing_partial_quorum`, in both. |
-| Evidence ends when its witness departs | Removed in both. The model then found [a remaining case](bug-witness-departs-before-check.md), which it still allows. |
+| Evidence ends when its witness departs | Removed in both. The model then found [a remaining case](bug-witness-departs-before-check.md). |
 | Two silent copies are unreachable after a loss | Removed from the model. The checker never allowed it. |
 | A loss is evident only from half of the machines, and only to a reader that saw it | Kept. The history has neither the reader's view nor which departures were announced. |
 | 2 minutes after a heal or a return, also for the reader's neighbors; 3 s for a restarted copy | Kept: no fix has shortened these times. |
@@ -58,5 +58,11 @@ shown to reach them; hand-made histories test them.
 
 The model detects each of the three fixes when it is disabled, and passes with it, at `6,2,0,1:OngoingOutage`, `5,3,1,1:FounderImage` and `6,2,1,1:Slowness`. Only the first is a default bound.
 
-**Open.** `5,2,2,1:Slowness+FounderImage`, which `check_rules.sh` uses, violates the unchanged property of `complete`. The founder acknowledges a record and returns from its first image,
-while the other two replicas are slow. It resembles [a known case](bug-catch-up-omits-last-replicas.md), and was not traced.
+## Later fixes
+
+| Finding | Outcome |
+|---|---|
+| `5,2,2,1:Slowness+FounderImage` violated the property of `complete` | [Fixed](bug-catch-up-trusts-outdated-checks.md) |
+| A witness departs before its check; no neighbor outside the range is asked | [Fixed](bug-witness-departs-before-check.md) |
+| An image from the last 7 or 15 minutes | [Fixed](bug-old-images-end-separation.md) if a round has shown a longer log |
+| A catch-up after 2 losses ignores its source's rounds | [Fixed](bug-catch-up-omits-last-replicas.md) |

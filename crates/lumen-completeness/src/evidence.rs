@@ -239,8 +239,11 @@ impl<'a> Situation<'a> {
         peers.extend(missing_ids.map(|peer_id| (peer_id, true)));
         let mut has_quorum = unreconciled.is_empty();
         // Only a complete holder reports the replicas that were lost, which can include the own one.
+        let has_checked_source = self.own_claim.is_current()
+            || (self.reports.iter())
+                .any(|(_, it)| it.checked_at.is_some() && it.claim.is_current());
         let omits_all_sources =
-            !self.has_source() && unreconciled.iter().any(|it| is_complete(it, self.address));
+            !has_checked_source && unreconciled.iter().any(|it| is_complete(it, self.address));
         let may_omit = has_quorum_without(&unreconciled) && !omits_all_sources;
         if !has_quorum && may_omit && lagging_claims.is_empty() {
             let lost_holders = self.list_lost_holders();

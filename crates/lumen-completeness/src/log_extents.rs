@@ -81,6 +81,12 @@ impl LogExtents {
             .max()
     }
 
+    /// Whether a known extent of `peer_id` exposes its current process, or has not been compared with it.
+    pub fn may_expose_peer(&self, peer_id: PeerId) -> bool {
+        self.known.contains_key(&peer_id)
+            && (!self.current.contains_key(&peer_id) || self.find_loss_time(peer_id).is_some())
+    }
+
     pub fn list_extents(
         &self,
         peer_ids: impl IntoIterator<Item = PeerId>,

@@ -11,6 +11,8 @@ use crate::{LogExtent, LogPosition};
 
 /// Bounds the extents of other peers in a check.
 const MAX_FORWARDED_EXTENT_COUNT: usize = 64;
+/// Bounds those of last holders among them, because every pair of holders has a check after an outage.
+const MAX_LAST_HOLDER_EXTENT_COUNT: usize = 8;
 
 impl Completeness {
     /// What a round reports of the own log, which now ends at `end`.
@@ -39,11 +41,37 @@ impl Completeness {
             .iter_holders(range)
             .map(|it| it.peer_id);
         let mut peer_ids = BTreeSet::from_iter(lost_ids.chain(separated_ids));
+        peer_ids.extend(self.list_unverified_last_holders(initiator_id, range));
         peer_ids.remove(&initiator_id);
         let mut extents =
             (self.log_extents).list_extents([initiator_id].into_iter().chain(peer_ids));
         extents.truncate(MAX_FORWARDED_EXTENT_COUNT);
         extents
+    }
+
+    /// The last holders of the incomplete parts of `range` whose logs are known, and have not been seen
+    /// intact since. Those that have been exposed come first.
+    fn list_unverified_last_holders(
+        &self,
+        initiator_id: PeerId,
+        range: AddressRange,
+    ) -> Vec<PeerId> {
+        let parts = (self.statuses).list_ranges(range, |it| it.state < ChunkState::Complete);
+        let holders = (parts.into_iter().flat_map(|it| self.claims.iter_range(it))).flat_map(
+            |(part, claim)| {
+                claim
+                    .last_holders
+                    .holders
+                    .iter()
+                    .filter(move |it| it.range.overlaps(part))
+            },
+        );
+        let peer_ids = (holders.map(|holder| holder.peer_id))
+            .filter(|id| *id != initiator_id && self.log_extents.may_expose_peer(*id));
+        let mut peer_ids = Vec::from_iter(BTreeSet::from_iter(peer_ids));
+        peer_ids.sort_by_key(|id| self.log_extents.find_loss_time(*id).is_none());
+        peer_ids.truncate(MAX_LAST_HOLDER_EXTENT_COUNT);
+        peer_ids
     }
 
     /// The extents that must survive a restart with [`Self::claims`].

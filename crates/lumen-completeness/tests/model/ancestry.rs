@@ -174,6 +174,22 @@ impl World {
         }
     }
 
+    /// A complete store descends from the last holders of a reported outage once it has fetched from all of them.
+    pub fn resolve_reported_completion(&mut self, index: usize) {
+        let peer = &self.peers[index];
+        if let Some(last) = peer.disk.ancestry.reported_completion
+            && peer.was_complete
+            && last.holders.subtract(peer.contacted.with(index)).count() == 0
+            && let Some(source) =
+                (last.holders.iter().map(|it| self.peers[it].disk.ancestry)).find(|it| {
+                    it.get_stored_period() >= Some(last.period)
+                        && it.complete_periods & 1 << last.period != 0
+                })
+        {
+            self.peers[index].disk.ancestry.complete_periods |= source.complete_periods;
+        }
+    }
+
     /// Notes that `index` has become complete.
     pub fn record_completion(&mut self, index: usize) {
         // A peer that has a complete source asks only holders.

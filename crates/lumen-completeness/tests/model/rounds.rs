@@ -79,6 +79,7 @@ impl World {
         peer.contacted = peer.contacted.with(snapshot.responder);
         peer.silent = peer.silent.filter(|it| it != snapshot.responder);
         peer.is_lagging &= snapshot.started_at < self.now;
+        self.resolve_reported_completion(index);
         self.send_event(
             index,
             Event::RoundFinished(Round {

@@ -295,7 +295,15 @@ fn forged_time_does_not_stop_the_claim_clock() {
 #[test]
 #[should_panic(expected = "the image is not exposed")]
 fn known_issue_image_whose_clock_is_restored_with_it_outlives_its_evidence() {
-    let image = RingMap::from_iter([(FULL, create_claim(get_time(START), &[0]))]);
+    let founding_gap = Gap {
+        start: Timestamp::MIN,
+        end: get_time(START - DAY),
+    };
+    let claim = Claim {
+        gaps: [founding_gap].into(),
+        ..create_upgraded_claim(START, START, &[0])
+    };
+    let image = RingMap::from_iter([(FULL, claim)]);
     let mut restored = resume_founder(&image, START);
     restored.now += 2 * HOUR;
     restored.send_event(Event::Tick);

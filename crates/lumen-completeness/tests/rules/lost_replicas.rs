@@ -136,6 +136,17 @@ fn image_from_the_last_minutes_counts_as_omitted_if_its_log_was_longer() {
     }
 }
 
+/// The peer acknowledged a record after its last round. Its image equals a disk that crashed before that.
+#[test]
+#[should_panic(expected = "the image counts as a replica")]
+fn known_issue_image_from_after_the_last_round_counts_as_intact() {
+    assert_eq!(
+        restore_recent_image(Duration::from_mins(4), 100),
+        Some(ChunkState::Partial),
+        "the image counts as a replica"
+    );
+}
+
 #[test]
 fn founder_image_counts_as_omitted() {
     let image = Peer::found_network().machine.claims().clone();
@@ -161,8 +172,10 @@ fn last_holder_does_not_omit_all_complete_holders() {
         peer.send_event(Event::TransferFailed(peer_id));
         peer.send_event(Event::CheckFailed(peer_id, peer.machine.get_version()));
     }
-    assert_eq!(peer.get_state(0), Some(ChunkState::Partial));
-    peer.finish_round(4, create_claim(Timestamp::MAX, &[]), None);
+    for level in [Some(MergeLevel::Reconciled), None] {
+        assert_eq!(peer.get_state(0), Some(ChunkState::Partial));
+        peer.finish_round(4, create_claim(Timestamp::MAX, &[]), level);
+    }
     assert_eq!(peer.get_state(0), Some(ChunkState::Complete));
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lumen_completeness::{Announcement, Claim, Lineage, PartialHistory};
+use lumen_completeness::{Announcement, Claim, Lineage, LogExtent, PartialHistory};
 use lumen_core::{AddressRange, Chunk, IdPrefix, PeerId, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -58,6 +58,9 @@ pub struct Request {
     /// The missing `partial` holders that keep the initiator from becoming complete. Only in a cross-check.
     #[serde(default)]
     pub missing_partial_holders: Vec<(AddressRange, PartialHistory)>,
+    /// The extent of the initiator's log.
+    #[serde(default)]
+    pub log_extent: Option<LogExtent>,
 }
 
 /// Why the initiator runs the round.
@@ -126,6 +129,12 @@ pub struct Acceptance {
     /// The handoffs in the range that the responder knows of, with their senders. Only in a cross-check.
     #[serde(default)]
     pub announcements: Vec<(PeerId, Announcement)>,
+    /// The extent of the responder's log.
+    #[serde(default)]
+    pub log_extent: Option<LogExtent>,
+    /// The extents that can expose the initiator or a returned holder as an old image. Only in a cross-check.
+    #[serde(default)]
+    pub forwarded_extents: Vec<(PeerId, LogExtent)>,
 }
 
 /// Why a responder declines a round.

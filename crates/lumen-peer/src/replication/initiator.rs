@@ -411,6 +411,7 @@ impl Initiator<'_> {
                 |it| &it.missing_partial_holders,
                 MAX_PARTIAL_HOLDER_SET_COUNT,
             ),
+            log_extent: self.replication.slice.get_log_extent(),
             is_audit: self.is_audit,
             supports_claim_clock: true,
             supports_progress: true,
@@ -442,6 +443,13 @@ impl Initiator<'_> {
             .restore_holders(&mut acceptance.claims, &acceptance.holder_indices)?;
         (self.replication.slice)
             .inherit_announcements(std::mem::take(&mut acceptance.announcements));
+        if let Some(extent) = acceptance.log_extent {
+            let slice = &self.replication.slice;
+            slice.handle_event(Event::LogExtentRead(self.peer.peer_id(), extent));
+            slice.handle_event(Event::LogExtentsInherited(std::mem::take(
+                &mut acceptance.forwarded_extents,
+            )));
+        }
         // A complete peer without a claim clock dates its claims by network time, which a check has awaited.
         let uses_network_time = matches!(self.purpose, Purpose::CrossCheck { .. })
             && acceptance

@@ -35,6 +35,9 @@ pub(crate) async fn handle_stream(
     stream.receiver.set_progress(&progress);
     let request = stream.receive_request(MAX_REQUEST_BYTES);
     let request: Request = progress.run_until_stall(REQUEST_TIMEOUT, request).await??;
+    if let Some(extent) = request.log_extent {
+        (replication.slice).handle_event(Event::LogExtentReceived(stream.remote_id, extent));
+    }
     let permit = check_request(replication, stream.remote_id, &request).and_then(|()| {
         replication
             .served_rounds
@@ -154,6 +157,12 @@ async fn serve_round(
         let selection = answer_probe(replication, &offer, request.is_audit).await;
         message = Some(encode_message(&selection)?);
     }
+    let forwarded_extents = match request.purpose {
+        Purpose::CrossCheck { .. } => (replication.slice.lock_state().completeness)
+            .list_forwarded_extents(version.time, stream.remote_id, request.range),
+        _ => Vec::new(),
+    };
+    let log_extent = replication.slice.get_log_extent();
     let claim_time = replication.slice.get_claim_time();
     let mut acceptance = Acceptance {
         announcements,
@@ -174,6 +183,8 @@ async fn serve_round(
         is_low_on_space: request.is_low_on_space,
         claim_time,
         supports_progress: request.supports_progress,
+        log_extent,
+        forwarded_extents,
     };
     if !request.supports_claim_clock {
         (acceptance.claims.iter_mut()).for_each(|(_, claim)| claim.convert_to_network_time());

@@ -20,7 +20,7 @@ use tokio::time::Instant;
 
 use self::stored_handoffs::StoredHandoffs;
 use super::advertisement::{extend_slice, is_partial_promotion};
-use super::persistence::{PersistedState, Sizing};
+use super::persistence::{PersistedState, Sizing, restore_log_extents};
 use crate::membership::Neighborhood;
 use crate::placement::{align_outward, compute_chunk_length, round_outward};
 use crate::services::{Services, deref_to_services};
@@ -137,6 +137,7 @@ impl SliceManager {
             view: None,
         };
         stored_handoffs.restore_state(&mut state);
+        restore_log_extents(&services, &mut state.completeness, persisted.log_extents);
         let manager = Self {
             services,
             state: Mutex::new(state),
@@ -174,6 +175,7 @@ impl SliceManager {
             let persisted = PersistedState {
                 sizing: state.sizing.clone(),
                 claims: state.completeness.claims().clone(),
+                log_extents: state.completeness.list_stored_extents(),
             };
             (persisted, self.store.get_reported_damage_count())
         };

@@ -9,6 +9,7 @@ mod problems;
 mod protocol;
 mod recovery;
 mod resizing;
+mod withdrawn_claims;
 
 use std::sync::Arc;
 
@@ -28,4 +29,5 @@ pub(crate) fn start_tasks(slice: &Arc<SliceManager>) {
     executor.spawn_detached(advertisement::run_advertisement_loop(slice.clone()));
     executor.spawn_detached(announcer::run_announcement_loop(slice.clone()));
     executor.spawn_detached(announcer::run_verification_loop(slice.clone()));
+    executor.spawn_detached(withdrawn_claims::run_delivery_loop(slice.clone()));
 }

@@ -1,15 +1,18 @@
 //! The file `slice.state`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use lumen_completeness::{Claim, Gap, Holder, HolderSet};
+use lumen_completeness::{Claim, Completeness, Event, Gap, Holder, HolderSet, LogExtent};
 use lumen_core::{AddressRange, ChunkState, PeerId, RING_LENGTH, RingMap, Slice, Timestamp};
 use lumen_store::{StateFiles, StoreError};
+use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use super::SliceManager;
 use crate::Environment;
 use crate::placement::{Sizer, round_outward};
+use crate::services::Services;
 
 const STATE_FILE: &str = "slice";
 const FORMAT_VERSION: u16 = 4;
@@ -39,6 +42,7 @@ impl Sizing {
 pub(crate) struct PersistedState {
     pub sizing: Sizing,
     pub claims: RingMap<Claim>,
+    pub log_extents: Vec<(PeerId, LogExtent)>,
 }
 
 impl PersistedState {
@@ -84,10 +88,34 @@ impl PersistedState {
 }
 
 impl SliceManager {
+    /// What a round reports of the own log.
+    pub fn get_log_extent(&self) -> Option<LogExtent> {
+        let end = self.store.get_log_end();
+        (self.lock_state().completeness).get_log_extent(self.get_monotonic_time(), end)
+    }
+
     /// The time of the clock that dates the stored claims.
     pub fn get_claim_time(&self) -> Option<Timestamp> {
         (self.lock_state().completeness).get_claim_time(self.get_monotonic_time())
     }
+}
+
+/// Tells `completeness` where this process has opened the log, and `stored_extents`.
+pub(super) fn restore_log_extents(
+    services: &Services,
+    completeness: &mut Completeness,
+    stored_extents: Vec<(PeerId, LogExtent)>,
+) {
+    let start = services.store.get_log_end();
+    let extent = LogExtent {
+        process_id: services.environment.with_rng(|rng| rng.random()),
+        start,
+        end: start,
+        time: Timestamp::MIN,
+    };
+    let own_id = services.identity.peer_key.peer_id();
+    completeness.handle_event(Duration::ZERO, Event::LogExtentRead(own_id, extent));
+    completeness.handle_event(Duration::ZERO, Event::LogExtentsInherited(stored_extents));
 }
 
 fn read_file(files: StateFiles) -> Result<Option<PersistedState>, StoreError> {
@@ -120,6 +148,7 @@ fn migrate_version_2(
     PersistedState {
         sizing,
         claims: claims.collect(),
+        log_extents: Vec::new(),
     }
 }
 
@@ -136,5 +165,6 @@ fn migrate_version_3((sizing, claims): (Sizing, RingMap<ClaimV3>)) -> PersistedS
     PersistedState {
         sizing,
         claims: claims.collect(),
+        log_extents: Vec::new(),
     }
 }

@@ -1,6 +1,6 @@
 //! The requests that slice management sends to neighbors.
 
-use lumen_completeness::{Announcement, Event};
+use lumen_completeness::{Announcement, Event, Lineage};
 use lumen_core::AddressRange;
 use lumen_net::{NetError, Service, Stream};
 use serde::de::DeserializeOwned;
@@ -29,6 +29,8 @@ enum Request {
     /// The sender's operator has declared these machines gone for good. Answered with whether the
     /// sender is a neighbor, and otherwise ignored.
     DismissMachines(Vec<MachineHash>),
+    /// A lineage that the sender stores outside its slice. Answered with `true`.
+    WithdrawnLineage(AddressRange, Lineage),
 }
 
 pub(super) async fn request_density(
@@ -70,6 +72,15 @@ pub(super) async fn request_dismissal(
         send_request::<bool>(slice, peer, Request::DismissMachines(part.to_vec())).await?;
     }
     Ok(())
+}
+
+pub(super) async fn send_withdrawn_lineage(
+    slice: &SliceManager,
+    peer: &PeerRecord,
+    range: AddressRange,
+    lineage: Lineage,
+) -> Result<bool, NetError> {
+    send_request(slice, peer, Request::WithdrawnLineage(range, lineage)).await
 }
 
 async fn send_request<Response: DeserializeOwned>(
@@ -116,6 +127,10 @@ pub(crate) async fn handle_stream(
                 super::recovery::dismiss_separated_holders(slice, &machines);
             }
             stream.sender.send_message(&is_neighbor).await
+        }
+        Request::WithdrawnLineage(range, lineage) => {
+            slice.handle_event(Event::OpenLineagesReceived(vec![(range, lineage)]));
+            stream.sender.send_message(&true).await
         }
         Request::HandoffState(range) => {
             let is_pending = has_undelivered_replicas(slice, range).await;

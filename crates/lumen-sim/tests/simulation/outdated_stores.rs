@@ -1,5 +1,8 @@
 //! Stores that were complete once, and return while the newer stores are offline.
 
+mod recent_images;
+mod witnesses;
+
 use std::time::Duration;
 
 use futures::future::join_all;

@@ -54,6 +54,7 @@ impl MockInitiator {
             known_holders: Default::default(),
             claim_time: None,
             open_lineages: Vec::new(),
+            log_extent: None,
             missing_partial_holders: Vec::new(),
             range,
             message: Bytes::new(),
