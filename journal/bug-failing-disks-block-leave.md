@@ -13,6 +13,7 @@ and readers still need its replicas. The length returns with the first successfu
 **Tests.** `holders_with_failing_disks_are_replaced_for_a_departure` and `failing_holders_of_a_saved_record_do_not_block_a_departure`.
 
 Two tests had relied on the bug to keep a record at 3 copies. In `leave_waits_for_the_fourth_copy_of_an_own_record_of_any_age`, the disks of the possible substitutes now fail too,
-and are the ones that recover. `replica_outside_the_slice_is_deleted_only_after_four_machines_confirm_it` counts the copies at the moment of the deletion.
+and are the ones that recover. In `replica_outside_the_slice_is_deleted_only_after_four_machines_confirm_it` they fail too, and a quota keeps the source from growing.
+A version that only counted the copies at the deletion was too weak: it passed with 3 required confirmations.
 
 **Cost.** A substitute fetches the range, and keeps it for a day even if the disk recovers. The usual grace periods apply, so that follows at once only below 4 working holders.
