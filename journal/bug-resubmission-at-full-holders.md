@@ -12,4 +12,5 @@
 
 **Cost.** One offer per holder for each such batch.
 
-**Limit.** A resubmission that times out, as on an offline peer, loses its receipt. It is then an ordinary pending write, which full holders do not save.
+**Second fix**, by the store fixer, a model. A resubmission that timed out, as on an offline peer, lost its receipt, and stayed pending like an ordinary write. The store
+keeps the IDs of revoked receipts, and the author offers those too. Offering every pending write would cost 16 B per record and holder in each retry of a large outbox. The same test covers it.

@@ -103,7 +103,7 @@ async fn save_group(
         return group.records;
     };
     let resubmitted_ids = Vec::from_iter(records.iter().map(|record| record.id).filter(|id| {
-        !writes.store.is_write_pending(id)
+        writes.store.was_write_saved(id)
             && find_obstacle(writes, &holders, id) == Some(Obstacle::FullHolders)
     }));
     if !resubmitted_ids.is_empty() {

@@ -10,6 +10,8 @@ use tokio::time::{Instant, sleep};
 
 use crate::writes::{assert_writes_stay_pending, encode_records, write_records};
 
+use crate::own_records::write_pending_records;
+
 const MINUTE: Duration = Duration::from_secs(60);
 
 fn list_problem_codes(peer: &SimulatedPeer) -> Vec<String> {
@@ -210,6 +212,20 @@ fn full_holders_save_a_resubmission_only_if_their_copies_are_intact() {
             author.save_records(&records[..1]).await[0].replicas.len(),
             3
         );
+
+        // A resubmission that has timed out has no receipt.
+        write_pending_records(&author, &records[..1]).await;
+        author.shut_down().await;
+        author.start().await.set_paused(false);
+        let is_saved = || {
+            !author
+                .peer()
+                .store()
+                .is_write_pending(&records[0].id().prefix())
+        };
+        simulation
+            .wait_until("the resubmission is saved", 2 * MINUTE, is_saved)
+            .await;
 
         for holder in &holders[..2] {
             for name in holder
