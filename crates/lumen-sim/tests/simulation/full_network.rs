@@ -8,7 +8,7 @@ use futures::future::join_all;
 use lumen_core::{ChunkState, VerifiedRecord};
 use lumen_peer::reads::ReadError;
 use lumen_peer::{Peer, PeerConfig};
-use lumen_sim::{SimulatedPeer, WRITE_TIMEOUT, run_simulation};
+use lumen_sim::{SimulatedPeer, Simulation, WRITE_TIMEOUT, run_simulation};
 use lumen_store::Origin;
 use tokio::time::sleep;
 
@@ -215,37 +215,15 @@ fn holders_that_refused_a_record_confirm_no_absence_after_its_replicas_have_gone
         simulation.wait_until_complete().await;
         let records = simulation.create_records(1, 60_000);
         append_records(&replicas, &records);
-        // One at a time, so that no partition is suspected.
-        for peer in &replicas {
-            sleep(Duration::from_mins(6)).await;
-            peer.kill();
-        }
-        sleep(Duration::from_mins(1)).await;
+        let newcomers = replace_replicas(&simulation, &full_peers, &replicas, &records[0]).await;
         for peer in &full_peers {
             assert_eq!(peer.count_missing_records(&records), 1);
-        }
-        let add_peer = |_| simulation.add_peer(simulation.allocate_machine());
-        let newcomers = join_all((0..3).map(add_peer)).await;
-        sleep(Duration::from_mins(10)).await;
-        for peer in full_peers.iter().chain(&newcomers) {
-            let result = peer.peer().read_record(records[0].id()).await;
-            assert_eq!(result, Err(ReadError::Unavailable), "peer-{}", peer.index());
         }
         for peer in &newcomers {
             let problems = peer.peer().get_status().problems;
             assert!(problems.iter().any(|it| it.code == "possible_loss"));
         }
-
-        replicas[1].start().await;
-        replicas[2].start().await;
-        sleep(Duration::from_mins(3)).await;
-        let mut absent_id = records[0].id();
-        absent_id.0[31] ^= 1;
-        for peer in &newcomers {
-            assert!(peer.has_record(records[0].id()));
-            let result = peer.peer().read_record(absent_id).await;
-            assert_eq!(result, Err(ReadError::NotFound), "peer-{}", peer.index());
-        }
+        check_return_of_replicas(&replicas[1..], &newcomers, &records[0]).await;
     });
 }
 
@@ -259,30 +237,50 @@ fn holders_that_withdrew_for_lack_of_room_confirm_no_absence_after_the_replicas_
         sleep(Duration::from_mins(2)).await;
         let records = simulation.create_records(1, 60_000);
         replicas[0].save_records(&records).await;
-        // One at a time, so that no partition is suspected.
-        for peer in &replicas {
-            sleep(Duration::from_mins(6)).await;
-            peer.kill();
-        }
-        sleep(Duration::from_mins(1)).await;
-        let add_peer = |_| simulation.add_peer(simulation.allocate_machine());
-        let newcomers = join_all((0..3).map(add_peer)).await;
-        sleep(Duration::from_mins(10)).await;
-        for peer in full_peers.iter().chain(&newcomers) {
-            let result = peer.peer().read_record(records[0].id()).await;
-            assert_eq!(result, Err(ReadError::Unavailable), "peer-{}", peer.index());
-        }
-
+        let newcomers = replace_replicas(&simulation, &full_peers, &replicas, &records[0]).await;
         // `replicas[3]` was the last complete holder.
-        replicas[2].start().await;
-        replicas[3].start().await;
-        sleep(Duration::from_mins(3)).await;
-        let mut absent_id = records[0].id();
-        absent_id.0[31] ^= 1;
-        for peer in &newcomers {
-            assert!(peer.has_record(records[0].id()));
-            let result = peer.peer().read_record(absent_id).await;
-            assert_eq!(result, Err(ReadError::NotFound), "peer-{}", peer.index());
-        }
+        check_return_of_replicas(&replicas[2..], &newcomers, &records[0]).await;
     });
+}
+
+/// Kills the `replicas` of `record` and returns 3 new peers. Asserts that the record is unavailable.
+async fn replace_replicas(
+    simulation: &Simulation,
+    full_peers: &[SimulatedPeer],
+    replicas: &[SimulatedPeer],
+    record: &VerifiedRecord,
+) -> Vec<SimulatedPeer> {
+    // One at a time, so that no partition is suspected.
+    for peer in replicas {
+        sleep(Duration::from_mins(6)).await;
+        peer.kill();
+    }
+    sleep(Duration::from_mins(1)).await;
+    let add_peer = |_| simulation.add_peer(simulation.allocate_machine());
+    let newcomers = join_all((0..3).map(add_peer)).await;
+    sleep(Duration::from_mins(10)).await;
+    for peer in full_peers.iter().chain(&newcomers) {
+        let result = peer.peer().read_record(record.id()).await;
+        assert_eq!(result, Err(ReadError::Unavailable), "peer-{}", peer.index());
+    }
+    newcomers
+}
+
+/// Starts the `replicas` of `record`. Asserts that the `newcomers` get it, and confirm an absence.
+async fn check_return_of_replicas(
+    replicas: &[SimulatedPeer],
+    newcomers: &[SimulatedPeer],
+    record: &VerifiedRecord,
+) {
+    for peer in replicas {
+        peer.start().await;
+    }
+    sleep(Duration::from_mins(3)).await;
+    let mut absent_id = record.id();
+    absent_id.0[31] ^= 1;
+    for peer in newcomers {
+        assert!(peer.has_record(record.id()));
+        let result = peer.peer().read_record(absent_id).await;
+        assert_eq!(result, Err(ReadError::NotFound), "peer-{}", peer.index());
+    }
 }
