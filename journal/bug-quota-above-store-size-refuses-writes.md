@@ -11,4 +11,9 @@ The full allowance was rejected, because a directory within its quota would exce
 
 **Test.** `own_records_are_stored_within_a_quota_slightly_above_the_store_size`.
 
-**Cost.** This allowance is at most half a log file per start. It approaches zero where the unused quota is just above zero, one or two log files.
+**Cost.** This allowance is at most half a log file per start.
+
+**Second fix**, by the store fixer, a model. That allowance approached zero where the unused quota was just above one or two log files. `log.end` keeps the quota under which the replicas
+were admitted. While it is higher than the present one, own records take half of the unused bytes, at most one log file per start. Applying that to every full store would let restarts
+use up the room of compaction. A quota that leaves no bytes beyond the snapshots and the disk reserve still refuses writes, because the directory would exceed it.
+The test is `own_records_are_stored_if_a_lowered_quota_leaves_whole_log_files`. The cost is that a compaction can exceed such a quota until it ends.

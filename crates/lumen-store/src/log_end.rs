@@ -1,9 +1,9 @@
 //! The file `log.end`, by which recovery detects that a part of the log has vanished.
 //!
 //! It has two copies of: version (u16), file number (u32), file length (u64), total length (u64),
-//! damage flag (u8), write count (u64), revocation count (u64), CRC-32 (u32). Integers are little-endian.
-//! It is overwritten after each commit, so it is a lower bound of the durable log, and is synced before
-//! a record is acknowledged.
+//! damage flag (u8), write count (u64), revocation count (u64), quota (u64), CRC-32 (u32). Integers are
+//! little-endian. It is overwritten after each commit, so it is a lower bound of the durable log, and is
+//! synced before a record is acknowledged.
 
 use std::io;
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use crate::{File, FileSystem, StoreError};
 
 const LOG_END_NAME: &str = "log.end";
 const LOG_END_VERSION: u16 = 1;
-const COPY_BYTES: usize = 43;
+const COPY_BYTES: usize = 51;
 
 /// The extent of the log after one commit.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -34,6 +34,8 @@ pub(crate) struct LogEnd {
     pub write_count: u64,
     /// The number of revoked receipts, or 0 once all their records are saved again.
     pub revocation_count: u64,
+    /// See [`Catalog::admission_quota_bytes`].
+    pub admission_quota_bytes: u64,
 }
 
 impl LogEnd {
@@ -44,6 +46,7 @@ impl LogEnd {
             file_length,
             total_length: catalog.files.get_total_length(),
             has_unacknowledged_damage: catalog.damage.is_unacknowledged(),
+            admission_quota_bytes: catalog.admission_quota_bytes,
             write_count: catalog.get_write_count(),
             revocation_count: match catalog.revocations.ids.len() {
                 0 => 0,
@@ -92,6 +95,7 @@ impl LogEnd {
                 has_unacknowledged_damage: fields.get_u8() != 0,
                 write_count: fields.get_u64_le(),
                 revocation_count: fields.get_u64_le(),
+                admission_quota_bytes: fields.get_u64_le(),
             })
             .filter(|value| value.file_number <= MAX_FILE_NUMBER)
     }
@@ -104,6 +108,7 @@ impl LogEnd {
         copy.put_u8(self.has_unacknowledged_damage.into());
         copy.put_u64_le(self.write_count);
         copy.put_u64_le(self.revocation_count);
+        copy.put_u64_le(self.admission_quota_bytes);
         copy.put_u32_le(crc32fast::hash(&copy));
         copy
     }

@@ -98,6 +98,7 @@ impl Store {
             self.update_reserve(0);
         }
         self.update_disk_capacity();
+        self.update_admission_quota();
         if self.check_snapshot_due(&mut state) {
             self.retry_with_reserve(|| self.replace_snapshot(&mut state))?;
         }

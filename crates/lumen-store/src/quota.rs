@@ -165,6 +165,16 @@ impl Store {
         MAX_AUTHOR_SHARE_BYTES.min(self.options.quota_bytes / AUTHOR_SHARE_DIVISOR)
     }
 
+    /// Updates [`Catalog::admission_quota_bytes`].
+    pub(crate) fn update_admission_quota(&self) {
+        let mut catalog = self.catalog.write();
+        if catalog.admission_quota_bytes < self.options.quota_bytes
+            || self.get_available_bytes(&catalog) >= self.get_author_share_bytes()
+        {
+            catalog.admission_quota_bytes = self.options.quota_bytes;
+        }
+    }
+
     /// If the store exceeds its quota, lets own records take the room that bulk replicas would have left
     /// them, as far as they fit the quota without any replica. Handoff can take minutes, or stall.
     /// If only the reserved log files exceed the quota, own records take a part of those instead.
@@ -178,6 +188,11 @@ impl Store {
             self.get_directory_bytes(&catalog) + self.get_metadata_growth_bytes(&catalog);
         let allowance_bytes = match quota_bytes.checked_sub(used_bytes) {
             None => max_allowance_bytes,
+            // The replicas of a higher quota have left no share, so own records precede compaction.
+            Some(unused_bytes) if catalog.admission_quota_bytes > quota_bytes => {
+                let free_bytes = unused_bytes.saturating_sub(self.get_min_reserve_bytes());
+                max_allowance_bytes.min(free_bytes.min(reserved_bytes) / 2)
+            }
             Some(unused_bytes) if unused_bytes < reserved_bytes => {
                 // Compaction keeps a log file if one fits, and tombstones keep half of the remainder.
                 let free_bytes = unused_bytes.saturating_sub(self.get_min_reserve_bytes());

@@ -130,6 +130,7 @@ fn recover_log(
         lacks_author_tags,
         ..
     } = snapshot;
+    catalog.admission_quota_bytes = stored_end.admission_quota_bytes;
     let replay_start = catalog.files.get_replay_start();
     let newest_file_number = (file_numbers.last()).map_or(replay_start, |last| {
         replay_start.max(*last).max(stored_end.file_number)

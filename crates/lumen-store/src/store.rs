@@ -177,6 +177,7 @@ impl Store {
             log_files,
             options,
         };
+        store.update_admission_quota();
         if store.is_new {
             store.lock_writer().rotate_file(&store.catalog)?;
             store.update_reserve(0);

@@ -383,14 +383,37 @@ fn resubmitted_pending_writes_take_no_further_space() {
     assert_eq!(lengths[0], lengths[1]);
 }
 
-#[test]
-fn own_records_are_stored_within_a_quota_slightly_above_the_store_size() {
+/// Returns a disk with replicas, and their size.
+fn create_disk_with_replicas() -> (SimulatedDisk, u64) {
     let disk = SimulatedDisk::new(0);
     let store = Store::open(disk.mount(), StoreOptions::default()).unwrap();
     let replicas = create_records(0..3000, 5000);
     store.append_records(&replicas, Origin::Replica).unwrap();
     store.write_snapshot().unwrap();
     let stored_bytes = disk.get_used_bytes() - get_reserve_bytes(&disk);
+    (disk, stored_bytes)
+}
+
+#[test]
+fn own_records_are_stored_if_a_lowered_quota_leaves_whole_log_files() {
+    let (disk, stored_bytes) = create_disk_with_replicas();
+    for permille in (1025..1090).step_by(3) {
+        let (disk, options) = (
+            disk.clone_image(),
+            create_quota_options(stored_bytes * permille / 1000),
+        );
+        for timestamp_us in 0..2 {
+            let store = Store::open(disk.mount(), options.clone()).unwrap();
+            let records = create_records(timestamp_us..timestamp_us + 1, 30_000);
+            let result = store.append_records(&records, Origin::Own);
+            assert!(result.is_ok(), "permille is {permille}: {result:?}");
+        }
+    }
+}
+
+#[test]
+fn own_records_are_stored_within_a_quota_slightly_above_the_store_size() {
+    let (disk, stored_bytes) = create_disk_with_replicas();
     for percentage in 102..=110 {
         let (disk, quota_bytes) = (disk.clone_image(), stored_bytes * percentage / 100);
         for start_count in 1..6 {

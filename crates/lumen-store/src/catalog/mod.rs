@@ -66,6 +66,8 @@ pub(crate) struct Catalog {
     pub totals: RecordTotals,
     /// Not part of a snapshot.
     pub damage: Damage,
+    /// The highest quota since replicas last left the author's share free. Not part of a snapshot.
+    pub admission_quota_bytes: u64,
     /// Why the latest commit failed, unless it lacked space. Not part of a snapshot.
     pub write_error: Option<String>,
     /// The record, tombstone and receipt IDs applied by this process.
