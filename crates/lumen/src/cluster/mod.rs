@@ -92,7 +92,7 @@ impl ClusterSpec {
     }
 
     /// The first of `peer_count` peers that has joined the network and has not left it.
-    fn find_member_index(&self, peer_count: usize) -> std::io::Result<Option<usize>> {
+    pub(crate) fn find_member_index(&self, peer_count: usize) -> std::io::Result<Option<usize>> {
         for index in 0..peer_count {
             let peer = self.build_peer_spec(index);
             if has_network(&peer.data_directory)? && !peer.has_left()? {

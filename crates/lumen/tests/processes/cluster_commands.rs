@@ -165,3 +165,24 @@ fn cluster_restarts_in_its_network_after_a_leave_and_without_the_founders_direct
     );
     Ok(())
 }
+
+#[test]
+fn cluster_without_its_last_holders_keeps_running_for_a_recovery() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let _guard = ClusterGuard(directory.path());
+    let build =
+        |name: &str, arguments: &[&str]| build_command(&directory.path().join(name), arguments);
+    get_json(&mut build("", &["cluster", "up", "--peers=2"]));
+    build("", &["cluster", "down"]).assert().success();
+    std::fs::remove_dir_all(directory.path().join("peer-0"))?;
+    // Without its claims, the other peer was no holder, whichever one stopped last.
+    std::fs::remove_file(directory.path().join("peer-1/slice.state"))?;
+
+    let output = build("", &["cluster", "up"]).output()?;
+    let message = String::from_utf8(output.stderr)?;
+    assert_eq!(output.status.code(), Some(4), "{message}");
+    assert!(message.contains("lumen recover --data-dir"), "{message}");
+    let status = get_json(&mut build("", &["cluster", "status"]));
+    assert!(list_peer_ids(&status).iter().all(Option::is_some));
+    Ok(())
+}

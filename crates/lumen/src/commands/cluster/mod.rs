@@ -12,17 +12,21 @@ use std::time::Duration;
 use anyhow::{Context as _, ensure};
 use lumen_peer::NetworkChoice;
 use rustix::process::Signal;
+use tokio::time::{Instant, sleep};
 
 use self::manifest::Manifest;
 use super::{Context, Outcome, run_until_interrupted};
 use crate::client::Client;
 use crate::cluster::{ClusterSpec, LocalCluster, PeerProcess, PeerSpec, signal_peers, start_peers};
-use crate::data_directory::read_pid;
+use crate::data_directory::{has_network, read_pid};
 
 const DEFAULT_PEER_COUNT: usize = 8;
 const MAX_PEER_COUNT: i64 = 10_000;
 /// How long `up` waits for every slice to be complete.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(600);
+/// How long `up` waits for the last holders of a range after all peers have started.
+const MISSING_HOLDER_TIMEOUT: Duration = Duration::from_secs(30);
+const PROBLEM_POLL_INTERVAL: Duration = Duration::from_secs(5);
 const TICKET_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Subcommand)]
@@ -96,12 +100,14 @@ pub(super) async fn run_command(
     };
     let spec = manifest.build_spec(&directory)?;
     let select = |indexes| select_peers(&spec, manifest.peer_count, indexes);
+    let mut outcome = Outcome::Success;
     match arguments {
         Arguments::Up(_) => {
             manifest
                 .write_file(&directory)
                 .with_context(|| format!("cannot write to {}", directory.display()))?;
-            run_until_interrupted(start_cluster(spec.clone(), manifest.peer_count)).await?;
+            outcome =
+                run_until_interrupted(start_cluster(spec.clone(), manifest.peer_count)).await?;
         }
         Arguments::Status => {}
         Arguments::Stop { indexes, kill } => stop_peers(&select(indexes)?, kill).await?,
@@ -126,7 +132,7 @@ pub(super) async fn run_command(
         }
     }
     status::print_status(context, &spec, manifest.peer_count).await?;
-    Ok(Outcome::Success)
+    Ok(outcome)
 }
 
 /// Combines the arguments with the settings of the stopped cluster in `directory`, if there is one.
@@ -201,22 +207,60 @@ fn select_peers(
         .collect())
 }
 
-async fn start_cluster(spec: ClusterSpec, peer_count: usize) -> anyhow::Result<()> {
+async fn start_cluster(spec: ClusterSpec, peer_count: usize) -> anyhow::Result<Outcome> {
     eprintln!(
         "Starting {peer_count} peers in {}",
         spec.directory.display()
     );
+    let mut has_empty_peer = false;
+    for index in 0..peer_count {
+        has_empty_peer |= !has_network(&spec.build_peer_spec(index).data_directory)?;
+    }
+    let may_lack_holder = has_empty_peer && spec.find_member_index(peer_count)?.is_some();
     let mut cluster = LocalCluster::start(spec, peer_count).await?;
     eprintln!("Waiting until every slice is complete");
-    cluster.wait_until_complete(COMPLETION_TIMEOUT).await?;
-    if let Some(peer) = cluster.iter_running_peers().next() {
-        eprintln!(
-            "Ready. Try: lumen status --data-dir {:?}",
-            peer.spec.data_directory
-        );
-    }
+    let outcome = tokio::select! {
+        result = cluster.wait_until_complete(COMPLETION_TIMEOUT) => {
+            result?;
+            if let Some(peer) = cluster.iter_running_peers().next() {
+                eprintln!("Ready. Try: lumen status --data-dir {:?}", peer.spec.data_directory);
+            }
+            Outcome::Success
+        }
+        result = wait_for_missing_holders(&cluster), if may_lack_holder => {
+            eprintln!(
+                "The cluster is running, but stays partial, because a deleted directory may have held \
+                records that the others lack. Restore it, or run: lumen recover --data-dir {:?}",
+                result?.spec.data_directory
+            );
+            Outcome::Incomplete
+        }
+    };
     cluster.peers.drain(..).for_each(PeerProcess::detach);
-    Ok(())
+    Ok(outcome)
+}
+
+/// Returns a peer that has listed `possible_loss` for [`MISSING_HOLDER_TIMEOUT`].
+async fn wait_for_missing_holders(cluster: &LocalCluster) -> anyhow::Result<&PeerProcess> {
+    let mut peers = Vec::from_iter(
+        cluster
+            .iter_running_peers()
+            .map(|peer| (peer, Instant::now())),
+    );
+    loop {
+        sleep(PROBLEM_POLL_INTERVAL).await;
+        for (peer, unlisted_at) in &mut peers {
+            let problems = peer.client().get_status().await?.problems;
+            if !problems
+                .iter()
+                .any(|problem| problem.code == "possible_loss")
+            {
+                *unlisted_at = Instant::now();
+            } else if unlisted_at.elapsed() >= MISSING_HOLDER_TIMEOUT {
+                return Ok(peer);
+            }
+        }
+    }
 }
 
 /// A ticket from any peer that answers, which lets a peer with an emptied directory join again.
