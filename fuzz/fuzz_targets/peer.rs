@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock, Mutex, OnceLock};
 use std::time::Duration;
 
-use lumen_core::{Address, IdPrefix, VerifiedRecord};
+use lumen_core::VerifiedRecord;
 use lumen_fuzz::{
     SEPARATOR, append_checksum, create_records, split_parts, write_file, write_seeds,
 };
@@ -130,16 +130,7 @@ impl Fixture {
             return;
         };
         sleep(STEP_DURATION).await;
-        let query = ListQuery {
-            since: None,
-            until: None,
-            author: None,
-            filter: None,
-            known_ids: Vec::new(),
-            cursor: IdPrefix([0; 16]),
-            last_address: Address::MAX,
-            max_record_count: 10,
-        };
+        let query = ListQuery::new(10);
         let (read, page, _) = tokio::join!(
             timeout(STEP_DURATION, peer.read_record(RECORDS[2].id())),
             timeout(STEP_DURATION, peer.list_records(query)),

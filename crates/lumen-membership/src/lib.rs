@@ -355,6 +355,13 @@ impl Membership {
         });
     }
 
+    /// Publishes an own record with `wire_revision`, so that a mock peer can stand for an earlier release.
+    pub fn set_wire_revision(&self, wire_revision: u16) {
+        self.update_state(|state| {
+            state.update_own_record(|record| record.wire_revision = wire_revision)
+        });
+    }
+
     /// Publishes a new own record if `allowance_bytes` changed.
     pub fn set_allowance(&self, allowance_bytes: Option<u64>) {
         self.update_state(|state| {

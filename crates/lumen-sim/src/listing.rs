@@ -1,21 +1,12 @@
 //! Lists records through a peer, as a client that follows every cursor.
 
-use lumen_core::{Address, AddressRange, IdPrefix, RecordId};
+use lumen_core::{AddressRange, RecordId};
 use lumen_peer::reads::ListQuery;
 
 use crate::SimulatedPeer;
 
 /// A query for every record, in small pages.
-pub const UNFILTERED_QUERY: ListQuery = ListQuery {
-    since: None,
-    until: None,
-    author: None,
-    filter: None,
-    known_ids: Vec::new(),
-    cursor: IdPrefix([0; 16]),
-    last_address: Address::MAX,
-    max_record_count: 37,
-};
+pub const UNFILTERED_QUERY: ListQuery = ListQuery::new(37);
 
 /// Returns the IDs and the uncovered ranges of all pages.
 pub async fn list_all_pages(

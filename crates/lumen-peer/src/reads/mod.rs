@@ -10,6 +10,7 @@ mod listing;
 mod listing_step;
 mod listing_window;
 mod message;
+mod read_back;
 mod recent_peers;
 mod record;
 mod request_group;
@@ -37,6 +38,7 @@ use self::hedging::TrialLimiter;
 pub(crate) use self::listing::list_records;
 use self::listing_window::ListingWindow;
 pub use self::message::{ScanOutcome, ScanPage, ScanRequest, ScanResponse};
+pub(crate) use self::read_back::has_intact_copy;
 use self::recent_peers::RecentPeers;
 pub(crate) use self::record::read_record;
 pub(crate) use self::server::handle_stream;
@@ -93,6 +95,22 @@ pub struct ListQuery {
     pub last_address: Address,
     /// The most records in the page; 0 counts as 1.
     pub max_record_count: usize,
+}
+
+impl ListQuery {
+    /// The first page of all records.
+    pub const fn new(max_record_count: usize) -> Self {
+        Self {
+            since: None,
+            until: None,
+            author: None,
+            filter: None,
+            known_ids: Vec::new(),
+            cursor: IdPrefix([0; 16]),
+            last_address: Address::MAX,
+            max_record_count,
+        }
+    }
 }
 
 /// One page of a listing.

@@ -3,17 +3,23 @@
 //! Acknowledgements count only within their attempt, which has its own nonce and ends after
 //! its timeout or with the epoch. A quorum therefore never includes an old one.
 
+mod verification;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::channel::mpsc;
+use futures::future::join;
 use lumen_core::IdPrefix;
 use lumen_net::Task;
+use lumen_store::Replica;
 use parking_lot::Mutex;
 use rand::RngExt;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use self::verification::{MIN_VERIFYING_REVISION, UnverifiedAcknowledgement};
 use super::client::is_avoided;
 use super::message::{Acknowledgement, Batch, Nonce};
 use super::tally::{Receipt, Tally};
@@ -42,19 +48,25 @@ impl Attempt {
         batch: Batch,
         follows_timeout: bool,
     ) -> Self {
-        let tally = Arc::new(Mutex::new(Tally::new(
-            writes.config.machine_id.clone(),
-            batch.ids.clone(),
-        )));
+        let create_tally = || {
+            Mutex::new(Tally::new(
+                writes.config.machine_id.clone(),
+                batch.ids.clone(),
+            ))
+        };
+        let tally = Arc::new(create_tally());
+        let (unverified_sender, unverified_receiver) = mpsc::unbounded();
         let (update_sender, updates) = watch::channel(());
         let mut sender = BatchSender {
             writes: writes.clone(),
             ranked_holders: rank_holders(writes, holders),
+            tally: create_tally(),
             batch,
             nonce: writes.environment.with_rng(|rng| rng.random()),
             epoch: writes.membership.get_neighborhood().epoch,
             deadline: Instant::now() + ATTEMPT_TIMEOUT,
-            tally: tally.clone(),
+            verified_tally: tally.clone(),
+            unverified_sender,
             updates: update_sender,
         };
         let is_sequential =
@@ -74,6 +86,10 @@ impl Attempt {
                 sender.rank_coordinators();
                 sender.send_through_coordinators().boxed()
             };
+            let sending = join(
+                sending.map(|()| sender.unverified_sender.close_channel()),
+                sender.verify_acknowledgements(unverified_receiver),
+            );
             tokio::select! {
                 biased;
                 _ = timeout_at(sender.deadline, sending) => {}
@@ -115,7 +131,11 @@ pub(super) struct BatchSender {
     pub nonce: Nonce,
     epoch: u64,
     deadline: Instant,
-    pub tally: Arc<Mutex<Tally>>,
+    /// All acknowledgements, which decide whether further holders get the batch.
+    pub tally: Mutex<Tally>,
+    /// Those for copies that are known to be intact. Only they save a record.
+    verified_tally: Arc<Mutex<Tally>>,
+    unverified_sender: mpsc::UnboundedSender<UnverifiedAcknowledgement>,
     updates: watch::Sender<()>,
 }
 
@@ -143,19 +163,37 @@ impl BatchSender {
         request_indices: &[usize],
     ) {
         let replica = &acknowledgement.replica;
-        let is_holder = self.ranked_holders.iter().any(|holder| {
+        let holder = self.ranked_holders.iter().find(|holder| {
             holder.peer_id() == replica.peer_id && holder.machine_id == replica.machine_id
         });
-        // After a suspend, buffered acknowledgements can be read before the timeout is noticed.
-        let is_current = Instant::now() < self.deadline
-            && self.writes.membership.get_neighborhood().epoch == self.epoch;
         let indices = acknowledgement.select_indices(request_indices);
-        if is_holder && is_current && acknowledgement.verify(&self.nonce, &self.batch.ids, &indices)
+        if let Some(holder) = holder
+            && self.is_current()
+            && acknowledgement.verify(&self.nonce, &self.batch.ids, &indices)
         {
-            self.tally
-                .lock()
-                .add_replica(acknowledgement.replica, &indices);
-            self.updates.send_replace(());
+            self.tally.lock().add_replica(replica.clone(), &indices);
+            if holder.wire_revision >= MIN_VERIFYING_REVISION {
+                self.count_intact_copies(holder, &indices);
+            } else {
+                let _ = self
+                    .unverified_sender
+                    .unbounded_send((holder.clone(), indices));
+            }
         }
+    }
+
+    /// After a suspend, buffered responses can be read before the timeout is noticed.
+    fn is_current(&self) -> bool {
+        Instant::now() < self.deadline
+            && self.writes.membership.get_neighborhood().epoch == self.epoch
+    }
+
+    fn count_intact_copies(&self, holder: &PeerRecord, indices: &[usize]) {
+        let replica = Replica {
+            peer_id: holder.peer_id(),
+            machine_id: holder.machine_id.clone(),
+        };
+        self.verified_tally.lock().add_replica(replica, indices);
+        self.updates.send_replace(());
     }
 }

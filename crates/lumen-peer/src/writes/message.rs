@@ -160,7 +160,7 @@ fn compute_digest(
 /// The records of a request.
 pub(super) struct Batch {
     pub ids: Vec<IdPrefix>,
-    records: Vec<Record>,
+    pub records: Vec<Record>,
 }
 
 /// An encoded part of a [`Batch`].

@@ -109,14 +109,9 @@ async fn fetch_record(reads: &Reads, id: IdPrefix) -> FetchResult {
         return FetchResult::Inconclusive;
     }
     let query = ListQuery {
-        since: None,
-        until: None,
-        author: None,
-        filter: None,
-        known_ids: Vec::new(),
         cursor: id,
         last_address: id.address(),
-        max_record_count: 1,
+        ..ListQuery::new(1)
     };
     let Ok(mut page) = list_records(reads, query).await else {
         return FetchResult::Inconclusive;

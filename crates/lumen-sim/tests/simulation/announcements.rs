@@ -5,9 +5,9 @@ mod restarts;
 
 use std::time::Duration;
 
-use lumen_core::{Address, IdPrefix, VerifiedRecord};
+use lumen_core::VerifiedRecord;
 use lumen_peer::reads::{ListQuery, ReadError};
-use lumen_sim::{SimulatedPeer, Simulation, run_simulation};
+use lumen_sim::{SimulatedPeer, Simulation, list_all_pages, run_simulation};
 use tokio::time::sleep;
 
 use crate::catch_up::append_records;
@@ -18,31 +18,15 @@ async fn assert_exact_answers(
     reader: &SimulatedPeer,
     records: &[VerifiedRecord],
 ) {
-    let reader = reader.peer();
     for (stored, absent) in records.iter().zip(simulation.create_records(20, 10)) {
-        assert_eq!(reader.read_record(stored.id()).await.err(), None);
+        assert_eq!(reader.peer().read_record(stored.id()).await.err(), None);
         assert_eq!(
-            reader.read_record(absent.id()).await,
+            reader.peer().read_record(absent.id()).await,
             Err(ReadError::NotFound)
         );
     }
-    let (mut ids, mut next_cursor) = (Vec::new(), Some(IdPrefix::from_u128(0)));
-    while let Some(cursor) = next_cursor {
-        let query = ListQuery {
-            since: None,
-            until: None,
-            author: None,
-            filter: None,
-            known_ids: Vec::new(),
-            cursor,
-            last_address: Address::MAX,
-            max_record_count: 1000,
-        };
-        let page = reader.list_records(query).await.unwrap();
-        assert_eq!(page.uncovered_ranges, []);
-        ids.extend(page.records.iter().map(|record| record.id()));
-        next_cursor = page.next_cursor;
-    }
+    let (ids, uncovered_ranges) = list_all_pages(reader, ListQuery::new(1000)).await;
+    assert_eq!(uncovered_ranges, []);
     let mut expected_ids = Vec::from_iter(records.iter().map(|record| record.id()));
     expected_ids.sort();
     assert_eq!(ids, expected_ids);
