@@ -27,4 +27,4 @@ and by a peer whose own disk was damaged: in one seed, the checker took the scru
 every 4 minutes are 200 reads per second, which is little for an SSD and more than a rotating disk delivers. [A later fix](bug-verification-seeks.md) removed most of these reads.
 
 **Limits.** A disk that has failed is `complete` until a write fails or the scrub reaches it, but it confirms nothing that it cannot read. A holder that runs 0.2.0 still
-acknowledges a duplicate from its index.
+acknowledges a duplicate from its index, so [the author reads it back](bug-old-holder-acknowledges-damaged-copy.md).
