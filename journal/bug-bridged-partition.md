@@ -10,10 +10,16 @@
 Counting every suspected holder was rejected: each side also hears the suspicions of its own members, and a round with one of those would stand for the other side.
 Counting every failed gossip round was rejected because 3 ordinary crashes would then need `lumen recover`.
 
-**What remains.** Detection takes two failed heartbeats and two pings, about 20 to 30 s (arithmetic). Until its first request fails, a reader has received the same messages as in a run
-without the partition and without the writes, so no peer can tell the two apart. Deciding at that first failure would take every lost packet before a shutdown for a partition.
+**The first 30 s.** Detection takes two failed heartbeats and two pings, about 20 to 30 s (arithmetic). This file once argued that no peer can notice the partition earlier. The departing peer can:
+if it has acknowledged a write in the last 5 minutes, it pings its fellow holders, and its departure names the silent ones. Each of those counts it as a separated holder, and pings the others. A crashed holder reads no such record, so a crash before shutdowns stays churn.
+
+The first attempt still gave `not_found`: a neighbor grew and caught up 0.4 s after the departures, apparently from a holder that they had not reached yet. Such a departure therefore keeps its peer in the view, as suspected, for 10 s.
+Rejected on paper: to omit the announcement, or to count one that arrives only indirectly as a crash. Both miss a group of 3 holders, and turn shutdowns beside one silent peer into a suspected partition.
+
+**What remains.** A partition that begins after the pings is not named. Only a write in the last moments of a shutdown can be hidden by it. Holders that crash announce nothing, and count as lost machines.
 A saturated peer sends no such pings, and relies on the 5 minutes. A restart forgets the separated holders until the next refutation.
 
-**Test.** `shutdowns_beyond_a_bridged_partition_are_churn_only_after_the_heal`.
+**Test.** `shutdowns_beyond_a_bridged_partition_are_churn_only_after_the_heal`, `shutdowns_at_the_start_of_a_bridged_partition_hide_no_save`, and the control `shutdowns_after_writes_and_a_crash_are_no_partition`.
 
 **Cost** (arithmetic). One ping from each fellow holder per refuted suspicion. In a bridged partition, each peer pings its fellow holders about every 20 s.
+A shutdown after writes takes one more round trip, or 4 s if a holder is silent. The peer then stays listed for 10 s.

@@ -13,5 +13,6 @@ Comparing digests with 3 holders before the withdrawal was rejected: under write
 
 **Cost.** One byte per announcement. Announcements of 0.2.0 keep their veto.
 
-**Open.** The second absence tester, a model, stopped a peer during `leave` a minute after two clean shutdowns. Misses were `unavailable` for 180 s in 2 of 3 runs, because
-`partition_senders` counts every holder that was lost in the last 10 minutes. No fix was tried, and there is no test yet.
+**After two other shutdowns.** The second absence tester, a model, stopped a peer during `leave` a minute after two clean shutdowns. Misses were `unavailable` for 180 s in 2 of 3 runs, because
+`partition_senders` counted every holder that was lost in the last 10 minutes. Up to 2 such senders follow the rule for silent holders instead: a proof omits one with which any answering holder has had a round in the last 5 minutes.
+The reader decides that, since each single holder often has had no such round. The same test covers it. If no holder has had one, the veto stays.

@@ -1,15 +1,28 @@
-//! Looks up the machines behind a suspected partition that lie outside the known range.
+//! Finds out what the view does not show about the machines behind a suspected partition: a return
+//! outside the known range, or a `leave` or dismissal that this peer has missed.
 
 use std::sync::Arc;
 
+use futures::future::join_all;
 use rand::seq::IndexedRandom;
 use tokio::time::{sleep, timeout};
 
 use crate::Membership;
+use crate::message::{Reply, Request};
 use crate::partition::MachinePositions;
 use crate::probes::merge_view;
 use crate::record::MachineHash;
-use crate::timing::{REFRESH_INTERVAL, TYPICAL_ROUND_TRIP};
+use crate::timing::{REFRESH_INTERVAL, REQUEST_TIMEOUT, TYPICAL_ROUND_TRIP};
+
+/// The neighbors that one pass asks for their dismissals.
+const ASKED_NEIGHBOR_COUNT: usize = 3;
+
+impl Membership {
+    /// Notes that other machines have confirmed all records, so that no peer needs to wait for this one.
+    pub fn record_leave(&self) {
+        self.update_state(|state| state.has_left = true);
+    }
+}
 
 /// Repeats the look-ups at growing intervals, and at once when the set of machines changes.
 pub(super) async fn run_lookup_loop(membership: Arc<Membership>) {
@@ -23,6 +36,7 @@ pub(super) async fn run_lookup_loop(membership: Arc<Membership>) {
         membership.wait_until_known().await;
         let machines = list_machines();
         Box::pin(look_up_machines(&membership, machines.clone())).await;
+        Box::pin(fetch_dismissals(&membership)).await;
         let change = async {
             while list_machines() == machines {
                 let _ = changes.changed().await;
@@ -33,6 +47,25 @@ pub(super) async fn run_lookup_loop(membership: Arc<Membership>) {
             Err(_) => REFRESH_INTERVAL.min(4 * interval),
         };
         sleep(TYPICAL_ROUND_TRIP).await;
+    }
+}
+
+async fn fetch_dismissals(membership: &Membership) {
+    let neighborhood = membership.get_neighborhood();
+    if !neighborhood.is_partition_suspected {
+        return;
+    }
+    let peers = (membership.environment)
+        .with_rng(|rng| Vec::from_iter(neighborhood.neighbors.sample(rng, ASKED_NEIGHBOR_COUNT)));
+    let request = Request::DismissedMachines;
+    let requests = Vec::from_iter(
+        (peers.iter())
+            .map(|peer| membership.send_request(&peer.address, &request, REQUEST_TIMEOUT)),
+    );
+    for response in join_all(requests).await.into_iter().flatten() {
+        if let Reply::DismissedMachines(machines) = response.reply {
+            membership.update_state(|state| state.adopt_dismissals(machines));
+        }
     }
 }
 

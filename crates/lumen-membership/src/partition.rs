@@ -21,6 +21,9 @@ const MIN_LOST_MACHINES: usize = 4;
 /// may still be in another ring, so this exceeds the period in which each contact is probed.
 const SUSPICION_LIFETIME_AFTER_HEAL: Duration = EVENT_LIFETIME.checked_div(2).unwrap();
 
+/// They add up to 4 kB to a view.
+const MAX_DISMISSED_MACHINES: usize = 256;
+
 /// Machines, each with the position of one of its peers.
 pub(super) type MachinePositions = BTreeMap<MachineHash, Address>;
 
@@ -64,6 +67,16 @@ pub(super) struct Departure {
     pub age_seconds: u16,
 }
 
+/// Why no peer needs to wait for a machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Dismissal {
+    pub position: Address,
+    /// The peer at `position` has left. Otherwise an operator has declared the whole machine gone.
+    pub has_left: bool,
+}
+
+pub(super) type Dismissals = BTreeMap<MachineHash, Dismissal>;
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct ReportedLoss {
     machine: MachineHash,
@@ -79,7 +92,7 @@ pub(super) struct LossReport {
     suspicion: Option<(Suspicion, Duration)>,
     /// They can be the first losses of a partition.
     recent_losses: Vec<ReportedLoss>,
-    dismissed_machines: MachinePositions,
+    dismissed_machines: Dismissals,
 }
 
 #[derive(Default)]
@@ -91,9 +104,9 @@ pub(super) struct PartitionDetector {
     suspicion: Option<(Suspicion, Instant)>,
     /// The missing machines on which a peer other than the lost one has appeared.
     reachable_machines: BTreeSet<MachineHash>,
-    /// The machines that an operator has declared gone, for as long as the view would show their
-    /// return. An older dismissal could end the suspicion of a later partition.
-    dismissed_machines: MachinePositions,
+    /// The machines that have left, or that an operator has declared gone, for as long as the view would
+    /// show their return. An older dismissal could end the suspicion of a later partition.
+    dismissed_machines: Dismissals,
     /// From the peer whose view the running discovery has received.
     pub received_report: Option<LossReport>,
 }
@@ -177,8 +190,8 @@ impl PartitionDetector {
         (self.recent_losses)
             .retain(|lost, loss| *lost != machine && !has_returned(*lost, loss.position));
         self.departures.remove(&machine);
-        (self.dismissed_machines).retain(|dismissed, position| {
-            *dismissed != machine && !has_returned(*dismissed, *position)
+        (self.dismissed_machines).retain(|dismissed, it| {
+            *dismissed != machine && !has_returned(*dismissed, it.position)
         });
         self.suspicion.take_if(|(suspicion, _)| {
             (suspicion.missing_machines).retain(|lost, position| !has_returned(*lost, *position));
@@ -193,7 +206,7 @@ impl PartitionDetector {
     /// machines: joins on this side of a partition shorten the range too.
     pub fn restrict_range(&mut self, known_range: AddressRange) {
         (self.departures).retain(|_, (position, _)| known_range.contains(*position));
-        (self.dismissed_machines).retain(|_, position| known_range.contains(*position));
+        (self.dismissed_machines).retain(|_, it| known_range.contains(it.position));
         self.recent_losses
             .retain(|_, loss| known_range.contains(loss.position));
     }
@@ -241,10 +254,12 @@ impl PartitionDetector {
 
     /// Stops waiting for `machines`. The suspicion ends unless the others are a mass loss too.
     pub fn dismiss_machines(&mut self, machines: &[MachineHash]) {
-        let mut dismissed = self.list_missing_outside(AddressRange::EMPTY);
-        dismissed.extend((self.recent_losses.iter()).map(|(it, loss)| (*it, loss.position)));
+        let mut dismissed = self.list_lost_machines();
         dismissed.retain(|machine, _| machines.contains(machine));
-        self.add_dismissed_machines(dismissed);
+        let has_left = false;
+        let dismissals = (dismissed.into_iter())
+            .map(|(machine, position)| (machine, Dismissal { position, has_left }));
+        self.add_dismissed_machines(dismissals.collect());
         self.recent_losses
             .retain(|machine, _| !machines.contains(machine));
         self.suspicion.take_if(|(suspicion, _)| {
@@ -253,9 +268,47 @@ impl PartitionDetector {
         });
     }
 
-    fn add_dismissed_machines(&mut self, machines: MachinePositions) {
-        let free_count = MAX_MEMBERS.saturating_sub(self.dismissed_machines.len());
-        (self.dismissed_machines).extend(machines.into_iter().take(free_count));
+    fn list_lost_machines(&self) -> MachinePositions {
+        let mut machines = self.list_missing_outside(AddressRange::EMPTY);
+        machines.extend((self.recent_losses.iter()).map(|(it, loss)| (*it, loss.position)));
+        machines
+    }
+
+    /// Dropping a dismissal is safe, so new ones replace arbitrary earlier ones.
+    fn add_dismissed_machines(&mut self, machines: Dismissals) {
+        let earlier = std::mem::take(&mut self.dismissed_machines);
+        for (machine, dismissal) in machines.into_iter().chain(earlier) {
+            if self.dismissed_machines.len() < MAX_DISMISSED_MACHINES {
+                self.dismissed_machines.entry(machine).or_insert(dismissal);
+            }
+        }
+    }
+
+    pub fn get_dismissed_machines(&self) -> &Dismissals {
+        &self.dismissed_machines
+    }
+
+    /// Like [`Self::dismiss_machines`], also for machines whose loss this peer has not seen.
+    pub fn adopt_dismissals(&mut self, machines: Dismissals) {
+        let mut dismissed = self.list_lost_machines();
+        dismissed.retain(|machine, position| {
+            (machines.get(machine)).is_some_and(|it| !it.has_left || it.position == *position)
+        });
+        self.dismiss_machines(&Vec::from_iter(dismissed.into_keys()));
+        self.add_dismissed_machines(machines);
+    }
+
+    /// Adds `machines`, from before a short downtime, to `received_report`. One that the report has as
+    /// missing may have returned meanwhile, and is omitted.
+    pub fn restore_dismissals(&mut self, mut machines: Dismissals) {
+        let report = self.received_report.get_or_insert_default();
+        for loss in &report.recent_losses {
+            machines.remove(&loss.machine);
+        }
+        if let Some((suspicion, _)) = &report.suspicion {
+            machines.retain(|machine, _| !suspicion.missing_machines.contains_key(machine));
+        }
+        report.dismissed_machines.extend(machines);
     }
 
     /// Forgets what is valid only while the view is maintained.
@@ -315,8 +368,7 @@ impl PartitionDetector {
             }
         }
         (report.dismissed_machines).retain(|machine, _| is_offline(machine));
-        self.add_dismissed_machines(report.dismissed_machines);
-        self.dismiss_machines(&Vec::from_iter(self.dismissed_machines.keys().copied()));
+        self.adopt_dismissals(report.dismissed_machines);
     }
 
     fn add_suspicion(&mut self, mut added: Suspicion, expires_at: Instant) {

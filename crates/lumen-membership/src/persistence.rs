@@ -82,10 +82,13 @@ pub(super) async fn read_contacts(environment: &Environment) -> Result<Contacts,
             Err(StoreError::UnsupportedVersion { version: 2, .. }) => {
                 files.read_value(CONTACTS_FILE, 2)
             }
-            result => Ok(result?.map(|(contacts, clock_errors)| Contacts {
-                clock_errors,
-                ..contacts
-            })),
+            result => Ok(
+                result?.map(|(contacts, clock_errors, dismissed_machines)| Contacts {
+                    dismissed_machines,
+                    clock_errors,
+                    ..contacts
+                }),
+            ),
         }
     });
     Ok(read.await?.unwrap_or_default())
@@ -114,7 +117,11 @@ pub async fn try_write_contacts(membership: &Membership) -> Result<(), StoreErro
         files.write_value(
             CONTACTS_FILE,
             FORMAT_VERSION,
-            &(&contacts, &contacts.clock_errors),
+            &(
+                &contacts,
+                &contacts.clock_errors,
+                &contacts.dismissed_machines,
+            ),
         )
     });
     write.await

@@ -83,6 +83,9 @@ pub(super) struct SignedContent {
     /// In a departure: the fellow holders that did not answer, and may lack the peer's latest writes.
     #[serde(default)]
     pub unreached_positions: Vec<Address>,
+    /// In a departure: other machines have confirmed all of the peer's records.
+    #[serde(default)]
+    pub has_left: bool,
 }
 
 /// A peer record with the signature of the peer that it describes.
@@ -107,13 +110,17 @@ impl SignedRecord {
         record: PeerRecord,
         unreached_positions: Option<Vec<Address>>,
     ) -> Self {
-        let record = Arc::new(record);
-        let content = Encoded::new(SignedContent {
-            record,
+        let content = SignedContent {
+            record: Arc::new(record),
             has_departed: unreached_positions.is_some(),
             unreached_positions: unreached_positions.unwrap_or_default(),
-        })
-        .expect("a peer record is serializable");
+            has_left: false,
+        };
+        Self::sign_content(key, content)
+    }
+
+    pub fn sign_content(key: &SecretKey, content: SignedContent) -> Self {
+        let content = Encoded::new(content).expect("a peer record is serializable");
         Self {
             signature: key.sign_message(SIGNATURE_CONTEXT, content.as_bytes()),
             content,

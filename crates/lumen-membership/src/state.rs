@@ -12,10 +12,12 @@ use super::links::Links;
 use super::merge_detector::MergeDetector;
 use super::message::{Contact, Entry};
 use super::network_time::{ClockReading, NetworkTime};
-use super::partition::{Departure, MAX_COMPARABLE_FILE_AGE, MachinePositions, PartitionDetector};
+use super::partition::{
+    Departure, Dismissal, Dismissals, MAX_COMPARABLE_FILE_AGE, MachinePositions, PartitionDetector,
+};
 use super::probe_scheduler::ProbeScheduler;
 use super::public_contacts::PublicContact;
-use super::record::{MachineHash, SignedRecord, is_address_bounded};
+use super::record::{MachineHash, SignedContent, SignedRecord, is_address_bounded};
 use super::routing::{Route, RoutingTable};
 use super::timing::DETECTION_TIME;
 use super::view::{JOINING_PERIOD, Liveness, Member, Novelty, Transition, Uptime, View};
@@ -42,6 +44,8 @@ pub(super) struct State {
     pub own: Member,
     /// `Some` if further own records announce a departure.
     pub unreached_positions: Option<Vec<Address>>,
+    /// See [`SignedContent::has_left`].
+    pub has_left: bool,
     pub view: View,
     pub links: Links,
     pub table: RoutingTable<PeerAddress>,
@@ -108,6 +112,7 @@ impl State {
             table: RoutingTable::new(own.position),
             own,
             unreached_positions: None,
+            has_left: false,
             time: NetworkTime::new(
                 wall_time,
                 (contacts.updated_at, contacts.clock_errors.clone()),
@@ -280,6 +285,10 @@ impl State {
         let online_machines = self.iter_online().map(|member| member.machine).collect();
         // This peer has then counted the losses itself, and its operator may have dismissed them.
         let has_seen_losses = downtime <= MAX_COMPARABLE_FILE_AGE;
+        let dismissed_machines = std::mem::take(&mut self.contacts.dismissed_machines);
+        if has_seen_losses {
+            self.partition.restore_dismissals(dismissed_machines);
+        }
         (self.partition).adopt_report(&online_machines, has_seen_losses, self.now);
         let absent = self
             .contacts
@@ -319,6 +328,7 @@ impl State {
         self.contacts.own_uptime_seconds = self.own.uptime.get_seconds(self.now);
         self.contacts.expected_machines = self.list_machines(self.view.iter_online());
         self.contacts.suspicion = self.partition.export_suspicion(self.now);
+        self.contacts.dismissed_machines = self.partition.get_dismissed_machines().clone();
         self.contacts.clock_errors = self.time.compute_clock_errors();
         self.contacts.updated_at = self.time.get_time(self.now);
     }
@@ -351,8 +361,13 @@ impl State {
         let mut record = PeerRecord::clone(&self.own.signed.record);
         change(&mut record);
         record.version = record.version.saturating_add(1);
-        let signed =
-            SignedRecord::sign_record(&self.peer_key, record, self.unreached_positions.clone());
+        let content = SignedContent {
+            record: record.into(),
+            has_departed: self.unreached_positions.is_some(),
+            unreached_positions: self.unreached_positions.clone().unwrap_or_default(),
+            has_left: self.has_left,
+        };
+        let signed = SignedRecord::sign_content(&self.peer_key, content);
         self.own = Member::new(
             signed,
             self.own.established_at,
@@ -470,7 +485,23 @@ impl State {
                 age_seconds: 0,
             };
             self.partition.record_departure(departure, self.now);
+            if (self.view.iter()).all(|it| it.machine != member.machine || it.signed.has_left) {
+                let dismissal = Dismissal {
+                    position: member.position,
+                    has_left: true,
+                };
+                self.adopt_dismissals([(member.machine, dismissal)].into());
+            }
         }
+    }
+
+    /// Stops waiting for those of `machines` that are offline.
+    pub fn adopt_dismissals(&mut self, mut machines: Dismissals) {
+        for member in self.iter_online() {
+            machines.remove(&member.machine);
+        }
+        self.has_changed |= !machines.is_empty();
+        self.partition.adopt_dismissals(machines);
     }
 
     fn detect_merge(&mut self, arrived: &Member) {

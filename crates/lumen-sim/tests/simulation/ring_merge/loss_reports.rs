@@ -83,16 +83,67 @@ fn dismissal_does_not_apply_to_a_later_loss_of_the_same_machines() {
         peers[5..].iter().for_each(SimulatedPeer::kill);
         sleep(Duration::from_secs(60)).await;
         peers[0].peer().accept_missing_holders().await.unwrap();
+        // This peer stores the dismissal, and misses the return.
+        peers[0].shut_down().await;
         for peer in &peers[5..] {
             peer.start().await;
         }
         sleep(Duration::from_secs(120)).await;
         peers[5..].iter().for_each(SimulatedPeer::kill);
         sleep(Duration::from_secs(60)).await;
-        for peer in &peers[..5] {
+        peers[0].start().await;
+        sleep(Duration::from_mins(3)).await;
+        for peer in &peers[1..5] {
             peer.start().await;
             sleep(Duration::from_secs(10)).await;
             assert!(is_partition_suspected(peer));
         }
     });
+}
+
+#[test]
+fn machines_that_depart_beyond_a_partition_stay_missing_unless_they_leave() {
+    for has_left in [true, false] {
+        run_simulation(1, async |simulation| {
+            let (peers, network) = (create_network(&simulation, 10).await, simulation.network());
+            let machines = peers[8..].iter().map(SimulatedPeer::machine);
+            network.partition_machines(machines, Direction::Both);
+            sleep(Duration::from_secs(60)).await;
+            match has_left {
+                true => leave_with_peers(&peers[..4]).await,
+                false => shut_down_peers(&peers[..4]).await,
+            }
+            network.heal_partitions();
+            sleep(Duration::from_mins(3)).await;
+            for peer in &peers[8..] {
+                assert_eq!(is_partition_suspected(peer), !has_left);
+            }
+        });
+    }
+}
+
+#[test]
+fn returning_peer_learns_of_leaves_after_a_restart_of_all_others() {
+    run_simulation(1, async |simulation| {
+        let peers = create_network(&simulation, 9).await;
+        peers[8].shut_down().await;
+        leave_with_peers(&peers[..4]).await;
+        sleep(Duration::from_secs(20)).await;
+        join_all(peers[4..8].iter().map(SimulatedPeer::shut_down)).await;
+        for group in [&peers[4..8], &peers[8..]] {
+            join_all(group.iter().map(SimulatedPeer::start)).await;
+            sleep(Duration::from_secs(30)).await;
+        }
+        assert_eq!(peers[8].peer().get_status().problems, []);
+        let records = simulation.create_records(20, 10);
+        assert_eq!(count_absent_records(&peers[8], &records).await, 20);
+    });
+}
+
+async fn leave_with_peers(peers: &[SimulatedPeer]) {
+    for peer in peers {
+        let leaving = peer.call_peer(async |it| it.leave_network(Duration::from_secs(60)).await);
+        assert_eq!(leaving.await, Some(Default::default()));
+        peer.shut_down().await;
+    }
 }
