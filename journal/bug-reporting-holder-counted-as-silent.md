@@ -20,3 +20,7 @@ hide it in the next step. I first counted any holder with over 4 further records
 `holder_that_cannot_read_a_record_prevents_its_absence` and `record_that_is_ahead_of_the_reader_is_not_reported_absent`. Also `answer_with_too_many_lineages_prevents_the_proof`.
 
 **Cost.** A holder that dies after its report leaves the step uncovered after 20 s. One that lies can do so for good, as it can with a false veto.
+That has no fix: a holder that reports a false difference and stalls sends the same messages as one that has the only copy and a failing link. The range must stay uncovered in the second run.
+
+One reproduction seemed to hang. It lists 15,000 records of 605 B through a reader that is limited to 10 kB/s and also catches up, which needs at least 907 s (arithmetic).
+On real processes it advanced with every page, and listed all records in about 26 minutes. The script had been stopped earlier.
