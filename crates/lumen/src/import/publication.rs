@@ -122,7 +122,7 @@ async fn import_rows(
         pending_count: 0,
     };
     let (mut signer, mut summary) = (None, file.summary.clone());
-    let mut continued_ids = Vec::new();
+    let (mut continued_ids, mut is_known_file) = (Vec::new(), false);
     if file.summary.format != ImportFormat::Records {
         let state_files = StateFiles::new(OsFileSystem::open_without_lock(data_directory)?);
         let key = Identity::read_author_key(&state_files)?
@@ -148,8 +148,10 @@ async fn import_rows(
             let rows = row_keys.iter().zip(&plan.timestamp_offsets);
             let new_keys = Vec::from_iter(rows.filter_map(|(&key, offset)| offset.map(|_| key)));
             continued_ids = block_in_place(|| {
-                ImportHistory::from_data_directory(data_directory, &file.path, options)?
-                    .record_file(recorder.get_import_id(), row_keys, new_keys)
+                let history =
+                    ImportHistory::from_data_directory(data_directory, &file.path, options)?;
+                is_known_file = history.has_file(&row_keys);
+                history.record_file(recorder.get_import_id(), row_keys, new_keys)
             })
             .context("nothing was published: cannot write the import history")?;
         }
@@ -177,7 +179,7 @@ async fn import_rows(
         start_phase(progress, "Saving", submission_count as u64);
         if let Some(recorder) = recorder {
             recorder
-                .start_publication(&file.entries, report, continued_ids.clone())
+                .start_publication(&file.entries, report, continued_ids.clone(), is_known_file)
                 .await?;
         }
         for import_id in continued_ids {

@@ -3,8 +3,9 @@
 use lumen_core::Timestamp;
 use lumen_peer::Problem;
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
-use super::{ImportEntry, ImportOutcome, ImportSource, ImportState, ImportUpdate};
+use super::{ImportEntry, ImportOutcome, ImportSource, ImportState, ImportUpdate, PublicationPlan};
 
 /// Older entries are deleted, unless they are running or unfinished.
 const MAX_ENDED_ENTRY_COUNT: usize = 20;
@@ -168,20 +169,57 @@ pub(super) fn is_open(entry: &ImportEntry) -> bool {
 
 /// Only one import publishes at a time, so an earlier one with a plan has stopped.
 fn is_repeated_by(entry: &ImportEntry, successor: &ImportEntry) -> bool {
-    let get_file = |source: &ImportSource| (source.file_name.clone(), source.file_bytes);
     match (&entry.progress.plan, &successor.progress.plan) {
         (Some(plan), Some(next_plan)) => plan.rows_digest == next_plan.rows_digest,
         _ => {
             entry.state == ImportState::Unfinished
-                && get_file(&entry.source) == get_file(&successor.source)
+                && is_source_included(&entry.source, &successor.source)
         }
     }
+}
+
+/// Whether `successor` reads the same file as `source`, and every table that `source` selects.
+fn is_source_included(source: &ImportSource, successor: &ImportSource) -> bool {
+    let is_same_file = match (&source.content_hash, &successor.content_hash) {
+        (Some(hash), Some(next_hash)) => hash == next_hash,
+        _ => (&source.file_name, source.file_bytes) == (&successor.file_name, successor.file_bytes),
+    };
+    let is_selected = |name| match (source.options.get(name), successor.options.get(name)) {
+        (Some(Value::Array(tables)), Some(Value::Array(next_tables))) => {
+            tables.iter().all(|table| next_tables.contains(table))
+        }
+        (value, next_value) => value.is_none() || value == next_value,
+    };
+    is_same_file && is_selected("table") && is_selected("header_line")
+}
+
+/// Finds the import without row keys, as release 0.2.0 left it, that `plan` repeats. The history must
+/// show that some earlier import had exactly the rows of `plan`, in any order.
+pub(super) fn find_reordered_import(
+    entries: &[ImportEntry],
+    plan: &PublicationPlan,
+) -> Option<u32> {
+    // With new rows, that import did not finish, so its entry was not deleted.
+    let has_new_rows = plan.new_count > 0;
+    let has_all_entries = entries.first()?.id as usize == entries.len();
+    let mut candidates = entries.iter().filter_map(|entry| {
+        let earlier_plan = entry.progress.plan.as_ref()?;
+        let is_candidate = earlier_plan.new_count + earlier_plan.duplicate_count
+            == plan.new_count + plan.duplicate_count
+            && earlier_plan.duplicate_count + entry.progress.published_count
+                <= plan.duplicate_count
+            && entry.state != ImportState::Continued;
+        is_candidate.then_some(entry)
+    });
+    let entry = candidates.next().filter(|_| candidates.next().is_none())?;
+    ((has_new_rows || has_all_entries) && is_open(entry) && entry.source.content_hash.is_none())
+        .then_some(entry.id)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::import_log::{ImportProgress, PublicationPlan};
+    use crate::import_log::ImportProgress;
 
     fn start_import(entries: &mut ImportEntries, is_upload: bool) -> u32 {
         let source = ImportSource {
@@ -235,6 +273,59 @@ mod tests {
             entries.apply_update(id, create_update(digest, 0, None));
             entries.interrupt_imports();
             assert_eq!(list_states(&entries), expected);
+        }
+    }
+
+    #[test]
+    fn import_without_a_plan_is_continued_by_the_same_content_and_table() {
+        let create_source = |name: &str, hash: &str, tables: &[&str]| ImportSource {
+            file_name: name.into(),
+            content_hash: Some(hash.into()),
+            options: [("table".into(), tables.into())].into_iter().collect(),
+            ..Default::default()
+        };
+        for (successor, expected) in [
+            (
+                create_source("a.xlsx", "1", &["Moths"]),
+                ImportState::Unfinished,
+            ),
+            (
+                create_source("a.xlsx", "2", &["Birds"]),
+                ImportState::Unfinished,
+            ),
+            (
+                create_source("/data/a.xlsx", "1", &["Moths", "Birds"]),
+                ImportState::Continued,
+            ),
+        ] {
+            let mut entries = ImportEntries::default();
+            entries.start_import(create_source("a.xlsx", "1", &["Birds"]), Timestamp(0));
+            entries.interrupt_imports();
+            let id = entries.start_import(successor, Timestamp(0));
+            entries.apply_update(id, create_update(Some("a"), 0, None));
+            assert_eq!(list_states(&entries)[0], expected);
+        }
+    }
+
+    #[test]
+    fn reordered_file_continues_only_the_sole_import_with_its_counts() {
+        let find_import = |entries: &ImportEntries, new_count, duplicate_count| {
+            let plan = PublicationPlan {
+                rows_digest: "sorted".into(),
+                new_count,
+                duplicate_count,
+            };
+            find_reordered_import(entries.as_slice(), &plan)
+        };
+        let mut entries = ImportEntries::default();
+        for (digest, expected) in [("monday", Some(1)), ("tuesday", None)] {
+            let id = start_import(&mut entries, false);
+            entries.apply_update(id, create_update(Some(digest), 1000, None));
+            entries.interrupt_imports();
+            assert_eq!(find_import(&entries, 2000, 1005), expected);
+            assert_eq!(find_import(&entries, 0, 3005), expected);
+            assert_eq!(find_import(&entries, 2001, 1004), None);
+            assert_eq!(find_import(&entries, 2001, 1005), None);
         }
     }
 

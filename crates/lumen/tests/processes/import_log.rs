@@ -7,6 +7,7 @@ use lumen::client::Client;
 use lumen::cluster::poll_until;
 use lumen::import_log::{ImportEntry, ImportState};
 
+use crate::import_export::build_import;
 use crate::support::{BINARY, TIMEOUT, TestCluster, assert_failure, get_stdout};
 
 async fn wait_for_import(
@@ -88,22 +89,33 @@ async fn interrupted_import_is_a_problem_until_it_is_repeated_or_dismissed() -> 
     Ok(())
 }
 
-#[tokio::test]
-async fn import_log_of_version_1_opens() -> Result<()> {
-    let mut cluster = TestCluster::start(1).await?;
+/// Replaces the log of peer 0 by one with an interrupted import.
+async fn restart_with_version_1_log(
+    cluster: &mut TestCluster,
+    published_count: u64,
+    row_count: u64,
+) -> Result<()> {
     cluster.peers[0].terminate().await?;
     // A child that another test is spawning can inherit the lock, so it is that of another directory.
     let directory = tempfile::tempdir()?;
     let file_system = lumen_store::OsFileSystem::open(directory.path())?;
-    let text = r#"[{"id": 7, "started_at_us": 1800000000000000, "state": "running",
+    let text = r#"[{"id": 1, "started_at_us": 1800000000000000, "state": "running",
         "file_name": "list.csv", "file_bytes": 9, "is_upload": true, "options": {},
-        "phase": "Saving", "phase_fraction": 0.25, "published_count": 77683, "pending_count": 0,
-        "plan": {"rows_digest": "00", "new_count": 300000, "duplicate_count": 0}, "error": null}]"#;
+        "phase": "Saving", "phase_fraction": 0.25, "published_count": PUBLISHED_COUNT, "pending_count": 0,
+        "plan": {"rows_digest": "00", "new_count": ROW_COUNT, "duplicate_count": 0}, "error": null}]"#
+.replace("PUBLISHED_COUNT", &published_count.to_string()).replace("ROW_COUNT", &row_count.to_string());
     lumen_store::StateFiles::new(file_system).write_value("imports", 1, &text)?;
     let [source, target] =
         [directory.path(), cluster.get_data_directory(0)].map(|path| path.join("imports.state"));
     std::fs::copy(source, target)?;
     cluster.peers[0].restart().await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn import_log_of_version_1_opens() -> Result<()> {
+    let mut cluster = TestCluster::start(1).await?;
+    restart_with_version_1_log(&mut cluster, 77_683, 300_000).await?;
     let status = get_stdout(&mut cluster.build_command(0, &["status"]));
     let expected =
         "\"list.csv\" from 2027-01-15 08:00 UTC is unfinished: at least 77,683 of 300,000";
@@ -134,5 +146,19 @@ async fn sorted_file_with_all_rows_continues_an_interrupted_import() -> Result<(
             expected
         );
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn sorted_file_continues_an_import_of_release_0_2() -> Result<()> {
+    let mut cluster = TestCluster::start(1).await?;
+    let import_table = |cluster: &TestCluster, table: &str| {
+        assert_failure(&mut build_import(cluster, 0, table, &[]), 4, "pending");
+    };
+    import_table(&cluster, "species,count\nOtis,1\nArdea,2\n");
+    restart_with_version_1_log(&mut cluster, 1, 2).await?;
+    import_table(&cluster, "species,count\nArdea,2\nOtis,1\n");
+    let imports = cluster.get_client(0).list_imports().await?.imports;
+    assert_eq!(imports[1].state, ImportState::Continued);
     Ok(())
 }

@@ -50,6 +50,11 @@ impl<'a> ImportHistory<'a> {
         })
     }
 
+    /// Whether an earlier import had exactly `rows`, in any order.
+    pub fn has_file(&self, rows: &[u64]) -> bool {
+        self.file_digests.contains(&rows.iter().fold(0, add_row))
+    }
+
     /// Call this before the import `import_id` publishes `new_rows`, which are among `rows`. Returns the
     /// IDs of the interrupted imports whose remaining rows are all in `rows`.
     pub fn record_file(
