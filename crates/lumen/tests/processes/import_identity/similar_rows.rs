@@ -155,14 +155,89 @@ async fn undated_file_that_contains_another_one_causes_a_question() -> Result<()
     Ok(())
 }
 
+/// Imports `row_count` rows that end with `cell`, and then at the same path those and one more.
+fn is_extension_questioned(
+    cluster: &TestCluster,
+    peer_index: usize,
+    row_count: usize,
+    cell: &str,
+) -> bool {
+    let create_table = |row_count| {
+        format_table("species,value", row_count, |index| {
+            format!("Bird {index},{cell}")
+        })
+    };
+    for expected in [row_count, 0] {
+        assert_eq!(
+            import_content(cluster, peer_index, &create_table(row_count), &[]),
+            expected
+        );
+    }
+    let output = build_import(cluster, peer_index, create_table(row_count + 1), &[])
+        .output()
+        .unwrap();
+    let is_questioned = String::from_utf8_lossy(&output.stderr).contains("--skip-equal-rows");
+    assert_ne!(output.status.success(), is_questioned, "{output:?}");
+    is_questioned
+}
+
 #[tokio::test]
-#[should_panic(expected = "the second visit's heron is skipped")]
-async fn known_issue_separate_list_at_the_same_path_counts_as_an_extension() {
+async fn short_undated_list_that_overwrites_a_part_of_itself_causes_a_question() -> Result<()> {
+    let cluster = TestCluster::start(4).await?;
+    let cases = [
+        (1, "1", true),
+        (100, "1", true),
+        (3, "3.1.12", true),
+        (1, "03.01.12", false),
+    ];
+    for (peer_index, (row_count, cell, expected)) in cases.into_iter().enumerate() {
+        assert_eq!(
+            is_extension_questioned(&cluster, peer_index, row_count, cell),
+            expected,
+            "{row_count} rows with {cell}"
+        );
+    }
+    Ok(())
+}
+
+#[tokio::test]
+#[should_panic(expected = "the second visit's rows are skipped")]
+async fn known_issue_long_separate_list_at_the_same_path_counts_as_an_extension() {
     let cluster = TestCluster::start(4).await.unwrap();
-    import_content(&cluster, 0, "species,count\nHeron,1\n", &[]);
-    let mut command = build_import(&cluster, 0, "species,count\nHeron,1\nStork,2\n", &[]);
     assert!(
-        !command.output().unwrap().status.success(),
-        "the second visit's heron is skipped"
+        is_extension_questioned(&cluster, 0, 101, "1"),
+        "the second visit's rows are skipped"
     );
+}
+
+#[tokio::test]
+async fn skipped_lines_and_a_source_publish_only_some_equal_rows() -> Result<()> {
+    let cluster = TestCluster::start(4).await?;
+    import_content(
+        &cluster,
+        0,
+        "species,count\nHeron,1\nStork,2\nSwan,3\n",
+        &[],
+    );
+    let table = "species,count\nHeron,1\nStork,2\nCoot,4\n";
+    assert_failure(
+        &mut build_import(&cluster, 0, table, &[]),
+        1,
+        "(such rows: 2)",
+    );
+    for expected in [2, 0] {
+        assert_eq!(
+            import_content(&cluster, 0, table, &["--skip-lines=2", "--source=Tuesday"]),
+            expected
+        );
+    }
+    let lines = crate::import_export::export_lines(&cluster, 0, &[]);
+    let mut species = Vec::from_iter(
+        lines
+            .iter()
+            .filter_map(|line| line["payload"]["species"].as_str()),
+    );
+    species.sort_unstable();
+    assert_eq!(species, ["Coot", "Heron", "Stork", "Stork", "Swan"]);
+    Ok(())
 }
