@@ -46,6 +46,7 @@ fn table_with_ambiguous_displays_is_similar() {
         ("Tit;-#.25", "Tit;(#.25)"),
         ("Tit;1#.5", "Tit;1# 1/2"),
         ("Tit;2024-05-17 06:3#", "Tit;17/05/2024"),
+        ("Tit;1985-05-2# 20:00", "Tit;1985-05-2# 19:59:59"),
         ("Tit;2024-11-2#", "Tit;2# listopada 2024"),
     ] {
         assert_similar_count(

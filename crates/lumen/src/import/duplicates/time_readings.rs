@@ -32,7 +32,7 @@ pub struct TimeReading {
     date: Option<(i16, i8, i8)>,
     /// The text is a date without a time, as a date format displays any time of that day.
     is_whole_day: bool,
-    /// The name of the month means another month in another language.
+    /// The name of the month has another meaning too, or the text states the second before `key`.
     is_ambiguous: bool,
 }
 
@@ -142,7 +142,8 @@ fn iter_text_readings(
         let digits = fraction.bytes().take_while(u8::is_ascii_digit).take(9);
         (digits.fold(SECOND_NS, |unit, _| unit / 10), SECOND_NS / 2)
     } else if text.matches(':').count() >= 2 || timestamp.as_second() % 60 != 0 {
-        (SECOND_NS, 0)
+        // A spreadsheet can display a whole minute with a rounding error as the second before it.
+        (SECOND_NS, SECOND_NS)
     } else {
         (MINUTE_NS, 0)
     };
@@ -153,6 +154,7 @@ fn iter_text_readings(
         TimeReading {
             century: reading.century.filter(|_| has_century),
             is_whole_day,
+            is_ambiguous: reading.offset_ns == -SECOND_NS,
             ..reading
         }
     })
@@ -262,7 +264,7 @@ pub fn list_time_readings(
                 Some(
                     readings
                         .map(|reading| TimeReading {
-                            is_ambiguous,
+                            is_ambiguous: is_ambiguous || reading.is_ambiguous,
                             ..reading
                         })
                         .collect(),
