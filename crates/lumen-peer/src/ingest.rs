@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -126,6 +127,7 @@ pub(crate) struct Ingest {
     /// Signals a new replica that was signed with this peer's author key.
     pub author_replica_signal: Notify,
     pub disk: DiskMonitor,
+    received_record_count: Arc<AtomicU64>,
 }
 
 deref_to_services!(Ingest);
@@ -138,7 +140,13 @@ impl Ingest {
             arrivals: Arrivals::default(),
             author_replica_signal: Notify::new(),
             disk: DiskMonitor::default(),
+            received_record_count: Arc::default(),
         }
+    }
+
+    /// The new records from other peers since the start.
+    pub fn get_received_record_count(&self) -> u64 {
+        self.received_record_count.load(Ordering::Relaxed)
     }
 
     /// Accepts, appends and indexes verified records. Returns one result per input, in order; each `Ok`
@@ -204,9 +212,18 @@ impl Ingest {
             IngestSource::Push | IngestSource::Sync => store.append_bulk_replicas(records),
         };
         let addresses = Vec::from_iter(records.iter().map(|record| record.address()));
+        let received_count = self.received_record_count.clone();
         let result = self
             .disk
-            .run_write(self, move |store| append(store, &records))
+            .run_write(self, move |store| {
+                let new_flags = append(store, &records)?;
+                // The write outlives a cancelled caller.
+                if source != IngestSource::Client {
+                    let new_count = new_flags.iter().copied().map(u64::from).sum();
+                    received_count.fetch_add(new_count, Ordering::Relaxed);
+                }
+                Ok(new_flags)
+            })
             .await;
         if result.is_err() && source != IngestSource::Client {
             (self.slice).report_unstored_records(addresses.iter().copied());

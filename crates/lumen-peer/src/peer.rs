@@ -291,6 +291,7 @@ impl Peer {
         status.problems.extend(slice::find_problems(&self.slice));
         status.problems.extend(self.ingest.disk.find_problem());
         status.problems.extend(self.writes.find_problems());
+        status.received_record_count = self.ingest.get_received_record_count();
         status.lost_write_count = self.writes.losses.get_reported_count(&status.store);
         (status.problems).extend(writes::describe_lost_writes(status.lost_write_count));
         status.problems.extend(self.reads.find_problem());

@@ -37,6 +37,9 @@ pub struct PeerStatus {
     pub chunks: Vec<Chunk>,
     /// The number of durable records.
     pub record_count: u64,
+    /// The new records from other peers since the start, whether they came by sync or as writes.
+    #[serde(default)]
+    pub received_record_count: u64,
     /// The number of own records that are not yet saved.
     pub pending_write_count: u64,
     /// The pending writes that damage has destroyed, until they return or are dismissed.
@@ -91,6 +94,7 @@ pub(crate) fn get_status(
         slice: slice.range(),
         chunks: slice.chunks().to_vec(),
         record_count: store.record_count,
+        received_record_count: 0,
         pending_write_count: store.pending_write_count,
         lost_write_count: 0,
         neighbor_count: services.membership.get_neighborhood().neighbors.len(),

@@ -24,7 +24,7 @@ export function renderOverview(status, imports) {
     "record-detail": describeOwnRecords(store),
     "slice-share": formatRingShare(status.slice.length),
     "slice-detail": formatRange(status.slice),
-    "fetched-count": formatCount(sync.records_received - sync.duplicate_records_received),
+    "fetched-count": formatCount(status.received_record_count),
     "fetched-detail": describeCatchUp(sync),
     "pending-count": formatCount(status.pending_write_count),
     "pending-detail": describePendingWrites(status, imports),
@@ -50,8 +50,8 @@ function describeOwnRecords({ own_record_count: count, missing_saved_record_coun
   return `${formatCount(count)} written here${missingCount > 0 ? `, and ${formatCount(missingCount)} to fetch again after disk damage` : ""}`;
 }
 
-function describeCatchUp({ active_source_count: sourceCount, remaining_record_count: remainingCount }) {
-  if (sourceCount === 0) return "since the peer started, without writes sent to it";
+function describeCatchUp({ active_source_count: sourceCount, remaining_record_count: remainingCount, ...sync }) {
+  if (sourceCount === 0) return `since the peer started, ${formatCount(sync.records_received - sync.duplicate_records_received)} by sync`;
   const sources = formatQuantity(sourceCount, "source");
   return remainingCount > 0 ? `${formatEstimate(remainingCount, "record")} left, from ${sources}` : `comparing with ${sources}`;
 }

@@ -149,8 +149,9 @@ def test_region_map_fills_in_during_catch_up(page, tmp_path):
         page.goto("about:blank")
         with page.expect_response("**/v1/regions") as final:
             open_page(page, receiver)
-        expect(page.locator("#fetched-count")).to_have_text(
-            f"{sum_counts(final.value, 'fetched'):,}"
+        expect(page.locator("#fetched-count")).to_have_text("4,000")
+        expect(page.locator("#fetched-detail")).to_contain_text(
+            f", {sum_counts(final.value, 'fetched'):,} by sync"
         )
 
 

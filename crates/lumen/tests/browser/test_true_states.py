@@ -136,3 +136,16 @@ def test_new_login_clears_login_errors(page: Page, tmp_path: Path) -> None:
             alert.wait_for(state="hidden")
 
             expect(result).to_be_hidden()
+
+
+def test_fetched_count_has_every_missed_record(page: Page, tmp_path: Path) -> None:
+    """A peer is killed, misses an import, and restarts at once."""
+    with start_cluster(tmp_path / "cluster", 8) as directories:
+        kill_peers(directories[7:])
+        run_lumen(directories[0], "import", write_rows(tmp_path, 600, 3000))
+
+        run_cluster_command(directories[7], "start")
+        open_page(page, directories[7])
+        wait_for_text(page, "#record-count", "600")
+
+        expect(page.locator("#fetched-count")).to_have_text("600")
