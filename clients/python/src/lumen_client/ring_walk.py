@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import httpx
 
 from .cursor import IdList
-from .errors import AddressRange, IncompleteListingError
+from .errors import AddressRange, IncompleteListingError, LumenError
 from .selection import Parameters
 
 CONCURRENT_RANGE_COUNT = 8
@@ -19,6 +19,8 @@ RING_LENGTH = 1 << 32
 PAGE_RECORD_COUNT = 10_000
 # Below the API's limit, which leaves room for further IDs with the last address.
 MAX_KNOWN_ID_COUNT = 258_000
+# A body with fewer IDs does not time out because of its size.
+MIN_TIMED_OUT_ID_COUNT = 1024
 # The pages of one range that may wait in memory.
 MAX_BUFFERED_BYTES = 1 << 20
 # Limits the effect of a wrong estimate of the density.
@@ -33,21 +35,38 @@ def walk_ring(
 ) -> Iterator[bytes]:
     """Yields the body of each page. Raises `IncompleteListingError` at the end if needed."""
     is_closed = threading.Event()
+    max_id_count = MAX_KNOWN_ID_COUNT
 
     def read_pages(id_range: IdRange) -> tuple[list[httpx.Response], IdRange | None]:
         """Also returns the remainder of `id_range`."""
+        nonlocal max_id_count
         pages: list[httpx.Response] = []
         first_id, last_address = id_range
-        end_index = _count_ids_through(known_ids, last_address)
         while sum(len(page.content) for page in pages) < MAX_BUFFERED_BYTES:
             start_index = bisect.bisect_left(known_ids, bytes.fromhex(first_id))
+            id_limit = max_id_count
+            page_last_address = _limit_address(last_address, known_ids, start_index + id_limit)
+            end_index = _count_ids_through(known_ids, page_last_address)
             position: Parameters = {
                 "cursor": first_id,
-                "last_address": last_address,
+                "last_address": page_last_address,
                 "limit": PAGE_RECORD_COUNT,
             }
-            pages.append(request_page(position, bytes(known_ids.get_range(start_index, end_index))))
-            first_id = pages[-1].headers.get("lumen-next-cursor")
+            try:
+                page = request_page(position, bytes(known_ids.get_range(start_index, end_index)))
+            except LumenError as error:
+                id_count = min(id_limit, end_index - start_index)
+                is_too_large = (
+                    error.code == "request_timeout" and id_count >= MIN_TIMED_OUT_ID_COUNT
+                )
+                if not is_too_large or is_closed.is_set():
+                    raise
+                max_id_count = min(max_id_count, id_count // 4)
+                continue
+            pages.append(page)
+            first_id = page.headers.get("lumen-next-cursor")
+            if first_id is None and page_last_address < last_address:
+                first_id = _get_first_id(page_last_address + 1)
             if first_id is None or is_closed.is_set():
                 return pages, None
         return pages, (first_id, last_address)
@@ -106,13 +125,16 @@ def _count_ids_through(ids: IdList, last_address: int) -> int:
     return bisect.bisect_right(ids, last_address.to_bytes(4, "big") + b"\xff" * 12)
 
 
+def _limit_address(address: int, ids: IdList, index: int) -> int:
+    """Returns the lower of `address` and that of the ID at `index`, if it exists."""
+    return min(address, int.from_bytes(ids[index][:4], "big")) if index < len(ids) else address
+
+
 def _split_ring(known_ids: IdList) -> Iterator[IdRange]:
     """Yields long ranges, because each costs a comparison of its holders."""
     first_address, start_index = 0, 0
     while first_address < RING_LENGTH:
         last_address = min(first_address + RING_LENGTH // CONCURRENT_RANGE_COUNT, RING_LENGTH) - 1
-        if start_index + MAX_KNOWN_ID_COUNT < len(known_ids):
-            last_id = known_ids[start_index + MAX_KNOWN_ID_COUNT]
-            last_address = min(last_address, int.from_bytes(last_id[:4], "big"))
+        last_address = _limit_address(last_address, known_ids, start_index + MAX_KNOWN_ID_COUNT)
         yield _get_first_id(first_address), last_address
         first_address, start_index = last_address + 1, _count_ids_through(known_ids, last_address)
