@@ -356,3 +356,19 @@ fn localized_boolean_is_a_flag() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "every private row is published")]
+fn known_issue_private_row_without_a_known_mark_is_published() {
+    let is_questioned = |note| {
+        validate_content(
+            format!("species,lat,note\nTit,50.1,song\nEagle,50.2,{note}\n"),
+            "",
+        )
+        .is_err()
+    };
+    assert!(
+        ["", "*", "nest"].into_iter().any(is_questioned),
+        "every private row is published"
+    );
+}
