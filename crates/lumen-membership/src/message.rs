@@ -7,7 +7,7 @@ use lumen_core::{Address, AddressRange, PeerId, Timestamp};
 use lumen_net::PeerAddress;
 use serde::{Deserialize, Serialize};
 
-use super::partition::{Departure, Dismissals, LossReport};
+use super::partition::{Departure, LossReport};
 use super::record::{Fingerprint, MachineHash, PeerRecord, SignedRecord};
 use super::routing::get_ring_distance;
 
@@ -94,8 +94,8 @@ pub(super) enum Request {
     Probe,
     /// Not answered.
     ProbeReply,
-    /// Answered by [`Reply::DismissedMachines`].
-    DismissedMachines,
+    /// Answered by [`Reply::Losses`].
+    Losses,
 }
 
 impl Request {
@@ -107,7 +107,7 @@ impl Request {
             Self::Nearest(_) => REFERRAL_BYTES / 2,
             Self::Push(_) | Self::Unsubscribe | Self::Probe | Self::ProbeReply => 0,
             Self::Compare { .. } => DIFFERENCE_BYTES,
-            Self::Sample(_) | Self::LostContacts | Self::DismissedMachines => PEER_LIST_BYTES,
+            Self::Sample(_) | Self::LostContacts | Self::Losses => PEER_LIST_BYTES,
             Self::Query(Query { target, scope }) => {
                 let distance = get_ring_distance(responder_id.position(), *target);
                 match scope {
@@ -165,8 +165,7 @@ pub(super) enum Reply {
     },
     /// The former neighbors that the responder still probes.
     LostContacts(Vec<PeerAddress>),
-    /// The machines that have left, or that an operator has declared gone.
-    DismissedMachines(Dismissals),
+    Losses(LossReport),
 }
 
 pub(super) fn create_unexpected_reply_error() -> lumen_net::NetError {

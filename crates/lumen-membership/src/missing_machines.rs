@@ -1,20 +1,20 @@
 //! Finds out what the view does not show about the machines behind a suspected partition: a return
-//! outside the known range, or a `leave` or dismissal that this peer has missed.
+//! outside the known range, a `leave` or dismissal that this peer has missed, or churn in a merged ring.
 
 use std::sync::Arc;
 
 use futures::future::join_all;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::time::{sleep, timeout};
 
 use crate::Membership;
 use crate::message::{Reply, Request};
 use crate::partition::MachinePositions;
 use crate::probes::merge_view;
-use crate::record::MachineHash;
+use crate::record::{MachineHash, PeerRecord};
 use crate::timing::{REFRESH_INTERVAL, REQUEST_TIMEOUT, TYPICAL_ROUND_TRIP};
 
-/// The neighbors that one pass asks for their dismissals.
+/// The neighbors that one pass asks for their loss reports.
 const ASKED_NEIGHBOR_COUNT: usize = 3;
 
 impl Membership {
@@ -36,7 +36,7 @@ pub(super) async fn run_lookup_loop(membership: Arc<Membership>) {
         membership.wait_until_known().await;
         let machines = list_machines();
         Box::pin(look_up_machines(&membership, machines.clone())).await;
-        Box::pin(fetch_dismissals(&membership)).await;
+        Box::pin(fetch_loss_reports(&membership)).await;
         let change = async {
             while list_machines() == machines {
                 let _ = changes.changed().await;
@@ -50,21 +50,32 @@ pub(super) async fn run_lookup_loop(membership: Arc<Membership>) {
     }
 }
 
-async fn fetch_dismissals(membership: &Membership) {
+async fn fetch_loss_reports(membership: &Membership) {
     let neighborhood = membership.get_neighborhood();
     if !neighborhood.is_partition_suspected {
         return;
     }
-    let peers = (membership.environment)
+    let mut peers = (membership.environment)
         .with_rng(|rng| Vec::from_iter(neighborhood.neighbors.sample(rng, ASKED_NEIGHBOR_COUNT)));
-    let request = Request::DismissedMachines;
+    let is_merged = |peer: &PeerRecord| {
+        (neighborhood.merged_rings.first()).is_some_and(|ring| ring.contains(&peer.peer_id()))
+    };
+    let merged_peers = neighborhood.neighbors.iter().filter(|peer| is_merged(peer));
+    peers.extend((membership.environment).with_rng(|rng| merged_peers.choose(rng)));
+    let request = Request::Losses;
     let requests = Vec::from_iter(
         (peers.iter())
             .map(|peer| membership.send_request(&peer.address, &request, REQUEST_TIMEOUT)),
     );
-    for response in join_all(requests).await.into_iter().flatten() {
-        if let Reply::DismissedMachines(machines) = response.reply {
-            membership.update_state(|state| state.adopt_dismissals(machines));
+    for (peer, result) in peers.iter().zip(join_all(requests).await) {
+        if let Ok(Reply::Losses(report)) = result.map(|response| response.reply) {
+            membership.update_state(|state| {
+                // A ring that misses most machines itself is on the same side of the partition.
+                if is_merged(peer) && !report.has_lasting_suspicion() {
+                    state.partition.confirm_merge();
+                }
+                state.adopt_dismissals(report.dismissed_machines);
+            });
         }
     }
 }

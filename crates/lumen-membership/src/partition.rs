@@ -32,7 +32,7 @@ pub(super) struct Suspicion {
     pub missing_machines: MachinePositions,
     /// The neighbor machines before the loss.
     pub original_machine_count: usize,
-    /// Whether another ring has appeared since the loss.
+    /// Whether another ring without a lasting suspicion has appeared since the loss.
     pub has_merged: bool,
 }
 
@@ -77,8 +77,8 @@ pub(super) struct Dismissal {
 
 pub(super) type Dismissals = BTreeMap<MachineHash, Dismissal>;
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct ReportedLoss {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct ReportedLoss {
     machine: MachineHash,
     position: Address,
     machine_count: u16,
@@ -92,7 +92,14 @@ pub(super) struct LossReport {
     suspicion: Option<(Suspicion, Duration)>,
     /// They can be the first losses of a partition.
     recent_losses: Vec<ReportedLoss>,
-    dismissed_machines: Dismissals,
+    pub dismissed_machines: Dismissals,
+}
+
+impl LossReport {
+    /// Whether the sender has a suspicion that no timeout ends.
+    pub fn has_lasting_suspicion(&self) -> bool {
+        (self.suspicion.as_ref()).is_some_and(|(suspicion, _)| !suspicion.has_merged)
+    }
 }
 
 #[derive(Default)]
@@ -107,6 +114,7 @@ pub(super) struct PartitionDetector {
     /// The machines that have left, or that an operator has declared gone, for as long as the view would
     /// show their return. An older dismissal could end the suspicion of a later partition.
     dismissed_machines: Dismissals,
+    has_merge_since_loss: bool,
     /// From the peer whose view the running discovery has received.
     pub received_report: Option<LossReport>,
 }
@@ -156,7 +164,7 @@ impl PartitionDetector {
             .map(|(machine, loss)| (*machine, loss.position));
         suspicion.missing_machines.extend(lost.take(free_count));
         suspicion.original_machine_count = original_machine_count;
-        suspicion.has_merged = false;
+        (suspicion.has_merged, self.has_merge_since_loss) = (false, false);
         self.suspicion = Some((suspicion, now + ASSUMPTION_LIFETIME));
         true
     }
@@ -241,8 +249,13 @@ impl PartitionDetector {
     }
 
     pub fn record_merge(&mut self) {
+        self.has_merge_since_loss = true;
+    }
+
+    /// Records that the merged ring has no lasting suspicion.
+    pub fn confirm_merge(&mut self) {
         if let Some((suspicion, _)) = &mut self.suspicion {
-            suspicion.has_merged = true;
+            suspicion.has_merged |= self.has_merge_since_loss;
         }
     }
 
@@ -317,6 +330,30 @@ impl PartitionDetector {
         self.received_report = None;
     }
 
+    pub fn export_losses(&self, now: Instant) -> Vec<ReportedLoss> {
+        let recent_losses = (self.recent_losses.iter())
+            .filter(|(_, loss)| now - loss.lost_at <= EVENT_LIFETIME)
+            .map(|(&machine, loss)| ReportedLoss {
+                machine,
+                position: loss.position,
+                machine_count: loss.machine_count as u16,
+                age_seconds: (now - loss.lost_at).as_secs() as u16,
+            });
+        recent_losses.collect()
+    }
+
+    /// Lets `losses` count together with the next one.
+    pub fn add_losses(&mut self, losses: Vec<ReportedLoss>, now: Instant) {
+        for reported in losses.into_iter().take(MAX_MEMBERS) {
+            let age = Duration::from_secs(reported.age_seconds.into());
+            self.recent_losses.entry(reported.machine).or_insert(Loss {
+                lost_at: now.checked_sub(age).unwrap_or(now),
+                position: reported.position,
+                machine_count: reported.machine_count.into(),
+            });
+        }
+    }
+
     /// During a discovery, it repeats the received report.
     pub fn create_report(&self, now: Instant) -> LossReport {
         if let Some(report) = &self.received_report {
@@ -327,17 +364,9 @@ impl PartitionDetector {
             // The receiver has not seen `reachable_machines`, and must not renew what expires here.
             suspicion.has_merged = !suspicion.may_be_smaller_side(&self.reachable_machines);
         }
-        let recent_losses = (self.recent_losses.iter())
-            .filter(|(_, loss)| now - loss.lost_at <= EVENT_LIFETIME)
-            .map(|(&machine, loss)| ReportedLoss {
-                machine,
-                position: loss.position,
-                machine_count: loss.machine_count as u16,
-                age_seconds: (now - loss.lost_at).as_secs() as u16,
-            });
         LossReport {
             suspicion,
-            recent_losses: recent_losses.collect(),
+            recent_losses: self.export_losses(now),
             dismissed_machines: self.dismissed_machines.clone(),
         }
     }
@@ -354,14 +383,7 @@ impl PartitionDetector {
         let is_offline = |machine: &MachineHash| !online_machines.contains(machine);
         if !has_seen_losses {
             report.recent_losses.retain(|it| is_offline(&it.machine));
-            for reported in report.recent_losses.into_iter().take(MAX_MEMBERS) {
-                let age = Duration::from_secs(reported.age_seconds.into());
-                self.recent_losses.entry(reported.machine).or_insert(Loss {
-                    lost_at: now.checked_sub(age).unwrap_or(now),
-                    position: reported.position,
-                    machine_count: reported.machine_count.into(),
-                });
-            }
+            self.add_losses(report.recent_losses, now);
             if let Some((mut suspicion, lifetime)) = report.suspicion {
                 (suspicion.missing_machines).retain(|machine, _| is_offline(machine));
                 self.add_suspicion(suspicion, now + lifetime.min(ASSUMPTION_LIFETIME));

@@ -82,13 +82,14 @@ pub(super) async fn read_contacts(environment: &Environment) -> Result<Contacts,
             Err(StoreError::UnsupportedVersion { version: 2, .. }) => {
                 files.read_value(CONTACTS_FILE, 2)
             }
-            result => Ok(
-                result?.map(|(contacts, clock_errors, dismissed_machines)| Contacts {
+            result => Ok(result?.map(
+                |(contacts, clock_errors, dismissed_machines, recent_losses)| Contacts {
+                    recent_losses,
                     dismissed_machines,
                     clock_errors,
                     ..contacts
-                }),
-            ),
+                },
+            )),
         }
     });
     Ok(read.await?.unwrap_or_default())
@@ -121,6 +122,7 @@ pub async fn try_write_contacts(membership: &Membership) -> Result<(), StoreErro
                 &contacts,
                 &contacts.clock_errors,
                 &contacts.dismissed_machines,
+                &contacts.recent_losses,
             ),
         )
     });

@@ -63,9 +63,7 @@ pub(super) fn handle_request(
             return Ok(None);
         }
         Request::LostContacts => Reply::LostContacts(state.contacts.list_lost()),
-        Request::DismissedMachines => {
-            Reply::DismissedMachines(state.partition.get_dismissed_machines().clone())
-        }
+        Request::Losses => Reply::Losses(state.partition.create_report(state.now)),
         Request::Query(query) => answer_query(state, query),
         Request::Sample(range) => {
             let routes = select_spread(state.iter_routes(), range, MAX_SAMPLE_CONTACTS);

@@ -263,6 +263,11 @@ impl State {
             .measure_downtime(self.contacts.updated_at, self.now);
         self.partition
             .restore_suspicion(self.contacts.suspicion.take(), downtime, self.now);
+        let recent_losses = std::mem::take(&mut self.contacts.recent_losses);
+        if downtime <= MAX_COMPARABLE_FILE_AGE {
+            // They do not age in the downtime, because the next loss may have been at its start.
+            self.partition.add_losses(recent_losses, self.now);
+        }
         let mut missing = std::mem::take(&mut self.contacts.expected_machines);
         missing.retain(|_, position| self.view.known_range().contains(*position));
         for departure in self.partition.iter_departures(self.now) {
@@ -329,6 +334,7 @@ impl State {
         self.contacts.expected_machines = self.list_machines(self.view.iter_online());
         self.contacts.suspicion = self.partition.export_suspicion(self.now);
         self.contacts.dismissed_machines = self.partition.get_dismissed_machines().clone();
+        self.contacts.recent_losses = self.partition.export_losses(self.now);
         self.contacts.clock_errors = self.time.compute_clock_errors();
         self.contacts.updated_at = self.time.get_time(self.now);
     }

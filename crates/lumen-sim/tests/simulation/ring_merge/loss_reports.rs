@@ -140,6 +140,44 @@ fn returning_peer_learns_of_leaves_after_a_restart_of_all_others() {
     });
 }
 
+#[test]
+fn restart_between_two_losses_keeps_the_first() {
+    run_simulation(1, async |simulation| {
+        let peers = create_network(&simulation, 10).await;
+        peers[7..].iter().for_each(SimulatedPeer::kill);
+        sleep(Duration::from_secs(60)).await;
+        join_all(peers[..4].iter().map(SimulatedPeer::start)).await;
+        sleep(Duration::from_secs(30)).await;
+        assert!(!is_partition_suspected(&peers[0]));
+        peers[4..7].iter().for_each(SimulatedPeer::kill);
+        sleep(Duration::from_secs(60)).await;
+        assert!(peers[..4].iter().all(is_partition_suspected));
+    });
+}
+
+#[test]
+fn suspicion_of_the_smaller_side_expires_only_after_a_merge_with_the_larger() {
+    run_simulation(1, async |simulation| {
+        let (peers, network) = (create_network(&simulation, 17).await, simulation.network());
+        let separate_peers = |group: &[SimulatedPeer]| {
+            network.partition_machines(group.iter().map(SimulatedPeer::machine), Direction::Both);
+        };
+        separate_peers(&peers[..6]);
+        sleep(Duration::from_secs(60)).await;
+        separate_peers(&peers[..3]);
+        sleep(Duration::from_secs(90)).await;
+        network.heal_partitions();
+        separate_peers(&peers[..6]);
+        shut_down_peers(&peers[9..]).await;
+        sleep(Duration::from_mins(70)).await;
+        assert!(peers[..6].iter().all(is_partition_suspected));
+
+        network.heal_partitions();
+        sleep(Duration::from_mins(70)).await;
+        assert!(!peers[..9].iter().any(is_partition_suspected));
+    });
+}
+
 async fn leave_with_peers(peers: &[SimulatedPeer]) {
     for peer in peers {
         let leaving = peer.call_peer(async |it| it.leave_network(Duration::from_secs(60)).await);
