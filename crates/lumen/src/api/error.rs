@@ -1,5 +1,7 @@
 //! The errors of the API, with their status codes and JSON form.
 
+use std::io::ErrorKind;
+
 use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
@@ -60,6 +62,14 @@ impl IntoResponse for ApiError {
             }
             Self::Unavailable(_) => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
             Self::Store(StoreError::Full) => (StatusCode::INSUFFICIENT_STORAGE, "disk_full"),
+            Self::TemporaryFile(ref error)
+                if matches!(
+                    error.kind(),
+                    ErrorKind::StorageFull | ErrorKind::QuotaExceeded
+                ) =>
+            {
+                (StatusCode::INSUFFICIENT_STORAGE, "disk_full")
+            }
             Self::Store(_) | Self::TemporaryFile(_) => {
                 (StatusCode::INTERNAL_SERVER_ERROR, "storage_error")
             }
@@ -122,4 +132,10 @@ impl From<SyncError> for ApiError {
             _ => Self::Unavailable(error.to_string()),
         }
     }
+}
+
+#[test]
+fn full_temporary_directory_is_a_full_disk() {
+    let response = ApiError::TemporaryFile(ErrorKind::StorageFull.into()).into_response();
+    assert_eq!(response.status(), StatusCode::INSUFFICIENT_STORAGE);
 }
