@@ -16,4 +16,4 @@ of the file, or most remaining rows of the published table, are paired. The impo
 **Tests.** `only_other_spellings_of_a_value_agree_with_it`, `partial_dates_are_found_among_many_records`, `table_with_ambiguous_displays_is_similar`,
 `later_samples_of_a_day_are_not_its_midnight_sample`, `dates_without_their_times_are_found_among_many_records`.
 
-**Cost.** By arithmetic: 48 B per distinct date of the new rows, and a bare date is compared with each time of its day. The import cache is rebuilt once, and selects records by day instead of minute.
+**Cost.** By arithmetic: 48 B per distinct date of the new rows, and a bare date is compared with each time of its day. So such a date is searched after the other cells. On real peers, 20,000 rows with 8,640 times per day still take up to 30 s. The import cache is rebuilt once, and selects records by day instead of minute.

@@ -21,6 +21,8 @@ const DENSE_COLUMN_COUNT: usize = 8;
 const MAX_SORT_ORDER_COUNT: usize = 16;
 /// So few rows are compared one by one.
 const MAX_SCANNED_ROW_COUNT: usize = 8;
+/// A date that agrees with more times than this is searched after all other cells.
+const MAX_DAY_VALUE_COUNT: usize = 64;
 
 /// The distinct values of one column.
 #[derive(Default)]
@@ -33,6 +35,8 @@ struct ColumnValues {
     keys: Vec<(u64, u32)>,
     /// The same for numbers, by their decimal count.
     numbers: BTreeMap<i8, Vec<(f64, u32)>>,
+    /// Over [`MAX_DAY_VALUE_COUNT`] values share a key.
+    has_frequent_key: bool,
 }
 
 impl ColumnValues {
@@ -50,9 +54,17 @@ impl ColumnValues {
             }
         }
         self.keys.sort_unstable();
+        self.has_frequent_key = (self.keys.chunk_by(|left, right| left.0 == right.0))
+            .any(|entries| entries.len() > MAX_DAY_VALUE_COUNT);
         for numbers in self.numbers.values_mut() {
             numbers.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));
         }
+    }
+
+    fn has_many_matching_dates(&self, spelling: &Spelling) -> bool {
+        spelling.iter_date_part_keys().any(|key| {
+            find_range(&self.keys, !key, !key, |entry| entry.0).len() > MAX_DAY_VALUE_COUNT
+        })
     }
 
     /// The agreement, the bits of the distance and the index of each value that agrees with `spelling`,
@@ -132,9 +144,18 @@ pub fn find_range<T, K: PartialOrd>(
 /// The column index and the value index of each cell, sorted.
 type IndexedCells = Box<[(u32, u32)]>;
 
-/// The distinct rows, sorted first by the indexed columns in `column_mask`.
+/// How early a search uses a column. The values are bit patterns.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum ColumnRank {
+    Selective = 0b00,
+    Unselective = 0b01,
+    Blank = 0b11,
+}
+
+/// The distinct rows, sorted by the indexed columns in the order of their ranks.
 struct SortOrder {
-    column_mask: u32,
+    /// The [`ColumnRank`] of each indexed column.
+    column_mask: u64,
     columns: Vec<u32>,
     rows: Vec<u32>,
 }
@@ -367,7 +388,16 @@ impl RowIndex {
         if cells.len() < cell_count.clamp(1, 2) {
             return matches;
         }
-        let order_index = self.select_sort_order(|column| cells.contains_key(column));
+        let order_index = self.select_sort_order(|column, values| match cells.get(&column) {
+            Some(cell)
+                if values.has_frequent_key
+                    && values.has_many_matching_dates(cell.get_spelling(date_orders)) =>
+            {
+                ColumnRank::Unselective
+            }
+            Some(_) => ColumnRank::Selective,
+            None => ColumnRank::Blank,
+        });
         let order = &self.sort_orders[order_index];
         let depth = order
             .columns
@@ -386,9 +416,13 @@ impl RowIndex {
         matches
     }
 
-    fn select_sort_order(&mut self, has_column: impl Fn(&u32) -> bool) -> usize {
+    fn select_sort_order(
+        &mut self,
+        rank_column: impl Fn(u32, &ColumnValues) -> ColumnRank,
+    ) -> usize {
+        let get_rank = |&column: &u32| rank_column(column, &self.columns[column as usize]);
         let column_mask = (self.indexed_columns.iter())
-            .fold(0, |mask, column| mask << 1 | u32::from(has_column(column)));
+            .fold(0, |mask, column| mask << 2 | get_rank(column) as u64);
         let count_differences = |order: &SortOrder| (order.column_mask ^ column_mask).count_ones();
         match self
             .sort_orders
@@ -404,7 +438,7 @@ impl RowIndex {
             }
             _ => {
                 let mut columns = self.indexed_columns.clone();
-                columns.sort_by_key(|column| !has_column(column));
+                columns.sort_by_key(get_rank);
                 let mut rows = Vec::from_iter(0..self.rows.len() as u32);
                 let index = &*self;
                 let iter_values = |row| {

@@ -125,3 +125,15 @@ fn renamed_and_moved_count_columns_are_similar() {
         assert_similar_count(&left, &right, 200);
     }
 }
+
+#[test]
+fn day_with_many_times_is_paired_by_its_other_cells() {
+    let [timed_table, dated_table] = [" HOUR:3#", ""].map(|time| {
+        let rows = (10..20)
+            .map(|hour| format!("2024-05-17{time};HOUR.#").replace("HOUR", &hour.to_string()));
+        Vec::from_iter(["time;temperature".to_string()].into_iter().chain(rows))
+    });
+    let [left, right] =
+        [&timed_table, &dated_table].map(|table| Vec::from_iter(table.iter().map(String::as_str)));
+    assert_similar_count(&left, &right, 100);
+}
