@@ -336,6 +336,18 @@ impl RowIndex {
         self.rows[distinct_row as usize].pop_front()
     }
 
+    /// The indexes of the unpaired copies of each distinct row.
+    pub fn list_unpaired_rows(&self) -> Vec<VecDeque<usize>> {
+        self.rows.values().cloned().collect()
+    }
+
+    /// Takes a result of [`Self::list_unpaired_rows`].
+    pub fn restore_unpaired_rows(&mut self, row_indexes: &[VecDeque<usize>]) {
+        for (indexes, saved_indexes) in self.rows.values_mut().zip(row_indexes) {
+            indexes.clone_from(saved_indexes);
+        }
+    }
+
     pub fn compare_row(
         &self,
         distinct_row: u32,

@@ -27,6 +27,8 @@ const MAX_COUNT_BYTES: usize = 3;
 const FLAG_VALUES: [&str; 7] = ["yes", "no", "true", "false", "present", "absent", "na"];
 /// The number of paired rows that the search for an augmenting path follows from one published row.
 const MAX_BRANCH_COUNT: usize = 8;
+/// Bounds how often the pairing restarts without the tables that matched only by chance.
+const MAX_RESTART_COUNT: usize = 8;
 
 pub struct SimilarRow {
     pub row_index: usize,
@@ -127,7 +129,7 @@ struct Candidate {
     /// The distinct rows that match `row`, cached once none of them has an unpaired copy.
     paired_matches: Option<Box<[u32]>>,
     unpaired_copies: VecDeque<PublishedRow>,
-    copy_count: usize,
+    copies: Vec<PublishedRow>,
     /// The number of cells in the file's columns.
     comparable_cell_count: usize,
     group_key: u64,
@@ -199,7 +201,7 @@ impl RowMatcher {
         let key = (row.exact_hash, row.content_hash);
         if let Some(candidate) = self.candidates.get_mut(&key) {
             candidate.unpaired_copies.push_back(published_row);
-            candidate.copy_count += 1;
+            candidate.copies.push(published_row);
         } else if self
             .rename_detector
             .add_published_row(row, &mut self.index, date_orders)
@@ -212,7 +214,7 @@ impl RowMatcher {
                 renamed_row: None,
                 paired_matches: None,
                 unpaired_copies: [published_row].into(),
-                copy_count: 1,
+                copies: vec![published_row],
                 comparable_cell_count: (row.cells.iter())
                     .filter_map(|cell| self.index.find_column(cell.column))
                     .count(),
@@ -434,8 +436,7 @@ impl RowMatcher {
 
     /// Pairs the closest matches and the rows with the most cells first, so that a row with several
     /// matches does not take the only match of another row.
-    fn pair_candidates(&mut self, date_orders: &DateOrders) {
-        let mut candidates = Vec::from_iter(std::mem::take(&mut self.candidates).into_values());
+    fn pair_candidates(&mut self, candidates: &mut [Candidate], date_orders: &DateOrders) {
         candidates.sort_by_cached_key(|candidate| {
             let row = &candidate.row;
             (
@@ -476,7 +477,7 @@ impl RowMatcher {
                 allows_ambiguity,
                 ..Tolerance::MAX
             };
-            for candidate in &mut candidates {
+            for candidate in candidates.iter_mut() {
                 self.pair_renamed_row(candidate, date_orders, tolerance);
             }
             for candidate in candidates
@@ -501,7 +502,7 @@ impl RowMatcher {
         for index in 0..candidates.len() {
             while self.pairs.len() < self.file_group_keys.len()
                 && !candidates[index].unpaired_copies.is_empty()
-                && self.augment_pairs(&mut candidates, index, &mut visited_rows, date_orders)
+                && self.augment_pairs(candidates, index, &mut visited_rows, date_orders)
             {
             }
         }
@@ -510,7 +511,8 @@ impl RowMatcher {
         }
         for candidate in candidates {
             let mut rows = candidate.renamed_row.iter().chain([&candidate.row]);
-            if candidate.copy_count == 1 && rows.any(|row| self.index.has_match(row, date_orders)) {
+            if candidate.copies.len() == 1 && rows.any(|row| self.index.has_match(row, date_orders))
+            {
                 self.published_tables
                     .entry(candidate.table_key)
                     .or_default()
@@ -525,7 +527,56 @@ impl RowMatcher {
 
     /// `date_orders` are those of the published rows.
     pub fn into_similar_rows(mut self, date_orders: &DateOrders) -> Vec<SimilarRow> {
-        self.pair_candidates(date_orders);
+        let mut candidates = Vec::from_iter(std::mem::take(&mut self.candidates).into_values());
+        if candidates.is_empty() {
+            return Vec::new();
+        }
+        let (row_indexes, rows_by_content) = (
+            self.index.list_unpaired_rows(),
+            self.rows_by_content.clone(),
+        );
+        for restart_count in 0.. {
+            self.pair_candidates(&mut candidates, date_orders);
+            let is_final = self.is_file_mostly_paired() || restart_count == MAX_RESTART_COUNT;
+            let chance_table_keys = self.remove_chance_pairs();
+            // A removed pair may have taken the only match of another table's row.
+            candidates.retain(|candidate| !chance_table_keys.contains(&candidate.table_key));
+            if is_final
+                || chance_table_keys.is_empty()
+                || candidates
+                    .iter()
+                    .all(|candidate| candidate.unpaired_copies.is_empty())
+            {
+                break;
+            }
+            self.clear_pairs(&mut candidates);
+            self.index.restore_unpaired_rows(&row_indexes);
+            self.rows_by_content.clone_from(&rows_by_content);
+        }
+        self.pairs.into_iter().map(|pair| pair.row).collect()
+    }
+
+    /// Leaves the rows of the file to the caller.
+    fn clear_pairs(&mut self, candidates: &mut [Candidate]) {
+        self.pairs.clear();
+        self.pair_indexes.clear();
+        for candidate in candidates {
+            candidate.unpaired_copies = candidate.copies.clone().into();
+            candidate.paired_matches = None;
+        }
+        let groups = [
+            &mut self.file_groups,
+            &mut self.published_groups,
+            &mut self.published_tables,
+        ];
+        for group in groups.into_iter().flat_map(HashMap::values_mut) {
+            (group.pair_count, group.ambiguous_count) = (0, 0);
+        }
+    }
+
+    /// Returns the keys of the published tables that lose all their pairs.
+    fn remove_chance_pairs(&mut self) -> HashSet<u64> {
+        let mut table_keys = HashSet::from_iter(self.pairs.iter().map(|pair| pair.table_key));
         for pair in &self.pairs {
             for (groups, key) in [
                 (
@@ -569,6 +620,9 @@ impl RowMatcher {
                 }
             }
         });
-        self.pairs.into_iter().map(|pair| pair.row).collect()
+        for pair in &self.pairs {
+            table_keys.remove(&pair.table_key);
+        }
+        table_keys
     }
 }

@@ -7,16 +7,19 @@ use super::digest::{DateOrders, PublishedRow};
 use super::similarity::RowMatcher;
 use super::spelling::hash_value;
 
-/// Each table is a header and row templates. A template yields 10 rows, with `#` from 0 to 9.
-fn count_similar_rows(published_table: &[&str], file_table: &[&str]) -> usize {
-    let [published_payloads, file_payloads] = [published_table, file_table].map(|table| {
-        let rows = table[1..]
-            .iter()
-            .flat_map(|template| (0..10).map(|digit| template.replace('#', &digit.to_string())));
-        Vec::from_iter(
-            rows.map(|row| lumen_query::encode_object(table[0].split(';').zip(row.split(';')))),
-        )
-    });
+/// A table is a header and row templates. A template yields 10 rows, with `#` from 0 to 9.
+fn encode_table(table: &[&str]) -> Vec<Vec<u8>> {
+    let rows = table[1..]
+        .iter()
+        .flat_map(|template| (0..10).map(|digit| template.replace('#', &digit.to_string())));
+    rows.map(|row| lumen_query::encode_object(table[0].split(';').zip(row.split(';'))))
+        .collect()
+}
+
+fn count_similar_rows(published_tables: &[&[&str]], file_table: &[&str]) -> usize {
+    let published_payloads =
+        Vec::from_iter(published_tables.iter().copied().flat_map(encode_table));
+    let file_payloads = encode_table(file_table);
     let (mut matcher, date_orders) = (RowMatcher::default(), DateOrders::default());
     for (index, payload) in file_payloads.iter().enumerate() {
         let row = ComparableRow::from_payload(payload, None).unwrap();
@@ -34,8 +37,8 @@ fn count_similar_rows(published_table: &[&str], file_table: &[&str]) -> usize {
 #[track_caller]
 fn assert_similar_count(left: &[&str], right: &[&str], expected: usize) {
     let counts = [
-        count_similar_rows(left, right),
-        count_similar_rows(right, left),
+        count_similar_rows(&[left], right),
+        count_similar_rows(&[right], left),
     ];
     assert_eq!(counts, [expected; 2], "{left:?} and {right:?}");
 }
@@ -136,4 +139,24 @@ fn day_with_many_times_is_paired_by_its_other_cells() {
     let [left, right] =
         [&timed_table, &dated_table].map(|table| Vec::from_iter(table.iter().map(String::as_str)));
     assert_similar_count(&left, &right, 100);
+}
+
+#[test]
+fn chance_match_of_another_table_does_not_hide_a_repeat() {
+    let published_tables: [&[&str]; 2] = [
+        &["species;date;males;females", "Tit;2024-05-2#;1;2"],
+        &[
+            "trap;day;moths;beetles",
+            "North;2024-05-2#;1;2",
+            "North;2023-05-2#;1;2",
+            "North;2022-05-2#;1;2",
+        ],
+    ];
+    let file_table = [
+        "species;date;males;females",
+        "Tit;2#/05/2024;1;2",
+        "Tit;2#/06/2024;1;2",
+        "Tit;2#/07/2024;1;2",
+    ];
+    assert_eq!(count_similar_rows(&published_tables, &file_table), 10);
 }
