@@ -160,3 +160,27 @@ fn chance_match_of_another_table_does_not_hide_a_repeat() {
     ];
     assert_eq!(count_similar_rows(&published_tables, &file_table), 10);
 }
+
+#[test]
+#[should_panic(expected = "renamed rows count as new")]
+fn known_issue_renamed_and_moved_columns_that_all_share_their_values_are_new() {
+    let [published_table, file_table] = ["old", "new"].map(|prefix| {
+        let header = Vec::from_iter((0..10).map(|index| format!("{prefix}{index}")));
+        let rows = (0..30).map(|row_index| {
+            (0..10)
+                .map(|index| (hash_value((row_index, index)) % 10).to_string())
+                .collect()
+        });
+        Vec::from_iter([header].into_iter().chain(rows).map(|mut cells| {
+            cells.rotate_left(usize::from(prefix == "new"));
+            cells.join(";")
+        }))
+    });
+    let [left, right] = [&published_table, &file_table]
+        .map(|table| Vec::from_iter(table.iter().map(String::as_str)));
+    assert_eq!(
+        count_similar_rows(&[&left], &right),
+        300,
+        "renamed rows count as new"
+    );
+}
