@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use super::extent::{Side, join_extents};
 use super::message::MAX_PUSH_ENTRIES;
+use super::pacing::compute_saturation_delay;
 use super::timing::{
     DETECTION_TIME, HEARTBEAT_INTERVAL, REFRESH_INTERVAL, SLOW_ROUND_TRIP, TYPICAL_ROUND_TRIP,
 };
@@ -227,7 +228,7 @@ impl Links {
                 continue;
             }
             let link = self.select_link(member, SHORTCUT_INTERVAL, level);
-            let timeout = UNRESPONSIVE_LINK_TIMEOUT + view.saturation_delay;
+            let timeout = UNRESPONSIVE_LINK_TIMEOUT + compute_saturation_delay(view.queuing_delay);
             let is_failing = member.has_failed()
                 || (link.is_unanswered_for(timeout, now) && link.unanswered_since < last_heard_at);
             let covered_extent = match link.known_range {

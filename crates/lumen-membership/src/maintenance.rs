@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::Membership;
 use super::client::is_remote_failure;
 use super::message::{Entry, Reply, Request, create_unexpected_reply_error};
-use super::pacing::{Pacer, compute_saturation_delay};
+use super::pacing::Pacer;
 use super::probes::start_probes;
 use super::record::{Fingerprint, create_connected_address, truncate_address};
 use super::state::{Source, State};
@@ -51,7 +51,7 @@ pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
             if state.own.signed.record.address != address {
                 state.update_own_record(|record| record.address = address);
             }
-            state.view.saturation_delay = compute_saturation_delay(queuing_delay);
+            state.view.queuing_delay = queuing_delay;
             state.expire_timers();
             // A link that is about to be dropped still gets what its comparison found.
             let pushes = (state.links).start_pushes(state.own.peer_id(), &state.view, state.now);

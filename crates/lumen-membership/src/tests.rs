@@ -254,3 +254,20 @@ fn view_of_few_machines_spans_the_own_slice() {
     let known_range = state.view.known_range();
     assert!(known_range.contains_range(range) && known_range.length() < 1 << 31);
 }
+
+#[test]
+fn suspicion_timeout_follows_the_peak_of_an_overload() {
+    for (peak_delay_ms, expected_seconds) in [(0, 10), (500, 10), (1000, 34), (6000, 74)] {
+        let mut state = create_state();
+        for is_suspected in [false, true] {
+            push_entries(&mut state, vec![create_entry(2, 1, is_suspected)]).unwrap();
+        }
+        let removal_seconds = (1..100).find(|&seconds| {
+            let delay_ms = if seconds < 5 { peak_delay_ms } else { 0 };
+            state.view.queuing_delay = Duration::from_millis(delay_ms);
+            let now = state.now + Duration::from_secs(seconds);
+            !state.view.expire_members(now).is_empty()
+        });
+        assert_eq!(removal_seconds, Some(expected_seconds));
+    }
+}

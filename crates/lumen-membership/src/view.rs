@@ -9,8 +9,9 @@ use tokio::time::Instant;
 
 use super::message::Entry;
 use super::network_time::ClockReading;
+use super::pacing::compute_saturation_delay;
 use super::record::{Fingerprint, MachineHash, SignedRecord};
-use super::timing::{EVENT_LIFETIME, SUSPICION_TIMEOUT};
+use super::timing::{EVENT_LIFETIME, SLOW_ROUND_TRIP, SUSPICION_TIMEOUT};
 
 /// The most members, offline ones included.
 pub(super) const MAX_MEMBERS: usize = 2048;
@@ -62,6 +63,8 @@ pub(super) struct Member {
     pub went_offline_at: Option<Instant>,
     /// When the peer last came online in this view.
     pub came_online_at: Instant,
+    /// The longest [`View::queuing_delay`] while the peer has been suspected.
+    max_queuing_delay: Duration,
 }
 
 impl Member {
@@ -84,6 +87,7 @@ impl Member {
             established_at,
             went_offline_at: None,
             came_online_at: clock.read_at,
+            max_queuing_delay: Duration::ZERO,
         }
     }
 
@@ -106,6 +110,17 @@ impl Member {
     /// Whether the peer is positioned in `range` or holds a part of it.
     pub fn is_relevant_to(&self, range: AddressRange) -> bool {
         range.contains(self.position) || range.overlaps(self.slice_range)
+    }
+
+    /// Each hop of a refutation waits for the pacer, and beyond [`SLOW_ROUND_TRIP`] also for the queue.
+    /// Under such an overload, a few fast responses do not show that the other hops have recovered.
+    fn update_suspicion_timeout(&mut self, queuing_delay: Duration) -> Duration {
+        self.max_queuing_delay = self.max_queuing_delay.max(queuing_delay);
+        let hop_delay = match self.max_queuing_delay.checked_sub(SLOW_ROUND_TRIP) {
+            Some(excess) => compute_saturation_delay(SLOW_ROUND_TRIP) + excess,
+            None => compute_saturation_delay(queuing_delay),
+        };
+        SUSPICION_TIMEOUT + REFUTATION_HOP_COUNT * hop_delay
     }
 
     /// An offline member is sent as suspected: the receiver may be able to reach it.
@@ -145,8 +160,8 @@ pub(super) enum Transition {
 
 /// Every peer other than the own one that is relevant to `known_range`.
 pub(super) struct View {
-    /// How much longer than usual this peer, and presumably its neighbors, delay each push.
-    pub saturation_delay: Duration,
+    /// The queuing delay of this peer, and presumably of its neighbors.
+    pub queuing_delay: Duration,
     own_position: Address,
     known_range: AddressRange,
     /// Keyed by the clockwise distance from `own_position`.
@@ -156,7 +171,7 @@ pub(super) struct View {
 impl View {
     pub fn new(own_position: Address) -> Self {
         Self {
-            saturation_delay: Duration::ZERO,
+            queuing_delay: Duration::ZERO,
             own_position,
             known_range: AddressRange::EMPTY,
             members: BTreeMap::new(),
@@ -285,11 +300,10 @@ impl View {
 
     /// Applies the timeouts and returns the members that went offline.
     pub fn expire_members(&mut self, now: Instant) -> Vec<Member> {
-        let suspicion_timeout = SUSPICION_TIMEOUT + REFUTATION_HOP_COUNT * self.saturation_delay;
         let mut failed_members = Vec::new();
         self.members.retain(|_, member| {
             if member.liveness == Liveness::Suspected
-                && now >= member.changed_at + suspicion_timeout
+                && now >= member.changed_at + member.update_suspicion_timeout(self.queuing_delay)
             {
                 member.liveness = Liveness::Offline;
                 member.changed_at = now;
