@@ -31,6 +31,9 @@ const SUBSCRIPTION_LIFETIME: Duration = HEARTBEAT_INTERVAL.saturating_mul(5);
 const MONITORS_PER_FAILURE: usize = 3;
 /// Pushes to a link wait once a heartbeat has been unanswered for this long.
 const UNRESPONSIVE_LINK_TIMEOUT: Duration = TYPICAL_ROUND_TRIP.saturating_mul(6);
+/// Beyond [`SLOW_ROUND_TRIP`], a silence of this many queuing delays is no sign of a failure. The
+/// delay is that of the fastest third of the peers.
+const OVERLOAD_SILENCE_FACTOR: u32 = 16;
 /// On each side. Some may have failed with the own introducers.
 const PROBED_PUBLIC_MEMBER_COUNT: usize = 2;
 /// The bound on links, beyond which further subscriptions are ignored.
@@ -63,6 +66,8 @@ struct Link {
     heartbeat_sent_at: Option<Instant>,
     /// When the first heartbeat after `heard_at` was sent.
     unanswered_since: Option<Instant>,
+    /// The longest [`View::queuing_delay`] since `heard_at`.
+    max_queuing_delay: Duration,
     is_probe_requested: bool,
     /// The views may differ, so a heartbeat is due once no more pushes arrive.
     is_comparison_deferred: bool,
@@ -124,6 +129,7 @@ impl Links {
         let own_position = own_id.position();
         for link in self.links.values_mut() {
             (link.heartbeat_interval, link.level) = (None, None);
+            link.max_queuing_delay = link.max_queuing_delay.max(view.queuing_delay);
         }
         for side in Side::BOTH {
             let mut members = side.list_members(own_position, view);
@@ -285,7 +291,7 @@ impl Links {
         if let Some(link) = self.links.get_mut(&peer_id) {
             link.known_range = Some(known_range);
             link.heard_at = Some(now);
-            link.unanswered_since = None;
+            (link.unanswered_since, link.max_queuing_delay) = (None, Duration::ZERO);
             self.has_pending_work |= !link.queued_peers.is_empty();
         }
     }
@@ -393,6 +399,15 @@ impl Links {
             .is_some_and(|link| link.heard_at.max(link.pushed_at) > Some(time))
     }
 
+    /// Whether an overload explains the silence of `peer_id`. A suspicion and its refutation would add to
+    /// the overload, because both go to every link of every neighbor.
+    pub fn is_silence_expected(&self, peer_id: PeerId, now: Instant) -> bool {
+        self.links.get(&peer_id).is_some_and(|link| {
+            link.max_queuing_delay > SLOW_ROUND_TRIP
+                && !link.is_unanswered_for(OVERLOAD_SILENCE_FACTOR * link.max_queuing_delay, now)
+        })
+    }
+
     pub fn list_peers(&self) -> Vec<PeerId> {
         self.links.keys().copied().collect()
     }
@@ -492,6 +507,24 @@ impl Links {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn overload_explains_a_silence_of_16_queuing_delays() {
+        let [own_id, link_id] = [1, 2].map(|number| PeerId([number; 32]));
+        let (mut links, mut view, start) = (Links::default(), View::new(0), Instant::now());
+        links.request_probe(link_id, start);
+        assert_eq!(links.start_heartbeats(start), [link_id]);
+        for (seconds, delay_seconds, expected) in
+            [(4, 1, false), (8, 3, true), (47, 0, true), (48, 0, false)]
+        {
+            let now = start + Duration::from_secs(seconds);
+            view.queuing_delay = Duration::from_secs(delay_seconds);
+            links.select_links(own_id, &view, now);
+            assert_eq!(links.is_silence_expected(link_id, now), expected);
+        }
+        links.record_response(link_id, AddressRange::FULL, start);
+        assert!(!links.is_silence_expected(link_id, start));
+    }
 
     #[test]
     fn unresponsive_link_gets_other_entries_only_after_it_answers() {

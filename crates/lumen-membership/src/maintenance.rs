@@ -144,7 +144,11 @@ async fn probe_link(membership: Arc<Membership>, peer_id: PeerId) {
         let is_unchanged = (state.view.get_member(peer_id)).is_some_and(|member| {
             member.liveness == Liveness::Alive && member.changed_at <= started_at
         });
-        if is_remote_failure(&result) && is_unchanged && is_silent(state) {
+        if is_remote_failure(&result)
+            && is_unchanged
+            && is_silent(state)
+            && !state.links.is_silence_expected(peer_id, state.now)
+        {
             tracing::debug!(?peer_id, ?result, "suspecting a neighbor");
             state.suspect_member(peer_id);
         }
