@@ -21,5 +21,9 @@ I rejected a table of contacted IP addresses. In a small network every peer is i
 **Cost** (arithmetic). A peer with a forwarded port and no `--public-ip` becomes public 0.4 s and one TCP handshake later, and receives one TCP
 connection per 10 minutes. While it has an introducer, it counts as behind NAT if only UDP is forwarded, if its NAT is a full cone, or while all its observers run 0.2.0.
 
-**Open.** A firewall that filters by IP address without translating still passes for public. So does an address-restricted NAT while the peer has
+**A firewall without NAT** kept the fault. So a peer with `--relay` also needs the TCP dial-back for a global address, at the same cost. The test is
+`peer_behind_an_address_restricted_firewall_keeps_its_relay`. I first required it of every global address. That delayed every public peer, failed three tests of
+reachability and traffic, and would demote every server whose TCP port is closed.
+
+**Open.** Without `--relay`, such a firewall still passes for public: `known_issue_address_restricted_firewall_without_a_relay_passes_for_public`. So does an address-restricted NAT while the peer has
 no introducer.

@@ -66,6 +66,7 @@ pub(super) struct Measurement {
     next_report_at: Option<Instant>,
     /// The result of the latest check.
     pub is_public: Option<bool>,
+    pub has_configured_relay: bool,
     check: Check,
     /// The token of the latest dial-back over UDP, until a check ends without one.
     udp_dial_back_token: Option<Token>,
@@ -105,7 +106,9 @@ impl Measurement {
     pub fn is_behind_nat(&self) -> bool {
         match self.is_public {
             Some(is_public) => !is_public,
-            None => (self.observed_address).is_some_and(|address| self.is_translated(address)),
+            None => {
+                (self.observed_address).is_some_and(|address| self.needs_tcp_dial_back(address))
+            }
         }
     }
 
@@ -166,8 +169,12 @@ impl Measurement {
         self.udp_dial_back_token.is_some()
     }
 
-    /// An address-restricted NAT admits a datagram from any IP address that this or an earlier process
-    /// has contacted. So a translated address also needs a dial-back over TCP, which no mapping admits.
+    /// An address-restricted NAT or firewall admits a datagram from any IP address that this or an
+    /// earlier process has contacted, but no TCP connection. Only a configured relay suggests a firewall.
+    fn needs_tcp_dial_back(&self, address: SocketAddr) -> bool {
+        self.is_translated(address) || (self.has_configured_relay && !is_local_address(address))
+    }
+
     pub fn handle_dial_back(
         &mut self,
         now: Instant,
@@ -183,7 +190,7 @@ impl Measurement {
         let is_proven = match route {
             Route::Direct(Link::Udp(_)) => {
                 self.udp_dial_back_token = Some(token);
-                !self.is_translated(socket_address)
+                !self.needs_tcp_dial_back(socket_address)
             }
             Route::Direct(Link::TcpIncoming(_)) => self.udp_dial_back_token == Some(token),
             _ => false,
@@ -287,7 +294,8 @@ impl Router {
         let mut frames = vec![ping, Frame::RequestDialBack { token }];
         let measurement = &self.measurement;
         if measurement.has_udp_dial_back()
-            && (measurement.observed_address).is_some_and(|own| measurement.is_translated(own))
+            && (measurement.observed_address)
+                .is_some_and(|own| measurement.needs_tcp_dial_back(own))
         {
             frames.push(Frame::RequestTcpDialBack { token });
         }

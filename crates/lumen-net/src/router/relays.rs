@@ -161,6 +161,7 @@ impl Relays {
 impl Router {
     /// Adds a relay. A configured one is advertised, so that other peers learn it, and never evicted.
     pub fn add_relay(&mut self, now: Instant, url: RelayUrl, is_configured: bool) {
+        self.measurement.has_configured_relay |= is_configured;
         self.relays.insert_relay(now, url, is_configured);
     }
 

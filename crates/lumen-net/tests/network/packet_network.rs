@@ -28,6 +28,8 @@ pub enum HostKind {
     PublicUdp,
     /// Admits every port of an IP address that it has contacted.
     AddressRestricted,
+    /// The same without NAT.
+    AddressRestrictedFirewall,
     PortRestricted,
     Symmetric,
     TcpOnly,
@@ -92,7 +94,7 @@ impl PacketNetwork {
         let host = Arc::new_cyclic(|host| {
             let ip = self.allocate_ip(host.clone());
             let local_ip = match options.kind {
-                HostKind::Public | HostKind::PublicUdp => ip,
+                HostKind::Public | HostKind::PublicUdp | HostKind::AddressRestrictedFirewall => ip,
                 HostKind::WithoutGateway => Ipv4Addr::LOCALHOST,
                 _ => Ipv4Addr::new(192, 168, 1, 2),
             };
@@ -183,7 +185,7 @@ impl Gateway {
                 (Link::TcpOutgoing(remote), _) => self.connections.contains_key(&remote),
                 (Link::TcpIncoming(_), kind) => kind == HostKind::Public,
                 (_, HostKind::Public | HostKind::PublicUdp) => destination.port() == PORT,
-                (_, HostKind::AddressRestricted) => {
+                (_, HostKind::AddressRestricted | HostKind::AddressRestrictedFirewall) => {
                     mappings.any(|(remote, _)| remote.ip() == source.remote_address().ip())
                 }
                 _ => mappings.any(|(remote, _)| *remote == source.remote_address()),

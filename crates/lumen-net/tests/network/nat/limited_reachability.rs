@@ -34,9 +34,31 @@ async fn assert_mutual_contact(
 
 #[tokio::test(start_paused = true)]
 async fn peer_behind_an_address_restricted_nat_keeps_its_relay() {
+    assert_relay_is_kept(HostKind::AddressRestricted).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn peer_behind_an_address_restricted_firewall_keeps_its_relay() {
+    assert_relay_is_kept(HostKind::AddressRestrictedFirewall).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the peer takes itself for public")]
+async fn known_issue_address_restricted_firewall_without_a_relay_passes_for_public() {
+    let mut fixture = Fixture::create(2, Default::default()).await;
+    let peer = fixture.join_network(HostKind::AddressRestrictedFirewall);
+    sleep(SETTLING_TIME).await;
+    assert_ne!(
+        peer.get_reachability(),
+        Reachability::Public,
+        "the peer takes itself for public"
+    );
+}
+
+async fn assert_relay_is_kept(kind: HostKind) {
     let mut fixture = Fixture::create(0, Default::default()).await;
     let (_relay, url) = fixture.start_relay();
-    let peer = fixture.join_network(HostKind::AddressRestricted);
+    let peer = fixture.join_network(kind);
     (peer.host).with_router(|router, now| router.add_relay(now, url, true));
     for _ in 0..700 {
         sleep(Duration::from_secs(1)).await;
