@@ -45,6 +45,19 @@ impl MergeProgress {
         }
     }
 
+    /// Keeps the rounds with the peers of the merged rings of `view`, unless they have arrived again
+    /// since `previous`.
+    pub fn discard_outdated_rounds(&mut self, previous: &View, view: &View) {
+        let new_count = view.merge_count.abs_diff(previous.merge_count) as usize;
+        self.0.retain(|peer_id, _| {
+            let find_index =
+                |view: &View| (view.merged_rings.iter()).position(|ring| ring.contains(peer_id));
+            // After several merges, `view` may lack one in which the peer has arrived again.
+            new_count <= 1
+                && find_index(previous).is_some_and(|it| find_index(view) == Some(it + new_count))
+        });
+    }
+
     /// Whether `range` needs no further round to reach `level`.
     pub fn has_reached_level(&self, view: &View, range: AddressRange, level: MergeLevel) -> bool {
         !view.is_merging && self.list_due_rounds(view, range, level).is_empty()

@@ -362,6 +362,12 @@ impl Links {
         push_times.any(|time| now - time < SLOW_ROUND_TRIP)
     }
 
+    /// Under overload every digest differs, and comparisons would repeat the queued pushes.
+    pub fn is_comparison_paced(&self, queuing_delay: Duration, now: Instant) -> bool {
+        queuing_delay > SLOW_ROUND_TRIP
+            && (self.compared_at).is_some_and(|time| now - time < 8 * queuing_delay)
+    }
+
     /// Returns whether to compare views with `peer_id` now. During a burst of changes every digest
     /// differs, mostly by entries in transit, so most comparisons wait for its end.
     pub fn try_start_comparison(&mut self, peer_id: PeerId, now: Instant) -> bool {

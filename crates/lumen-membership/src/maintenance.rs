@@ -187,6 +187,9 @@ async fn compare_views(
     // The timeout bounds how long a stalled link delays the comparisons with the others.
     let _guard = timeout(REQUEST_TIMEOUT, membership.comparison_lock.lock()).await;
     let request = membership.update_state(|state| {
+        if (state.links).is_comparison_paced(state.view.queuing_delay, state.now) {
+            return None;
+        }
         if !state.links.try_start_comparison(address.peer_id, state.now) {
             // A new link has no other way to get the own record soon.
             if state.now - state.own.changed_at < HEARTBEAT_INTERVAL {

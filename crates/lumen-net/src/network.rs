@@ -322,6 +322,11 @@ impl Network {
         !self.get_queuing_delay().is_zero()
     }
 
+    /// The queuing delay, if it is so long that only one dial may run.
+    pub fn get_overload_delay(&self) -> Option<Duration> {
+        Some(self.get_queuing_delay()).filter(|delay| *delay > crate::pool::DIAL_DELAY_BUDGET)
+    }
+
     /// Closes the connections to `peer_id` that were open throughout a stall of `stall_duration`.
     pub fn close_stalled_connections(&self, peer_id: &PeerId, stall_duration: Duration) {
         (self.state.pool.lock()).close_old_connections(peer_id, stall_duration);

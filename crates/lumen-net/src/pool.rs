@@ -40,7 +40,7 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
 /// Further concurrent dials are refused.
 const MAX_DIALS: usize = 1024;
 /// Bounds the running dials times the queuing delay: 5 dials at 250 ms, and one beyond a second.
-const DIAL_DELAY_BUDGET: Duration = Duration::from_secs(1);
+pub(crate) const DIAL_DELAY_BUDGET: Duration = Duration::from_secs(1);
 /// An older dial has backed off its retransmissions, so a new caller starts another.
 const DIAL_SHARING_PERIOD: Duration = Duration::from_secs(3);
 

@@ -116,6 +116,8 @@ pub enum Event {
     /// The sender, asked after this announcement had arrived, has no undelivered replica in its range.
     /// An inherited announcement also ends if its sender is offline.
     HandoffFinished(PeerId, Announcement),
+    /// Ends the deferral that [`Completeness::has_deferred_judgment`] reports.
+    JudgmentDue,
     /// An operator declares that the holders which are missing now will not return.
     LossAccepted,
     /// An operator has declared, here or at a neighbor, that these separated holders will not return.
@@ -164,6 +166,7 @@ pub struct Completeness {
     merge_progress: MergeProgress,
     separated_holders: SeparatedHolders,
     announcements: Announcements,
+    has_deferred_judgment: bool,
     actions: BTreeSet<Action>,
 }
 
@@ -193,12 +196,27 @@ impl Completeness {
             merge_progress: MergeProgress::default(),
             separated_holders: SeparatedHolders::default(),
             announcements: Announcements::default(),
+            has_deferred_judgment: false,
             actions: Default::default(),
         }
     }
 
     /// Applies `event`.
     pub fn handle_event(&mut self, now: Duration, event: Event) {
+        self.apply_event(now, event, false);
+    }
+
+    /// Like [`Self::handle_event`]. With `may_defer`, a view or the result of a round takes effect
+    /// at once, but promotions and [`Self::duties`] wait for [`Event::JudgmentDue`].
+    pub fn apply_event(&mut self, now: Duration, event: Event, may_defer: bool) {
+        let is_deferred = may_defer
+            && matches!(
+                event,
+                Event::ViewChanged(_)
+                    | Event::RoundFinished(_)
+                    | Event::TransferFailed(_)
+                    | Event::CheckFailed(..)
+            );
         let is_loss_accepted = matches!(event, Event::LossAccepted);
         match event {
             Event::NetworkFounded => self.found_network(now),
@@ -277,8 +295,17 @@ impl Completeness {
             Event::ProofFailed(range, tally) => return self.note_failed_proof(now, range, &tally),
             Event::HoldersDismissed(peer_ids) => self.separated_holders.remove_holders(&peer_ids),
             Event::LossAccepted => self.drop_vetoing_claims(now),
+            Event::JudgmentDue => {}
         }
-        self.judge_pending_ranges(now, is_loss_accepted);
+        self.has_deferred_judgment = is_deferred;
+        if !is_deferred {
+            self.judge_pending_ranges(now, is_loss_accepted);
+        }
+    }
+
+    /// Whether an event awaits [`Event::JudgmentDue`].
+    pub fn has_deferred_judgment(&self) -> bool {
+        self.has_deferred_judgment
     }
 
     /// The next thing to do.
@@ -313,9 +340,7 @@ impl Completeness {
             self.reset_range(AddressRange::FULL, return_to_syncing);
         }
         self.retain_unfinished_merges(&mut view);
-        if view.merge_count != self.view.merge_count || view.merged_rings.is_empty() {
-            self.merge_progress = MergeProgress::default();
-        }
+        (self.merge_progress).discard_outdated_rounds(&self.view, &view);
         let was_disrupted = self.find_view_veto().is_some();
         let previous_view = std::mem::replace(&mut self.view, view);
         (self.lost_holders).record_view_change(now, &previous_view, &self.view);

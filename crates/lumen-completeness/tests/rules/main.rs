@@ -8,6 +8,7 @@ mod holder_sets;
 mod lost_evidence;
 mod lost_replicas;
 mod outages;
+mod overload;
 mod reverted_stores;
 mod separation;
 

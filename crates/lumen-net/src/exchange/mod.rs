@@ -30,6 +30,8 @@ use crate::{Datagram, DatagramSocket, NetworkSecret, PeerAddress};
 
 /// A longer round trip means that one side was suspended.
 const MAX_ROUND_TRIP_TIME: Duration = Duration::from_secs(20);
+/// A peer with a small share of a core needs minutes to read a full socket buffer.
+const MAX_OVERLOADED_ROUND_TRIP_TIME: Duration = Duration::from_mins(10);
 
 /// A packet for a running request or short stream.
 enum Arrival {
@@ -180,13 +182,18 @@ impl Exchanges {
 
     fn record_round_trip(&self, network: &NetworkState, remote_id: &PeerId, echoed_ms: u32) {
         let time = self.measure_round_trip(echoed_ms);
-        if time <= MAX_ROUND_TRIP_TIME
-            && self
-                .senders
-                .lock()
-                .record_round_trip(remote_id, time, echoed_ms)
+        // A longer time is a replay or a suspend, unless the delay has been rising toward it.
+        if (time <= MAX_ROUND_TRIP_TIME
+            || time <= MAX_OVERLOADED_ROUND_TRIP_TIME && network.load.was_overloaded())
+            && self.senders.lock().record_round_trip(
+                remote_id,
+                time.min(MAX_ROUND_TRIP_TIME),
+                echoed_ms,
+            )
         {
-            network.load.add_round_trip(*remote_id, time);
+            network
+                .load
+                .add_round_trip(*remote_id, time.min(MAX_ROUND_TRIP_TIME));
         }
     }
 

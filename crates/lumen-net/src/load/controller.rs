@@ -204,6 +204,10 @@ impl LoadController {
             .get_queuing_delay(self.now, ESTIMATE_LIFETIME)
     }
 
+    pub fn get_last_queuing_delay(&self) -> Duration {
+        self.round_trips.get_queuing_delay(self.now, Duration::MAX)
+    }
+
     /// Takes `cost` tokens if there is at least one, or returns the time until there is.
     pub fn try_start_work(&mut self, priority: Priority, cost: usize) -> Result<(), Duration> {
         let rate = self.get_token_rate(priority);

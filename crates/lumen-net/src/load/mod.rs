@@ -138,6 +138,11 @@ impl Load {
         self.lock_controller().get_queuing_delay()
     }
 
+    /// Whether the latest estimate of the queuing delay, however old, was an overload.
+    pub(crate) fn was_overloaded(&self) -> bool {
+        self.lock_controller().get_last_queuing_delay() > crate::pool::DIAL_DELAY_BUDGET
+    }
+
     fn lock_controller(&self) -> MutexGuard<'_, LoadController> {
         let mut controller = self.controller.lock();
         controller.advance_time(Instant::now());

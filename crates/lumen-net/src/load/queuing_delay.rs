@@ -116,9 +116,10 @@ impl QueuingDelayEstimator {
         self.constant_excess
     }
 
-    /// Zero once the latest sample is `lifetime` old.
+    /// Zero once the latest sample is `lifetime` old, and older than the wait for a retransmission.
     pub fn get_queuing_delay(&self, now: Instant, lifetime: Duration) -> Duration {
-        if self.excess >= MIN_QUEUING_DELAY && now - self.updated_at < lifetime {
+        if self.excess >= MIN_QUEUING_DELAY && now - self.updated_at < lifetime.max(2 * self.excess)
+        {
             self.excess
         } else {
             Duration::ZERO

@@ -69,6 +69,10 @@ fn choose_round(
     // A much longer slice belongs to a small group, which may itself be about to withdraw.
     let max_usual_length = 2 * repair.slice.get_surplus_range().complement().length();
     repair.environment.with_rng(|rng| rounds.shuffle(rng));
+    // After a merge of many groups, all peers would choose the same few short slices.
+    if repair.network.is_saturated() {
+        return (rounds.into_iter()).max_by_key(|(_, range, _)| range.length().checked_ilog2());
+    }
     rounds.into_iter().max_by_key(|(peer, range, _)| {
         (
             peer.slice.range().length() <= max_usual_length,

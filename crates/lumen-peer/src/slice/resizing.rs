@@ -18,7 +18,7 @@ use crate::placement::{Snapshot, compute_max_slice_length, measure_length_throug
 use lumen_core::ranges::{iter_acknowledging_ranges, iter_complete_ranges};
 
 /// Coalesces bursts of changes, and repeats the sizing while the slice has yet to reach its length.
-/// A slice that is unsettled or catching up reacts 4 times as fast.
+/// A slice that is unsettled or catching up reacts 4 times as fast, and one under overload 4 times as slowly.
 pub(super) const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 const SETTLED_RESIZE_INTERVAL: Duration = Duration::from_secs(15);
 /// How long after `max_slice_length` falls no range is withdrawn. Peers whose values fall at the
@@ -52,7 +52,8 @@ pub(super) async fn run_resizing_loop(slice: Arc<SliceManager>) {
             } else {
                 UPDATE_INTERVAL / 4
             };
-            sleep(delay).await;
+            let overload_delay = slice.network.get_overload_delay();
+            sleep(overload_delay.map_or(delay, |_| 4 * UPDATE_INTERVAL)).await;
         } else {
             resized_at = None;
         }

@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::must_yield_to_withdrawal;
 use super::sources::{Backoff, MAX_SOURCE_COUNT};
 use super::transfer::FinishedUnit;
 use crate::membership::PeerRecord;
@@ -111,7 +112,7 @@ impl Checks {
         let mut first_attempt_ids = BTreeSet::new();
         loop {
             let duties = slice.get_duties();
-            if duties.checked_ranges.is_empty() {
+            if duties.checked_ranges.is_empty() || must_yield_to_withdrawal(replication) {
                 return Ok(());
             }
             pass.ranges_without_quorum.send_if_modified(|ranges| {

@@ -36,6 +36,11 @@ pub(super) async fn run_catch_up_loop(replication: Arc<Replication>) {
     let mut duty_changes = replication.slice.watch_duties();
     loop {
         let _ = timeout(MAX_WITHDRAWAL_WAIT, wait_for_withdrawal(&replication)).await;
+        if must_yield_to_withdrawal(&replication) {
+            while replication.network.is_saturated() && has_surplus_after_merge(&replication) {
+                sleep(MAX_WITHDRAWAL_WAIT / 10).await;
+            }
+        }
         duty_changes.mark_unchanged();
         let result = run_pass(&replication, &mut sources, &mut checks).await;
         replication.is_catching_up.store(false, Ordering::Relaxed);
@@ -44,13 +49,15 @@ pub(super) async fn run_catch_up_loop(replication: Arc<Replication>) {
                 if replication.slice.get_duties() == Duties::default() {
                     store_backoff = Backoff::default();
                 }
-                if has_transferred {
+                if has_transferred || must_yield_to_withdrawal(&replication) {
                     continue;
                 }
                 tokio::select! {
                     biased;
                     () = sources.wait_for_change() => {}
                     Ok(()) = duty_changes.changed() => {}
+                    // The pass may have yielded under an overload that has ended since.
+                    () = sleep(MAX_WITHDRAWAL_WAIT), if has_merged(&replication) => {}
                     Some(()) = OptionFuture::from(checks.get_retry_time().map(sleep_until)) => {}
                 }
             }
@@ -74,6 +81,21 @@ async fn wait_for_withdrawal(replication: &Replication) {
         }
         sleep(MAX_WITHDRAWAL_WAIT / 100).await;
     }
+}
+
+/// Whether no further round may start. After a merge of many groups, each address has dozens of
+/// holders, and rounds with all of them would starve the uploads that let the slices shrink.
+fn must_yield_to_withdrawal(replication: &Replication) -> bool {
+    replication.network.get_overload_delay().is_some() && has_surplus_after_merge(replication)
+}
+
+fn has_surplus_after_merge(replication: &Replication) -> bool {
+    has_merged(replication)
+        && replication.slice.get_retained_range() != replication.slice.get_slice().range()
+}
+
+fn has_merged(replication: &Replication) -> bool {
+    !(replication.membership.get_neighborhood().merged_rings).is_empty()
 }
 
 /// Runs the rounds that are possible now. Returns whether a transfer succeeded.

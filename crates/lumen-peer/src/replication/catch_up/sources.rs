@@ -217,7 +217,12 @@ impl Sources {
         undialed.sort_by_cached_key(|source| (source.penalty, !is_major_source(source, ranges)));
         let hedge_delay = self.get_hedge_delay();
         let target_count = TARGET_SOURCE_COUNT * usize::from(expects_records);
+        let is_overloaded = self.replication.network.get_overload_delay().is_some();
         for source in undialed {
+            // The pool would refuse the dial, which would count as a failure of the source.
+            if is_overloaded && !self.dials.is_empty() {
+                break;
+            }
             let is_usable = |source: &&Source| {
                 source.penalty == 0
                     && !matches!(source.link, Link::Dialing { started_at } if now - started_at >= hedge_delay)
@@ -267,6 +272,9 @@ impl Sources {
 
     /// Waits until [`Sources::find_sources`] may give another result. Cancel-safe.
     pub async fn wait_for_change(&mut self) {
+        if let Some(delay) = self.replication.network.get_overload_delay() {
+            sleep_until(self.listed_at + delay).await;
+        }
         let hedge_delay = self.get_hedge_delay();
         let retry_times = self
             .source_states

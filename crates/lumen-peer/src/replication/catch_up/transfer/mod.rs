@@ -16,10 +16,10 @@ use lumen_net::Task;
 use lumen_store::StoreError;
 use tokio::time::{Instant, sleep};
 
-use super::PROGRESS_CHECK_INTERVAL;
 use super::forecast::DifferenceSample;
 use super::sources::{Source, Sources};
 use super::work_units::UnitBoundaries;
+use super::{PROGRESS_CHECK_INTERVAL, must_yield_to_withdrawal};
 use crate::membership::PeerRecord;
 use crate::replication::Replication;
 use crate::replication::frame::Purpose;
@@ -118,7 +118,10 @@ impl Transfer<'_> {
         loop {
             let slice = self.replication.slice.get_slice();
             // The slice can change between the two reads, and its length sets the size of a unit.
-            let transfers = self.replication.slice.get_duties().transfers;
+            let transfers = match must_yield_to_withdrawal(self.replication) {
+                true => Vec::new(),
+                false => self.replication.slice.get_duties().transfers,
+            };
             let incomplete = Vec::from_iter(
                 (transfers.into_iter()).flat_map(|range| range.intersect(slice.range())),
             );
@@ -149,11 +152,12 @@ impl Transfer<'_> {
                 self.preempt_units(&sources);
             }
             self.publish_status();
+            let overload_delay = self.replication.network.get_overload_delay();
             tokio::select! {
                 biased;
                 Some((range, result)) = self.rounds.next() => self.handle_result(range, result)?,
                 () = self.sources.wait_for_change() => {}
-                () = sleep(PROGRESS_CHECK_INTERVAL) => {}
+                () = sleep(overload_delay.unwrap_or(PROGRESS_CHECK_INTERVAL)) => {}
             }
         }
     }
