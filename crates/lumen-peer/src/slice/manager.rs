@@ -20,6 +20,7 @@ use tokio::time::Instant;
 
 use self::stored_handoffs::StoredHandoffs;
 use super::advertisement::{extend_slice, is_partial_promotion};
+use super::judgment_pacing::JudgmentPacer;
 use super::persistence::{PersistedState, Sizing, restore_log_extents};
 use crate::membership::Neighborhood;
 use crate::placement::{align_outward, compute_chunk_length, round_outward};
@@ -91,6 +92,7 @@ pub(crate) struct SliceManager {
     slice: watch::Sender<Slice>,
     reported_slice: watch::Sender<Slice>,
     duty_changes: watch::Sender<()>,
+    pub judgment_pacer: JudgmentPacer,
     pub(super) announcement_request: Notify,
     pub(super) is_announcing: AtomicBool,
     pub(super) verification_request: Notify,
@@ -144,6 +146,7 @@ impl SliceManager {
             slice: watch::Sender::default(),
             reported_slice: watch::Sender::default(),
             duty_changes: watch::Sender::default(),
+            judgment_pacer: JudgmentPacer::new(),
             announcement_request: Notify::new(),
             is_announcing: AtomicBool::default(),
             verification_request: Notify::new(),
@@ -337,7 +340,10 @@ impl SliceManager {
     pub(super) fn apply_event(&self, state: &mut SliceState, event: Event) {
         let now = self.get_monotonic_time();
         (state.completeness).handle_event(now, Event::TimeRead(self.membership.get_network_time()));
-        state.completeness.handle_event(now, event);
+        self.judgment_pacer.run_event(|may_defer| {
+            state.completeness.apply_event(now, event, may_defer);
+            state.completeness.has_deferred_judgment()
+        });
         while let Some(action) = state.completeness.poll_action() {
             match action {
                 Action::PublishSlice => self.publish_slice(state),

@@ -3,6 +3,7 @@
 mod advertisement;
 mod announcer;
 mod handoff;
+mod judgment_pacing;
 mod manager;
 mod persistence;
 mod problems;
@@ -26,6 +27,7 @@ pub(crate) fn start_tasks(slice: &Arc<SliceManager>) {
     executor.spawn_detached(resizing::run_resizing_loop(slice.clone()));
     executor.spawn_detached(resizing::run_persistence_loop(slice.clone()));
     executor.spawn_detached(resizing::run_density_loop(slice.clone()));
+    executor.spawn_detached(judgment_pacing::run_judgment_loop(slice.clone()));
     executor.spawn_detached(advertisement::run_advertisement_loop(slice.clone()));
     executor.spawn_detached(announcer::run_announcement_loop(slice.clone()));
     executor.spawn_detached(announcer::run_verification_loop(slice.clone()));

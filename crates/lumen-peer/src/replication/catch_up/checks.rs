@@ -180,7 +180,7 @@ impl Pass<'_> {
     ) -> Result<(), StoreError> {
         let (slice, membership) = (&self.replication.slice, &self.replication.membership);
         let load = self.replication.network.load();
-        let _permit = load.acquire_permit(Priority::CatchUp).await;
+        let permit = load.acquire_permit(Priority::CatchUp).await;
         let initial_version = slice.get_version().sequence_number;
         let Some(holder) = membership.find_peer(peer_id).await else {
             slice.handle_event(Event::CheckFailed(peer_id, initial_version));
@@ -217,6 +217,8 @@ impl Pass<'_> {
                 }
             }
         }
+        drop(permit);
+        slice.judgment_pacer.wait_for_judgment().await;
         // A holder whose slice keeps growing, or whose claims do not count, is not awaited again.
         if slice.get_duties().checks.contains_key(&peer_id) {
             slice.handle_event(Event::CheckFailed(peer_id, initial_version));

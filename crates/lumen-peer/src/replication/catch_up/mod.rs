@@ -113,6 +113,7 @@ async fn run_pass(
     for unit in &units {
         replication.report_round(unit.version, Some(MergeLevel::Reconciled), &unit.outcome);
     }
+    slice.judgment_pacer.wait_for_judgment().await;
     // A round may not count, as after a reset. Without a delay it would repeat at once.
     let transfers = slice.get_duties().transfers;
     for unit in
