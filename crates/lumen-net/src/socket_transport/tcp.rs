@@ -26,6 +26,10 @@ const SETUP_TIMEOUT: Duration = Duration::from_secs(4);
 /// On Linux, a connection closes if sent bytes stay unacknowledged for this long.
 #[cfg(target_os = "linux")]
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(4);
+/// The TCP payload of an IPv4 packet of 576 bytes. A path may drop larger ones without an ICMP error.
+/// The handshake applies the limit to both directions.
+#[cfg(target_os = "linux")]
+const MAX_SEGMENT_BYTES: u32 = 536;
 /// Exceeds the lifetime of a route.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_OUTGOING_LINKS: usize = 256;
@@ -196,5 +200,18 @@ async fn connect_stream(bound_address: SocketAddr, address: SocketAddr) -> io::R
     if !bound_address.ip().is_unspecified() {
         socket.bind((bound_address.ip(), 0).into())?;
     }
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&socket).set_tcp_mss(MAX_SEGMENT_BYTES)?;
     socket.connect(address).await
+}
+
+#[cfg(all(test, target_os = "linux"))]
+#[tokio::test]
+async fn segments_of_both_directions_fit_the_smallest_mtu() {
+    let address = SocketAddr::from(([127, 0, 0, 1], 0));
+    let listener = bind_listener(address).unwrap();
+    let client = connect_stream(address, listener.local_addr().unwrap()).await;
+    for stream in [client.unwrap(), listener.accept().await.unwrap().0] {
+        assert!(socket2::SockRef::from(&stream).tcp_mss().unwrap() <= 536);
+    }
 }
