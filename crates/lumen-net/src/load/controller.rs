@@ -279,7 +279,12 @@ impl LoadController {
 
     fn get_token_rate(&self, priority: Priority) -> f64 {
         let running_count = self.buckets[priority as usize].running_count;
-        TOKENS_PER_SECOND * self.get_speed(priority) / f64::from(running_count.max(1))
+        let mut speed = self.get_speed(priority);
+        // One step per delay builds no queue, and the delay may be that of a longer path.
+        if priority == Priority::Listing && running_count == 0 {
+            speed = speed.max(1.0 / self.get_delay_seconds(priority).max(1.0));
+        }
+        TOKENS_PER_SECOND * speed / f64::from(running_count.max(1))
     }
 
     /// From [`MIN_SPEED`] to 1.

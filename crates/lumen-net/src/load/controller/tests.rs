@@ -73,11 +73,16 @@ fn background_work_yields_to_writes_in_the_order_of_its_priority() {
         listing_count,
     ] = counts;
     assert!(write_count > 900 && request_count > 900, "{counts:?}");
-    assert_eq!(listing_count, maintenance_count);
+    assert!(listing_count < 15, "{counts:?}");
     assert!(
         catch_up_count < 30 && catch_up_count > maintenance_count,
         "{counts:?}"
     );
+}
+
+#[test]
+fn listing_takes_a_step_per_second_under_a_short_delay() {
+    assert!((10..15).contains(&count_started_work(Priority::Listing, 480, 0)));
 }
 
 #[test]
