@@ -305,3 +305,31 @@ async fn datagram_request_fails_instead_of_dialing() {
         assert_eq!(switch.count_handshakes(), 0);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn responses_after_20_seconds_count_only_in_a_rising_overload() {
+    for (first_delay_seconds, expects_overload) in [(0, false), (3, true)] {
+        let switch = Switch::new();
+        let client = switch.start_peer(1);
+        let addresses = [2, 3, 4].map(|it| serve_bytes(switch.start_peer(it), Duration::ZERO).0);
+        for delay_seconds in [0, first_delay_seconds, 25] {
+            let client_id = get_address(&client).peer_id;
+            switch.packets.set_filter(move |_, sent| {
+                Some(Duration::from_secs(
+                    delay_seconds * u64::from(sent.sender_id != client_id),
+                ))
+            });
+            let end = Instant::now() + Duration::from_secs(90);
+            while Instant::now() < end {
+                let requests = addresses
+                    .iter()
+                    .map(|it| request_bytes(&client, it, [0; 3]));
+                tokio::join!(
+                    futures::future::join_all(requests),
+                    sleep(Duration::from_secs(1))
+                );
+            }
+        }
+        assert_eq!(client.get_overload_delay().is_some(), expects_overload);
+    }
+}

@@ -264,3 +264,38 @@ fn overload_is_refused_without_datagrams() {
         assert!(outcomes.overloaded_count > outcomes.saved_count + outcomes.pending_count);
     });
 }
+
+#[test]
+fn group_that_merges_under_overload_shrinks_and_becomes_complete() {
+    run_simulation(10, async |simulation| {
+        simulation.set_replication(5);
+        let (peers, network) = (simulation.add_peers(32).await, simulation.network());
+        sleep(Duration::from_secs(60)).await;
+        network.partition_machines(0..4, Direction::Both);
+        sleep(Duration::from_secs(150)).await;
+        let records = simulation.create_records(40, 40);
+        peers[0].save_records(&records).await;
+        for machine in 0..4 {
+            let profile = lumen_sim::LinkProfile {
+                latency: Duration::from_millis(700),
+                ..Default::default()
+            };
+            network.set_link_profile(machine, profile);
+        }
+        network.heal_partitions();
+        let has_recovered = |peer: &SimulatedPeer| {
+            let status = peer.peer().get_status();
+            let mut ids = records.iter().map(|record| record.id());
+            status.state == lumen_core::ChunkState::Complete
+                && status.slice.length() < lumen_core::RING_LENGTH
+                && ids.all(|id| !status.slice.contains(id.address()) || peer.has_record(id))
+        };
+        let have_all_recovered = || peers.iter().all(has_recovered);
+        (simulation.wait_until(
+            "all peers recover",
+            Duration::from_mins(10),
+            have_all_recovered,
+        ))
+        .await;
+    });
+}
