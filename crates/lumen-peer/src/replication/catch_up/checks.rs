@@ -118,7 +118,13 @@ impl Checks {
             pass.ranges_without_quorum.send_if_modified(|ranges| {
                 std::mem::replace(ranges, duties.ranges_without_quorum) != *ranges
             });
-            for (&peer_id, due) in &duties.checks {
+            // If the checks cannot start at once, not all peers may begin with the same holders.
+            let is_paced =
+                replication.network.is_saturated() || duties.checks.len() > MAX_SOURCE_COUNT;
+            let own_id = replication.identity.peer_key.peer_id();
+            let mut due_checks = Vec::from_iter(&duties.checks);
+            due_checks.sort_by_key(|(peer_id, _)| is_paced && **peer_id < own_id);
+            for (&peer_id, due) in due_checks {
                 let backoff = self.backoffs.entry(peer_id).or_default();
                 if !backoff.is_running()
                     && running.len() < MAX_SOURCE_COUNT

@@ -18,7 +18,7 @@ use futures::future::OptionFuture;
 use lumen_completeness::{Duties, MergeLevel};
 use lumen_core::ChunkState;
 use lumen_store::StoreError;
-use tokio::time::{sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::checks::Checks;
 use self::sources::{Backoff, Sources};
@@ -37,8 +37,14 @@ pub(super) async fn run_catch_up_loop(replication: Arc<Replication>) {
     loop {
         let _ = timeout(MAX_WITHDRAWAL_WAIT, wait_for_withdrawal(&replication)).await;
         if must_yield_to_withdrawal(&replication) {
-            while replication.network.is_saturated() && has_surplus_after_merge(&replication) {
+            let mut saturated_at = Instant::now();
+            while saturated_at.elapsed() < MAX_WITHDRAWAL_WAIT
+                && has_surplus_after_merge(&replication)
+            {
                 sleep(MAX_WITHDRAWAL_WAIT / 10).await;
+                if replication.network.is_saturated() {
+                    saturated_at = Instant::now();
+                }
             }
         }
         duty_changes.mark_unchanged();
