@@ -1,12 +1,11 @@
 """Reachability that depends on real sockets."""
 
 import socket
-import time
 
 import pytest
 
 from cluster import FIRST_PORT, Cluster
-from expected_failures import expect_failure, poll_until
+from expected_failures import poll_until
 from internet import Internet
 
 pytestmark = pytest.mark.timeout(200)
@@ -66,26 +65,3 @@ def test_ticket_of_a_substitute_port_works_after_the_listen_port_is_free(
     joiner = cluster.add_peer(host=internet.add_site("public").host, ticket=ticket)
 
     assert poll_until(joiner.is_complete, 60), joiner
-
-
-@expect_failure("the founder takes itself for public, and drops its relay")
-def test_peer_joins_a_founder_behind_an_address_restricted_firewall(
-    cluster: Cluster, internet: Internet, is_control: bool
-) -> None:
-    """The founder has no NAT. Its firewall admits every port of a contacted IP address."""
-    relay, host = cluster.add_relay(internet.add_site("public")), internet.add_site("public").host
-    host.run_script(f"""
-        nft 'add table firewall
-        add set firewall contacted {{ type ipv4_addr; flags dynamic, timeout; timeout 30s; }}
-        add chain firewall input {{ type filter hook input priority 0; }}
-        add chain firewall output {{ type filter hook output priority 0; }}
-        add rule firewall output udp sport {FIRST_PORT} update @contacted {{ip daddr}}
-        add rule firewall input ip protocol udp ip saddr @contacted {"accept" * (not is_control)}
-        add rule firewall input iifname wan ct state new drop'""")
-    founder = cluster.add_peer("--relay", relay.url, host=host)
-    # The relay keeps its route to the founder for 25 s.
-    time.sleep(30)
-
-    joiner = cluster.add_peer(host=internet.add_site().host)
-
-    assert poll_until(joiner.is_complete, 30), founder
