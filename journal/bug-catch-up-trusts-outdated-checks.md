@@ -15,3 +15,6 @@ The check stops at its first counterexample, and each fix uncovered the next one
 The first guess, from reading, was the third cause. It did not explain the first trace.
 
 **Cost** (arithmetic). At most one more check per repaired holder, and only while other holders are omitted. After an outage with an outdated store, 2 stalling machines keep a range `partial`.
+
+**The model's own error.** A last trace had all last holders back. The model did not note that a store which is already complete descends from the holders that it checks for a reported outage.
+`resolve_reported_completion` does, once all of them have been checked. The bound then passes with 10.5 million states.

@@ -248,3 +248,11 @@ fn last_holder_that_returns_from_an_old_image_counts_as_omitted() {
         assert_eq!(omit_two_holders(&mut peer, claim), Some(expected));
     }
 }
+
+#[test]
+fn source_that_departs_before_its_check_finishes_does_not_count() {
+    let claims = RingMap::from_iter([(FULL, create_claim(get_time(HOUR), &[0, 5, 6]))]);
+    let mut peer = Peer::start(claims, 2 * HOUR, create_view(&[], ChunkState::Complete));
+    peer.finish_round(6, create_claim(Timestamp::MAX, &[]), None);
+    assert_eq!(peer.get_state(0), Some(ChunkState::Partial));
+}

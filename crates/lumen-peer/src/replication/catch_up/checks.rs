@@ -140,8 +140,10 @@ impl Checks {
                     running.push(check.map_ok(move |()| peer_id));
                 }
             }
-            // Retries can take long, and the next pass checks the same holders for the added range.
-            if first_attempt_ids.is_empty()
+            // Retries and suspected holders can take long, and the next pass checks the same holders
+            // for the added range.
+            let neighborhood = replication.membership.get_neighborhood();
+            if (first_attempt_ids.iter()).all(|id| neighborhood.suspected_ids.contains(id))
                 && !duties.transfers.is_empty()
                 && (slice.lock_state().completeness).has_grown_since(version.sequence_number)
             {
