@@ -96,31 +96,33 @@ fn peer_whose_quota_is_filled_with_replicas_saves_its_own_writes() {
 /// The slices that a burst of 3 quotas leaves cannot all be shortened to fit, so some holders stay full.
 #[test]
 fn members_save_writes_after_one_author_has_filled_the_network() {
-    for seed in 0..2 {
-        run_simulation(seed, async |simulation| {
-            let members = simulation.add_configured_peers(20, set_quota).await;
-            let author = simulation.add_peers(1).await.remove(0);
-            let records = simulation.create_records(1500, PAYLOAD_BYTES);
-            for batch in records.chunks(300) {
-                let batch = Vec::from_iter(batch.iter().map(|record| record.bytes().clone()));
-                let write = async move |peer: Peer| peer.write_records(batch, WRITE_TIMEOUT).await;
-                author.call_peer(write).await.unwrap().unwrap();
-            }
-            sleep(Duration::from_secs(120)).await;
-            let status = author.peer().get_status();
-            assert!((1..750).contains(&status.pending_write_count), "{status:?}");
-            assert_eq!(status.problems[0].code, "holders_full");
+    (0..2).for_each(check_writes_after_burst);
+}
 
-            // The author is still online and retrying.
-            let initial_bytes = author.peer().get_status().bytes_sent;
-            for member in members.iter().cycle().take(100) {
-                (member.save_records(&simulation.create_records(1, PAYLOAD_BYTES))).await;
-                sleep(Duration::from_secs(1)).await;
-            }
-            let sent_bytes = author.peer().get_status().bytes_sent - initial_bytes;
-            assert!(sent_bytes < QUOTA_BYTES, "sent_bytes is {sent_bytes}");
-        });
-    }
+fn check_writes_after_burst(seed: u64) {
+    run_simulation(seed, async |simulation| {
+        let members = simulation.add_configured_peers(20, set_quota).await;
+        let author = simulation.add_peers(1).await.remove(0);
+        let records = simulation.create_records(1500, PAYLOAD_BYTES);
+        for batch in records.chunks(300) {
+            let batch = Vec::from_iter(batch.iter().map(|record| record.bytes().clone()));
+            let write = async move |peer: Peer| peer.write_records(batch, WRITE_TIMEOUT).await;
+            author.call_peer(write).await.unwrap().unwrap();
+        }
+        sleep(Duration::from_secs(120)).await;
+        let status = author.peer().get_status();
+        assert!((1..750).contains(&status.pending_write_count), "{status:?}");
+        assert_eq!(status.problems[0].code, "holders_full");
+
+        // The author is still online and retrying.
+        let initial_bytes = author.peer().get_status().bytes_sent;
+        for member in members.iter().cycle().take(100) {
+            (member.save_records(&simulation.create_records(1, PAYLOAD_BYTES))).await;
+            sleep(Duration::from_secs(1)).await;
+        }
+        let sent_bytes = author.peer().get_status().bytes_sent - initial_bytes;
+        assert!(sent_bytes < QUOTA_BYTES, "sent_bytes is {sent_bytes}");
+    });
 }
 
 /// With 4 machines, no peer can withdraw a range.
