@@ -243,6 +243,11 @@ impl Completeness {
             })
     }
 
+    /// Whether `peer_id` may have arrived with a merge that is recent or unfinished.
+    pub fn may_be_from_other_ring(&self, peer_id: PeerId) -> bool {
+        self.view.is_merging || (self.view.merged_rings.iter()).any(|ring| ring.contains(&peer_id))
+    }
+
     /// The rounds that a merge makes due. `surplus_range`, which is about to be withdrawn, is only
     /// uploaded, and a retained range below `Complete` is left to [`Self::duties`].
     pub fn list_merge_rounds(

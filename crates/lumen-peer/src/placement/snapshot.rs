@@ -195,6 +195,15 @@ impl Snapshot<'_> {
     /// Whether [`HANDOFF_MACHINE_COUNT`] other machines with a stronger obligation are complete at
     /// each address of `range`. Peers that shrink at the same time thus never count each other.
     pub fn is_held_by_others(&self, range: AddressRange) -> bool {
+        self.is_held_by_peers(range, |_| true)
+    }
+
+    /// Like [`Self::is_held_by_others`], among the peers that satisfy `is_counted`.
+    pub fn is_held_by_peers(
+        &self,
+        range: AddressRange,
+        is_counted: impl Fn(&PeerRecord) -> bool,
+    ) -> bool {
         // The distance from a peer to an address that its quota can cover. A lower value obliges more.
         let compute_rank = |position: Address, max_slice_length: u64, address: Address| {
             if get_max_range(position, max_slice_length).contains(address) {
@@ -209,7 +218,8 @@ impl Snapshot<'_> {
             let address = part.start();
             let own_rank = compute_rank(self.position, self.max_slice_length, address);
             let holders = self.iter_other_peers().filter(|peer| {
-                peer.slice.get_state_at(address) == Some(ChunkState::Complete)
+                is_counted(peer)
+                    && peer.slice.get_state_at(address) == Some(ChunkState::Complete)
                     && compute_rank(peer.position(), peer.max_slice_length, address) < own_rank
             });
             BTreeSet::from_iter(holders.map(|peer| &peer.machine_id)).len() >= HANDOFF_MACHINE_COUNT

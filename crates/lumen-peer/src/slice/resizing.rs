@@ -261,7 +261,15 @@ fn resize_slice(slice: &SliceManager, neighborhood: &Neighborhood, elapsed: Dura
                 && snapshot.is_held_by_others(held)
         })
     };
-    let can_withdraw = |range| state.completeness.is_uploaded(range) && has_other_sources(range);
+    // If both rings of a merge are full, no upload succeeds until a handoff within a ring frees room.
+    let is_full = slice.store.get_bulk_room_bytes() < MAX_RECORD_BYTES as u64;
+    let is_in_own_ring =
+        |peer: &PeerRecord| !state.completeness.may_be_from_other_ring(peer.peer_id());
+    let can_withdraw = |range| {
+        (state.completeness.is_uploaded(range)
+            || is_full && snapshot.is_held_by_peers(range, is_in_own_ring))
+            && has_other_sources(range)
+    };
     let mut new_length = snapshot.compute_next_length(target.length, can_withdraw);
     if state.running_deletion_count > 0 {
         new_length = new_length.min(snapshot.length);

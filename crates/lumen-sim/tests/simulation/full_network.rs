@@ -1,5 +1,6 @@
 //! Quotas that fill at every holder.
 
+mod merges;
 mod small_quotas;
 
 use std::time::Duration;

@@ -1,0 +1,57 @@
+//! A partition after which the records of both groups exceed each quota.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use lumen_core::ChunkState;
+use lumen_sim::{Direction, SimulatedPeer, run_simulation};
+use tokio::time::sleep;
+
+const QUOTA_BYTES: u64 = 3_000_000;
+
+fn check_merge_of_full_rings(seed: u64, restarts: bool) {
+    run_simulation(seed, async |simulation| {
+        let mut peers = simulation
+            .add_configured_peers(24, |config| config.store.quota_bytes = QUOTA_BYTES)
+            .await;
+        peers.sort_by_key(|peer| peer.peer_id().position());
+        sleep(Duration::from_mins(1)).await;
+        let machines = peers.iter().step_by(2).map(SimulatedPeer::machine);
+        simulation
+            .network()
+            .partition_machines(machines, Direction::Both);
+        sleep(Duration::from_mins(2)).await;
+        let records = simulation.create_records(24 * 30, 5000);
+        for (peer, batch) in peers.iter().zip(records.chunks(30)) {
+            peer.save_records(batch).await;
+        }
+        sleep(Duration::from_mins(1)).await;
+        if restarts {
+            join_all(peers.iter().map(SimulatedPeer::shut_down)).await;
+        }
+        simulation.network().heal_partitions();
+        if restarts {
+            join_all(peers.iter().map(SimulatedPeer::start)).await;
+        }
+        let has_converged = |peer: &SimulatedPeer| {
+            peer.peer().get_status().state == ChunkState::Complete
+                && peer.count_missing_records(&records) == 0
+        };
+        sleep(Duration::from_mins(10)).await;
+        assert!(
+            peers.iter().all(has_converged),
+            "some peers lack records of their slices"
+        );
+    });
+}
+
+#[test]
+fn full_rings_shrink_and_converge_after_a_merge() {
+    check_merge_of_full_rings(0, false);
+}
+
+#[test]
+#[should_panic(expected = "some peers lack records of their slices")]
+fn known_issue_full_rings_that_restart_at_the_merge_do_not_shrink() {
+    check_merge_of_full_rings(0, true);
+}
