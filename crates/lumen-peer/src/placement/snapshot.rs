@@ -204,26 +204,62 @@ impl Snapshot<'_> {
         range: AddressRange,
         is_counted: impl Fn(&PeerRecord) -> bool,
     ) -> bool {
-        // The distance from a peer to an address that its quota can cover. A lower value obliges more.
-        let compute_rank = |position: Address, max_slice_length: u64, address: Address| {
-            if get_max_range(position, max_slice_length).contains(address) {
-                u64::from(address.wrapping_sub(position))
-            } else {
-                u64::MAX
-            }
-        };
         let complete_ranges =
             (self.iter_other_peers()).flat_map(|peer| iter_complete_ranges(peer.slice.chunks()));
         (split_at_boundaries(range, complete_ranges).iter()).all(|part| {
             let address = part.start();
-            let own_rank = compute_rank(self.position, self.max_slice_length, address);
-            let holders = self.iter_other_peers().filter(|peer| {
-                is_counted(peer)
-                    && peer.slice.get_state_at(address) == Some(ChunkState::Complete)
-                    && compute_rank(peer.position(), peer.max_slice_length, address) < own_rank
-            });
-            BTreeSet::from_iter(holders.map(|peer| &peer.machine_id)).len() >= HANDOFF_MACHINE_COUNT
+            self.has_preferred_holders(address, |peer| {
+                is_counted(peer) && peer.slice.get_state_at(address) == Some(ChunkState::Complete)
+            })
         })
+    }
+
+    /// Whether [`HANDOFF_MACHINE_COUNT`] machines satisfy `is_holder` and have a stronger obligation for
+    /// `address`. Peers whose quota covers it come first, and among equal ones the nearer.
+    fn has_preferred_holders(
+        &self,
+        address: Address,
+        is_holder: impl Fn(&PeerRecord) -> bool,
+    ) -> bool {
+        let compute_rank = |position: Address, max_slice_length: u64| {
+            let exceeds_quota = !get_max_range(position, max_slice_length).contains(address);
+            (exceeds_quota, address.wrapping_sub(position))
+        };
+        let own_rank = compute_rank(self.position, self.max_slice_length);
+        let holders = self
+            .iter_other_peers()
+            .filter(|peer| is_holder(peer))
+            .filter(|peer| {
+                let rank @ (exceeds_quota, _) =
+                    compute_rank(peer.position(), peer.max_slice_length);
+                let may_exceed_quota = peer.allowance_bytes.is_none()
+                    && self.max_slice_length > 0
+                    && get_max_range(peer.position(), compute_relief_limit(peer.max_slice_length))
+                        .contains(address);
+                rank < own_rank && (!exceeds_quota || may_exceed_quota)
+            });
+        BTreeSet::from_iter(holders.map(|peer| &peer.machine_id)).len() >= HANDOFF_MACHINE_COUNT
+    }
+
+    /// The length that covers the end of each full, farther neighbor's slice that lacks holders to be
+    /// withdrawn, or 0. It may exceed `max_slice_length`, but adds at most `room_length` addresses.
+    pub fn compute_relief_length(&self, room_length: u64) -> u64 {
+        let full_peers = (self.iter_other_peers())
+            .filter(|peer| peer.allowance_bytes.is_some() && !peer.slice.range().is_empty());
+        let lengths = full_peers.filter_map(|peer| {
+            let address = peer.slice.range().end().wrapping_sub(1);
+            let distance = address.wrapping_sub(self.position);
+            let length = u64::from(distance) + 1;
+            let is_relief = distance < address.wrapping_sub(peer.position())
+                && !get_max_range(peer.position(), peer.max_slice_length).contains(address)
+                && (self.max_slice_length..=compute_relief_limit(self.max_slice_length))
+                    .contains(&length)
+                && round_outward(self.position, length).length()
+                    <= self.slice.range().length().saturating_add(room_length)
+                && !self.has_preferred_holders(address, |it| it.slice.range().contains(address));
+            is_relief.then_some(length)
+        });
+        lengths.max().unwrap_or(0)
     }
 
     /// The neighbors on other machines.
@@ -350,4 +386,9 @@ impl Snapshot<'_> {
 /// The longest slice that the quota of a peer at `position` allows.
 fn get_max_range(position: Address, max_slice_length: u64) -> AddressRange {
     round_outward(position, max_slice_length.min(RING_LENGTH))
+}
+
+/// The length up to which a peer with room relieves a full one.
+fn compute_relief_limit(max_slice_length: u64) -> u64 {
+    max_slice_length.saturating_add(max_slice_length / 4)
 }

@@ -246,7 +246,10 @@ fn resize_slice(slice: &SliceManager, neighborhood: &Neighborhood, elapsed: Dura
         length: state.sizing.length,
         max_slice_length: state.max_slice_length,
     };
-    let target = snapshot.compute_target(&mut state.sizing.sizer, elapsed);
+    let mut target = snapshot.compute_target(&mut state.sizing.sizer, elapsed);
+    let room_length = slice.store.get_bulk_room_bytes() as f64 / state.sizing.bytes_per_address;
+    let relief_length = snapshot.compute_relief_length(room_length as u64);
+    target.length = target.length.max(relief_length);
     state.surplus_range = round_outward(snapshot.position, target.length).complement();
     // Otherwise the successors could lack a source of old records, or of the acknowledged writes.
     let has_other_sources = |range: AddressRange| {
@@ -275,7 +278,12 @@ fn resize_slice(slice: &SliceManager, neighborhood: &Neighborhood, elapsed: Dura
         new_length = new_length.min(snapshot.length);
     }
     let old_range = state.completeness.range();
-    let new_range = snapshot.compute_range(new_length, |range| {
+    let max_slice_length = snapshot.max_slice_length.max(relief_length);
+    let extended = Snapshot {
+        max_slice_length,
+        ..snapshot
+    };
+    let new_range = extended.compute_range(new_length, |range| {
         state.is_sized && !old_range.overlaps(range) || can_withdraw(range)
     });
     if state.running_deletion_count == 0 || old_range.contains_range(new_range) {
