@@ -71,10 +71,11 @@ impl Store {
         self.append_with_min_room(records, origin, 0)
     }
 
-    /// Like [`Self::append_records`] for replicas, but takes at most one large record's bytes of
+    /// Like [`Self::append_records`] for replicas, but takes at most one record's bytes of
     /// the headroom. So one more record fits while [`Self::get_bulk_room_bytes`] is not 0.
     pub fn append_bulk_replicas(&self, records: &[VerifiedRecord]) -> AppendResult {
-        let min_room_bytes = (self.get_headroom_bytes()).saturating_sub(MAX_RECORD_COST_BYTES);
+        let costs = (records.iter()).map(|record| get_record_cost(record.bytes(), Origin::Replica));
+        let min_room_bytes = (self.get_headroom_bytes()).saturating_sub(costs.max().unwrap_or(0));
         self.append_with_min_room(records, Origin::Replica, min_room_bytes)
     }
 
