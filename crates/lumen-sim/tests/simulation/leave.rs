@@ -97,7 +97,18 @@ fn check_wait_for_fourth_copy(has_further_record: bool) {
         assert!(has_further_record || !progress.is_slice_retained);
         (substitutes.iter()).for_each(|peer| peer.disk().fail_syncs(0, 0));
         let progress = author.peer().leave_network(TIMEOUT).await;
-        assert_eq!(progress, LeaveProgress::default());
+        let states = others.iter().filter(is_holder).map(|peer| {
+            let status = peer.peer().get_status();
+            let codes = Vec::from_iter(status.problems.into_iter().map(|it| it.code));
+            (
+                peer.index(),
+                status.state,
+                peer.has_record(record.id()),
+                codes,
+            )
+        });
+        let states = Vec::from_iter(states);
+        assert_eq!(progress, LeaveProgress::default(), "holders: {states:?}");
         assert!(count_copies(&others, record) >= 4);
     });
 }
