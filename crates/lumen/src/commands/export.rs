@@ -146,7 +146,7 @@ pub(super) async fn run_command(
     let has_filter = query.selection.filter != FilterOptions::default();
     if has_filter && report.record_count == 0 && query.cursor_path.is_none() {
         eprintln!(
-            "note: a misspelled field matches nothing. For alternatives, repeat the option instead of using commas."
+            "note: a misspelled field matches nothing. For alternatives, repeat --species or --where instead of using commas."
         );
     }
     for &range in &report.uncovered_ranges {

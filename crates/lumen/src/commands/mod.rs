@@ -55,7 +55,7 @@ static VERSION: LazyLock<String> = LazyLock::new(|| {
 
 /// A peer-to-peer store for signed field observations.
 #[derive(Parser)]
-#[command(name = "lumen", version = VERSION.as_str(), args_override_self = true)]
+#[command(name = "lumen", version = VERSION.as_str())]
 struct CommandLine {
     #[command(subcommand)]
     command: Command,
@@ -66,6 +66,8 @@ struct CommandLine {
 #[derive(Subcommand)]
 enum Command {
     /// Run a peer in the foreground
+    // A cluster appends its user's options to its own.
+    #[command(args_override_self = true)]
     Run(run::Arguments),
     /// Serve as a relay for peers behind NAT
     Relay(relay::Arguments),
@@ -157,10 +159,16 @@ enum Outcome {
 #[command(next_help_heading = "Global options")]
 struct Context {
     /// The peer's data directory [default: `lumen` in the platform's data directory]
-    #[arg(long, global = true, env = "LUMEN_DATA_DIR", value_name = "DIR")]
+    #[arg(
+        long,
+        global = true,
+        env = "LUMEN_DATA_DIR",
+        value_name = "DIR",
+        overrides_with = "data_dir"
+    )]
     data_dir: Option<PathBuf>,
     /// Print the result as JSON
-    #[arg(long, global = true)]
+    #[arg(long, global = true, overrides_with = "json")]
     json: bool,
 }
 
@@ -281,5 +289,47 @@ fn report_error(error: &anyhow::Error) -> Outcome {
         Some("not_found") => Outcome::NotFound,
         Some("unavailable" | "overloaded") => Outcome::Incomplete,
         _ => Outcome::Failure,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::error::ErrorKind;
+
+    use super::*;
+
+    fn get_error_kind(arguments: &str) -> Option<ErrorKind> {
+        let result = CommandLine::try_parse_from(format!("lumen {arguments}").split(' '));
+        result.err().map(|error| error.kind())
+    }
+
+    #[test]
+    fn repeated_option_with_one_value_is_refused() {
+        for arguments in [
+            "export --author me --author me",
+            "export --area 0,0,1,1 --area 2,2,3,3",
+            "export --since 2020-01-01 --since 2024-01-01",
+            "import a.csv --private-rows drop --private-rows drop",
+            "import a.csv --last-line 5 --last-line 9",
+            "put --timestamp 2020-01-01 --timestamp 2024-01-01",
+        ] {
+            assert_eq!(
+                get_error_kind(arguments),
+                Some(ErrorKind::ArgumentConflict),
+                "{arguments}"
+            );
+        }
+    }
+
+    #[test]
+    fn lists_global_options_and_peer_settings_may_be_repeated() {
+        for arguments in [
+            "export --species Ardea --species Dero",
+            "import a.csv --drop-columns a --drop-columns b",
+            "--data-dir a --data-dir b status --json --json",
+            "run --cores 1 --cores 2",
+        ] {
+            assert_eq!(get_error_kind(arguments), None, "{arguments}");
+        }
     }
 }
