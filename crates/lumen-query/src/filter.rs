@@ -126,6 +126,13 @@ impl Filter {
         Ok(Self(conditions.into()))
     }
 
+    /// This filter without the conditions that have a range, so it matches at least the same payloads.
+    pub fn omit_range_conditions(&self) -> Self {
+        let is_range = |predicate: &Predicate| matches!(predicate, Predicate::InRange { .. });
+        let conditions = (self.0.iter()).filter(|it| !it.predicates.iter().any(is_range));
+        Self(conditions.cloned().collect())
+    }
+
     /// Whether `payload` is a JSON object that satisfies every condition. A missing field satisfies none.
     pub fn matches_payload(&self, payload: &[u8]) -> bool {
         Members::from_payload(payload).is_some_and(|members| {

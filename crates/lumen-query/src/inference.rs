@@ -72,7 +72,11 @@ impl TypeInference {
         let is_word = |word: &str| word.eq_ignore_ascii_case(text);
         let is_integer = text.parse::<i64>().is_ok();
         // Digits in several groups are as often a code as a number.
-        let has_groups = || text.matches([',', '.']).count() > 1 || text.contains([' ', '\'', '’']);
+        let has_groups = || {
+            text.matches([',', '.']).count() > 1
+                || text.contains(['\'', '’'])
+                || text.contains(char::is_whitespace)
+        };
         let flag = match text.trim_start_matches(SIGNS).split_once(',') {
             _ if is_placeholder(text) => &mut self.has_placeholder,
             _ if is_word("true") || is_word("false") => &mut self.has_boolean,

@@ -5,7 +5,9 @@ use serde_json::value::RawValue;
 /// With a plus sign, this many digits may be a telephone number.
 const MIN_TELEPHONE_DIGIT_COUNT: usize = 7;
 pub(crate) const SIGNS: [char; 3] = ['+', '-', '−'];
-const THOUSANDS_SEPARATORS: [char; 5] = [',', '.', ' ', '\'', '’'];
+const THOUSANDS_SEPARATORS: [char; 9] = [
+    ',', '.', ' ', '\u{a0}', '\u{2007}', '\u{2009}', '\u{202f}', '\'', '’',
+];
 /// The decimal digits that survive a conversion to `f64`.
 pub(crate) const MAX_EXACT_DIGIT_COUNT: usize = f64::DIGITS as usize;
 

@@ -198,3 +198,35 @@ fn misfit_of_a_typed_column_is_null_despite_an_alternative() {
         );
     }
 }
+
+#[test]
+fn typographic_spaces_group_digits() {
+    for space in ['\u{a0}', '\u{2007}', '\u{2009}', '\u{202f}'] {
+        assert_matches(
+            serde_json::json!({"ranges": ["n=500..2000"]}),
+            &[&format!(r#"{{"n":"1{space}250,5"}}"#)],
+            &[
+                &format!(r#"{{"n":"2{space}250"}}"#),
+                &format!(r#"{{"n":"12{space}50"}}"#),
+            ],
+        );
+        let cell = ColumnType::Integer.parse_cell(format!("1{space}250").into());
+        assert!(matches!(cell, Some(Cell::Integer(1250))));
+    }
+}
+
+#[test]
+fn filter_without_ranges_keeps_its_other_conditions() {
+    let options = FilterOptions {
+        species: vec!["Ardea".into()],
+        ranges: vec!["n=500..".into()],
+        ..Default::default()
+    };
+    let filter = options
+        .build_filter()
+        .unwrap()
+        .unwrap()
+        .omit_range_conditions();
+    assert!(filter.matches_payload(br#"{"species":"Ardea","n":"many"}"#));
+    assert!(!filter.matches_payload(br#"{"species":"Dero","n":600}"#));
+}

@@ -18,6 +18,8 @@ use crate::membership::PeerRecord;
 
 /// The size of a probe's response on the wire.
 pub(super) const PROBE_RESPONSE_BYTES: usize = 150;
+/// From this wire revision on, a range matches numbers whose digits are grouped by no-break spaces.
+const MIN_RANGE_FILTER_REVISION: u16 = 1;
 
 /// What the reader needs from each store of a step.
 #[derive(Clone, Copy)]
@@ -118,6 +120,14 @@ impl Source<'_> {
         summary: IdSummary,
     ) -> Option<Result<SourcePage, Mismatch>> {
         let reads = group.reads;
+        let full_filter = query.filter;
+        let reduced_filter = full_filter
+            .filter(|_| matches!(self, Self::Holder(it) if it.wire_revision < MIN_RANGE_FILTER_REVISION))
+            .map(Filter::omit_range_conditions);
+        let query = StepQuery {
+            filter: reduced_filter.as_ref().or(full_filter),
+            ..query
+        };
         let mut request = ScanRequest {
             scope: query.scope,
             filter: None,
@@ -152,6 +162,13 @@ impl Source<'_> {
         let mut records = verify_new_records(reads, query, encoded).await?;
         if !is_in_scope(page.last_id) {
             return None;
+        }
+        if let Some(filter) = full_filter.filter(|_| query.filter != full_filter).cloned() {
+            let select_records = move || {
+                records.retain(|record| filter.matches_payload(record.payload()));
+                records
+            };
+            records = reads.executor().run_compute_job(select_records).await;
         }
         let mut answer = page.answer;
         if let Self::Holder(holder) = self {
