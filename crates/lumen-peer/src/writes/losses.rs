@@ -3,15 +3,17 @@
 //! The store knows their IDs, unless the damage also hit its snapshot or `pending.ids` while the peer
 //! was stopped. A state file therefore keeps the number of writes, and the next start compares it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::Problem;
+use lumen_core::{IdPrefix, Problem};
 use lumen_store::{StateFiles, Store, StoreError, StoreStatistics};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
+use crate::ingest::Ingest;
 use crate::services::{Services, deref_to_services};
 
 const STATE_FILE: &str = "writes";
@@ -85,6 +87,9 @@ pub(crate) struct WriteLosses {
     state: Mutex<LossState>,
     /// Locked while the state file is written.
     stored_state: Arc<tokio::sync::Mutex<LossState>>,
+    /// The unsaved writes of canceled requests, until the update loop persists their IDs, and the ingest
+    /// path that may still be appending them.
+    abandoned_writes: Mutex<Option<(BTreeSet<IdPrefix>, Arc<Ingest>)>>,
 }
 
 deref_to_services!(WriteLosses);
@@ -137,6 +142,7 @@ impl WriteLosses {
             services,
             state: state.into(),
             stored_state: Arc::new(stored_state.into()),
+            abandoned_writes: Mutex::default(),
         });
         losses.try_persist_state().await;
         (losses.executor()).spawn_detached(run_update_loop(losses.clone()));
@@ -148,6 +154,20 @@ impl WriteLosses {
     pub async fn record_pending_writes(&self) {
         self.update_counts();
         self.try_persist_state().await;
+    }
+
+    /// Makes a loss detectable for those of `ids` that are in the outbox.
+    pub async fn persist_outbox_ids(&self, ingest: &Ingest, ids: Vec<IdPrefix>) {
+        let persist_ids = move |store: &Store| store.persist_pending_ids(&ids);
+        ingest.disk.run_write(self, persist_ids).await;
+        self.record_pending_writes().await;
+    }
+
+    /// Takes the writes of a canceled request, which the status and listings still report as pending.
+    pub fn add_abandoned_writes(&self, ingest: &Arc<Ingest>, ids: impl Iterator<Item = IdPrefix>) {
+        let mut writes = self.abandoned_writes.lock();
+        let (abandoned_ids, _) = writes.get_or_insert_with(|| (BTreeSet::new(), ingest.clone()));
+        abandoned_ids.extend(ids);
     }
 
     async fn try_persist_state(&self) {
@@ -220,6 +240,14 @@ impl WriteLosses {
 /// Follows the saves of pending writes, so that later damage to them is not taken for a loss.
 async fn run_update_loop(losses: Arc<WriteLosses>) {
     loop {
+        let abandoned_writes = losses.abandoned_writes.lock().take();
+        if let Some((ids, ingest)) = abandoned_writes {
+            // An append outlives its request.
+            ingest.disk.wait_for_earlier_writes().await;
+            losses
+                .persist_outbox_ids(&ingest, Vec::from_iter(ids))
+                .await;
+        }
         if losses.apply_returns() || losses.state.lock().counts.unsaved_count > 0 {
             losses.update_counts();
         }

@@ -117,6 +117,7 @@ async fn save_records(
     if !pending_ids.is_empty() {
         persist_pending_writes(writes, pending_ids).await?;
     }
+    waiters.is_answered = true;
     Ok(results)
 }
 
@@ -159,6 +160,18 @@ pub(crate) async fn get_write_result(
         let message = "damage destroyed pending writes and their IDs, so this write may be lost";
         return Err(StoreError::from(std::io::Error::other(message)).into());
     }
+    if state.is_some() && writes.store.is_write_pending(&id.prefix()) {
+        // The write's own request may still be waiting. As elsewhere, a failure to store the second
+        // copy of the ID is no error, because the write itself is durable.
+        let persisting = async {
+            writes
+                .losses
+                .persist_outbox_ids(&writes.ingest, vec![id.prefix()])
+                .await;
+            Ok::<_, StoreError>(())
+        };
+        let _ = disk.limit_stall(SLOW_SAVE_LATENCY, persisting).await;
+    }
     Ok(state.map(|state| {
         let mut result = WriteResult::new(id, WriteStatus::Pending);
         if let WriteState::Saved { replicas, .. } = state {
@@ -179,6 +192,8 @@ struct Waiter {
 struct Waiters<'a> {
     writes: &'a Writes,
     remaining: VecDeque<Waiter>,
+    /// Whether the request has persisted the IDs of its pending writes and returns its results.
+    is_answered: bool,
 }
 
 impl<'a> Waiters<'a> {
@@ -199,6 +214,7 @@ impl<'a> Waiters<'a> {
         Self {
             writes,
             remaining: records.enumerate().filter_map(add_waiter).collect(),
+            is_answered: false,
         }
     }
 
@@ -252,6 +268,12 @@ impl<'a> Waiters<'a> {
 impl Drop for Waiters<'_> {
     fn drop(&mut self) {
         if !self.remaining.is_empty() {
+            if !self.is_answered {
+                let ids = self.remaining.iter().map(|waiter| waiter.key.0);
+                self.writes
+                    .losses
+                    .add_abandoned_writes(&self.writes.ingest, ids);
+            }
             self.remove_if(|_| true);
             self.writes.retry_needed.notify_one();
         }

@@ -300,3 +300,34 @@ fn resubmission_whose_id_is_destroyed_stays_pending() {
         assert_eq!(author.start().await.get_status().pending_write_count, 0);
     });
 }
+
+#[test]
+fn loss_of_a_write_whose_request_was_canceled_is_reported() {
+    for is_polled in [false, true] {
+        run_simulation(1, async |simulation| {
+            let author = &simulation.add_peers(5).await[4];
+            let record = simulation.create_records(1, 100).remove(0);
+            author.configure(|config| config.is_paused = true);
+            author.peer().set_paused(true);
+            let (records, timeout) = (vec![record.bytes().clone()], Duration::from_secs(20));
+            let result =
+                tokio::time::timeout(timeout, author.peer().write_records(records, 3 * timeout))
+                    .await;
+            assert!(result.is_err());
+            if is_polled {
+                let status = get_write_status(author, record.id()).await;
+                assert_eq!(status, Some(WriteStatus::Pending));
+            } else {
+                sleep(Duration::from_secs(10)).await;
+            }
+            author.kill();
+            damage_record(author, &record);
+            author.start().await;
+            let status = get_write_status(author, record.id()).await;
+            assert_eq!(
+                (status, get_lost_count(author)),
+                (Some(WriteStatus::Lost), 1)
+            );
+        });
+    }
+}
