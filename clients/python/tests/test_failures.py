@@ -107,3 +107,14 @@ def test_result_of_another_record_is_invalid():
     client = create_mock_client(b'{"id":"00","status":"saved","replicas":[]}')
     with pytest.raises(LumenError, match="expected result"):
         client.write_record(AuthorKey.generate().sign_record(b"heron"))
+
+
+@pytest.mark.parametrize("method", ["read_table", "list_records"])
+def test_listing_that_fails_at_its_start_discards_earlier_ids(writer, tmp_path, method):
+    key, cursor = AuthorKey.generate(), Cursor(tmp_path / "cursor")
+    save_payloads(writer, key, [{"n": 1}])
+    writer.read_table(author=key.author, cursor=cursor)
+    with pytest.raises(LumenError):
+        list(getattr(writer, method)(author="invalid", cursor=cursor))
+    cursor.save()
+    assert writer.read_table(author=key.author, cursor=cursor).num_rows == 1

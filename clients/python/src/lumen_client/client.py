@@ -146,8 +146,8 @@ class Client:
 
         Raises `IncompleteListingError` after the last record if any range was uncovered.
         """
-        selection = self._build_selection(since_us, until_us, author, filter)
-        with _release_lock_on_error(cursor):
+        with _use_cursor(cursor):
+            selection = self._build_selection(since_us, until_us, author, filter)
             for page in self._list_pages(selection, cursor, RECORD_STREAM_MEDIA_TYPE, {}):
                 for record in decode_record_stream(page):
                     yield record
@@ -170,12 +170,12 @@ class Client:
 
         Raises `IncompleteListingError` if any range was uncovered, and adds nothing to `cursor`.
         """
-        from .table import join_pages
+        with _use_cursor(cursor):
+            from .table import join_pages
 
-        selection = self._build_selection(since_us, until_us, author, filter)
-        names = None if columns is None else list_texts("columns", columns)
-        layout: Parameters = {"columns": names, "text_copies": "true"}
-        with _release_lock_on_error(cursor):
+            selection = self._build_selection(since_us, until_us, author, filter)
+            names = None if columns is None else list_texts("columns", columns)
+            layout: Parameters = {"columns": names, "text_copies": "true"}
             table = join_pages(self._list_pages(selection, cursor, PARQUET_MEDIA_TYPE, layout))
         if cursor is not None:
             for record_id in table["record_id"].to_pylist():
@@ -281,8 +281,13 @@ class Client:
 
 
 @contextlib.contextmanager
-def _release_lock_on_error(cursor: Cursor | None) -> Iterator[None]:
-    """The traceback of an exception keeps `cursor` alive, which would block a retry."""
+def _use_cursor(cursor: Cursor | None) -> Iterator[None]:
+    """Discards the unsaved IDs of an earlier listing, and releases the lock after an error.
+
+    The traceback of an exception keeps `cursor` alive, which would block a retry.
+    """
+    if cursor is not None:
+        cursor.close()
     try:
         yield
     except Exception:
