@@ -10,7 +10,8 @@ import pytest
 from conftest import run_lumen
 from test_queries import save_payloads
 
-from lumen_client import AuthorKey, Client, Cursor, LumenError, ring_walk
+from lumen_client import AuthorKey, Client, Cursor, Filter, LumenError, ring_walk
+from lumen_client.selection import Selection
 
 RECORD = AuthorKey.generate().sign_record(b"heron")
 
@@ -118,3 +119,12 @@ def test_listing_that_fails_at_its_start_discards_earlier_ids(writer, tmp_path, 
         list(getattr(writer, method)(author="invalid", cursor=cursor))
     cursor.save()
     assert writer.read_table(author=key.author, cursor=cursor).num_rows == 1
+
+
+def test_forked_worker_does_not_keep_the_cursor_locked(tmp_path):
+    cursor = Cursor(tmp_path / "cursor")
+    cursor.start_listing(Selection(None, None, None, Filter()))
+    with multiprocessing.get_context("fork").Pool(1):
+        cursor.release_lock()
+        cursor.save()
+    assert cursor.path.exists()

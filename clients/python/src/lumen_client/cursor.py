@@ -110,7 +110,7 @@ class Cursor:
                 file = self._update_path.open("ab")
             except OSError as error:
                 raise self._build_error(str(error)) from error
-            close_file = weakref.finalize(self, file.close)
+            close_file = weakref.finalize(self, _close_locked_file, file, os.getpid())
             try:
                 fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
                 # Until the lock is taken, another export can rename the opened file to the cursor.
@@ -151,3 +151,15 @@ class Cursor:
 
     def _build_error(self, cause: str) -> LumenError:
         return LumenError("invalid_request", f"cannot use the cursor {self.path}: {cause}")
+
+
+def _close_locked_file(file: BinaryIO, owner_process_id: int) -> None:
+    """Forked processes share the lock, so its owner must release it, and they must not."""
+    # Closing flushes the buffer, which must happen under the lock.
+    descriptor = os.dup(file.fileno())
+    try:
+        file.close()
+    finally:
+        if os.getpid() == owner_process_id:
+            fcntl.flock(descriptor, fcntl.LOCK_UN)
+        os.close(descriptor)
