@@ -47,18 +47,19 @@ impl dyn Executor {
         T: Send + 'static,
         F: FnOnce() -> T + Send + 'static,
     {
-        let (job, result) = capture_result(job);
+        let (job, result) = capture_result(job, false);
         self.spawn_disk_job(job);
         result
     }
 
-    /// Starts a CPU-bound job. The job runs even if the future is dropped.
+    /// Starts a CPU-bound job. It is skipped if the future is dropped while the job is queued, so that
+    /// canceled requests leave no backlog.
     pub fn run_compute_job<T, F>(&self, job: F) -> impl Future<Output = T> + Send + use<T, F>
     where
         T: Send + 'static,
         F: FnOnce() -> T + Send + 'static,
     {
-        let (job, result) = capture_result(job);
+        let (job, result) = capture_result(job, true);
         self.spawn_compute_job(job);
         result
     }
@@ -66,6 +67,7 @@ impl dyn Executor {
 
 fn capture_result<T: Send + 'static>(
     job: impl FnOnce() -> T + Send + 'static,
+    is_cancelable: bool,
 ) -> (Job, impl Future<Output = T> + Send) {
     let (sender, receiver) = oneshot::channel();
     let result = async move {
@@ -75,5 +77,50 @@ fn capture_result<T: Send + 'static>(
             Err(_) => std::future::pending().await,
         }
     };
-    (Box::new(move || drop(sender.send(job()))), result)
+    let run_job = move || {
+        if !(is_cancelable && sender.is_closed()) {
+            drop(sender.send(job()));
+        }
+    };
+    (Box::new(run_job), result)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::{Sender, channel};
+
+    use super::*;
+
+    struct QueueExecutor(Sender<Job>);
+
+    impl Executor for QueueExecutor {
+        fn spawn_boxed(&self, _: BoxFuture<'static, ()>) {}
+
+        fn spawn_disk_job(&self, job: Job) {
+            self.0.send(job).unwrap();
+        }
+
+        fn spawn_compute_job(&self, job: Job) {
+            self.0.send(job).unwrap();
+        }
+
+        fn compute_thread_count(&self) -> usize {
+            1
+        }
+    }
+
+    #[test]
+    fn only_abandoned_compute_jobs_are_skipped() {
+        let ((job_sender, jobs), (name_sender, names)) = (channel(), channel());
+        let executor: &dyn Executor = &QueueExecutor(job_sender);
+        let create_job = |name: &'static str| {
+            let sender = name_sender.clone();
+            move || sender.send(name).unwrap()
+        };
+        drop(executor.run_compute_job(create_job("abandoned")));
+        drop(executor.run_disk_job(create_job("disk")));
+        let _result = executor.run_compute_job(create_job("awaited"));
+        jobs.try_iter().for_each(|job| job());
+        assert_eq!(Vec::from_iter(names.try_iter()), ["disk", "awaited"]);
+    }
 }
