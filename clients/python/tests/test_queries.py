@@ -157,3 +157,9 @@ def test_researcher_guide_runs_as_written(tmp_path):
             for language, code in blocks[:-1]
         ]
     assert outputs[-1] == blocks[-1][1]
+
+
+def test_column_name_may_contain_a_comma(writer):
+    key = AuthorKey.generate()
+    save_payloads(writer, key, [{"Length, mm": 7}])
+    assert writer.read_table(["Length, mm"], author=key.author)["Length, mm"].to_pylist() == [7]

@@ -103,18 +103,32 @@ impl Column {
     }
 }
 
+fn split_list(list: &str) -> Vec<String> {
+    let mut texts: Vec<String> = Vec::new();
+    for part in list.split(',') {
+        match texts.last_mut().filter(|text| text.ends_with('\\')) {
+            Some(text) => {
+                text.pop();
+                text.extend([",", part]);
+            }
+            None => texts.push(part.into()),
+        }
+    }
+    texts
+}
+
 /// Chosen fields, each with the name of its column.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Columns(Vec<Column>);
 
 impl Columns {
     /// Parses comma-separated lists of `FIELD` or `FIELD:TYPE`, where filters take the same `FIELD`.
-    /// `None` without any list.
+    /// `\,` is a comma in a name. `None` without any list.
     pub fn parse(lists: &[String]) -> Result<Option<Self>, QueryError> {
         let build_error = |cause| QueryError(format!("invalid columns: {cause}"));
         let mut columns: Vec<Column> = Vec::new();
-        for text in lists.iter().flat_map(|list| list.split(',')) {
-            let column = Column::parse(text).map_err(|error| build_error(error.0))?;
+        for text in lists.iter().flat_map(|list| split_list(list)) {
+            let column = Column::parse(&text).map_err(|error| build_error(error.0))?;
             if columns.iter().any(|other| other.name == column.name) {
                 return Err(build_error(format!("{:?} occurs twice", column.name)));
             }

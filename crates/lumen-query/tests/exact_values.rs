@@ -230,3 +230,12 @@ fn filter_without_ranges_keeps_its_other_conditions() {
     assert!(filter.matches_payload(br#"{"species":"Ardea","n":"many"}"#));
     assert!(!filter.matches_payload(br#"{"species":"Dero","n":600}"#));
 }
+
+#[test]
+fn escaped_comma_is_part_of_a_column_name() {
+    let columns = Columns::parse(&[r"Length\, mm:integer,n".into()])
+        .unwrap()
+        .unwrap();
+    let payload = columns.project_payload(br#"{"n":1,"Length, mm":"7"}"#);
+    assert_eq!(payload, br#"{"Length, mm":7,"n":1}"#);
+}

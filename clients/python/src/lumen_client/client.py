@@ -166,7 +166,8 @@ class Client:
     ) -> "pyarrow.Table":
         """Returns the records of `list_records` as the table of a Parquet export. Needs `pyarrow`.
 
-        A column is `FIELD` or `FIELD:TYPE`. Only the peer verifies the signatures.
+        A column is `FIELD` or `FIELD:TYPE`. `columns` is a sequence of them, or one string in the
+        syntax of `--columns`. Only the peer verifies the signatures.
 
         Raises `IncompleteListingError` if any range was uncovered, and adds nothing to `cursor`.
         """
@@ -175,6 +176,8 @@ class Client:
 
             selection = self._build_selection(since_us, until_us, author, filter)
             names = None if columns is None else list_texts("columns", columns)
+            if names is not None and not isinstance(columns, str):
+                names = [name.replace(",", "\\,") for name in names]
             layout: Parameters = {"columns": names, "text_copies": "true"}
             table = join_pages(self._list_pages(selection, cursor, PARQUET_MEDIA_TYPE, layout))
         if cursor is not None:
