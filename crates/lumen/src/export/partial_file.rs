@@ -1,4 +1,6 @@
 //! The resumable output of an export: `FILE.partial` and `FILE.checkpoint`.
+//!
+//! While there is no checkpoint, its temporary file shows that `FILE.partial` belongs to an export.
 
 use std::fs::File;
 use std::io::{self, BufWriter, ErrorKind, Write};
@@ -67,10 +69,20 @@ impl PartialFile {
         let checkpoint =
             read_checkpoint(&checkpoint_path, query, &network_id).with_context(|| {
                 format!(
-                    "cannot resume the export; to restart it, delete {}",
-                    checkpoint_path.display()
+                    "cannot resume the export; to restart it, delete {} and {}",
+                    checkpoint_path.display(),
+                    partial_path.display()
                 )
             })?;
+        let marker_path = get_temporary_path(&checkpoint_path);
+        if checkpoint.is_none() && !marker_path.try_exists()? {
+            ensure!(
+                file.metadata()?.len() == 0,
+                "{} exists without a checkpoint: move or delete it, or choose another --output",
+                partial_path.display()
+            );
+            open_for_appending(&marker_path)?;
+        }
         file.set_len(
             checkpoint
                 .as_ref()
@@ -105,7 +117,7 @@ impl PartialFile {
             "{} is damaged or from an earlier release, so the export starts over",
             self.partial_path.display()
         );
-        self.remove_checkpoint()?;
+        self.invalidate_checkpoint()?;
         self.file.set_len(0)
     }
 
@@ -164,7 +176,7 @@ impl PartialFile {
         {
             merged_file.sync_data()?;
             // The checkpoint does not describe the merged file.
-            self.remove_checkpoint()?;
+            self.invalidate_checkpoint()?;
             std::fs::rename(get_temporary_path(&self.output_path), &self.partial_path)?;
             self.sync_directory()?;
             self.file = merged_file;
@@ -204,7 +216,11 @@ impl PartialFile {
             self.file.sync_all()?;
             self.rename_to_output(self.partial_path.clone())?;
         }
-        Ok(self.remove_checkpoint()?)
+        self.invalidate_checkpoint()?;
+        match std::fs::remove_file(get_temporary_path(&self.checkpoint_path)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => Ok(result?),
+        }
     }
 
     /// Fails, and keeps both files, if another program has created the output.
@@ -217,9 +233,12 @@ impl PartialFile {
         })
     }
 
-    fn remove_checkpoint(&self) -> io::Result<()> {
+    fn invalidate_checkpoint(&self) -> io::Result<()> {
         if self.checkpoint_path.try_exists()? {
-            std::fs::remove_file(&self.checkpoint_path)?;
+            std::fs::rename(
+                &self.checkpoint_path,
+                get_temporary_path(&self.checkpoint_path),
+            )?;
         }
         self.sync_directory()
     }
@@ -380,6 +399,33 @@ mod tests {
         open_file()?.append_page(&[0, 0, 0, 1, 0], None)?;
         std::fs::remove_file(directory.path().join("output.partial"))?;
         assert!(open_file()?.start_resumption(None)?.is_none());
+        Ok(())
+    }
+
+    #[test]
+    fn unrelated_partial_file_is_kept() -> anyhow::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let query = serde_json::from_str(r#"{"format":"records"}"#)?;
+        let path = directory.path().join("output.partial");
+        std::fs::write(&path, "notes")?;
+        for _ in 0..2 {
+            assert!(PartialFile::open(&path.with_extension(""), &query, String::new()).is_err());
+        }
+        assert_eq!(std::fs::read_to_string(&path)?, "notes");
+        Ok(())
+    }
+
+    #[test]
+    fn export_restarts_after_an_interruption_before_its_first_checkpoint() -> anyhow::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let query = serde_json::from_str(r#"{"format":"backup"}"#)?;
+        let open_file =
+            || PartialFile::open(&directory.path().join("output"), &query, String::new());
+        open_file()?.start_resumption(None)?;
+        let mut file = open_file()?;
+        assert!(file.start_resumption(None)?.is_none());
+        file.finish_output(None, 0)?;
+        assert_eq!(directory.path().read_dir()?.count(), 1);
         Ok(())
     }
 
