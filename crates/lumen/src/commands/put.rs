@@ -40,9 +40,15 @@ pub(super) async fn run_command(
         .timestamp
         .map(|time| Timestamp(time.as_microsecond()));
     let timeout = Duration::from_millis(arguments.timeout_ms.into());
-    let result = save_payload(&client, payload.into(), timestamp, Instant::now() + timeout).await?;
+    let (result, time) =
+        save_payload(&client, payload.into(), timestamp, Instant::now() + timeout).await?;
     if context.json || result.error.is_none() {
-        context.print_result(&result, |result| result.id.to_string())?;
+        context
+            .print_result(&result, |result| result.id.to_string())
+            .map_err(|error| {
+                let message = format!("cannot print the ID {}", result.id);
+                add_retry_advice(error.context(message), time)
+            })?;
     }
     if let Some(error) = result.error {
         bail!("the record is refused: {}", error.message);
@@ -64,12 +70,13 @@ async fn save_payload(
     payload: Bytes,
     timestamp: Option<Timestamp>,
     deadline: Instant,
-) -> anyhow::Result<WriteResult> {
+) -> anyhow::Result<(WriteResult, jiff::Timestamp)> {
     let timestamp = match timestamp {
         Some(timestamp) => timestamp,
         None => (retry_until_admitted(deadline, || read_network_time(client, deadline)).await)
             .map_err(|error| anyhow!("the record is not stored: {:#}", anyhow!(error)))?,
     };
+    let time = jiff::Timestamp::from_microsecond(timestamp.0)?;
     let write_payload = async |max_timeout: Duration| {
         let send_request = || {
             let timeout = max_timeout.min(deadline - Instant::now());
@@ -78,7 +85,7 @@ async fn save_payload(
         retry_until_admitted(deadline, send_request).await
     };
     let result = match write_payload(FIRST_REQUEST_TIMEOUT).await {
-        Ok(result) if result.status != WriteStatus::Pending => return Ok(result),
+        Ok(result) if result.status != WriteStatus::Pending => return Ok((result, time)),
         first_result => match write_payload(Duration::MAX).await {
             Err(error) if matches!(error, ClientError::Connection(_)) || is_overloaded(&error) => {
                 first_result
@@ -86,15 +93,18 @@ async fn save_payload(
             result => result,
         },
     };
-    let time = jiff::Timestamp::from_microsecond(timestamp.0)?;
-    result.map_err(|error| match is_overloaded(&error) {
-        true => anyhow!("the record is not stored: {error}"),
-        false => anyhow!(
-            "{:#}. Repeat the command with --timestamp {time}, which creates no second record if the \
-             peer has stored this one",
-            anyhow!(error)
-        ),
-    })
+    match result {
+        Ok(result) => Ok((result, time)),
+        Err(error) if is_overloaded(&error) => bail!("the record is not stored: {error}"),
+        Err(error) => Err(add_retry_advice(error.into(), time)),
+    }
+}
+
+fn add_retry_advice(error: anyhow::Error, time: jiff::Timestamp) -> anyhow::Error {
+    anyhow!(
+        "{error:#}. Repeat the command with --timestamp {time}, which creates no second record if the \
+         peer has stored this one"
+    )
 }
 
 async fn read_network_time(client: &Client, deadline: Instant) -> Result<Timestamp, ClientError> {

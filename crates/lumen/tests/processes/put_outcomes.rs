@@ -63,3 +63,22 @@ async fn put_whose_peer_stops_identifies_its_record() -> Result<()> {
     assert_eq!(client.get_status().await?.store.own_record_count, 1);
     Ok(())
 }
+
+#[tokio::test]
+async fn put_with_unwritable_stdout_identifies_its_record() -> Result<()> {
+    let cluster = TestCluster::start(4).await?;
+    let (stdout, _reader) = std::os::unix::net::UnixStream::pair()?;
+    stdout.shutdown(std::net::Shutdown::Write)?;
+    let output = Command::new(BINARY)
+        .env("LUMEN_DATA_DIR", cluster.get_data_directory(0))
+        .args(["put", "--timeout-ms", "180000"])
+        .stdin(Stdio::null())
+        .stdout(std::os::fd::OwnedFd::from(stdout))
+        .output()?;
+    let stderr = String::from_utf8(output.stderr)?;
+    assert_eq!(output.status.code(), Some(1), "{stderr}");
+    assert!(stderr.contains("--timestamp "), "{stderr}");
+    let id = stderr.split_once("the ID ").expect(&stderr).1[..64].parse()?;
+    assert!(cluster.get_client(0).get_write_result(id).await?.is_some());
+    Ok(())
+}
