@@ -62,6 +62,7 @@ def test_session_is_limited_to_the_requests_of_the_page(page, data_directories):
     assert page.evaluate(FETCH_STATUS_CODE, ["GET", "/v1/status"]) == 200
     for request in ["GET /v1/invite", "POST /v1/page-codes", "POST /v1/pause", "POST /v1/records"]:
         assert page.evaluate(FETCH_STATUS_CODE, request.split()) == 401, request
+    assert page.evaluate(FETCH_STATUS_CODE, ["POST", "/v1/lost-writes/dismiss"]) == 401
 
 
 @pytest.mark.chromium_only
