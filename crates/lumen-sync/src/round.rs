@@ -79,7 +79,7 @@ pub struct Round {
     discovery: Discovery,
     message_count: usize,
     remote_record_count: usize,
-    /// Under the final bounds and exclusions. Only the initiator sets it.
+    /// Under the final bounds and exclusions.
     own_record_count: usize,
     is_probe: bool,
     /// Records of the snapshot that the root digest leaves out.
@@ -201,6 +201,7 @@ impl Round {
     }
 
     /// How many records the initiator lacks at least, known to it after the response.
+    /// For the responder it is an estimate, because the request can count a wider range.
     pub fn min_missing_count(&self) -> usize {
         self.remote_record_count
             .saturating_sub(self.own_record_count)
@@ -287,6 +288,7 @@ impl Round {
             max_count - request.excluded.len(),
         );
         let mut response = self.create_handshake(excluded);
+        self.own_record_count = response.count;
         let is_agreed = self.has_digest_of(&request) || self.snapshot.ranges.is_empty();
         let is_range_unchanged = self.own_range.contains_range(request.range);
         if is_range_unchanged {

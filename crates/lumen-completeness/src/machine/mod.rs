@@ -99,7 +99,9 @@ pub enum Event {
     DiskStateChanged,
     /// A round succeeded.
     RoundFinished(Round),
-    /// A gossip round with this peer failed.
+    /// A round fetched the remote peer's records, and sent none. Its claims and its level are ignored.
+    DownloadFinished(Round),
+    /// A gossip round with this peer failed, or has not finished.
     GossipFailed(PeerId),
     /// This holder does not answer, although a third peer probably reaches it.
     HolderUnreachable(PeerId),
@@ -291,6 +293,11 @@ impl Completeness {
             Event::HandoffFinished(sender_id, announcement) => {
                 return self.announcements.cancel(sender_id, announcement);
             }
+            Event::DownloadFinished(round) => {
+                // A holder that was merely slow does not stand for the unreachable ones.
+                self.gossip_failures.retain_peers(|it| *it != round.peer_id);
+                self.apply_download(&round);
+            }
             Event::GossipFailed(peer_id) => return self.gossip_failures.record_failure(peer_id),
             Event::ProofFailed(range, tally) => return self.note_failed_proof(now, range, &tally),
             Event::HoldersDismissed(peer_ids) => self.separated_holders.remove_holders(&peer_ids),
@@ -472,6 +479,24 @@ impl Completeness {
         }
     }
 
+    /// The store has the records of the remote peer of `round`.
+    fn apply_download(&mut self, round: &Round) {
+        for range in iter_acknowledging_ranges(&round.remote_chunks) {
+            for part in (self.statuses).list_ranges(range, |it| it.reset_at <= round.version) {
+                (self.recent_rounds).record_round(round.peer_id, part, round.started_at);
+            }
+        }
+        for range in iter_complete_ranges(&round.remote_chunks) {
+            self.separated_holders.record_round(round.peer_id, range);
+        }
+        let ranges = iter_complete_ranges(&round.remote_chunks);
+        let ranges = ranges.flat_map(|range| range.intersect(self.statuses.range));
+        let unreachable = self.gossip_failures.list_ranges_with_quorum(&self.view);
+        for range in subtract_ranges(ranges.collect(), unreachable) {
+            self.statuses.reconciled_at.insert(range, round.started_at);
+        }
+    }
+
     fn apply_round(&mut self, now: Duration, round: Round) {
         if let Some(level) = round.level {
             (self.merge_progress).record_round(
@@ -483,20 +508,7 @@ impl Completeness {
         }
         if round.level == Some(MergeLevel::Reconciled) {
             self.gossip_failures.record_success(round.peer_id);
-            for range in iter_acknowledging_ranges(&round.remote_chunks) {
-                for part in (self.statuses).list_ranges(range, |it| it.reset_at <= round.version) {
-                    (self.recent_rounds).record_round(round.peer_id, part, round.started_at);
-                }
-            }
-            for range in iter_complete_ranges(&round.remote_chunks) {
-                self.separated_holders.record_round(round.peer_id, range);
-            }
-            let ranges = iter_complete_ranges(&round.remote_chunks);
-            let ranges = ranges.flat_map(|range| range.intersect(self.statuses.range));
-            let unreachable = self.gossip_failures.list_ranges_with_quorum(&self.view);
-            for range in subtract_ranges(ranges.collect(), unreachable) {
-                self.statuses.reconciled_at.insert(range, round.started_at);
-            }
+            self.apply_download(&round);
         }
         let is_valid = |status: &Status| status.is_pending() && status.reset_at <= round.version;
         let loss_time = self.log_extents.find_loss_time(round.peer_id);

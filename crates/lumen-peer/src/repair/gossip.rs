@@ -11,7 +11,7 @@ use rand::seq::IndexedRandom;
 use super::Repair;
 use super::queue::Progress;
 use crate::membership::PeerRecord;
-use crate::replication::{RoundKind, run_background_round};
+use crate::replication::{BackgroundRoundResult, RoundKind, RoundOutcome, run_background_round};
 
 const MAX_ROUNDS_PER_JOB: usize = 16;
 /// The share of rounds whose holder is drawn from all holders instead of those that need no dial.
@@ -29,9 +29,8 @@ pub(super) async fn run_gossip_job(repair: &Repair) -> Progress {
             break;
         };
         let retry_count = count_retries();
-        let round = run_background_round(&repair.replication, &peer, range, RoundKind::Gossip);
         let mut uncovered = vec![range];
-        if let Some(outcome) = round.await {
+        if let Some(outcome) = compare_with_holder(repair, &peer, range).await {
             progress.has_repaired |= outcome.report.records_sent > 0;
             // While retries succeed, the next one follows at once.
             if (1..retry_count).contains(&count_retries()) {
@@ -41,13 +40,9 @@ pub(super) async fn run_gossip_job(repair: &Repair) -> Progress {
                 uncovered,
                 outcome.remote_chunks.iter().map(|chunk| chunk.range),
             );
-        } else if repair.store.get_bulk_room_bytes() < MAX_RECORD_BYTES as u64 {
+        } else if is_store_full(repair) {
             // A round with another holder would only find the same records that do not fit.
             uncovered.clear();
-        } else {
-            repair
-                .slice
-                .handle_event(Event::GossipFailed(peer.peer_id()));
         }
         if !uncovered.is_empty() {
             failed_peers.push(peer.peer_id());
@@ -55,6 +50,35 @@ pub(super) async fn run_gossip_job(repair: &Repair) -> Progress {
         compared_ranges.extend(subtract_ranges(vec![range], uncovered));
     }
     progress
+}
+
+/// Runs a gossip round, and reports its failure. If the slice state then awaits `peer`, a download
+/// replaces a postponed round, whose upload can take as long as the backlog of `peer`.
+async fn compare_with_holder(
+    repair: &Repair,
+    peer: &Arc<PeerRecord>,
+    range: AddressRange,
+) -> Option<RoundOutcome> {
+    let run_round = |kind| run_background_round(&repair.replication, peer, range, kind);
+    let is_postponed = match run_round(RoundKind::Gossip).await {
+        BackgroundRoundResult::Finished(outcome) => return Some(outcome),
+        _ if is_store_full(repair) => return None,
+        result => matches!(result, BackgroundRoundResult::Postponed),
+    };
+    let peer_id = peer.peer_id();
+    repair.slice.handle_event(Event::GossipFailed(peer_id));
+    let retry_ids = repair.slice.lock_state().completeness.list_gossip_retries();
+    if is_postponed
+        && retry_ids.contains(&peer_id)
+        && let BackgroundRoundResult::Finished(outcome) = run_round(RoundKind::Download).await
+    {
+        return Some(outcome);
+    }
+    None
+}
+
+fn is_store_full(repair: &Repair) -> bool {
+    repair.store.get_bulk_room_bytes() < MAX_RECORD_BYTES as u64
 }
 
 /// Draws a holder of an address that the job has not compared yet. The round covers their whole

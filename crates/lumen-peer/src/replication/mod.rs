@@ -29,7 +29,7 @@ use lumen_store::StoreError;
 use lumen_sync::{RegionIndex, RoundError};
 use parking_lot::Mutex;
 pub(crate) use responder::handle_stream;
-pub(crate) use rounds::{run_background_round, run_round, sync_with_peer};
+pub(crate) use rounds::{BackgroundRoundResult, run_background_round, run_round, sync_with_peer};
 use serde::{Deserialize, Serialize};
 pub use statistics::{RegionProgress, ReplicationStatus, SegmentProgress};
 use tokio::sync::Notify;
@@ -121,6 +121,8 @@ pub(crate) enum RoundKind {
     Gossip,
     /// Repairs both ways and leaves nothing out.
     Full,
+    /// Fetches what `Full` would, and sends no record. It gives up on a backlog that arrives slowly.
+    Download,
     /// Sends what the remote peer lacks of this snapshot, and downloads nothing. On success it
     /// durably holds every record of the snapshot within `RoundOutcome::remote_chunks`, except
     /// the `RoundOutcome::declined_ids`.
@@ -140,8 +142,9 @@ pub(crate) struct Replication {
     resources: session::SharedResources,
     served_rounds: responder::ServedRounds,
     running_rounds: running_rounds::RunningRounds,
-    /// The remote peers of the background rounds that have outlasted their callers.
-    detached_peer_ids: Mutex<BTreeSet<PeerId>>,
+    /// The remote peers of the background rounds that have outlasted their callers, each with whether
+    /// the round is a [`RoundKind::Download`].
+    detached_rounds: Mutex<BTreeSet<(PeerId, bool)>>,
     is_catching_up: AtomicBool,
     repair_signal: Notify,
 }
@@ -160,7 +163,7 @@ impl Replication {
             resources: Default::default(),
             served_rounds: Default::default(),
             running_rounds: Default::default(),
-            detached_peer_ids: Mutex::default(),
+            detached_rounds: Mutex::default(),
             is_catching_up: AtomicBool::default(),
             repair_signal: Notify::new(),
         }
@@ -181,18 +184,28 @@ impl Replication {
         level: Option<MergeLevel>,
         outcome: &RoundOutcome,
     ) {
+        let round = self.describe_round(version, level, outcome);
+        self.slice.handle_event(Event::RoundFinished(round));
+    }
+
+    fn describe_round(
+        &self,
+        version: SliceVersion,
+        level: Option<MergeLevel>,
+        outcome: &RoundOutcome,
+    ) -> Round {
         // A slow clock on either side excludes the latest timestamps from the comparison.
         let age = self.slice.get_monotonic_time() - version.time;
         let start_time = self.membership.get_network_time().saturating_sub(age);
         let lag = start_time.saturating_duration_since(outcome.time_bound);
-        self.slice.handle_event(Event::RoundFinished(Round {
+        Round {
             peer_id: outcome.report.peer_id,
             version: version.sequence_number,
             started_at: version.time.saturating_sub(lag),
             remote_chunks: outcome.remote_chunks.clone(),
             remote_claims: outcome.remote_claims.clone(),
             level,
-        }));
+        }
     }
 
     /// Waits until a gossip round, in either role, has received a record since the previous call.

@@ -112,7 +112,7 @@ pub(super) struct RoundProgress {
     /// this, because it delivers few frames with many records each.
     pub unproductive_wait: Duration,
     pub remaining_count: u32,
-    /// The initiator's estimate of all records that the round fetches; `None` before the response.
+    /// An estimate of all records that the round fetches; `None` before the first remote message.
     pub missing_count: Option<u64>,
     /// The compressed size of the received records.
     pub batch_bytes: u64,
@@ -251,6 +251,12 @@ impl RoundMonitor {
             records_sent: state.records_sent,
             records_received: state.records_received,
         }
+    }
+
+    /// Whether the round is expected to fetch more records than it has received or sent so far.
+    pub fn has_download_backlog(&self) -> bool {
+        let progress = self.get_progress();
+        progress.missing_count > Some(progress.records_received.max(progress.records_sent))
     }
 
     /// Returns once the round has been stalled for `timeout`.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_completeness::MergeLevel;
+use lumen_completeness::{Event, MergeLevel};
 use lumen_core::{AddressRange, PeerId};
 use lumen_net::Priority;
 use rand::seq::IteratorRandom;
@@ -22,6 +22,15 @@ const STALL_QUEUING_DELAY_FACTOR: u32 = 8;
 /// A longer wait for a background round would delay the other ranges and holders.
 const MAX_BACKGROUND_ROUND_WAIT: Duration = Duration::from_secs(30);
 
+/// What the caller of a background round learns of it.
+pub(crate) enum BackgroundRoundResult {
+    Finished(RoundOutcome),
+    /// Running rounds of either side do the same work, or the round is slow and continues by itself.
+    Postponed,
+    /// The round failed, or the remote peer was silent.
+    Failed,
+}
+
 /// Reconciles the part of `range` that `peer` covers, with the salted fallback if needed. A probe
 /// comes first, so that agreement and small differences need no connection. Reports success to the slice state.
 pub(crate) async fn run_round(
@@ -33,20 +42,26 @@ pub(crate) async fn run_round(
     run_monitored_round(replication, peer, range, kind, &RoundMonitor::new()).await
 }
 
-/// Like [`run_round`], for callers that can turn to another holder. `None` after a short silence, if
-/// running rounds do the same work, or if the round is slow. An accepted round then continues by itself.
+/// Like [`run_round`], for callers that can turn to another holder.
 pub(crate) async fn run_background_round(
     replication: &Arc<Replication>,
     peer: &Arc<PeerRecord>,
     range: AddressRange,
     kind: RoundKind,
-) -> Option<RoundOutcome> {
+) -> BackgroundRoundResult {
     let peer_id = peer.peer_id();
-    if replication.detached_peer_ids.lock().contains(&peer_id)
-        || matches!(kind, RoundKind::Gossip | RoundKind::Full)
-            && replication.running_rounds.is_redundant(peer_id, range)
-    {
-        return None;
+    let round_key = (peer_id, matches!(kind, RoundKind::Download));
+    let is_redundant = match kind {
+        RoundKind::Gossip | RoundKind::Full => {
+            replication.running_rounds.is_redundant(peer_id, range)
+        }
+        RoundKind::Download => replication
+            .running_rounds
+            .is_download_redundant(peer_id, range),
+        RoundKind::Handoff(_) | RoundKind::Audit(_) => false,
+    };
+    if is_redundant || replication.detached_rounds.lock().contains(&round_key) {
+        return BackgroundRoundResult::Postponed;
     }
     let load = replication.network.load();
     let _permit = load.acquire_permit(Priority::Maintenance).await;
@@ -59,23 +74,37 @@ pub(crate) async fn run_background_round(
     });
     tokio::select! {
         biased;
-        result = &mut round => return result.ok(),
+        result = &mut round => return match result {
+            Ok(outcome) => BackgroundRoundResult::Finished(outcome),
+            Err(SyncError::Refused(Refusal::Busy)) => BackgroundRoundResult::Postponed,
+            Err(_) => BackgroundRoundResult::Failed,
+        },
         () = monitor.wait_for_remote_stall(stall_timeout) => {
             replication.membership.report_unreachable(peer_id);
             // The records of an accepted round may be queued on a slow link.
             if monitor.get_received_bytes() == 0 {
-                return None;
+                return BackgroundRoundResult::Failed;
             }
         }
         () = sleep(MAX_BACKGROUND_ROUND_WAIT) => {}
     }
-    replication.detached_peer_ids.lock().insert(peer_id);
+    replication.detached_rounds.lock().insert(round_key);
     let task_replication = replication.clone();
     replication.executor().spawn_detached(async move {
         drop(round.await);
-        task_replication.detached_peer_ids.lock().remove(&peer_id);
+        task_replication.detached_rounds.lock().remove(&round_key);
     });
-    None
+    BackgroundRoundResult::Postponed
+}
+
+/// Returns once the round is slow and still has records to fetch.
+async fn wait_for_slow_download(monitor: &RoundMonitor) {
+    loop {
+        sleep(MAX_BACKGROUND_ROUND_WAIT).await;
+        if monitor.has_download_backlog() {
+            return;
+        }
+    }
 }
 
 /// Lists the round among the running ones, which can replace it if it is gossip.
@@ -89,6 +118,14 @@ async fn run_monitored_round(
     let round = run_and_report_round(replication, peer, range, &kind, monitor);
     if matches!(kind, RoundKind::Handoff(_) | RoundKind::Audit(_)) {
         return round.await;
+    }
+    if matches!(kind, RoundKind::Download) {
+        // Its offers have no window, so a slow source would keep other rounds from fetching the records.
+        return tokio::select! {
+            biased;
+            result = round => result,
+            () = wait_for_slow_download(monitor) => Err(Refusal::Busy.into()),
+        };
     }
     let registration = (replication.running_rounds).register_round(peer.peer_id(), range, monitor);
     tokio::select! {
@@ -111,6 +148,11 @@ async fn run_and_report_round(
     let (purpose, handoff_snapshot) = match kind {
         RoundKind::Gossip => (Purpose::Gossip, None),
         RoundKind::Full => (Purpose::Full, None),
+        RoundKind::Download => {
+            replication.membership.wait_for_network_time().await;
+            let max_arrival_age = Duration::ZERO;
+            (Purpose::CrossCheck { max_arrival_age }, None)
+        }
         RoundKind::Handoff(snapshot) | RoundKind::Audit(snapshot) => {
             (Purpose::Handoff, Some(snapshot))
         }
@@ -138,8 +180,13 @@ async fn run_and_report_round(
         Some(outcome) => outcome,
         None => initiator.run_round(handoff_snapshot).await?,
     };
-    // A handoff proves only that the remote peer has this peer's records.
-    if handoff_snapshot.is_none() || outcome.declined_ids.is_empty() {
+    if matches!(kind, RoundKind::Download) {
+        let round = replication.describe_round(version, None, &outcome);
+        replication
+            .slice
+            .handle_event(Event::DownloadFinished(round));
+    } else if handoff_snapshot.is_none() || outcome.declined_ids.is_empty() {
+        // A handoff proves only that the remote peer has this peer's records.
         let level = handoff_snapshot.map_or(MergeLevel::Reconciled, |_| MergeLevel::Uploaded);
         replication.report_round(version, Some(level), &outcome);
     }

@@ -69,6 +69,16 @@ impl RunningRounds {
             || downloads().count() >= MAX_DOWNLOAD_COUNT
                 && overlapping().any(|entry| entry.monitor.get_duration() < REPLACEMENT_INTERVAL)
     }
+
+    /// Like [`Self::is_redundant`], for a round that sends no record. Uploads do not count, although
+    /// their discovery can receive [`MIN_DOWNLOAD_BYTES`].
+    pub fn is_download_redundant(&self, peer_id: PeerId, range: AddressRange) -> bool {
+        let entries = self.0.lock();
+        let mut downloads = (entries.iter())
+            .filter(|entry| entry.range.overlaps(range) && entry.monitor.has_download_backlog());
+        downloads.clone().count() >= MAX_DOWNLOAD_COUNT
+            || downloads.any(|entry| entry.peer_id == peer_id)
+    }
 }
 
 impl RoundRegistration<'_> {

@@ -1,5 +1,6 @@
 //! Background gossip and the cost of a round. All durations are virtual time.
 
+mod limited_holders;
 mod slow_links;
 
 use std::time::Duration;

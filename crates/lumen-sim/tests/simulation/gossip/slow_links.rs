@@ -16,13 +16,13 @@ const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(600);
 const BACKLOGS: [(usize, usize); 2] = [(10_000, 195), (45, 65_536)];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Bottleneck {
+pub(super) enum Bottleneck {
     DownloadLimit,
     UploadLimit,
     Link,
 }
 
-async fn add_slow_peer(
+pub(super) async fn add_slow_peer(
     simulation: &Simulation,
     bottleneck: Bottleneck,
     bytes_per_second: u64,
