@@ -17,3 +17,6 @@ and are the ones that recover. In `replica_outside_the_slice_is_deleted_only_aft
 A version that only counted the copies at the deletion was too weak: it passed with 3 required confirmations.
 
 **Cost.** A substitute fetches the range, and keeps it for a day even if the disk recovers. The usual grace periods apply, so that follows at once only below 4 working holders.
+
+**Open.** In one timing of `failing_holders_of_a_saved_record_do_not_block_a_departure`, healthy peers grew, but 2 records stayed unconfirmed for 10 minutes. The cause was not found.
+Later commits changed the timing, and the test then passed on 9 of 9 seeds, so no test shows it. Its failure message lists the holders' states.
