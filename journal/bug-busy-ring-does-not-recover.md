@@ -37,3 +37,6 @@ so it does not show whether the ring recovers.
 **Tests.** `test_ring_recovers_from_a_partition_into_many_groups` is expected to fail. Single mechanisms are tested in `rules/overload.rs`, `judgment_pacing.rs`,
 `suspicion_timeout_follows_the_peak_of_an_overload`, `overload_explains_a_silence_of_16_queuing_delays` and `responses_after_20_seconds_count_only_in_a_rising_overload`.
 No test fails without the changes to the order and pace of rounds; `group_that_merges_under_overload_shrinks_and_becomes_complete` only shows that they let a merge end.
+
+**A restart of all peers** is open too. With all changes, none of 400 peers on one core was `complete` after 742 s, and the slices had grown to 22 rings. Release 0.2.0 had 159 after 655 s,
+in a run on another day. Without the changes, the state after 191 s was about the same as with them, but that run went no further. So a regression, from these changes or earlier ones, is not ruled out.
