@@ -1,9 +1,14 @@
-# A slow group that returns from a partition makes misses `unavailable` (open)
+# A slow group that returned from a partition made misses `unavailable`
 
 **Found by** the third core tester, a model. 3 peers with slow downlinks returned to 7 that had every record. All misses were `unavailable` while the 3 downloaded the backlog.
 
-**Cause** (from reading). The `Merge` veto ends after full rounds with 2 holders of the other ring. The veto needs only their records, but a full round also waits for the upload to them.
+**Cause.** The `Merge` veto ended after full rounds with 2 holders of the other ring. The veto needs only their records, but a full round also waits for the upload to them.
 
-**No fix was tried**, for lack of time. A round that only downloads, as a check does, could end the veto. `MergeLevel` would have to record the two directions separately, since a withdrawal needs the upload.
+**Fix.** `MergeLevel` records the two directions separately. After a slow full round, the peer [fetches the holder's records](bug-slow-rounds-block-misses.md) in a round that sends none,
+and 2 such downloads end the veto. The full rounds stay due, and a withdrawal still needs the uploads.
 
-**Test.** `known_issue_slow_group_from_a_partition_makes_misses_unavailable`.
+**Not examined.** In the same run, a healthy peer's `leave` handed off nothing in 60 s.
+
+**Tests.** `slow_group_from_a_partition_blocks_no_miss`, `downloads_from_a_merged_ring_end_the_veto_and_permit_no_withdrawal`.
+
+**Cost.** Each peer discovers the difference to 2 slow holders a second time.

@@ -12,8 +12,10 @@ Its success cancels the failure of that holder alone: a holder that was merely s
 
 Not to count slow and refused rounds was rejected: 3 holders with slow uplinks can have saved records that the others lack, and `Busy` says nothing about that.
 
-The first version failed with 7 limited holders. A peer omits the download while it has 3 backlogs of its own, and a responder took each upload for one, because it had not recorded its own record count.
+The first version failed with 7 limited holders. A peer omits the download while it has a backlog of its own, and a responder took each upload for one, because it had not recorded its own record count.
+To omit it only from 3 backlogs on made the slow holders download as well, and in 25 minutes they received up to two thirds fewer records (simulated).
 
 **Tests.** `gossip/limited_holders.rs` of the simulation suite, and `download_cancels_only_the_gossip_failure_of_its_source`.
 
-**Cost.** While 3 or more holders have a backlog, a gossip job can discover one or more of their differences again. A miss still needs 3 holders without a backlog.
+**Cost.** While 3 or more holders have a backlog, a gossip job can discover one or more of their differences again. In 25 minutes, the slow holders received up to 4% fewer records than without the fix (2 simulated runs).
+A miss still needs 3 holders without a backlog.

@@ -13,13 +13,25 @@ use crate::View;
 /// for a holder that missed a push, or that was only suspected wrongly.
 const MERGED_HOLDER_COUNT: usize = 2;
 
-/// What a round with a holder from the other ring achieves. Each level includes the previous one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+/// What a round with a holder from the other ring achieves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum MergeLevel {
     /// The holder has this peer's records, so the range may be withdrawn.
     Uploaded,
-    /// This peer also has the holder's records, so it may confirm absence.
+    /// This peer has the holder's records, so it may confirm absence.
+    Downloaded,
+    /// Both `Uploaded` and `Downloaded`.
     Reconciled,
+}
+
+impl MergeLevel {
+    fn union(self, other: Self) -> Self {
+        if self == other {
+            self
+        } else {
+            Self::Reconciled
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -37,7 +49,7 @@ impl MergeProgress {
         if view.merged_rings.iter().any(|ring| ring.contains(&peer_id)) {
             let levels = self.0.entry(peer_id).or_default();
             for range in iter_acknowledging_ranges(chunks) {
-                levels.update_range(range, |reached| *reached = level.max(*reached));
+                levels.update_range(range, |reached| *reached = level.union(*reached));
                 for gap in Vec::from_iter(levels.iter_gaps(range)) {
                     levels.insert(gap, level);
                 }
@@ -86,7 +98,9 @@ impl MergeProgress {
             .filter(|(peer_id, _)| ring.contains(peer_id))
             .flat_map(|(peer_id, levels)| {
                 let parts = levels.iter_range(range);
-                parts.filter_map(|(part, reached)| (*reached >= level).then_some((*peer_id, part)))
+                parts.filter_map(|(part, reached)| {
+                    (reached.union(level) == *reached).then_some((*peer_id, part))
+                })
             })
             .collect();
         let mut satisfied = split_at_boundaries(range, finished.iter().map(|(_, part)| *part));

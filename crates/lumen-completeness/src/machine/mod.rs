@@ -99,8 +99,6 @@ pub enum Event {
     DiskStateChanged,
     /// A round succeeded.
     RoundFinished(Round),
-    /// A round fetched the remote peer's records, and sent none. Its claims and its level are ignored.
-    DownloadFinished(Round),
     /// A gossip round with this peer failed, or has not finished.
     GossipFailed(PeerId),
     /// This holder does not answer, although a third peer probably reaches it.
@@ -292,11 +290,6 @@ impl Completeness {
             }
             Event::HandoffFinished(sender_id, announcement) => {
                 return self.announcements.cancel(sender_id, announcement);
-            }
-            Event::DownloadFinished(round) => {
-                // A holder that was merely slow does not stand for the unreachable ones.
-                self.gossip_failures.retain_peers(|it| *it != round.peer_id);
-                self.apply_download(&round);
             }
             Event::GossipFailed(peer_id) => return self.gossip_failures.record_failure(peer_id),
             Event::ProofFailed(range, tally) => return self.note_failed_proof(now, range, &tally),
@@ -508,6 +501,10 @@ impl Completeness {
         }
         if round.level == Some(MergeLevel::Reconciled) {
             self.gossip_failures.record_success(round.peer_id);
+            self.apply_download(&round);
+        } else if round.level == Some(MergeLevel::Downloaded) {
+            // A holder that was merely slow does not stand for the unreachable ones.
+            self.gossip_failures.retain_peers(|it| *it != round.peer_id);
             self.apply_download(&round);
         }
         let is_valid = |status: &Status| status.is_pending() && status.reset_at <= round.version;

@@ -248,6 +248,13 @@ impl Completeness {
         self.view.is_merging || (self.view.merged_rings.iter()).any(|ring| ring.contains(&peer_id))
     }
 
+    /// Whether [`Veto::Merge`] awaits the records of `peer_id` in a part of `range`.
+    pub fn is_merge_download_due(&self, peer_id: PeerId, range: AddressRange) -> bool {
+        let rounds =
+            (self.merge_progress).list_due_rounds(&self.view, range, MergeLevel::Downloaded);
+        rounds.iter().any(|(due_id, _)| *due_id == peer_id)
+    }
+
     /// The rounds that a merge makes due. `surplus_range`, which is about to be withdrawn, is only
     /// uploaded, and a retained range below `Complete` is left to [`Self::duties`].
     pub fn list_merge_rounds(
@@ -320,7 +327,7 @@ impl Completeness {
         } else if !(self.merge_progress).has_reached_level(
             &self.view,
             range,
-            MergeLevel::Reconciled,
+            MergeLevel::Downloaded,
         ) {
             Some(Veto::Merge)
         } else if !self.list_unreconciled_ranges(now, range).is_empty() {

@@ -113,3 +113,23 @@ fn withdrawn_range_is_compared_only_while_it_has_replicas() {
         FIRST_HALF
     );
 }
+
+#[test]
+fn downloads_from_a_merged_ring_end_the_veto_and_permit_no_withdrawal() {
+    let mut peer = Peer::found_network();
+    peer.send_event(Event::ViewChanged(View {
+        merge_count: 1,
+        merged_rings: vec![[1, 2, 3].map(get_id).into()],
+        ..create_view(&[1, 2, 3], ChunkState::Complete)
+    }));
+    for (number, level, expected) in [
+        (1, MergeLevel::Downloaded, (true, false)),
+        (2, MergeLevel::Downloaded, (false, false)),
+        (1, MergeLevel::Uploaded, (false, false)),
+        (2, MergeLevel::Uploaded, (false, true)),
+    ] {
+        peer.finish_round(number, Claim::default(), Some(level));
+        let is_vetoed = peer.get_answer().verdict == Verdict::Vetoed(Veto::Merge);
+        assert_eq!((is_vetoed, peer.machine.is_uploaded(FULL)), expected);
+    }
+}

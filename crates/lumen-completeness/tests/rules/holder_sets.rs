@@ -175,7 +175,6 @@ fn gossip_renews_nothing_while_it_fails_with_a_write_quorum() {
 fn download_cancels_only_the_gossip_failure_of_its_source() {
     let mut peer = Peer::found_network();
     let view = create_view(&[1, 2, 3, 4], ChunkState::Complete);
-    let remote_chunks = view.neighbors[0].slice.chunks().to_vec();
     peer.send_event(Event::ViewChanged(view));
     peer.send_event(Event::Tick);
     for number in 1..=4 {
@@ -183,14 +182,7 @@ fn download_cancels_only_the_gossip_failure_of_its_source() {
     }
     peer.now += Duration::from_mins(6);
     for (number, expected) in [(1, true), (1, true), (2, false)] {
-        peer.send_event(Event::DownloadFinished(Round {
-            peer_id: get_id(number),
-            version: peer.machine.get_version(),
-            started_at: peer.now,
-            remote_chunks: remote_chunks.clone(),
-            remote_claims: Vec::new(),
-            level: None,
-        }));
+        peer.finish_round(number, Claim::default(), Some(MergeLevel::Downloaded));
         let verdict = peer.get_answer().verdict;
         assert_eq!(verdict == Verdict::Vetoed(Veto::Unreconciled), expected);
     }

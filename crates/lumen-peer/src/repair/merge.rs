@@ -11,7 +11,7 @@ use rand::seq::SliceRandom;
 use super::Repair;
 use super::queue::Progress;
 use crate::membership::PeerRecord;
-use crate::replication::{RoundKind, run_background_round};
+use crate::replication::{BackgroundRoundResult, RoundKind, run_background_round};
 
 /// Runs the due rounds one at a time, and skips each holder after its first failure.
 pub(super) async fn run_merge_job(repair: &Repair) -> Progress {
@@ -19,9 +19,18 @@ pub(super) async fn run_merge_job(repair: &Repair) -> Progress {
     while let Some((peer, range, level)) = choose_round(repair, &failed_ids) {
         let kind = match level {
             MergeLevel::Uploaded => RoundKind::Handoff(create_upload_snapshot(repair, range).await),
+            MergeLevel::Downloaded => RoundKind::Download,
             MergeLevel::Reconciled => RoundKind::Full,
         };
-        run_background_round(&repair.replication, &peer, range, kind).await;
+        let run_round = |kind| run_background_round(&repair.replication, &peer, range, kind);
+        // The upload of a full round can take as long as the backlog of `peer`.
+        let is_download_due = matches!(run_round(kind).await, BackgroundRoundResult::Postponed)
+            && level == MergeLevel::Reconciled
+            && (repair.slice.lock_state().completeness)
+                .is_merge_download_due(peer.peer_id(), range);
+        if is_download_due {
+            run_round(RoundKind::Download).await;
+        }
         repair.slice.withdraw_uploaded_ranges();
         let mut due_rounds = repair.slice.list_merge_rounds().into_iter();
         if due_rounds.any(|(peer_id, part, _)| peer_id == peer.peer_id() && part.overlaps(range)) {

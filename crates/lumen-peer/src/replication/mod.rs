@@ -184,28 +184,18 @@ impl Replication {
         level: Option<MergeLevel>,
         outcome: &RoundOutcome,
     ) {
-        let round = self.describe_round(version, level, outcome);
-        self.slice.handle_event(Event::RoundFinished(round));
-    }
-
-    fn describe_round(
-        &self,
-        version: SliceVersion,
-        level: Option<MergeLevel>,
-        outcome: &RoundOutcome,
-    ) -> Round {
         // A slow clock on either side excludes the latest timestamps from the comparison.
         let age = self.slice.get_monotonic_time() - version.time;
         let start_time = self.membership.get_network_time().saturating_sub(age);
         let lag = start_time.saturating_duration_since(outcome.time_bound);
-        Round {
+        self.slice.handle_event(Event::RoundFinished(Round {
             peer_id: outcome.report.peer_id,
             version: version.sequence_number,
             started_at: version.time.saturating_sub(lag),
             remote_chunks: outcome.remote_chunks.clone(),
             remote_claims: outcome.remote_claims.clone(),
             level,
-        }
+        }));
     }
 
     /// Waits until a gossip round, in either role, has received a record since the previous call.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_completeness::{Event, MergeLevel};
+use lumen_completeness::MergeLevel;
 use lumen_core::{AddressRange, PeerId};
 use lumen_net::Priority;
 use rand::seq::IteratorRandom;
@@ -55,9 +55,7 @@ pub(crate) async fn run_background_round(
         RoundKind::Gossip | RoundKind::Full => {
             replication.running_rounds.is_redundant(peer_id, range)
         }
-        RoundKind::Download => replication
-            .running_rounds
-            .is_download_redundant(peer_id, range),
+        RoundKind::Download => replication.running_rounds.has_download_backlog(range),
         RoundKind::Handoff(_) | RoundKind::Audit(_) => false,
     };
     if is_redundant || replication.detached_rounds.lock().contains(&round_key) {
@@ -176,15 +174,14 @@ async fn run_and_report_round(
         }
         _ => None,
     };
-    let outcome = match probed_outcome {
+    let mut outcome = match probed_outcome {
         Some(outcome) => outcome,
         None => initiator.run_round(handoff_snapshot).await?,
     };
     if matches!(kind, RoundKind::Download) {
-        let round = replication.describe_round(version, None, &outcome);
-        replication
-            .slice
-            .handle_event(Event::DownloadFinished(round));
+        // Claims are evidence only in the rounds of catch-up, which have their own time bound.
+        outcome.remote_claims.clear();
+        replication.report_round(version, Some(MergeLevel::Downloaded), &outcome);
     } else if handoff_snapshot.is_none() || outcome.declined_ids.is_empty() {
         // A handoff proves only that the remote peer has this peer's records.
         let level = handoff_snapshot.map_or(MergeLevel::Reconciled, |_| MergeLevel::Uploaded);

@@ -70,14 +70,11 @@ impl RunningRounds {
                 && overlapping().any(|entry| entry.monitor.get_duration() < REPLACEMENT_INTERVAL)
     }
 
-    /// Like [`Self::is_redundant`], for a round that sends no record. Uploads do not count, although
-    /// their discovery can receive [`MIN_DOWNLOAD_BYTES`].
-    pub fn is_download_redundant(&self, peer_id: PeerId, range: AddressRange) -> bool {
-        let entries = self.0.lock();
-        let mut downloads = (entries.iter())
-            .filter(|entry| entry.range.overlaps(range) && entry.monitor.has_download_backlog());
-        downloads.clone().count() >= MAX_DOWNLOAD_COUNT
-            || downloads.any(|entry| entry.peer_id == peer_id)
+    /// Whether a round in `range` is fetching a backlog. Unlike in [`Self::is_redundant`], an upload
+    /// does not count, although its discovery can receive [`MIN_DOWNLOAD_BYTES`].
+    pub fn has_download_backlog(&self, range: AddressRange) -> bool {
+        (self.0.lock().iter())
+            .any(|entry| entry.range.overlaps(range) && entry.monitor.has_download_backlog())
     }
 }
 

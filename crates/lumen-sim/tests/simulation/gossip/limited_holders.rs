@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lumen_peer::reads::ReadError;
-use lumen_sim::run_simulation;
+use lumen_sim::{Direction, LinkProfile, run_simulation};
 use tokio::time::sleep;
 
 use super::slow_links::{Bottleneck, add_slow_peer};
@@ -40,4 +40,32 @@ fn seven_holders_with_a_backlog_of_large_records_block_no_miss() {
 #[test]
 fn four_holders_with_a_backlog_of_small_records_block_no_miss() {
     check_misses_during_a_backlog(4, 20_000, 500);
+}
+
+#[test]
+fn slow_group_from_a_partition_blocks_no_miss() {
+    run_simulation(1, async |simulation| {
+        let (peers, network) = (simulation.add_peers(10).await, simulation.network());
+        sleep(Duration::from_secs(60)).await;
+        let slow_machines = peers[7..].iter().map(|peer| peer.machine());
+        network.partition_machines(slow_machines.clone(), Direction::Both);
+        sleep(Duration::from_secs(60)).await;
+        append_records(&peers[..7], &simulation.create_records(1500, 10_000));
+        for machine in slow_machines {
+            let link = LinkProfile {
+                download_bytes_per_second: Some(20_000),
+                ..LinkProfile::default()
+            };
+            network.set_link_profile(machine, link);
+        }
+        network.heal_partitions();
+        for _ in 0..4 {
+            sleep(Duration::from_mins(3)).await;
+            assert_eq!(
+                peers[0].peer().read_record(crate::reads::UNKNOWN_ID).await,
+                Err(ReadError::NotFound),
+                "the upload to the slow group vetoes misses"
+            );
+        }
+    });
 }

@@ -42,30 +42,3 @@ fn known_issue_holder_just_above_the_minimum_rate_is_not_hedged() {
         });
     }
 }
-
-#[test]
-#[should_panic(expected = "the upload to the slow group vetoes misses")]
-fn known_issue_slow_group_from_a_partition_makes_misses_unavailable() {
-    run_simulation(1, async |simulation| {
-        let (peers, network) = (simulation.add_peers(10).await, simulation.network());
-        sleep(Duration::from_secs(60)).await;
-        let slow_machines = peers[7..].iter().map(|peer| peer.machine());
-        network.partition_machines(slow_machines.clone(), lumen_sim::Direction::Both);
-        sleep(Duration::from_secs(60)).await;
-        append_records(&peers[..7], &simulation.create_records(1500, 10_000));
-        for machine in slow_machines {
-            let link = LinkProfile {
-                download_bytes_per_second: Some(20_000),
-                ..LinkProfile::default()
-            };
-            network.set_link_profile(machine, link);
-        }
-        network.heal_partitions();
-        sleep(Duration::from_mins(3)).await;
-        assert_eq!(
-            peers[0].peer().read_record(crate::reads::UNKNOWN_ID).await,
-            Err(lumen_peer::reads::ReadError::NotFound),
-            "the upload to the slow group vetoes misses"
-        );
-    });
-}
