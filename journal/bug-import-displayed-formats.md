@@ -13,6 +13,9 @@ The format `"P"0` published `12` for `P12`, and a series of formulas published `
 and a workbook's sample at midnight is a bare date that would match any later sample of its day. So these readings are ambiguous: they are paired last, and count only if most new rows
 of the file, or most remaining rows of the published table, are paired. The import then asks.
 
+**Open.** An ambiguous reading counts [only between rows with the same columns](bug-import-unrelated-tables.md), and a date in another calendar has no reading; none was tried.
+`known_issue_date_without_its_time_beside_an_added_column_is_new` and `known_issue_date_in_another_calendar_is_new` are expected to fail.
+
 **Tests.** `only_other_spellings_of_a_value_agree_with_it`, `partial_dates_are_found_among_many_records`, `table_with_ambiguous_displays_is_similar`,
 `later_samples_of_a_day_are_not_its_midnight_sample`, `dates_without_their_times_are_found_among_many_records`.
 

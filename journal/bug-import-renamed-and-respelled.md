@@ -6,8 +6,10 @@
 
 **Cause.** A renamed column was found only by equal text.
 
-**Fix.** A published value that the file lacks is looked up by its readings, if any other text of its row is in the file. A pair that needs both renaming and rounding
-counts only if most rows are paired, because a temperature rounds to some count by chance.
+**Fix.** A published value that the file lacks is looked up by its readings, if any other text of its row is in the file.
+
+**Open.** Rows are repeated if columns are renamed and numbers rounded. The lookup of rounded values was [undone](bug-import-unrelated-tables.md), because a temperature rounds to some count by chance.
+`known_issue_renamed_and_rounded_columns_are_new` is expected to fail.
 
 **Limit.** A row that keeps no name and no text is new. So is one with another value, as the manual says.
 

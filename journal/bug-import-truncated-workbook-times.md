@@ -13,3 +13,5 @@
 **Test.** A case of `table_with_ambiguous_displays_is_similar`.
 
 **Cost.** One more reading for a sixtieth of the times.
+
+**Open.** Other seconds than whole minutes are not recognized: `known_issue_time_displayed_one_second_early_is_new` is expected to fail.

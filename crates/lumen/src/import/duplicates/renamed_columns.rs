@@ -25,7 +25,7 @@ pub struct RenameDetector {
     value_columns: Option<Vec<(u64, u64)>>,
     /// Created once a published row has a text of the file, and one that the file lacks.
     value_index: Option<ValueIndex>,
-    /// By the hash of a text, the sorted columns of the file that have a value that agrees with it.
+    /// By the hash of a text, the sorted columns of the file that have its value in any spelling.
     respelled_columns: HashMap<u64, Vec<u64>>,
     /// The number of matches for each pair of a published column and a column of the file.
     match_counts: HashMap<(u64, u64), MatchCounts>,
@@ -53,18 +53,24 @@ impl RenameDetector {
         index: &mut RowIndex,
         date_orders: &DateOrders,
     ) -> bool {
-        let choices = self.list_choices(row, index);
-        if choices.is_empty() {
+        let Some((choices, has_respelled_cell)) = self.list_choices(row, index) else {
             return false;
-        }
+        };
+        // A count is a respelled `7.00`, and a rounded form of many other measurements.
+        let tolerance = Tolerance {
+            allows_rounding: !has_respelled_cell,
+            ..Tolerance::EQUAL_VALUES
+        };
         let mut mappings = list_mappings(row, &choices);
         let mapping_count = choices
             .iter()
             .map(|choice| choice.1.len().max(1))
             .fold(1, usize::saturating_mul);
         let has_counterpart = mapping_count > MAX_MAPPING_COUNT
-            && self.add_aligned_row(row, &choices, index, date_orders);
-        mappings.retain(|mapping| index.has_match(&row.rename_columns(mapping), date_orders));
+            && self.add_aligned_row(row, &choices, index, date_orders, tolerance);
+        mappings.retain(|mapping| {
+            index.has_match(&row.rename_columns(mapping), date_orders, tolerance)
+        });
         for (&column, &new_column) in mappings.iter().flatten() {
             self.match_counts
                 .entry((column, new_column))
@@ -81,15 +87,17 @@ impl RenameDetector {
         choices: &[ColumnChoice],
         index: &mut RowIndex,
         date_orders: &DateOrders,
+        tolerance: Tolerance,
     ) -> bool {
-        let Some((groups, is_whole)) = align_row(row, choices, index, date_orders) else {
+        let Some((groups, is_whole)) = align_row(row, choices, index, date_orders, tolerance)
+        else {
             return false;
         };
         let pairs = groups
             .iter()
             .flat_map(|[left, right]| std::iter::zip(left, right));
         let mapping = HashMap::from_iter(pairs.map(|(&column, &new_column)| (column, new_column)));
-        if !index.has_match(&row.rename_columns(&mapping), date_orders) {
+        if !index.has_match(&row.rename_columns(&mapping), date_orders, tolerance) {
             return true;
         }
         for [columns, new_columns] in groups
@@ -107,11 +115,16 @@ impl RenameDetector {
         true
     }
 
-    /// Sorted by column. Empty if `row` can have no match under other names.
-    fn list_choices(&mut self, row: &ComparableRow, index: &RowIndex) -> Vec<ColumnChoice> {
+    /// Also returns whether the file has a value of `row` only in another spelling.
+    /// `None` if `row` can have no match under other names.
+    fn list_choices(
+        &mut self,
+        row: &ComparableRow,
+        index: &RowIndex,
+    ) -> Option<(Vec<ColumnChoice>, bool)> {
         let is_in_file = |column| index.find_column(column).is_some();
         if row.cells.iter().all(|cell| is_in_file(cell.column)) {
-            return Vec::new();
+            return None;
         }
         let value_columns = (self.value_columns).get_or_insert_with(|| index.list_value_columns());
         let find_entries = |text: &str| {
@@ -123,7 +136,7 @@ impl RenameDetector {
             .iter()
             .all(|cell| find_entries(&cell.text).is_empty())
         {
-            return Vec::new();
+            return None;
         }
         if self.respelled_columns.len() > MAX_CACHED_TEXT_COUNT {
             self.respelled_columns.clear();
@@ -137,13 +150,16 @@ impl RenameDetector {
             });
             columns.clone()
         };
+        let mut has_respelled_cell = false;
         for cell in row.cells.iter().filter(|cell| is_in_file(cell.column)) {
             if find_entries(&cell.text)
                 .binary_search_by_key(&cell.column, |entry| entry.1)
                 .is_err()
-                && !find_respelled_columns(&cell.text).contains(&cell.column)
             {
-                return Vec::new();
+                if !find_respelled_columns(&cell.text).contains(&cell.column) {
+                    return None;
+                }
+                has_respelled_cell = true;
             }
         }
         // The cells with an equal text choose their columns first.
@@ -156,8 +172,9 @@ impl RenameDetector {
                 }
             }
         }
+        has_respelled_cell |= respelled_choices.iter().any(|choice| !choice.1.is_empty());
         choices.append(&mut respelled_choices);
-        choices
+        Some((choices, has_respelled_cell))
     }
 
     /// One mapping for all rows, because the values of a single row can fit other columns by chance.
@@ -223,13 +240,15 @@ fn align_row(
     choices: &[ColumnChoice],
     index: &mut RowIndex,
     date_orders: &DateOrders,
+    tolerance: Tolerance,
 ) -> Option<(Vec<ColumnGroup>, bool)> {
+    let choices_by_column = HashMap::from_iter(choices.iter().map(|choice| (choice.0, &choice.1)));
     let (mut key_row, mut key_groups, mut open_values) =
         (ComparableRow::default(), Vec::new(), Vec::new());
     for cell in &row.cells {
-        let column = match find_range(choices, cell.column, cell.column, |choice| choice.0) {
-            [] => cell.column,
-            [(_, columns)] if columns.len() == 1 => {
+        let column = match choices_by_column.get(&cell.column) {
+            None => cell.column,
+            Some(&columns) if columns.len() == 1 => {
                 key_groups.push([vec![cell.column], columns.clone()]);
                 columns[0]
             }
@@ -252,7 +271,7 @@ fn align_row(
     let tolerance = Tolerance {
         min_fragment_length: 1,
         allows_cleared_cells: false,
-        ..Tolerance::MAX
+        ..tolerance
     };
     let matches = index.find_matches(&key_row, date_orders, tolerance, MAX_MAPPING_COUNT);
     let alignments = matches.iter().map(|row_match| {

@@ -67,11 +67,18 @@ impl ColumnValues {
         })
     }
 
-    /// The agreement, the bits of the distance and the index of each value that agrees with `spelling`,
-    /// the best first.
-    fn find_values(&self, spelling: &Spelling) -> Vec<(Agreement, u64, u32)> {
+    /// The agreement, the bits of the distance and the index of each value that agrees with `spelling`
+    /// within `tolerance`, the best first.
+    fn find_values(&self, spelling: &Spelling, tolerance: Tolerance) -> Vec<(Agreement, u64, u32)> {
         let mut indexes = Vec::new();
-        let date_part_keys = spelling.iter_date_part_keys().map(|key| !key);
+        let is_day_key = |key: u64| {
+            spelling
+                .iter_coarse_keys()
+                .any(|day_key| day_key == key || day_key == !key)
+        };
+        let date_part_keys = (spelling.iter_date_part_keys())
+            .filter(|&key| tolerance.allows_ambiguity || !is_day_key(key))
+            .map(|key| !key);
         for key in spelling.iter_keys().chain(date_part_keys) {
             indexes.extend(
                 find_range(&self.keys, key, key, |entry| entry.0)
@@ -81,8 +88,11 @@ impl ColumnValues {
         }
         for number in &spelling.numbers {
             for (&decimal_count, numbers) in &self.numbers {
-                let tolerance = number.compute_tolerance(decimal_count);
-                let (min, max) = (number.value - tolerance, number.value + tolerance);
+                let margin = match tolerance.allows_rounding || tolerance.allows_ambiguity {
+                    true => number.compute_tolerance(decimal_count),
+                    false => 0.0,
+                };
+                let (min, max) = (number.value - margin, number.value + margin);
                 indexes.extend(
                     find_range(numbers, min, max, |entry| entry.0)
                         .iter()
@@ -93,7 +103,8 @@ impl ColumnValues {
         let compare_value = |index| {
             let value = &self.spellings[index as usize];
             Some((
-                spelling.compare_value(value)?,
+                (spelling.compare_value(value))
+                    .filter(|&agreement| tolerance.allows_agreement(agreement))?,
                 compute_distance(spelling, value).to_bits(),
                 index,
             ))
@@ -110,9 +121,11 @@ impl ColumnValues {
 pub struct ValueIndex(ColumnValues);
 
 impl ValueIndex {
-    /// The texts that agree with `text`, the best first.
+    /// The texts that state the same value as `text`.
     pub fn find_texts(&self, text: &str) -> impl Iterator<Item = &str> {
-        let values = self.0.find_values(&Spelling::from_text(text, None));
+        let values = self
+            .0
+            .find_values(&Spelling::from_text(text, None), Tolerance::EQUAL_VALUES);
         (values.into_iter())
             .filter_map(|(.., index)| Some(&**self.0.spellings.get_index(index as usize)?.0))
     }
@@ -166,7 +179,7 @@ pub struct Tolerance {
     pub allows_rounding: bool,
     pub allows_cleared_cells: bool,
     pub allows_fragments: bool,
-    /// See [`Agreement::Ambiguous`].
+    /// See [`Agreement::Ambiguous`]. Applies only to two rows with the same columns.
     pub allows_ambiguity: bool,
     /// Yields one match per distinct row, even if it has no unpaired copy.
     pub allows_paired_rows: bool,
@@ -182,6 +195,12 @@ impl Tolerance {
         allows_ambiguity: true,
         allows_paired_rows: false,
         min_fragment_length: 2,
+    };
+
+    pub const EQUAL_VALUES: Self = Self {
+        allows_rounding: false,
+        allows_ambiguity: false,
+        ..Self::MAX
     };
 
     fn allows_agreement(self, agreement: Agreement) -> bool {
@@ -365,9 +384,14 @@ impl RowIndex {
         query.compare_row(distinct_row)
     }
 
-    pub fn has_match(&mut self, published_row: &ComparableRow, date_orders: &DateOrders) -> bool {
+    pub fn has_match(
+        &mut self,
+        published_row: &ComparableRow,
+        date_orders: &DateOrders,
+        tolerance: Tolerance,
+    ) -> bool {
         !self
-            .find_matches(published_row, date_orders, Tolerance::MAX, 1)
+            .find_matches(published_row, date_orders, tolerance, 1)
             .is_empty()
     }
 
@@ -391,7 +415,7 @@ impl RowIndex {
         &mut self,
         published_row: &ComparableRow,
         date_orders: &DateOrders,
-        tolerance: Tolerance,
+        mut tolerance: Tolerance,
         max_match_count: usize,
     ) -> Vec<RowMatch> {
         let cells = self.create_query_cells(published_row);
@@ -400,9 +424,11 @@ impl RowIndex {
         if cells.len() < cell_count.clamp(1, 2) {
             return matches;
         }
+        tolerance.allows_ambiguity &= cells.len() == cell_count;
         let order_index = self.select_sort_order(|column, values| match cells.get(&column) {
             Some(cell)
-                if values.has_frequent_key
+                if tolerance.allows_ambiguity
+                    && values.has_frequent_key
                     && values.has_many_matching_dates(cell.get_spelling(date_orders)) =>
             {
                 ColumnRank::Unselective
@@ -551,10 +577,10 @@ impl Query<'_> {
             return groups.try_for_each(|rows| self.search_rows(rows, columns, matches));
         };
         let values = cell.values.get_or_init(|| {
-            self.index.columns[column as usize].find_values(cell.get_spelling(self.date_orders))
+            self.index.columns[column as usize]
+                .find_values(cell.get_spelling(self.date_orders), self.tolerance)
         });
         (values.iter())
-            .take_while(|(agreement, ..)| self.tolerance.allows_agreement(*agreement))
             .map(|&(.., value)| Some(value))
             .chain(self.tolerance.allows_cleared_cells.then_some(None))
             .try_for_each(|value| {
@@ -598,6 +624,8 @@ impl Query<'_> {
         let is_allowed = (!has_cleared_cell
             || self.tolerance.allows_cleared_cells && !has_filled_cell)
             && self.tolerance.allows_agreement(max_agreement)
+            && (max_agreement != Agreement::Ambiguous
+                || shared_count == self.cell_count.max(cells.len()))
             && (!is_fragment || self.tolerance.allows_fragments);
         (is_similar && is_allowed).then_some(RowMatch {
             distinct_row,
@@ -624,7 +652,8 @@ fn rows_must_share_most_columns_to_match() {
             let (mut index, date_orders) = (RowIndex::default(), DateOrders::default());
             index.add_row(0, &parse_row(file_row), &date_orders);
             index.index_columns();
-            let has_match = index.has_match(&parse_row(published_row), &date_orders);
+            let has_match =
+                index.has_match(&parse_row(published_row), &date_orders, Tolerance::MAX);
             assert_eq!(has_match, expected, "{file_row} and {published_row}");
         }
     }

@@ -206,7 +206,7 @@ impl RowMatcher {
             .rename_detector
             .add_published_row(row, &mut self.index, date_orders)
             || self.rows_by_content.contains_key(&row.content_hash)
-            || self.index.has_match(row, date_orders)
+            || self.index.has_match(row, date_orders, Tolerance::MAX)
         {
             let candidate = Candidate {
                 index: 0,
@@ -317,6 +317,10 @@ impl RowMatcher {
         let copy_count = candidate.unpaired_copies.len();
         let Some(row) = candidate.renamed_row.as_ref().filter(|_| copy_count > 0) else {
             return;
+        };
+        let tolerance = Tolerance {
+            allows_ambiguity: false,
+            ..tolerance
         };
         for row_match in self
             .index
@@ -510,8 +514,16 @@ impl RowMatcher {
             return;
         }
         for candidate in candidates {
-            let mut rows = candidate.renamed_row.iter().chain([&candidate.row]);
-            if candidate.copies.len() == 1 && rows.any(|row| self.index.has_match(row, date_orders))
+            let renamed_rows = candidate.renamed_row.iter().map(|row| (row, false));
+            let mut rows = renamed_rows.chain([(&candidate.row, true)]);
+            if candidate.copies.len() == 1
+                && rows.any(|(row, allows_ambiguity)| {
+                    let tolerance = Tolerance {
+                        allows_ambiguity,
+                        ..Tolerance::MAX
+                    };
+                    self.index.has_match(row, date_orders, tolerance)
+                })
             {
                 self.published_tables
                     .entry(candidate.table_key)

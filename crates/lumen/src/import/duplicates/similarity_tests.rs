@@ -84,7 +84,7 @@ fn table_with_renamed_columns_and_respelled_values_is_similar() {
     let table = ["species;date;lat;lon", "Tit;2024-05-2#;51.#234;4.#678"];
     for edited_table in [
         ["taxon;day;y;x", "Tit;2#/05/2024;51,#234;4,#678"],
-        ["x;taxon;date;y", "4.#7;Tit;2# May 2024;51.#2"],
+        ["x;taxon;date;y", "4.#6780;Tit;2# May 2024;51.#2340"],
     ] {
         assert_similar_count(&table, &edited_table, 10);
     }
@@ -182,5 +182,73 @@ fn known_issue_renamed_and_moved_columns_that_all_share_their_values_are_new() {
         count_similar_rows(&[&left], &right),
         300,
         "renamed rows count as new"
+    );
+}
+
+#[test]
+fn daily_table_is_not_similar_to_the_readings_of_a_logger() {
+    let readings = [
+        "date;site;temperature",
+        "2024-05-2# 06:30;Pond;12.87",
+        "2024-05-2# 12:30;Pond;13.00",
+    ];
+    for daily_table in [
+        ["date;site;frog_count", "2024-05-2#;Pond;13"],
+        ["date;site;species;count", "2024-05-2#;Pond;Frog;13"],
+        ["date;site;min_temperature", "2024-05-2#;Pond;12.87"],
+        ["date;site", "2024-05-2#;Pond"],
+    ] {
+        assert_similar_count(&readings, &daily_table, 0);
+    }
+}
+
+#[test]
+fn counts_are_not_renamed_and_rounded_measurements() {
+    assert_similar_count(
+        &["site;males;females", "Pond;#;1#"],
+        &["site;wind;depth", "Pond;#.125;1#.25"],
+        0,
+    );
+}
+
+#[track_caller]
+fn assert_repeat_is_recognized(published_table: &[&str], file_table: &[&str]) {
+    let similar_count = count_similar_rows(&[published_table], file_table);
+    assert_eq!(similar_count, 10, "repeated rows count as new");
+}
+
+#[test]
+#[should_panic(expected = "repeated rows count as new")]
+fn known_issue_renamed_and_rounded_columns_are_new() {
+    assert_repeat_is_recognized(
+        &["species;date;lat;lon", "Tit;2024-05-2#;51.#234;4.#678"],
+        &["x;taxon;date;y", "4.#7;Tit;2# May 2024;51.#2"],
+    );
+}
+
+#[test]
+#[should_panic(expected = "repeated rows count as new")]
+fn known_issue_date_without_its_time_beside_an_added_column_is_new() {
+    assert_repeat_is_recognized(
+        &["species;date", "Tit;2024-05-2# 06:30"],
+        &["species;date;site", "Tit;2024-05-2#;Pond"],
+    );
+}
+
+#[test]
+#[should_panic(expected = "repeated rows count as new")]
+fn known_issue_time_displayed_one_second_early_is_new() {
+    assert_repeat_is_recognized(
+        &["species;date", "Tit;1985-05-2# 20:00:30"],
+        &["species;date", "Tit;1985-05-2# 20:00:29"],
+    );
+}
+
+#[test]
+#[should_panic(expected = "repeated rows count as new")]
+fn known_issue_date_in_another_calendar_is_new() {
+    assert_repeat_is_recognized(
+        &["species;date", "Tit;2024-05-2#"],
+        &["species;date", "Tit;2#/05/2567"],
     );
 }
