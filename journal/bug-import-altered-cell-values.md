@@ -10,7 +10,7 @@
 
 That left two bugs of 0.2.0: `"P"0` published `12`, and a series of formulas could publish `23:59:59.999` for midnight.
 
-**Second fix, for codes.** A letter before the value is published as displayed, also with `General` and `@`, unless the format has a decimal point or a thousands separator, as the
+**Second fix, for codes.** A letter [joined to](bug-import-labeled-numbers.md) the start of the value is published as displayed, also with `General` and `@`, unless the format has a decimal point or a thousands separator, as the
 currency formats that spreadsheets offer do. A hand-written `"R"0` gives `R12`: that is what the user sees, and a reader can remove a prefix, but cannot restore one.
 
 **Second fix, for times.** One number does not show its origin, but its column does. The error of a series starts at 0 and changes by under 10 µs per row, whereas entered times change by whole milliseconds.
@@ -22,6 +22,7 @@ A fraction that continues the column's error, or is under 1 ms, is removed unles
 | Rounding all but whole milliseconds | A growing error passes through each whole millisecond. |
 
 **Limit.** A series that was pasted as values and then sorted keeps errors of 1 ms and more, which take about 4,800 hourly steps by arithmetic. Such a column equals one of measured times.
+`known_issue_sorted_time_series_keeps_its_rounding_error` is expected to fail.
 
 **Tests.** `code_keeps_its_displayed_prefix`, `calculated_time_loses_its_rounding_error`, `measured_milliseconds_are_no_rounding_error`, `formatted_number_keeps_its_meaning`.
 

@@ -273,13 +273,16 @@ fn format_label(section: &Section) -> anyhow::Result<String> {
     Ok(section.iter_literals().collect())
 }
 
-/// Whether a letter precedes the value, as in `"P"0`. Letters that only follow it are a unit.
+/// Whether letters are joined to the start of the value, as in `"P"0` and `"P-"0`.
+/// Others are a label or a unit, as in `"pH "0`, `"n="0` and `0"g"`.
 fn has_code_prefix(section: &Section) -> bool {
-    let mut prefix = section.tokens.iter().map_while(|token| match token {
+    let prefix = section.tokens.iter().map_while(|token| match token {
         Token::Literal(character) => Some(character),
         _ => None,
     });
-    prefix.any(|character| character.is_alphabetic())
+    let mut prefix = prefix.skip_while(|character| character.is_whitespace());
+    prefix.clone().any(|character| character.is_alphabetic())
+        && prefix.all(|&character| character.is_alphanumeric() || "-_".contains(character))
 }
 
 /// Applies a `section` without digit placeholders, such as `"P"General` or `"P"@`.

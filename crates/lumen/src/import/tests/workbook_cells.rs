@@ -417,7 +417,11 @@ fn code_keeps_its_displayed_prefix() {
     for (code, expected) in [
         (r#""P"0"#, "P12"),
         (r"\P\-#", "P-12"),
-        (r#""Plot "General"#, "Plot 12"),
+        (r#""Plot"General"#, "Plot12"),
+        (r#""pH "General"#, "12"),
+        (r#""Ø "0" cm""#, "12"),
+        (r#""CHF "0"#, "12"),
+        (r#""n="0"#, "12"),
         (r#""P"@"a""#, "P12a"),
         (r#"0" g""#, "12"),
         (r#""$"0"#, "12"),
@@ -476,4 +480,13 @@ fn measured_milliseconds_are_no_rounding_error() {
             "2025-01-01 00:00:00.001"
         ]
     );
+}
+
+#[test]
+#[should_panic(expected = "the rounding error is published")]
+fn known_issue_sorted_time_series_keeps_its_rounding_error() {
+    let hours = std::iter::successors(Some(45_292.0), |serial| Some(serial + 1.0 / 24.0));
+    let serials = Vec::from_iter(hours.take(366 * 24 + 1));
+    let texts = format_time_column(serials.into_iter().rev());
+    assert_eq!(texts[0], "2025-01-01", "the rounding error is published");
 }
