@@ -10,15 +10,16 @@ An extended file that had been published with `--source` lost a row that equaled
 **Fix.** Only a date counts as one. An undated file under another path causes the question whenever it has new rows. If similar rows have a source,
 the question offers it, and skipping them does not answer the question about equal rows.
 
-**Second fix.** A separate list at the same path that contained the whole earlier one still counted as its extension. That causes the question too, if the earlier list has at most 100 rows and no dates.
-A plot code such as `3.1.12`, which the fourth clients tester saw pass for a date, is none.
+**Second fix, undone.** A separate list at the same path that contains the whole earlier one counts as its extension. We tried asking if the earlier list had at most 100 rows and no dates, and took `3.1.12` for a plot code.
+The tester of that fix, a model, showed on real peers that ordinary growing files then stopped: those with `year,month,day` columns, `17.5.24`, EXIF dates, Unix times or unique IDs.
+No list of date notations is complete, and growing files are far more common than a list that repeats every row of another.
 
-**Open.** A longer or dated list at the same path still counts as an extension. An extension has the same bytes and path, and editors replace the inode in both cases, so no test tells them apart.
-The only remedy is to ask about every extension, but the manual promises that an extended file publishes its surplus. So the import asks where a coincidence is plausible.
+**Open.** Such a list counts as an extension, also under another path if it has over 2 equal rows and a code that reads as a date. An extension has the same bytes and path, and editors replace the inode in both cases, so no test tells them apart.
+The only remedy is to ask about every extension, but the manual promises that an extended file publishes its surplus.
 
 **No bug: skipping only some equal rows.** `--skip-lines` with `--source` does it, in every format with lines. Only the user knows which rows those are, so no shorter answer exists. A JSON array must be edited instead.
 
-**Tests.** `undated_file_that_contains_another_one_causes_a_question`, `short_undated_list_that_overwrites_a_part_of_itself_causes_a_question`, `skipped_lines_and_a_source_publish_only_some_equal_rows`,
-`test_extended_file_is_offered_its_earlier_source` in the browser, and `known_issue_long_separate_list_at_the_same_path_counts_as_an_extension`, which is expected to fail.
+**Tests.** `undated_file_that_contains_another_one_causes_a_question`, `short_file_that_grows_at_its_path_causes_no_question`, `skipped_lines_and_a_source_publish_only_some_equal_rows`,
+`test_extended_file_is_offered_its_earlier_source` in the browser, and `known_issue_separate_list_at_the_same_path_counts_as_an_extension`, which is expected to fail.
 
-**Cost.** One question for an undated file that was extended, and is short, moved or uploaded. A script that imports such a growing file needs `--skip-equal-rows`.
+**Cost.** One question for an undated file that was extended and either moved or uploaded.

@@ -105,10 +105,7 @@ async fn data_directory_of_release_0_2_0_opens_whole() -> Result<()> {
     assert_eq!(log["imports"][0]["published_count"], 4);
     let arguments = ["import", "-", "--dry-run", "--duplicate-check=local"];
     let rows = "species,count\nHeron,2\nStork,1\nCrane,5\nEgret,3\nIbis,7\n";
-    let mut command = build_command(data_directory, &arguments);
-    // Only the history shows that the earlier file had this path.
-    assert_failure(command.write_stdin(rows), 1, "looks like its extension");
-    let result = get_json(command.arg("--skip-equal-rows"));
+    let result = get_json(build_command(data_directory, &arguments).write_stdin(rows));
     assert_eq!(result["new_count"], 1);
 
     // A paused peer lists only its own disk, so the export is incomplete.
@@ -156,12 +153,7 @@ async fn files_imported_by_release_0_1_0_count_as_published() -> Result<()> {
     let files = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data/import-files");
     for (name, added_rows, options, expected_counts) in [
         ("symbols.csv", "", &[][..], (0, 2)),
-        (
-            "symbols.csv",
-            "Mallard;North pond;0;3;1,5\n",
-            &["--skip-equal-rows"],
-            (1, 2),
-        ),
+        ("symbols.csv", "Mallard;North pond;0;3;1,5\n", &[], (1, 2)),
         ("titled.tsv", "", &[], (0, 2)),
         ("nested.jsonl", "", &[], (0, 1)),
         ("private.csv", "", &["--private-columns=drop"], (0, 1)),

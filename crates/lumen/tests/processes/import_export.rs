@@ -141,12 +141,7 @@ async fn equal_row_in_another_file_is_not_skipped_silently() -> Result<()> {
         "line 2 differs from a published row",
     );
     assert_eq!(
-        import_content(
-            &cluster,
-            0,
-            &format!("{monday}Swan,4\n"),
-            &["--skip-equal-rows"]
-        ),
+        import_content(&cluster, 0, &format!("{monday}Swan,4\n"), &[]),
         1
     );
     let overlapping = "species,count\nSwan,4\nCoot,5\n";

@@ -68,12 +68,6 @@ pub struct Comparison {
     pub has_remote_rows: bool,
 }
 
-/// A short text with dots, such as `3.1.12`, can be the code of a plot.
-fn is_certain_date(text: &str) -> bool {
-    let may_be_code = text.len() < "dd.mm.yy".len() && text.contains('.');
-    !may_be_code && Spelling::from_text(text, None).is_date()
-}
-
 pub struct Comparator<'a> {
     pub client: &'a Client,
     pub cache: OutlineCache,
@@ -145,7 +139,7 @@ impl Comparator<'_> {
                     has_dates = row
                         .cells
                         .iter()
-                        .any(|cell| is_certain_date(cell.text.trim()));
+                        .any(|cell| Spelling::from_text(&cell.text, None).is_date());
                 }
             })?;
             let (plan, remainder) =

@@ -20,8 +20,6 @@ pub enum EarlierVersion {
     /// Its import was interrupted, and another file has published some of its remaining rows.
     Overlapped,
     OtherPath,
-    /// It had the same path, and fewer rows.
-    ExtendedAtSamePath,
     SamePath,
 }
 
@@ -130,12 +128,11 @@ impl<'a> ImportHistory<'a> {
         let header_line = self.options.header_line;
         let is_only_table = self.options.last_line.is_none()
             && header_line.is_some_and(|line| line <= published_indexes.len() as u64 + 1);
-        let file_digest = rows.iter().fold(0, add_row);
         // A browser reveals no directory, so the name of an upload identifies only an unchanged file.
         let is_same_file = |digest| {
             (is_known(self.add_path(digest, header_line))
                 || is_only_table && is_known(self.add_path(digest, None)))
-                && (self.options.file_name.is_none() || digest == file_digest)
+                && (self.options.file_name.is_none() || digest == rows.iter().fold(0, add_row))
         };
         let published_rows = published_indexes.iter().map(|&index| &rows[index]);
         let prefix_digests = rows.iter().scan(0, |digest, row| {
@@ -146,9 +143,8 @@ impl<'a> ImportHistory<'a> {
             .skip(*published_indexes.last()?)
             .chain([published_rows.fold(0, add_row)])
             .filter_map(|digest| match is_known(digest) {
-                true if !is_same_file(digest) => Some(EarlierVersion::OtherPath),
-                true if digest == file_digest => Some(EarlierVersion::SamePath),
-                true => Some(EarlierVersion::ExtendedAtSamePath),
+                true if is_same_file(digest) => Some(EarlierVersion::SamePath),
+                true => Some(EarlierVersion::OtherPath),
                 false => is_known(mark_overlap(digest)).then_some(EarlierVersion::Overlapped),
             })
             .max()
@@ -240,7 +236,7 @@ mod tests {
             ([1, 2, 4, 5], &[0, 1], false),
         ] {
             let result = history.find_earlier_version(&rows, published_indexes);
-            let expected = expected.then_some(EarlierVersion::ExtendedAtSamePath);
+            let expected = expected.then_some(EarlierVersion::SamePath);
             assert_eq!(result, expected, "{rows:?} with {published_indexes:?}");
         }
         Ok(())

@@ -176,13 +176,6 @@ fn check_equal_rows(
     };
     let cause = match history.find_earlier_version(history_keys, &published_indexes) {
         Some(EarlierVersion::SamePath) => return Ok(()),
-        Some(EarlierVersion::ExtendedAtSamePath)
-            if comparison.has_dates
-                || !file.timestamps.is_empty()
-                || published_indexes.len() > MAX_COINCIDENT_UNDATED_ROWS =>
-        {
-            return Ok(());
-        }
         // An earlier import of this archive may have had more of its tables.
         _ if file.summary.format == ImportFormat::Dwca
             && published_indexes.len() == history_keys.len() =>
@@ -199,9 +192,6 @@ fn check_equal_rows(
             || file.columns.contains(&Column::from_name(SOURCE_COLUMN).key) =>
         {
             return Ok(());
-        }
-        Some(EarlierVersion::ExtendedAtSamePath) => {
-            "without dates, a separate list that replaced the earlier file looks like its extension"
         }
         _ => {
             "that row came from a file with another path or from another upload, and so few rows can be equal by chance"

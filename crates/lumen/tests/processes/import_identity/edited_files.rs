@@ -134,9 +134,9 @@ async fn counts_of_other_species_are_not_renamed_columns() -> Result<()> {
 #[tokio::test]
 async fn history_entry_without_a_header_line_matches_a_table_below_a_title() -> Result<()> {
     let cluster = TestCluster::start(4).await?;
-    let table = "species,date\nFrog,2024-05-01\nToad,2024-05-01\n";
+    let table = "species,count\nFrog,1\nToad,2\n";
     assert_eq!(import_content(&cluster, 0, table, &[]), 2);
-    let content = format!("Pond survey\n{table}Newt,2024-05-02\n");
+    let content = format!("Pond survey\n{table}Newt,1\n");
     assert_eq!(
         import_content(&cluster, 0, &content, &["--header-line=2"]),
         1
