@@ -181,6 +181,8 @@ impl ColumnRole {
         match self {
             _ if text.is_empty() => false,
             Self::PrivateFlag | Self::PrivacyLevel => !is_negation(text),
+            // A habitat or the name of a bird hide. A Danish spreadsheet writes `SAND` for true.
+            Self::AmbiguousFlag if matches!(text, "Sand" | "sand") => false,
             Self::PrivateValueOrFlag | Self::AmbiguousFlag
                 if is_value_listed(TRUE_VALUES, text) || parse_boolean(text) == Some(true) =>
             {

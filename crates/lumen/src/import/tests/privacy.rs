@@ -345,6 +345,7 @@ fn localized_boolean_is_a_flag() {
         ("public", "sant", "falskt"),
         ("public", "PRAWDA", "FAŁSZ"),
         ("protected", "FALSO", "VERO"),
+        ("hide", "Sand", "SAND"),
         ("sensitive", "EPÄTOSI", "TOSI"),
     ] {
         let table = format!("species,count,{name}\nTit,1,{public_value}\n");
