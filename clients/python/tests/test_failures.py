@@ -1,8 +1,10 @@
 """Cursors in use, pages that differ in their columns, and unusual responses."""
 
+import errno
 import io
 import json
 import multiprocessing
+from unittest import mock
 
 import httpx
 import pyarrow.parquet
@@ -128,3 +130,29 @@ def test_forked_worker_does_not_keep_the_cursor_locked(tmp_path):
         cursor.release_lock()
         cursor.save()
     assert cursor.path.exists()
+
+
+def test_cursor_keeps_an_unrelated_file_at_its_update_path(tmp_path):
+    cursor, update_path = Cursor(tmp_path / "cursor"), tmp_path / "cursor.next"
+    selection = Selection(None, None, None, Filter())
+    update_path.write_bytes(b"notes")
+    with pytest.raises(LumenError, match="would overwrite"):
+        cursor.start_listing(selection)
+    assert update_path.read_bytes() == b"notes"
+    for interrupted_update in [b"lumen-c", bytes(64)]:
+        update_path.write_bytes(interrupted_update)
+        cursor.start_listing(selection)
+        cursor.save()
+
+
+def test_cursor_reports_a_full_disk_and_can_be_saved_again(tmp_path):
+    cursor, selection = Cursor(tmp_path / "cursor"), Selection(None, None, None, Filter())
+    cursor.start_listing(selection)
+    cursor.add_id("ab" * 32)
+    with (
+        mock.patch("os.fsync", side_effect=OSError(errno.ENOSPC, "no space")),
+        pytest.raises(LumenError, match="disk_full"),
+    ):
+        cursor.save()
+    cursor.save()
+    assert len(cursor.start_listing(selection)) == 1

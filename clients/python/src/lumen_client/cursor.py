@@ -1,6 +1,7 @@
 """The cursor of an incremental listing, in the file format of `lumen export --cursor`."""
 
 import bisect
+import errno
 import fcntl
 import json
 import mmap
@@ -73,14 +74,21 @@ class Cursor:
         """Makes later listings omit the records of the latest one. The update is atomic."""
         if self._selection_fields is None:
             raise LumenError("invalid_request", "the cursor was not used in a listing")
+        try:
+            self._replace_file()
+        except OSError as error:
+            raise self._convert_os_error(error) from error
+
+    def _replace_file(self) -> None:
         file = self._acquire_lock()
         file.truncate(0)
         hasher = blake3()
-        for part in self._encode_content():
-            hasher.update(part)
-            file.write(part)
-        file.write(hasher.digest())
-        file.flush()
+        # A failed write must leave nothing in the buffer of `file`, which stays open.
+        with open(file.fileno(), "ab", closefd=False) as output:
+            for part in self._encode_content():
+                hasher.update(part)
+                output.write(part)
+            output.write(hasher.digest())
         os.fsync(file.fileno())
         self._update_path.replace(self.path)
         self.close()
@@ -107,9 +115,9 @@ class Cursor:
             if not self.path.parent.is_dir():
                 raise self._build_error("its directory does not exist")
             try:
-                file = self._update_path.open("ab")
+                file = self._update_path.open("a+b")
             except OSError as error:
-                raise self._build_error(str(error)) from error
+                raise self._convert_os_error(error) from error
             close_file = weakref.finalize(self, _close_locked_file, file, os.getpid())
             try:
                 fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -120,6 +128,11 @@ class Cursor:
             if not is_locked:
                 close_file()
                 raise self._build_error("another export or unsaved Cursor is using it")
+            prefix = os.pread(file.fileno(), len(FORMAT_LINE), 0)
+            # A power failure can leave an interrupted update zeroed.
+            if not FORMAT_LINE.startswith(prefix) and any(prefix):
+                close_file()
+                raise self._build_error(f"it would overwrite {self._update_path}; move that file")
             self._lock = file, close_file
         return self._lock[0]
 
@@ -149,8 +162,12 @@ class Cursor:
             raise self._build_error(f"it belongs to the listing {selection_line.decode().strip()}")
         return IdList(content[len(FORMAT_LINE) + len(selection_line) : -CHECKSUM_BYTES])
 
-    def _build_error(self, cause: str) -> LumenError:
-        return LumenError("invalid_request", f"cannot use the cursor {self.path}: {cause}")
+    def _convert_os_error(self, error: OSError) -> LumenError:
+        is_disk_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
+        return self._build_error(str(error), "disk_full" if is_disk_full else "invalid_request")
+
+    def _build_error(self, cause: str, code: str = "invalid_request") -> LumenError:
+        return LumenError(code, f"cannot use the cursor {self.path}: {cause}")
 
 
 def _close_locked_file(file: BinaryIO, owner_process_id: int) -> None:

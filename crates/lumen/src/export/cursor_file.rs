@@ -52,6 +52,7 @@ impl CursorFile {
             update_file,
             update_path,
         };
+        verify_update_file(&cursor.update_path)?;
         cursor.id_extent = match File::open(&cursor.path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             Err(error) => Err(error.into()),
@@ -132,6 +133,18 @@ impl Write for HashingWriter<'_> {
     }
 }
 
+/// Fails unless `path` is empty or an interrupted update, which a power failure can leave zeroed.
+fn verify_update_file(path: &Path) -> anyhow::Result<()> {
+    let mut prefix = Vec::new();
+    (File::open(path)?.take(FORMAT_NAME.len() as u64)).read_to_end(&mut prefix)?;
+    ensure!(
+        FORMAT_NAME.as_bytes().starts_with(&prefix) || prefix.iter().all(|&byte| byte == 0),
+        "--cursor would overwrite {}, which is not a cursor. Move it, or name another cursor",
+        path.display()
+    );
+    Ok(())
+}
+
 /// Returns the offset and number of the IDs.
 fn verify_file(file: File, selection: &ExportSelection) -> anyhow::Result<(u64, u64)> {
     let content_bytes = file.metadata()?.len().saturating_sub(CHECKSUM_BYTES);
@@ -192,6 +205,20 @@ mod tests {
         assert_eq!(update_cursor(&path, &[7], false)?, [2, 4, 9]);
         assert_eq!(update_cursor(&path, &[1, 4, 5], true)?, [1, 2, 4, 5, 9]);
         assert_eq!(std::fs::read_dir(&directory)?.count(), 1);
+        Ok(())
+    }
+
+    #[test]
+    fn unrelated_file_at_the_update_path_is_kept() -> anyhow::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let [path, update_path] = ["cursor", "cursor.next"].map(|name| directory.path().join(name));
+        std::fs::write(&update_path, "notes")?;
+        assert!(update_cursor(&path, &[1], true).is_err());
+        assert_eq!(std::fs::read(&update_path)?, b"notes");
+        for interrupted_update in [&b"lumen-c"[..], &[0; 64]] {
+            std::fs::write(&update_path, interrupted_update)?;
+            assert_eq!(update_cursor(&path, &[1], true)?, [1]);
+        }
         Ok(())
     }
 
