@@ -330,6 +330,25 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the import stays unfinished")]
+    fn known_issue_sorted_and_extended_file_does_not_continue_an_import_without_keys() {
+        let mut entries = ImportEntries::default();
+        let id = start_import(&mut entries, false);
+        entries.apply_update(id, create_update(Some("monday"), 1000, None));
+        entries.interrupt_imports();
+        let plan = PublicationPlan {
+            rows_digest: "sorted and extended".into(),
+            new_count: 2001,
+            duplicate_count: 1005,
+        };
+        assert_eq!(
+            find_reordered_import(entries.as_slice(), &plan),
+            Some(id),
+            "the import stays unfinished"
+        );
+    }
+
+    #[test]
     fn late_update_changes_neither_counts_nor_outcome() {
         let mut entries = ImportEntries::default();
         let id = start_import(&mut entries, false);

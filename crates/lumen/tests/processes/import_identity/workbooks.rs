@@ -86,3 +86,22 @@ async fn equal_rows_in_another_sheet_cause_a_question() -> Result<()> {
     assert_question(import_sheet("South"), "--skip-equal-rows");
     Ok(())
 }
+
+#[tokio::test]
+#[should_panic(expected = "the answered question is repeated")]
+async fn known_issue_cell_texts_of_release_0_2_cause_a_question_at_each_extension() {
+    let cluster = TestCluster::start(4).await.unwrap();
+    import_content(&cluster, 0, "species,cover\nPoa,0.25\n", &[]);
+    let import_values = |values: &[f64], options: &[&str]| {
+        let workbook = create_workbook(&[("Plots", values)]).unwrap();
+        build_import(&cluster, 0, workbook, options)
+            .output()
+            .unwrap()
+            .status
+    };
+    assert!(import_values(&[0.25, 0.5], &["--similar-rows=skip"]).success());
+    assert!(
+        import_values(&[0.25, 0.5, 0.75], &[]).success(),
+        "the answered question is repeated"
+    );
+}
