@@ -7,7 +7,10 @@
 **Fix.** `MergeLevel` records the two directions separately. After a slow full round, the peer [fetches the holder's records](bug-slow-rounds-block-misses.md) in a round that sends none,
 and 2 such downloads end the veto. The full rounds stay due, and a withdrawal still needs the uploads.
 
-**Not examined.** In the same run, a healthy peer's `leave` handed off nothing in 60 s.
+With real processes, misses were `unavailable` 1 minute after the heal, and answered from 2 minutes on (one run).
+
+**Open.** A healthy peer's `leave` times out while the slow group has its backlog, because a range is uploaded to the other ring before it is withdrawn. No change of that invariant was tried.
+The expected failure is `known_issue_slow_group_from_a_partition_delays_a_departure`.
 
 **Tests.** `slow_group_from_a_partition_blocks_no_miss`, `downloads_from_a_merged_ring_end_the_veto_and_permit_no_withdrawal`.
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lumen_peer::reads::ReadError;
-use lumen_sim::{Direction, LinkProfile, run_simulation};
+use lumen_sim::{Direction, LinkProfile, SimulatedPeer, Simulation, run_simulation};
 use tokio::time::sleep;
 
 use super::slow_links::{Bottleneck, add_slow_peer};
@@ -42,23 +42,29 @@ fn four_holders_with_a_backlog_of_small_records_block_no_miss() {
     check_misses_during_a_backlog(4, 20_000, 500);
 }
 
+/// Returns 7 peers with 15 MB of records, and 3 that lack them and download 20 kB/s.
+async fn merge_with_a_slow_group(simulation: &Simulation) -> Vec<SimulatedPeer> {
+    let (peers, network) = (simulation.add_peers(10).await, simulation.network());
+    sleep(Duration::from_secs(60)).await;
+    let slow_machines = peers[7..].iter().map(|peer| peer.machine());
+    network.partition_machines(slow_machines.clone(), Direction::Both);
+    sleep(Duration::from_secs(60)).await;
+    append_records(&peers[..7], &simulation.create_records(1500, 10_000));
+    for machine in slow_machines {
+        let link = LinkProfile {
+            download_bytes_per_second: Some(20_000),
+            ..LinkProfile::default()
+        };
+        network.set_link_profile(machine, link);
+    }
+    network.heal_partitions();
+    peers
+}
+
 #[test]
 fn slow_group_from_a_partition_blocks_no_miss() {
     run_simulation(1, async |simulation| {
-        let (peers, network) = (simulation.add_peers(10).await, simulation.network());
-        sleep(Duration::from_secs(60)).await;
-        let slow_machines = peers[7..].iter().map(|peer| peer.machine());
-        network.partition_machines(slow_machines.clone(), Direction::Both);
-        sleep(Duration::from_secs(60)).await;
-        append_records(&peers[..7], &simulation.create_records(1500, 10_000));
-        for machine in slow_machines {
-            let link = LinkProfile {
-                download_bytes_per_second: Some(20_000),
-                ..LinkProfile::default()
-            };
-            network.set_link_profile(machine, link);
-        }
-        network.heal_partitions();
+        let peers = merge_with_a_slow_group(&simulation).await;
         for _ in 0..4 {
             sleep(Duration::from_mins(3)).await;
             assert_eq!(
@@ -67,5 +73,19 @@ fn slow_group_from_a_partition_blocks_no_miss() {
                 "the upload to the slow group vetoes misses"
             );
         }
+    });
+}
+
+#[test]
+#[should_panic(expected = "the departure awaits the upload to the slow group")]
+fn known_issue_slow_group_from_a_partition_delays_a_departure() {
+    run_simulation(1, async |simulation| {
+        let peers = merge_with_a_slow_group(&simulation).await;
+        sleep(Duration::from_mins(3)).await;
+        let progress = peers[6].peer().leave_network(Duration::from_mins(1)).await;
+        assert!(
+            !progress.is_slice_retained,
+            "the departure awaits the upload to the slow group"
+        );
     });
 }
