@@ -147,10 +147,17 @@ fn extract_live_entry(catalog: &Catalog, file_number: u32, mut frame: Frame) -> 
         }
         LogEntry::Control(ControlEntry::Tombstones {
             file_number: target_file_number,
-            ..
-        }) => catalog
-            .files
-            .requires_tombstones(file_number, *target_file_number),
+            records,
+        }) => {
+            // The commit applies the copy, which must not delete a record that replay has kept.
+            records.retain(|(id, offset)| {
+                (catalog.get_location(id))
+                    .is_none_or(|location| location.position() > (*target_file_number, *offset))
+            });
+            !records.is_empty()
+                && (file_number, frame.offset) >= catalog.min_tombstone_position
+                && (catalog.files).requires_tombstones(file_number, *target_file_number)
+        }
         LogEntry::Control(_) => false,
     };
     is_live.then_some(frame.entry)

@@ -1,7 +1,8 @@
 //! The file `log.end`, by which recovery detects that a part of the log has vanished.
 //!
 //! It has two copies of: version (u16), file number (u32), file length (u64), total length (u64),
-//! damage flag (u8), write count (u64), revocation count (u64), quota (u64), CRC-32 (u32). Integers are
+//! damage flag (u8), write count (u64), revocation count (u64), quota (u64), file number (u32) and
+//! offset (u64) of the first valid tombstone, CRC-32 (u32). Integers are
 //! little-endian. It is overwritten after each commit, so it is a lower bound of the durable log, and is
 //! synced before a record is acknowledged.
 
@@ -18,7 +19,7 @@ use crate::{File, FileSystem, StoreError};
 
 const LOG_END_NAME: &str = "log.end";
 const LOG_END_VERSION: u16 = 1;
-const COPY_BYTES: usize = 51;
+const COPY_BYTES: usize = 63;
 
 /// The extent of the log after one commit.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -36,6 +37,8 @@ pub(crate) struct LogEnd {
     pub revocation_count: u64,
     /// See [`Catalog::admission_quota_bytes`].
     pub admission_quota_bytes: u64,
+    /// See [`Catalog::min_tombstone_position`].
+    pub min_tombstone_position: (u32, u64),
 }
 
 impl LogEnd {
@@ -47,6 +50,7 @@ impl LogEnd {
             total_length: catalog.files.get_total_length(),
             has_unacknowledged_damage: catalog.damage.is_unacknowledged(),
             admission_quota_bytes: catalog.admission_quota_bytes,
+            min_tombstone_position: catalog.min_tombstone_position,
             write_count: catalog.get_write_count(),
             revocation_count: match catalog.revocations.ids.len() {
                 0 => 0,
@@ -96,6 +100,7 @@ impl LogEnd {
                 write_count: fields.get_u64_le(),
                 revocation_count: fields.get_u64_le(),
                 admission_quota_bytes: fields.get_u64_le(),
+                min_tombstone_position: (fields.get_u32_le(), fields.get_u64_le()),
             })
             .filter(|value| value.file_number <= MAX_FILE_NUMBER)
     }
@@ -109,6 +114,8 @@ impl LogEnd {
         copy.put_u64_le(self.write_count);
         copy.put_u64_le(self.revocation_count);
         copy.put_u64_le(self.admission_quota_bytes);
+        copy.put_u32_le(self.min_tombstone_position.0);
+        copy.put_u64_le(self.min_tombstone_position.1);
         copy.put_u32_le(crc32fast::hash(&copy));
         copy
     }

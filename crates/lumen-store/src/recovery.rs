@@ -63,6 +63,8 @@ struct Tail {
 pub fn read_stored_records(file_system: Arc<dyn FileSystem>) -> Result<Vec<Record>, StoreError> {
     let log_files = LogFiles::new(file_system);
     let mut catalog = Catalog::default();
+    catalog.min_tombstone_position =
+        LogEnd::read_file(&*log_files.file_system).min_tombstone_position;
     for file_number in log_files.list_file_numbers()? {
         let file_length = log_files.open_file(file_number)?.get_length()?;
         replay_file(&log_files, &mut catalog, file_number, file_length, false)?;
@@ -131,6 +133,7 @@ fn recover_log(
         ..
     } = snapshot;
     catalog.admission_quota_bytes = stored_end.admission_quota_bytes;
+    catalog.min_tombstone_position = stored_end.min_tombstone_position;
     let replay_start = catalog.files.get_replay_start();
     let newest_file_number = (file_numbers.last()).map_or(replay_start, |last| {
         replay_start.max(*last).max(stored_end.file_number)
@@ -230,11 +233,12 @@ fn recover_log(
     obsolete_numbers.retain(|number| catalog.files.get(*number).is_none());
     let mut log_end = LogEndWriter::new(log_files.file_system.clone(), stored_end);
     // The writer is about to truncate the newest file, which can remove the trace of damage.
-    if has_damage || !obsolete_numbers.is_empty() {
+    if has_damage || has_ignored_tombstones || !obsolete_numbers.is_empty() {
         let value = match has_ignored_tombstones {
-            // A start before the next snapshot must ignore the same tombstones.
+            // Every later replay must ignore the same tombstones.
             true => LogEnd {
                 has_unacknowledged_damage: has_damage,
+                min_tombstone_position: catalog.min_tombstone_position,
                 ..stored_end
             },
             // The counts are compared again if this start fails before it has stored the result.
@@ -305,8 +309,11 @@ fn replay_file(
                 catalog.files.mark_stale(file_number)
             }
             LogEntry::Control(ControlEntry::Tombstones { ref records, .. })
-                if ignores_tombstones =>
+                if ignores_tombstones
+                    || (file_number, frame.offset) < catalog.min_tombstone_position =>
             {
+                catalog.min_tombstone_position = (catalog.min_tombstone_position)
+                    .max((file_number, frame.offset + frame.length));
                 catalog.index_staged_records();
                 catalog.files.add_garbage(file_number, frame.length);
                 for (id, _) in records {

@@ -1,5 +1,6 @@
 //! A backup that is copied over a data directory, whose other files remain.
 
+use lumen_core::IdPrefix;
 use lumen_sim::disk::SimulatedDisk;
 use lumen_store::{Origin, Store};
 
@@ -136,5 +137,73 @@ fn leftover_snapshot_does_not_delete_restored_records() {
             let later_ids = collect_ids(&later_records);
             assert!(compacts || later_ids.iter().all(is_known), "{case:?}");
         }
+    }
+}
+
+/// Restores a backup of the first log file. The second one is left over, and has tombstones for all
+/// its records, a later copy of one of them, and more garbage than the first.
+fn restore_over_refetched_replica() -> (SimulatedDisk, Vec<IdPrefix>) {
+    let (disk, records) = (SimulatedDisk::new(0), create_records(0..30, 100));
+    let store = open_store(&disk, LOG_FILE_BYTES);
+    store.append_records(&records, Origin::Replica).unwrap();
+    store.write_snapshot().unwrap();
+    let backup = disk.clone_image();
+    (store.append_records(&create_records(100..125, 100), Origin::Replica)).unwrap();
+    let ids = collect_ids(&records);
+    for _ in 0..2 {
+        store.delete_records(&ids).unwrap();
+        (store.append_records(&records[..1], Origin::Replica)).unwrap();
+    }
+    backup.copy_files_to(&disk);
+    (disk, ids)
+}
+
+#[test]
+fn compaction_of_a_leftover_file_does_not_apply_its_tombstones() {
+    for loses_log_end in [false, true] {
+        let (disk, ids) = restore_over_refetched_replica();
+        drop(open_store(&disk, LOG_FILE_BYTES));
+        if loses_log_end {
+            disk.mount().remove_file(LOG_END_NAME).unwrap();
+        }
+        let store = open_store(&disk, LOG_FILE_BYTES);
+        scrub_store(&store);
+        finish_maintenance(&store, &disk, || {
+            assert!(ids.iter().all(|id| store.contains_record(id)));
+        });
+    }
+}
+
+#[test]
+fn rebuild_applies_only_the_tombstones_after_a_restore() {
+    let (disk, ids) = restore_over_refetched_replica();
+    let store = open_store(&disk, LOG_FILE_BYTES);
+    let (deleted_id, kept_ids) = ids.split_last().unwrap();
+    store.delete_records(&[*deleted_id]).unwrap();
+    let check_rebuild = || {
+        let image = disk.clone_image();
+        image.mount().remove_file(SNAPSHOT_NAME).unwrap();
+        let store = open_store(&image, LOG_FILE_BYTES);
+        finish_maintenance(&store, &image, || {
+            assert!(kept_ids.iter().all(|id| store.contains_record(id)));
+            assert!(!store.contains_record(deleted_id));
+        });
+    };
+    check_rebuild();
+    finish_maintenance(&store, &disk, check_rebuild);
+}
+
+#[test]
+fn failed_fsync_after_a_restore_does_not_activate_leftover_tombstones() {
+    for success_count in 0..30 {
+        let (disk, ids) = restore_over_refetched_replica();
+        disk.fail_syncs(success_count, 1);
+        if let Ok(store) = Store::open(disk.mount(), create_options(LOG_FILE_BYTES)) {
+            let _ = store.append_records(&create_records(200..201, 100), Origin::Replica);
+        }
+        disk.fail_syncs(0, 0);
+        let store = open_store(&disk, LOG_FILE_BYTES);
+        let has_all_records = ids.iter().all(|id| store.contains_record(id));
+        assert!(has_all_records, "success_count: {success_count}");
     }
 }

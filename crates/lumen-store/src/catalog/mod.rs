@@ -68,6 +68,9 @@ pub(crate) struct Catalog {
     pub damage: Damage,
     /// The highest quota since replicas last left the author's share free. Not part of a snapshot.
     pub admission_quota_bytes: u64,
+    /// The file number and offset after the last tombstone that a restore has left over. Earlier
+    /// tombstones are neither replayed nor copied. Not part of a snapshot.
+    pub min_tombstone_position: (u32, u64),
     /// Why the latest commit failed, unless it lacked space. Not part of a snapshot.
     pub write_error: Option<String>,
     /// The record, tombstone and receipt IDs applied by this process.
