@@ -252,3 +252,16 @@ fn known_issue_date_in_another_calendar_is_new() {
         &["species;date", "Tit;2#/05/2567"],
     );
 }
+
+#[test]
+#[should_panic(expected = "daily means count as similar")]
+fn known_issue_daily_means_in_the_columns_of_a_logger_are_similar() {
+    let readings = [
+        "date;temperature",
+        "2024-05-2# 06:30;12.1",
+        "2024-05-2# 09:30;13.1",
+        "2024-05-2# 12:30;14.1",
+    ];
+    let similar_count = count_similar_rows(&[&readings], &["date;temperature", "2024-05-2#;13.1"]);
+    assert_eq!(similar_count, 0, "daily means count as similar");
+}
