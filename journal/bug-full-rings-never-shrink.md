@@ -14,6 +14,15 @@ the handoff without room. Dropping the upload altogether could leave a ring's re
 
 **Cost.** None.
 
-**Open.** If all peers restart at the merge, they fill up while `syncing`. No range becomes `complete`, so none can be withdrawn or handed off, and writes stay pending until quotas
-are raised. No record is lost. No fix was built: catch-up would have to spend its room on the nearest addresses first, and finish their checks before it fetches others.
-The test is `known_issue_full_rings_that_restart_at_the_merge_do_not_shrink`.
+**After a restart of all.** If all peers restarted at the merge, they filled up while `syncing`. No range became `complete`, so none could be withdrawn or handed off.
+A restarted store with little room now catches up in steps from its position, unless 4 other machines are complete everywhere and every record has fitted.
+The test is `full_rings_that_restart_at_the_merge_shrink_and_converge`. With 8 steps from the start of the slice, 1 of 6 seeds converged; with 32 from the position, 3.
+Keeping the steps during a room shortage made it 5 (simulation). The cost is up to 32 rounds with each holder instead of one (arithmetic).
+
+**Real processes.** The tester's 16 peers converged and saved new writes, with and without the restart.
+
+**Open.** No record is lost in either case (simulation, 24 peers at random positions).
+
+- Without a restart, 4 of 6 seeds leave 1 to 4 peers full and `partial`; the two that were run for 20 minutes stayed so. The test is `known_issue_a_full_peer_does_not_shrink_enough_after_a_merge`.
+- With a restart, 1 of 6 seeds leaves 23 peers `syncing`. Each has room to complete about 14% of the ring, which probably gives too few addresses 4 complete holders. Stores without any room
+  cannot take a step at all. The test is `known_issue_restarted_peers_with_too_little_room_stay_syncing`.

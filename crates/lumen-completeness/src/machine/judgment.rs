@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::ranges::split_at_boundaries;
-use lumen_core::{AddressRange, Chunk, ChunkState, RingMap};
+use lumen_core::{AddressRange, Chunk, ChunkState, RING_LENGTH, RingMap};
 
 use super::{Action, Completeness};
 use crate::claim::intersect_gaps;
@@ -18,6 +18,28 @@ use crate::{Claim, Duties, Version};
 const AUTHOR_AUDIT_TIMEOUT: Duration = Duration::from_mins(2);
 
 impl Completeness {
+    /// The range whose `Syncing` addresses await nearer ones. See
+    /// [`Event::CatchUpLimited`](crate::Event).
+    pub fn find_postponed_range(&self) -> Option<AddressRange> {
+        let (length, start) = (self.catch_up_length?, self.own_id.position());
+        let first_offset = (self.list_resuming_ranges().into_iter())
+            .map(|part| match part.contains(start) {
+                true => 0,
+                false => u64::from(part.start().wrapping_sub(start)),
+            })
+            .min()?;
+        let end_offset = ((first_offset + 1).checked_next_multiple_of(length))
+            .map_or(first_offset, |offset| offset.min(RING_LENGTH));
+        let end = start.wrapping_add(end_offset as u32);
+        Some(AddressRange::new(end, RING_LENGTH - end_offset))
+    }
+
+    /// The `Syncing` ranges within the view that this store has held before.
+    fn list_resuming_ranges(&self) -> Vec<AddressRange> {
+        let is_resuming = |status: &Status| status.state == ChunkState::Syncing && !status.is_new;
+        (self.statuses).list_ranges(self.view.known_range, is_resuming)
+    }
+
     /// Promotes the ranges whose evidence suffices, and lists what the others need.
     pub(super) fn judge_pending_ranges(&mut self, now: Duration, is_loss_accepted: bool) {
         let pending = self
@@ -50,6 +72,10 @@ impl Completeness {
             self.statuses
                 .list_ranges(AddressRange::FULL, |it| it.is_new),
         );
+        let postponed_ranges = self.find_postponed_range().map_or(Vec::new(), |range| {
+            (self.statuses).list_ranges(range, |it| it.state == ChunkState::Syncing)
+        });
+        boundaries.extend(&postponed_ranges);
         boundaries.sort_unstable();
         boundaries.dedup();
 
@@ -60,11 +86,7 @@ impl Completeness {
         let (mut promotions, mut new_claims) = (Vec::new(), Vec::new());
         let (mut completions, mut resumed_ranges) = (Vec::new(), Vec::new());
         let mut omissions = Vec::new();
-        let is_resuming = |status: &Status| status.state == ChunkState::Syncing && !status.is_new;
-        let is_resuming = !(self
-            .statuses
-            .list_ranges(self.view.known_range, is_resuming))
-        .is_empty();
+        let is_resuming = !self.list_resuming_ranges().is_empty();
         let machine_ids = self.view.neighbors.iter().map(|peer| &*peer.machine_id);
         let has_clock_majority = has_quorum(machine_ids.chain([&*self.machine_id]));
         let mut has_deferred_range = false;
@@ -77,6 +99,10 @@ impl Completeness {
             let Some(own_claim) = claims.get(address) else {
                 continue;
             };
+            if postponed_ranges.iter().any(|it| it.contains(address)) {
+                has_deferred_range = true;
+                continue;
+            }
             let reports = self.evidence.list_reports(address, &self.view);
             let known_claims = [own_claim]
                 .into_iter()

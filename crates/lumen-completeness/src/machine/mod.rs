@@ -122,6 +122,9 @@ pub enum Event {
     LossAccepted,
     /// An operator has declared, here or at a neighbor, that these separated holders will not return.
     HoldersDismissed(Vec<PeerId>),
+    /// Limits [`Completeness::duties`] after a restart to this many `Syncing` addresses at a time,
+    /// from the peer's position. `None` removes the limit.
+    CatchUpLimited(Option<u64>),
 }
 
 /// An output of [`Completeness`].
@@ -151,6 +154,8 @@ pub struct Completeness {
     claims: RingMap<Claim>,
     evidence: Evidence,
     duties: Duties,
+    /// See [`Event::CatchUpLimited`].
+    catch_up_length: Option<u64>,
     recent_holders: RecentHolders,
     lost_holders: LostHolders,
     log_extents: LogExtents,
@@ -188,6 +193,7 @@ impl Completeness {
             claims,
             evidence: Evidence::default(),
             duties: Duties::default(),
+            catch_up_length: None,
             recent_holders: RecentHolders::default(),
             partial_holders: PartialHolders::default(),
             lost_holders: LostHolders::default(),
@@ -255,6 +261,8 @@ impl Completeness {
             }
             Event::SliceResized(range) if range == self.statuses.range => return,
             Event::SliceResized(range) => self.resize_slice(now, range),
+            Event::CatchUpLimited(length) if length == self.catch_up_length => return,
+            Event::CatchUpLimited(length) => self.catch_up_length = length,
             Event::RangeFoundEmpty(range) => {
                 (self.statuses.by_address).update_range(range, |status| {
                     status.is_new = status.state == ChunkState::Syncing;

@@ -214,6 +214,18 @@ impl Snapshot<'_> {
         })
     }
 
+    /// Whether an address of `range` is complete at fewer than [`HANDOFF_MACHINE_COUNT`] other machines.
+    pub fn awaits_complete_holders(&self, range: AddressRange) -> bool {
+        let has_holders = |address| {
+            let holders = (self.iter_other_peers())
+                .filter(|peer| peer.slice.get_state_at(address) == Some(ChunkState::Complete));
+            BTreeSet::from_iter(holders.map(|peer| &peer.machine_id)).len() >= HANDOFF_MACHINE_COUNT
+        };
+        let chunks = self.iter_other_peers().flat_map(|peer| peer.slice.chunks());
+        (split_at_boundaries(range, chunks.map(|chunk| chunk.range)).iter())
+            .any(|part| !has_holders(part.start()))
+    }
+
     /// Whether [`HANDOFF_MACHINE_COUNT`] machines satisfy `is_holder` and have a stronger obligation for
     /// `address`. Peers whose quota covers it come first, and among equal ones the nearer.
     fn has_preferred_holders(

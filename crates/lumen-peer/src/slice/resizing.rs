@@ -24,6 +24,9 @@ const SETTLED_RESIZE_INTERVAL: Duration = Duration::from_secs(15);
 /// How long after `max_slice_length` falls no range is withdrawn. Peers whose values fall at the
 /// same time learn of each other within it.
 const MAX_LENGTH_PROPAGATION_DELAY: Duration = Duration::from_secs(3);
+/// The bytes that a restarted store is assumed to lack, per byte that it has.
+const MISSING_BYTES_FACTOR: u64 = 4;
+const MAX_CATCH_UP_STEP_COUNT: u64 = 32;
 const DENSITY_SOURCE_COUNT: usize = 3;
 /// Exceeds the intervals at which catch-up and gossip offer a missing record again.
 pub(super) const ROOM_SHORTAGE_DURATION: Duration = Duration::from_mins(3);
@@ -221,6 +224,34 @@ fn update_max_slice_length(slice: &SliceManager) {
     }
 }
 
+/// How many addresses of `range` catch-up may fetch at a time; `None` for all. A peer that fills up
+/// can shrink only if others are complete. If none are, each spends its room on the nearest addresses.
+fn compute_catch_up_length(
+    slice: &SliceManager,
+    state: &SliceState,
+    snapshot: &Snapshot,
+    range: AddressRange,
+) -> Option<u64> {
+    if snapshot.slice.get_lowest_state(range) > Some(ChunkState::Syncing) {
+        return None;
+    }
+    let missing_bytes = MISSING_BYTES_FACTOR * slice.store.estimate_range_bytes(range) as u64;
+    let room_bytes = slice.store.get_bulk_room_bytes();
+    let lacks_room =
+        (state.room_shortage_at).is_some_and(|time| time.elapsed() < ROOM_SHORTAGE_DURATION);
+    if room_bytes >= missing_bytes || !(lacks_room || snapshot.awaits_complete_holders(range)) {
+        return None;
+    }
+    // A check that fails for lack of room would cancel those of the `Partial` ranges.
+    if lacks_room
+        && (snapshot.slice.chunks().iter()).any(|chunk| chunk.state == ChunkState::Partial)
+    {
+        return Some(0);
+    }
+    let step_count = (room_bytes * MAX_CATCH_UP_STEP_COUNT / missing_bytes).max(1);
+    Some(step_count * range.length().div_ceil(MAX_CATCH_UP_STEP_COUNT))
+}
+
 /// Returns whether the slice is settled: neither waiting to grow nor to shrink.
 fn resize_slice(slice: &SliceManager, neighborhood: &Neighborhood, elapsed: Duration) -> bool {
     let mut state = slice.lock_state();
@@ -286,6 +317,8 @@ fn resize_slice(slice: &SliceManager, neighborhood: &Neighborhood, elapsed: Dura
     let new_range = extended.compute_range(new_length, |range| {
         state.is_sized && !old_range.overlaps(range) || can_withdraw(range)
     });
+    let catch_up_length = compute_catch_up_length(slice, &state, &snapshot, new_range);
+    slice.apply_event(&mut state, Event::CatchUpLimited(catch_up_length));
     if state.running_deletion_count == 0 || old_range.contains_range(new_range) {
         slice.set_range(&mut state, new_length, new_range);
     }

@@ -46,6 +46,8 @@ const FULL_STORE_RETRY_DELAY: Duration = Duration::from_secs(90);
 pub(super) struct Checks {
     backoffs: BTreeMap<PeerId, Backoff>,
     time_bound: TimeBound,
+    /// At the start of the previous pass.
+    postponed_range: Option<AddressRange>,
 }
 
 /// The latest timestamp of a record that was saved before a slice version. A holder of such a record
@@ -60,6 +62,7 @@ struct Pass<'a> {
     /// From before the transfer.
     version: SliceVersion,
     time_bound: &'a TimeBound,
+    postponed_range: Option<AddressRange>,
     round_trip_time: Duration,
     ranges_without_quorum: watch::Sender<Vec<AddressRange>>,
     large_round_permits: Semaphore,
@@ -86,6 +89,11 @@ impl Checks {
         let duties = slice.get_duties();
         self.backoffs
             .retain(|peer_id, _| duties.checks.contains_key(peer_id));
+        // The checks of another step are no retries.
+        let postponed_range = slice.lock_state().completeness.find_postponed_range();
+        if std::mem::replace(&mut self.postponed_range, postponed_range) != postponed_range {
+            self.backoffs.clear();
+        }
         if duties.checks.is_empty() {
             return Ok(());
         }
@@ -102,6 +110,7 @@ impl Checks {
             units,
             version,
             time_bound: &self.time_bound,
+            postponed_range,
             round_trip_time: get_median_round_trip_time(replication, &duties),
             ranges_without_quorum: watch::Sender::default(),
             large_round_permits: Semaphore::new(MAX_LARGE_ROUND_COUNT),
@@ -228,7 +237,10 @@ impl Pass<'_> {
         drop(permit);
         slice.judgment_pacer.wait_for_judgment().await;
         // A holder whose slice keeps growing, or whose claims do not count, is not awaited again.
-        if slice.get_duties().checks.contains_key(&peer_id) {
+        let postponed_range = slice.lock_state().completeness.find_postponed_range();
+        if postponed_range == self.postponed_range
+            && slice.get_duties().checks.contains_key(&peer_id)
+        {
             slice.handle_event(Event::CheckFailed(peer_id, initial_version));
         }
         Ok(())

@@ -38,9 +38,16 @@ fn check_merge_of_full_rings(seed: u64, restarts: bool) {
                 && peer.count_missing_records(&records) == 0
         };
         sleep(Duration::from_mins(10)).await;
+        let describe_peer = |peer: &SimulatedPeer| {
+            let status = peer.peer().get_status();
+            let missing_count = peer.count_missing_records(&records);
+            (peer.index(), status.state, status.slice, missing_count)
+        };
+        let unconverged_peers = peers.iter().filter(|peer| !has_converged(peer));
+        let descriptions = Vec::from_iter(unconverged_peers.map(describe_peer));
         assert!(
-            peers.iter().all(has_converged),
-            "some peers lack records of their slices"
+            descriptions.is_empty(),
+            "some peers lack records of their slices: {descriptions:?}"
         );
     });
 }
@@ -51,7 +58,18 @@ fn full_rings_shrink_and_converge_after_a_merge() {
 }
 
 #[test]
-#[should_panic(expected = "some peers lack records of their slices")]
-fn known_issue_full_rings_that_restart_at_the_merge_do_not_shrink() {
+fn full_rings_that_restart_at_the_merge_shrink_and_converge() {
     check_merge_of_full_rings(0, true);
+}
+
+#[test]
+#[should_panic(expected = "some peers lack records of their slices")]
+fn known_issue_a_full_peer_does_not_shrink_enough_after_a_merge() {
+    check_merge_of_full_rings(3, false);
+}
+
+#[test]
+#[should_panic(expected = "some peers lack records of their slices")]
+fn known_issue_restarted_peers_with_too_little_room_stay_syncing() {
+    check_merge_of_full_rings(3, true);
 }
