@@ -16,7 +16,7 @@ store of that time. The time is reset when the store meets a later claim or `par
 fewer than a write quorum, so a returned store has every record. The range completes whenever that holds.
 
 With 2 of the 4 back it must wait. In run A, nothing was saved between the departures. In run B, the damaged record was saved on the last holder and the 2 missing ones. A record's bytes are its only trace,
-so the reachable stores are equal in both runs.
+so the reachable stores are equal in both runs (`known_issue_damaged_last_holder_waits_for_two_missing_former_holders`).
 
 **Tests.** `damaged_holder_that_was_alone_for_hours_completes_with_its_former_holders` and `damaged_last_holder_completes_once_the_returned_holders_intersect_every_quorum`.
 

@@ -22,5 +22,11 @@ reported has lost records, and its claims count as damaged. An intact store is n
 offline, and is reverted to its disk of time t. If it has sent nothing to a reachable peer after t, every reachable disk and message is equal in both runs, and A must complete
 (`known_issue_image_from_after_the_last_round_counts_as_intact`).
 
-That argument does not cover four narrower cases, which stay open. After an outage of over 10 holders, one peer can finish its checks before it hears of the extent. The holder sent only pings or acknowledgements after t, which have no extent. It or its observers run 0.2.0. Or the observers crashed too, and lost up to 5 minutes
-of extents, which are stored only with the claims.
+That argument does not cover the following cases, which stay open. None of their fixes was attempted. [Own writes and a restart](bug-restart-hides-an-old-image.md) hide an image too.
+
+| Case | Test | Possible fix |
+|---|---|---|
+| After an outage of over 10 holders, a peer finishes its checks before it hears of the extent. | `known_issue_image_beyond_the_forwarded_extents_counts_as_intact` | Forward the extents of all last holders while one is missing. The traffic grows with the cube of the holder count. |
+| The holder sent only pings or acknowledgements after t, which have no extent. | `known_issue_image_counts_as_intact_if_its_witnesses_received_only_pings` | Add the extent to the first ping after it has changed. |
+| The holder or its observers run 0.2.0, which neither sends nor stores extents. | `known_issue_image_that_runs_release_0_2_0_counts_as_intact`, for the holder | Count a holder as reverted if it has a known extent and sends none. Observers of 0.2.0 keep no evidence. |
+| The observers crashed too, and lost up to 5 minutes of extents, which are stored only with the claims. | `known_issue_image_counts_as_intact_if_its_witnesses_crash` | Store `slice.state` after each round that shows a longer log, at one durable write per round. |

@@ -134,6 +134,7 @@ fn recover_log(
     } = snapshot;
     catalog.admission_quota_bytes = stored_end.admission_quota_bytes;
     catalog.min_tombstone_position = stored_end.min_tombstone_position;
+    catalog.log_end_file_number = (stored_end.total_length > 0).then_some(stored_end.file_number);
     let replay_start = catalog.files.get_replay_start();
     let newest_file_number = (file_numbers.last()).map_or(replay_start, |last| {
         replay_start.max(*last).max(stored_end.file_number)

@@ -115,6 +115,7 @@ pub struct Store {
     pub(crate) own_allowance_bytes: AtomicU64,
     pub(crate) committed_write_count: Option<u64>,
     is_new: bool,
+    initial_log_end: (u32, u64),
 }
 
 impl Store {
@@ -153,6 +154,7 @@ impl Store {
         let store = Self {
             committed_write_count: (stored_end.total_length > 0).then_some(stored_end.write_count),
             is_new: recovery.catalog.files.next_file_number() == 0,
+            initial_log_end: recovery.catalog.get_log_end(),
             other_file_bytes: measure_other_files(&*file_system)?.into(),
             snapshot_bytes: recovery.snapshot_bytes.into(),
             maintenance: MaintenanceState::new(recovery.replay_start).into(),
@@ -200,10 +202,15 @@ impl Store {
         self.is_new
     }
 
-    /// The number and the durable length of the newest log file. A loss or a restore lowers it, and a
-    /// power loss can lower it by one commit frame.
+    /// The number and the durable length of the log file that `log.end` names. A loss or a restore
+    /// lowers it, and a power loss can lower it by one commit frame.
     pub fn get_log_end(&self) -> (u32, u64) {
-        self.catalog.read().files.get_end_position()
+        self.catalog.read().get_log_end()
+    }
+
+    /// The value of [`Self::get_log_end`] after recovery, before any commit.
+    pub fn get_initial_log_end(&self) -> (u32, u64) {
+        self.initial_log_end
     }
 
     /// A snapshot of the index, which holds only durable records.

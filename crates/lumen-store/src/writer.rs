@@ -339,6 +339,9 @@ impl LogWriter {
         let mut catalog = catalog.write();
         catalog.write_error = None;
         catalog.files.set_length(file_number, length);
+        if self.log_end.synced_value.file_number == file_number {
+            catalog.log_end_file_number = Some(file_number);
+        }
         if let Some(unindexed) = unindexed {
             replicas
                 .iter()

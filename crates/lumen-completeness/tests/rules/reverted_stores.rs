@@ -70,3 +70,62 @@ fn reverted_store_is_no_evidence_after_its_next_restart() {
         assert_eq!(peer.get_state(0), Some(expected));
     }
 }
+
+/// Checks 10 of 13 last holders after an outage; 1 and 2 are missing. Holder 3 knows the extents of all
+/// others, and has checked none yet.
+fn assert_image_is_exposed_in_large_outage(image_number: u8) {
+    let numbers = Vec::from_iter(0..13);
+    let claim = create_claim(get_time(HOUR), &numbers);
+    let [mut peer, mut witness] = [(); 2].map(|()| {
+        let view = create_view(&numbers[3..], ChunkState::Syncing);
+        Peer::start(RingMap::from_iter([(FULL, claim.clone())]), HOUR, view)
+    });
+    for &number in &numbers[1..] {
+        witness.send_event(Event::LogExtentReceived(
+            get_id(number),
+            create_extent(1, 0..200),
+        ));
+    }
+    let extents = (witness.machine).list_forwarded_extents(HOUR, get_id(0), FULL);
+    peer.send_event(Event::LogExtentsInherited(extents));
+    for &number in &numbers[3..] {
+        let log_start = if number == image_number { 50 } else { 200 };
+        let extent = create_extent(2, log_start..log_start);
+        peer.send_event(Event::LogExtentRead(get_id(number), extent));
+        peer.finish_round(number, claim.clone(), None);
+    }
+    assert_eq!(
+        peer.get_state(0),
+        Some(ChunkState::Partial),
+        "the image counts as intact"
+    );
+}
+
+#[test]
+fn forwarded_extent_exposes_an_image_after_a_large_outage() {
+    assert_image_is_exposed_in_large_outage(4);
+}
+
+/// A check forwards the extents of only 8 last holders.
+#[test]
+#[should_panic(expected = "the image counts as intact\n  left: Some(Complete)")]
+fn known_issue_image_beyond_the_forwarded_extents_counts_as_intact() {
+    assert_image_is_exposed_in_large_outage(12);
+}
+
+/// Holder 1 was reverted to an image that runs 0.2.0, so its response has no extent.
+#[test]
+#[should_panic(expected = "the image counts as intact\n  left: Some(Complete)")]
+fn known_issue_image_that_runs_release_0_2_0_counts_as_intact() {
+    let (mut peer, claim) = start_after_outage();
+    let extent = create_extent(1, 0..200);
+    peer.send_event(Event::LogExtentsInherited(vec![(get_id(1), extent)]));
+    for number in [1, 2] {
+        peer.finish_round(number, claim.clone(), None);
+    }
+    assert_eq!(
+        peer.get_state(0),
+        Some(ChunkState::Partial),
+        "the image counts as intact"
+    );
+}

@@ -106,7 +106,7 @@ pub(super) fn restore_log_extents(
     completeness: &mut Completeness,
     stored_extents: Vec<(PeerId, LogExtent)>,
 ) {
-    let start = services.store.get_log_end();
+    let start = services.store.get_initial_log_end();
     let extent = LogExtent {
         process_id: services.environment.with_rng(|rng| rng.random()),
         start,

@@ -1,5 +1,6 @@
 //! Stores that were complete once, and return while the newer stores are offline.
 
+mod log_extents;
 mod recent_images;
 mod witnesses;
 

@@ -4,6 +4,7 @@ mod concurrency;
 mod crashes;
 mod damage;
 mod disk;
+mod log_end;
 mod log_loss;
 mod model;
 mod read_errors;

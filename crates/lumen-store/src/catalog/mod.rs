@@ -71,6 +71,8 @@ pub(crate) struct Catalog {
     /// The file number and offset after the last tombstone that a restore has left over. Earlier
     /// tombstones are neither replayed nor copied. Not part of a snapshot.
     pub min_tombstone_position: (u32, u64),
+    /// The file that the synced `log.end` names, if there is one. Not part of a snapshot.
+    pub log_end_file_number: Option<u32>,
     /// Why the latest commit failed, unless it lacked space. Not part of a snapshot.
     pub write_error: Option<String>,
     /// The record, tombstone and receipt IDs applied by this process.
@@ -118,6 +120,15 @@ pub(crate) fn sort_entries(entries: &mut [IndexEntry]) {
 }
 
 impl Catalog {
+    /// See [`Store::get_log_end`](crate::Store::get_log_end). Later files do not count, because they
+    /// remain when a backup is copied over the directory.
+    pub fn get_log_end(&self) -> (u32, u64) {
+        match self.log_end_file_number {
+            Some(file_number) => (file_number, self.files.get_length(file_number)),
+            None => self.files.get_end_position(),
+        }
+    }
+
     pub fn get_location(&self, id: &IdPrefix) -> Option<Location> {
         self.index.get(id).as_ref().map(Location::from_entry)
     }

@@ -66,3 +66,26 @@ fn known_issue_partial_holders_without_writes_veto_absence() {
         "a partial holder vetoes absence without any write"
     );
 }
+
+/// Holder 1 has every record, but the damaged one could have been saved with the missing holders 2 and 3.
+#[test]
+#[should_panic(expected = "the range waits for the missing holders")]
+fn known_issue_damaged_last_holder_waits_for_two_missing_former_holders() {
+    let claim = Claim {
+        departed_ids: [1, 2, 3].map(get_id).into(),
+        ..create_claim(get_time(HOUR + Duration::from_mins(1)), &[0])
+    };
+    let mut peer = Peer::start(
+        RingMap::from_iter([(FULL, claim)]),
+        2 * HOUR,
+        View::default(),
+    );
+    peer.send_event(Event::RecordsDamaged(FULL));
+    peer.send_event(Event::ViewChanged(create_view(&[], ChunkState::Syncing)));
+    peer.finish_round(1, create_claim(get_time(HOUR), &[0, 1, 2, 3]), None);
+    assert_eq!(
+        peer.get_state(0),
+        Some(ChunkState::Complete),
+        "the range waits for the missing holders"
+    );
+}
