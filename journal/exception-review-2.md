@@ -1,6 +1,6 @@
 # Second review of the arguments that no fix is possible
 
-A model that wrote none of it checked the arguments added from `2ed24dd` to `e40a0b2`, by reading. An argument holds only if no peer or program can tell its two runs apart.
+A model that wrote none of it checked the arguments added from `2ed24dd` to `c4dd2ef`, by reading. An argument holds only if no peer or program can tell its two runs apart.
 Cost is no such argument. Nobody has checked the objections, or built what they suggest.
 
 | Argument | Verdict | Reason |

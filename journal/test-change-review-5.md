@@ -1,6 +1,6 @@
 # Fifth review of changed tests
 
-A model that wrote none of it read the changes from `2ed24dd` to `e40a0b2` that altered or removed a test, an oracle rule, a mutation or a promise. It built and ran nothing.
+A model that wrote none of it read the changes from `2ed24dd` to `c4dd2ef` that altered or removed a test, an oracle rule, a mutation or a promise. It built and ran nothing.
 Measurements are the authors'. The simulator's checker did not change.
 
 ## Weaker
