@@ -219,10 +219,14 @@ impl NetworkTime {
         {
             self.samples.remove(&oldest);
         }
+        self.sort_sample_offsets();
+        Some(reading)
+    }
+
+    fn sort_sample_offsets(&mut self) {
         self.sample_offsets_us =
             Vec::from_iter(self.samples.values().map(|sample| sample.offset_us));
         self.sample_offsets_us.sort_unstable();
-        Some(reading)
     }
 
     /// Replaces the clocks of the view's other machines, except for those of `missing_machines`.
@@ -242,6 +246,19 @@ impl NetworkTime {
                 .binary_search_by_key(missing, |(machine, _)| *machine)
                 .is_err()
         });
+        // A missing machine cannot be sampled again, so a sample from before its step is dropped.
+        for &(machine, reading) in &clocks {
+            let is_outdated = |sample: &Sample| {
+                sample.taken_at < reading.read_at
+                    && sample.offset_us.abs_diff(self.get_offset_us(reading)) > RELAY_TOLERANCE_US
+            };
+            if missing_machines.contains_key(&machine)
+                && self.samples.get(&machine).is_some_and(is_outdated)
+            {
+                self.samples.remove(&machine);
+                self.sort_sample_offsets();
+            }
+        }
         let readings = clocks.iter().map(|(_, reading)| *reading);
         let mut offsets = Vec::from_iter(readings.map(|reading| self.get_offset_us(reading)));
         offsets.sort_unstable();
