@@ -27,3 +27,7 @@ reachability and traffic, and would demote every server whose TCP port is closed
 
 **Open.** Without `--relay`, such a firewall still passes for public: `known_issue_address_restricted_firewall_without_a_relay_passes_for_public`. So does an address-restricted NAT while the peer has
 no introducer.
+
+**Measured cost** (a later network tester, real processes). A public server with `--relay` counts as behind NAT if its relay and all other peers run 0.2.0, which performs
+no TCP dial-back, or if its TCP port is filtered (2 of 2 runs each). When the relay fails, misses at peers behind symmetric NATs are `unavailable` for 8 to 9 s, and
+the server then becomes public. Without `--relay`, with upgraded peers, or before the fix, it is public and there is no outage.

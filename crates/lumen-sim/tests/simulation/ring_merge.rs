@@ -2,6 +2,7 @@
 
 mod departures;
 mod loss_reports;
+mod short_downtime;
 
 use std::time::Duration;
 
