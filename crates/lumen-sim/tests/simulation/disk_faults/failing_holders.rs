@@ -34,3 +34,42 @@ fn holders_with_failing_disks_are_replaced_for_a_departure() {
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "healthy slices oscillate, and is_intermittent is true")]
+fn known_issue_intermittent_disk_failures_make_healthy_slices_oscillate() {
+    for is_intermittent in [false, true] {
+        run_simulation(5, async |simulation| {
+            simulation.set_replication(5);
+            let mut peers = simulation.add_peers(20).await;
+            peers.sort_by_key(|peer| peer.peer_id().position());
+            sleep(Duration::from_secs(60)).await;
+            let (healthy_peers, failing_peers) = peers.split_at(8);
+            let mut length_histories = vec![Vec::new(); healthy_peers.len()];
+            for second in 0..160 {
+                let has_recovered = is_intermittent && second % 40 >= 20;
+                let failure_count = if has_recovered { 0 } else { u64::MAX };
+                (failing_peers.iter()).for_each(|peer| peer.disk().fail_syncs(0, failure_count));
+                let records = simulation.create_records(5, 100);
+                let batch = Vec::from_iter(records.iter().map(|record| record.bytes().clone()));
+                let (author, interval) = (peers[0].peer(), Duration::from_secs(1));
+                let (results, ()) =
+                    tokio::join!(biased; author.write_records(batch, interval), sleep(interval));
+                results.unwrap();
+                for (peer, lengths) in healthy_peers.iter().zip(&mut length_histories) {
+                    lengths.push(peer.peer().get_status().slice.length());
+                    lengths.dedup();
+                }
+            }
+            // Keeps the slices that shrink and then grow at least twice.
+            length_histories.retain(|lengths| {
+                let minima = lengths.windows(3).filter(|it| it[1] < it[0].min(it[2]));
+                minima.count() >= 2
+            });
+            assert!(
+                length_histories.is_empty(),
+                "healthy slices oscillate, and is_intermittent is {is_intermittent}: {length_histories:?}"
+            );
+        });
+    }
+}

@@ -10,9 +10,13 @@ use tokio::time::sleep;
 const QUOTA_BYTES: u64 = 3_000_000;
 
 fn check_merge_of_full_rings(seed: u64, restarts: bool) {
+    check_merge(seed, restarts, 24, 30);
+}
+
+fn check_merge(seed: u64, restarts: bool, peer_count: usize, records_per_peer: usize) {
     run_simulation(seed, async |simulation| {
         let mut peers = simulation
-            .add_configured_peers(24, |config| config.store.quota_bytes = QUOTA_BYTES)
+            .add_configured_peers(peer_count, |config| config.store.quota_bytes = QUOTA_BYTES)
             .await;
         peers.sort_by_key(|peer| peer.peer_id().position());
         sleep(Duration::from_mins(1)).await;
@@ -21,8 +25,8 @@ fn check_merge_of_full_rings(seed: u64, restarts: bool) {
             .network()
             .partition_machines(machines, Direction::Both);
         sleep(Duration::from_mins(2)).await;
-        let records = simulation.create_records(24 * 30, 5000);
-        for (peer, batch) in peers.iter().zip(records.chunks(30)) {
+        let records = simulation.create_records(peer_count * records_per_peer, 5000);
+        for (peer, batch) in peers.iter().zip(records.chunks(records_per_peer)) {
             peer.save_records(batch).await;
         }
         sleep(Duration::from_mins(1)).await;
@@ -72,4 +76,10 @@ fn known_issue_a_full_peer_does_not_shrink_enough_after_a_merge() {
 #[should_panic(expected = "some peers lack records of their slices")]
 fn known_issue_restarted_peers_with_too_little_room_stay_syncing() {
     check_merge_of_full_rings(3, true);
+}
+
+#[test]
+#[should_panic(expected = "some peers lack records of their slices")]
+fn known_issue_full_rings_of_four_peers_never_shrink_after_a_merge() {
+    check_merge(0, false, 8, 50);
 }

@@ -331,3 +331,36 @@ fn loss_of_a_write_whose_request_was_canceled_is_reported() {
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "saved writes count as lost, and is_receipt_damaged is true")]
+fn known_issue_saves_are_lost_if_a_lookup_finds_their_receipt_damaged_first() {
+    for is_receipt_damaged in [false, true] {
+        run_simulation(1, async |simulation| {
+            let author = &simulation.add_peers(5).await[4];
+            let records = simulation.create_records(20, 100);
+            let start_offset = author.peer().store().get_log_bytes();
+            author.save_records(&records).await;
+            let offsets = start_offset..author.peer().store().get_log_bytes();
+            author.shut_down().await;
+            if is_receipt_damaged {
+                offsets.for_each(|offset| author.disk().flip_bits(LOG_NAME, offset, 1));
+            } else {
+                (records.iter()).for_each(|record| damage_record(author, record));
+            }
+            simulation.get_peers().iter().for_each(SimulatedPeer::kill);
+            author.start().await;
+            for _ in 0..2 {
+                for record in &records {
+                    get_write_status(author, record.id()).await;
+                }
+                sleep(Duration::from_secs(5)).await;
+            }
+            assert_eq!(
+                get_lost_count(author),
+                0,
+                "saved writes count as lost, and is_receipt_damaged is {is_receipt_damaged}"
+            );
+        });
+    }
+}

@@ -86,3 +86,27 @@ fn returning_or_crashed_author_leaves_misses_not_found() {
         }
     });
 }
+
+#[test]
+#[should_panic(expected = "the listing stalls, and upload_limit is Some(10000)")]
+fn known_issue_author_with_an_upload_limit_stalls_an_incremental_listing() {
+    for upload_limit in [None, Some(10_000)] {
+        run_simulation(1, async |simulation| {
+            let (author, peers) = start_ring(&simulation).await;
+            author.shut_down().await;
+            author.configure(|config| config.limits.upload_bytes_per_second = upload_limit);
+            author.start().await;
+            simulation.wait_until_complete().await;
+            let records = create_records(&simulation, 20_000);
+            store_records(&simulation.get_peers(), &records);
+            add_saves(&simulation, &author, &records, Duration::from_hours(1));
+            let start_time = simulation.get_elapsed_time();
+            measure_listing(&simulation, &peers[0], create_query(&records), &[]).await;
+            let duration = simulation.get_elapsed_time() - start_time;
+            assert!(
+                duration < Duration::from_secs(15),
+                "the listing stalls, and upload_limit is {upload_limit:?}: {duration:?}"
+            );
+        });
+    }
+}
