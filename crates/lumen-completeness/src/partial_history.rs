@@ -95,6 +95,7 @@ impl PartialHistory {
     pub(crate) fn add_holder_sets(&mut self, other: &Self) {
         let is_new = |set: &&Arc<HolderSet>| {
             set.holders.len() <= MAX_MISSING_HOLDER_COUNT
+                && !self.contains_time(set.recorded_at)
                 && (self.iter_holder_sets()).all(|it| it.recorded_at != set.recorded_at)
         };
         let observed_set = other.observed_set.as_ref().filter(is_new);

@@ -30,6 +30,9 @@ impl Completeness {
     pub(super) fn store_missing_holders(&mut self, range: AddressRange, history: &PartialHistory) {
         for (part, mut claim) in self.list_complete_claims(range) {
             claim.partial_history.add_holder_sets(history);
+            if claim.partial_history.iter_holder_sets().next().is_none() {
+                continue;
+            }
             self.claims.insert(part, claim);
             self.actions.insert(Action::PersistClaims);
             self.mark_open_claim(part);

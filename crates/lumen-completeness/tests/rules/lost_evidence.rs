@@ -309,6 +309,22 @@ fn partial_holders_outlast_a_witness_that_departs_before_it_is_checked() {
 }
 
 #[test]
+fn waiting_witness_does_not_undo_an_accepted_loss() {
+    let view = create_view(&[], ChunkState::Syncing);
+    let (witness, mut source) =
+        return_after_outage(Peer::start(RingMap::default(), 5 * HOUR, view));
+    let (range, history) = witness.machine.duties().missing_partial_holders[0].clone();
+    source.send_event(Event::MissingHoldersReceived(range, history.clone()));
+    for peer_id in source.machine.duties().checks.clone().into_keys() {
+        source.send_event(Event::CheckFailed(peer_id, source.machine.get_version()));
+    }
+    source.send_event(Event::LossAccepted);
+    assert!(source.machine.duties().checks.is_empty());
+    source.send_event(Event::MissingHoldersReceived(range, history));
+    assert!(source.machine.duties().checks.is_empty());
+}
+
+#[test]
 fn lineage_of_a_departed_witness_vetoes_until_its_last_holders_return() {
     let (mut source, claim) = resume_old_image();
     let claims = RingMap::from_iter([(FULL, claim.clone())]);
