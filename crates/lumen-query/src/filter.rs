@@ -126,6 +126,14 @@ impl Filter {
         Ok(Self(conditions.into()))
     }
 
+    /// A filter that matches no payload.
+    pub fn create_unsatisfiable() -> Self {
+        Self(Arc::new([Condition {
+            field: Field(vec!["a".into()]),
+            predicates: Vec::new(),
+        }]))
+    }
+
     /// This filter without the conditions that have a range, so it matches at least the same payloads.
     pub fn omit_range_conditions(&self) -> Self {
         let is_range = |predicate: &Predicate| matches!(predicate, Predicate::InRange { .. });

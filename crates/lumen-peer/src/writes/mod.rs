@@ -54,6 +54,7 @@ use self::signing_clock::SigningClock;
 pub(crate) use self::submission::{get_write_result, write_payload, write_records};
 use crate::byte_budget::ByteBudget;
 use crate::ingest::Ingest;
+use crate::reads::read_back::ScanPermits;
 use crate::repair::Repair;
 use crate::services::{Services, deref_to_services};
 use crate::slice::SliceManager;
@@ -133,6 +134,7 @@ pub(crate) struct Writes {
     /// One permit per byte of client requests.
     submission_permits: Semaphore,
     attempt_permits: Semaphore,
+    scan_permits: ScanPermits,
     late_coordinators: Mutex<LateCoordinators>,
     obstacles: Mutex<Obstacles>,
     signing_clock: Mutex<SigningClock>,
@@ -167,6 +169,7 @@ impl Writes {
             losses,
             submission_permits: Semaphore::new(MAX_SUBMITTED_BYTES),
             attempt_permits: Semaphore::new(MAX_ATTEMPT_COUNT),
+            scan_permits: ScanPermits::default(),
             late_coordinators: Mutex::default(),
             obstacles: Mutex::default(),
             signing_clock: Mutex::default(),

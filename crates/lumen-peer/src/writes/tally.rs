@@ -37,6 +37,9 @@ impl Tally {
         if replica.machine_id == self.author_machine_id {
             return;
         }
+        // The copies of one holder can be verified in many parts, which share a receipt.
+        let known_index = self.replicas.iter().position(|other| *other == replica);
+        let replica_index = known_index.unwrap_or(self.replicas.len());
         let is_same_machine: Vec<bool> = self
             .replicas
             .iter()
@@ -47,13 +50,14 @@ impl Tally {
             if counted.len() < TARGET_MACHINE_COUNT
                 && !counted.iter().any(|&other| is_same_machine[other])
             {
-                counted.push(self.replicas.len());
+                counted.push(replica_index);
                 if counted.len() == QUORUM_MACHINE_COUNT {
                     self.new_quorum_indices.push(index);
                 }
             }
         }
-        self.replicas.push(replica);
+        self.replicas
+            .extend(known_index.is_none().then_some(replica));
     }
 
     pub fn has_quorum(&self, index: usize) -> bool {
