@@ -1,10 +1,11 @@
 //! Own records that return to the outbox, or that damage has removed.
 
-use lumen_core::{IdPrefix, Timestamp};
+use lumen_core::{AddressRange, IdPrefix, Timestamp};
 
 use crate::catalog::Catalog;
 use crate::id_map::IdMap;
-use crate::{Store, StoreError};
+use crate::location::Location;
+use crate::{Origin, Store, StoreError};
 
 /// A receipt with this `saved_at` revokes the earlier receipts of its IDs.
 pub(crate) const REVOCATION_TIME: Timestamp = Timestamp::MIN;
@@ -23,10 +24,10 @@ pub(crate) struct LostWrites {
 }
 
 impl LostWrites {
-    pub fn remove_id(&mut self, id: &IdPrefix) {
-        if self.ids.remove(id).is_some() {
-            self.save_times.remove(id);
-        }
+    /// Returns the entry of `save_times`.
+    pub fn remove_id(&mut self, id: &IdPrefix) -> Option<Timestamp> {
+        self.ids.remove(id)?;
+        self.save_times.remove(id)
     }
 }
 
@@ -45,6 +46,13 @@ impl Catalog {
         (self.outbox.len() + self.receipts.len() + self.lost_writes.ids.len()) as u64
     }
 
+    /// Whether the write has a receipt that is not revoked. The receipt may be damaged.
+    pub fn has_save_time(&self, id: &IdPrefix) -> bool {
+        self.receipts.get(id).is_some()
+            || self.former_save_times.get(id).is_some()
+            || self.lost_writes.save_times.get(id).is_some()
+    }
+
     /// If recovery has found fewer revocations than `expected_count`, any receipt may be revoked, so all
     /// stored own records return to the outbox. Returns whether they have.
     pub fn revoke_doubtful_receipts(&mut self, expected_count: u64) -> bool {
@@ -52,6 +60,7 @@ impl Catalog {
             return false;
         }
         let ids = self.receipts.iter_after(None).map(|(id, _)| id);
+        let ids = ids.chain(self.former_save_times.iter_after(None).map(|(id, _)| id));
         let ids = Vec::from_iter(ids.filter(|id| self.is_own_record(id)));
         tracing::warn!(
             record_count = ids.len(),
@@ -68,7 +77,7 @@ impl Store {
     /// Blocks until durable. Returns saved own records to the outbox. Ignores other IDs.
     pub fn revoke_receipts(&self, mut ids: Vec<IdPrefix>) -> Result<(), StoreError> {
         let catalog = self.catalog.read();
-        ids.retain(|id| catalog.receipts.get(id).is_some());
+        ids.retain(|id| catalog.has_save_time(id));
         drop(catalog);
         if ids.is_empty() {
             return Ok(());
@@ -81,6 +90,11 @@ impl Store {
         self.writer.lock().sync_log_end(&self.catalog)
     }
 
+    /// Whether the own record is in the outbox only because its receipt is damaged.
+    pub fn has_damaged_receipt(&self, id: &IdPrefix) -> bool {
+        self.catalog.read().former_save_times.get(id).is_some()
+    }
+
     /// Whether the own record has a receipt, or had one until a resubmission.
     pub fn was_write_saved(&self, id: &IdPrefix) -> bool {
         let catalog = self.catalog.read();
@@ -91,6 +105,19 @@ impl Store {
     /// `None` if `log.end` was absent or damaged.
     pub fn get_committed_write_count(&self) -> Option<u64> {
         self.committed_write_count
+    }
+
+    /// A file number and an offset that separate the own records so far from all later ones.
+    pub fn get_last_write_position(&self) -> (u32, u64) {
+        self.catalog.read().last_write_position
+    }
+
+    /// Blocks for a scan of the index. The number of indexed own records after `position`.
+    pub fn count_writes_after(&self, position: (u32, u64)) -> u64 {
+        (self.get_index().iter_range(AddressRange::FULL))
+            .map(|entry| Location::from_entry(&entry))
+            .filter(|location| location.origin() == Origin::Own && location.position() > position)
+            .count() as u64
     }
 
     /// Whether damage has removed the own record before it was saved.

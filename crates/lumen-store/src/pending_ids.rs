@@ -7,15 +7,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
 use lumen_core::{IdPrefix, Timestamp};
 use parking_lot::MutexGuard;
 
 use crate::catalog::Catalog;
+use crate::error::is_space_error;
 use crate::file_system::{open_or_create_file, remove_file_if_present, replace_file};
 use crate::reserve::retry_with_reserve;
-use crate::{FileSystem, Store};
+use crate::{File, FileSystem, Store};
 
 const PENDING_IDS_NAME: &str = "pending.ids";
 const FIELD_BYTES: usize = 28;
@@ -73,6 +75,8 @@ pub(crate) struct PendingIds {
     pub written_ids: BTreeSet<IdPrefix>,
     /// The ends of the log and of the snapshot at the latest search for obsolete entries.
     pruned_at: Option<(LogPosition, LogPosition)>,
+    /// Whether the next new writes replace the file, which may have a bad sector.
+    has_failed: bool,
 }
 
 fn encode_entries(entries: &[Entry]) -> Vec<u8> {
@@ -112,6 +116,17 @@ fn read_entries(file_system: &dyn FileSystem) -> io::Result<Vec<Entry>> {
         .collect())
 }
 
+/// Returns the file, which is not synced.
+fn append_entries(file_system: &dyn FileSystem, entries: &[Entry]) -> io::Result<Arc<dyn File>> {
+    let file = open_or_create_file(file_system, PENDING_IDS_NAME)?;
+    let offset = file.get_length()?.next_multiple_of(ENTRY_BYTES as u64);
+    if offset == 0 {
+        file_system.sync_directory()?;
+    }
+    file.write_all_at(&encode_entries(entries), offset)?;
+    Ok(file)
+}
+
 fn replace_entries(file_system: &dyn FileSystem, entries: &[Entry]) -> io::Result<()> {
     replace_file(file_system, PENDING_IDS_NAME, |file| {
         file.write_all_at(&encode_entries(entries), 0)
@@ -119,6 +134,28 @@ fn replace_entries(file_system: &dyn FileSystem, entries: &[Entry]) -> io::Resul
 }
 
 impl PendingIds {
+    /// Blocks until the `ids` of the new writes in the commit that ends at `log_end` are durable. As for
+    /// `log.end`, a lack of space is no error.
+    pub fn persist_new_writes(
+        &mut self,
+        file_system: &dyn FileSystem,
+        ids: Vec<IdPrefix>,
+        log_end: LogPosition,
+    ) -> io::Result<()> {
+        let (state, first_index) = (State::Pending, self.entries.len());
+        (self.entries).extend(ids.iter().map(|&id| Entry { id, log_end, state }));
+        let result = match self.has_failed {
+            true => replace_entries(file_system, &self.entries),
+            false => append_entries(file_system, &self.entries[first_index..])
+                .and_then(|file| file.sync_data()),
+        };
+        if result.as_ref().is_err_and(is_space_error) {
+            return Ok(());
+        }
+        self.has_failed = result.is_err();
+        result.map(|()| self.written_ids.extend(ids))
+    }
+
     /// Reads the file, and adds the writes and the revocations that the replayed `catalog` lacks.
     pub fn recover_writes(file_system: &dyn FileSystem, catalog: &mut Catalog) -> Self {
         let mut entries = read_entries(file_system)
@@ -156,16 +193,18 @@ impl PendingIds {
 }
 
 impl Store {
-    /// Blocks until those of `ids` that are in the outbox have a second durable copy. Call it before a
-    /// write is reported as pending. A failure is only logged, because the write itself is durable.
+    /// Blocks until those of `ids` that are in the outbox have a second durable copy, even if their
+    /// append has not stored one. A failure is only logged, because the write itself is durable.
     pub fn persist_pending_ids(&self, ids: &[IdPrefix]) {
+        // The writer's lock excludes a partly applied commit.
+        let writer = self.writer.lock();
         let pending_ids = self.pending_ids.lock();
         let entries = {
-            // The writer's lock excludes a partly applied commit.
-            let _writer = self.writer.lock();
             let catalog = self.catalog.read();
             let log_end = catalog.files.get_end_position();
-            let ids = ids.iter().filter(|id| catalog.outbox.get(id).is_some());
+            let ids = ids.iter().filter(|id| {
+                catalog.outbox.get(id).is_some() && catalog.former_save_times.get(id).is_none()
+            });
             Vec::from_iter(ids.map(|&id| {
                 let state = match catalog.revocations.ids.get(&id) {
                     Some(()) => State::Resubmitted,
@@ -174,6 +213,7 @@ impl Store {
                 Entry { id, log_end, state }
             }))
         };
+        drop(writer);
         self.append_id_entries(pending_ids, entries);
     }
 
@@ -199,15 +239,7 @@ impl Store {
         // A repeated submission still syncs, because the first one's fsync may be running.
         entries.retain(|entry| !(is_pending(entry) && pending_ids.written_ids.contains(&entry.id)));
         let file_system = &*self.log_files.file_system;
-        let result = self.retry_with_reserve(|| {
-            let file = open_or_create_file(file_system, PENDING_IDS_NAME)?;
-            let offset = file.get_length()?.next_multiple_of(ENTRY_BYTES as u64);
-            if offset == 0 {
-                file_system.sync_directory()?;
-            }
-            file.write_all_at(&encode_entries(&entries), offset)?;
-            Ok(file)
-        });
+        let result = self.retry_with_reserve(|| Ok(append_entries(file_system, &entries)?));
         if result.is_ok() {
             let pending_entries = entries.iter().filter(|entry| is_pending(entry));
             (pending_ids.written_ids).extend(pending_entries.map(|entry| entry.id));

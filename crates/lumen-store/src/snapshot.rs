@@ -89,7 +89,13 @@ pub(crate) fn write_snapshot(
         let lost_writes = &catalog.lost_writes;
         writer.write_all(&lost_writes.total_count.to_le_bytes())?;
         writer.write_all(&lost_writes.unidentified_return_count.to_le_bytes())?;
-        writer.write_all(&(lost_writes.ids.len() as u64).to_le_bytes())?;
+        let entry_count = lost_writes.ids.len() + catalog.former_save_times.len();
+        writer.write_all(&(entry_count as u64).to_le_bytes())?;
+        // An entry for a record in the outbox is no lost write.
+        for (id, saved_at) in catalog.former_save_times.iter_after(None) {
+            writer.write_all(&id.0)?;
+            writer.write_all(&saved_at.0.to_le_bytes())?;
+        }
         for (id, ()) in lost_writes.ids.iter_after(None) {
             writer.write_all(&id.0)?;
             let saved_at = lost_writes.save_times.get(&id).unwrap_or(REVOCATION_TIME);
@@ -164,6 +170,10 @@ pub(crate) fn read_snapshot(file_system: &dyn FileSystem) -> io::Result<Snapshot
         for _ in 0..u64::from_le_bytes(reader.read_field()?) {
             let id = IdPrefix(reader.read_field()?);
             let saved_at = Timestamp(i64::from_le_bytes(reader.read_field()?));
+            if catalog.outbox.get(&id).is_some() {
+                catalog.former_save_times.insert(id, saved_at);
+                continue;
+            }
             lost_writes.ids.insert(id, ());
             if saved_at != REVOCATION_TIME {
                 lost_writes.save_times.insert(id, saved_at);

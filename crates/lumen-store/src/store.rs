@@ -89,13 +89,13 @@ pub struct StoreStatistics {
 }
 
 /// The records, the outbox and the write receipts of one peer.
-// Lock order: `maintenance`, `pending_ids`, `id_locks`, `writer`, `catalog`, `index`. The last two
+// Lock order: `maintenance`, `id_locks`, `writer`, `pending_ids`, `catalog`, `index`. The last two
 // are never held during I/O.
 pub struct Store {
     pub(crate) options: StoreOptions,
     pub(crate) log_files: LogFiles,
     pub(crate) maintenance: Mutex<MaintenanceState>,
-    pub(crate) pending_ids: Mutex<PendingIds>,
+    pub(crate) pending_ids: Arc<Mutex<PendingIds>>,
     pub(crate) writer: Mutex<LogWriter>,
     /// Held while a snapshot retains the old version of each updated leaf. Bulk appends wait for it.
     pub(crate) snapshot_serialization: Mutex<()>,
@@ -148,6 +148,8 @@ impl Store {
         let _ = reallocate_reserve(&*file_system);
         let mut recovery = recover_store(&log_files, is_from_earlier_release)?;
         let pending_ids = PendingIds::recover_writes(&*file_system, &mut recovery.catalog);
+        let pending_ids = Arc::new(Mutex::new(pending_ids));
+        recovery.catalog.last_write_position = recovery.catalog.files.get_end_position();
         let stored_end = recovery.stored_end;
         let has_revoked_receipts =
             (recovery.catalog).revoke_doubtful_receipts(stored_end.revocation_count);
@@ -163,10 +165,11 @@ impl Store {
                 options.log_file_bytes,
                 recovery.active_file,
                 recovery.log_end,
+                pending_ids.clone(),
             )?
             .into(),
             snapshot_serialization: Mutex::default(),
-            pending_ids: pending_ids.into(),
+            pending_ids,
             id_locks: IdLocks::default(),
             index: recovery.catalog.index.clone(),
             backlog: IndexingBacklog::default(),

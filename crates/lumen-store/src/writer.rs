@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use lumen_sync::IndexEntry;
-use parking_lot::{RwLock, RwLockWriteGuard};
+use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 
 use crate::catalog::{Catalog, create_index_entry};
 use crate::error::is_space_error;
@@ -12,6 +12,7 @@ use crate::frame::{ControlEntry, Frame, LOG_VERSION, LogEntry, encode_frame};
 use crate::location::MAX_FILE_NUMBER;
 use crate::log_end::{LogEnd, LogEndWriter};
 use crate::log_files::format_log_name;
+use crate::pending_ids::PendingIds;
 use crate::{File, FileSystem, Origin, StoreError};
 
 /// A batch is written in parts of about this size.
@@ -125,6 +126,7 @@ pub(crate) struct LogWriter {
     /// The tombstones of one failed deletion, whose records have already left the index.
     deferred_tombstones: Vec<LogEntry>,
     log_end: LogEndWriter,
+    pending_ids: Arc<Mutex<PendingIds>>,
     /// The file that may take tombstones, because this process has synced a `log.end` that names it.
     tombstone_file_number: Option<u32>,
 }
@@ -135,9 +137,11 @@ impl LogWriter {
         log_file_bytes: u64,
         active_file: Option<ActiveFile>,
         log_end: LogEndWriter,
+        pending_ids: Arc<Mutex<PendingIds>>,
     ) -> io::Result<Self> {
         let mut writer = Self {
             log_end,
+            pending_ids,
             tombstone_file_number: None,
             file_system,
             log_file_bytes,
@@ -319,22 +323,35 @@ impl LogWriter {
         let is_record = |frame: &Frame| matches!(frame.entry, LogEntry::Record { .. });
         let has_new_records =
             unindexed.is_some() && (!replicas.is_empty() || frames.iter().any(is_record));
-        let log_end = {
+        let (mut log_end, new_write_ids) = {
             let catalog = catalog.read();
-            let is_new_write = |frame: &&Frame| {
-                matches!(&frame.entry, LogEntry::Record { id, origin: Origin::Own, .. }
-                    if !catalog.is_known_write(id))
+            let get_new_write_id = |frame: &Frame| match frame.entry {
+                LogEntry::Record { id, origin, .. } => {
+                    (origin == Origin::Own && !catalog.is_known_write(&id)).then_some(id)
+                }
+                LogEntry::Control(_) => None,
             };
-            let mut value = LogEnd::from_catalog(&catalog).extend_file(file_number, length);
-            value.write_count += frames.iter().filter(is_new_write).count() as u64;
-            value
+            (
+                LogEnd::from_catalog(&catalog).extend_file(file_number, length),
+                Vec::from_iter(frames.iter().filter_map(get_new_write_id)),
+            )
         };
+        log_end.write_count += new_write_ids.len() as u64;
         let requires_sync = has_new_records || file_number != self.log_end.synced_value.file_number;
         // Without the fsync, a log that loses this commit would look like one that never had it.
         // After a failure the commit is still applied, because `log_end` may be durable.
         let log_end_result = match requires_sync {
             true => self.log_end.sync_value(log_end),
             false => Ok(()),
+        };
+        // A write is visible once it is in the catalog, so its ID needs the second copy first.
+        let ids_result = match new_write_ids.is_empty() {
+            true => Ok(()),
+            false => (self.pending_ids.lock()).persist_new_writes(
+                &*self.file_system,
+                new_write_ids,
+                (file_number, length),
+            ),
         };
         let mut catalog = catalog.write();
         catalog.write_error = None;
@@ -361,7 +378,7 @@ impl LogWriter {
         if !requires_sync {
             let _ = self.log_end.write_value(log_end);
         }
-        log_end_result.map_err(io::Error::other)
+        log_end_result.map_err(io::Error::other).and(ids_result)
     }
 
     fn create_file(&self, file_number: u32) -> io::Result<ActiveFile> {

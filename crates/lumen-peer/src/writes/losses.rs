@@ -28,29 +28,39 @@ struct WriteCounts {
     write_count: u64,
     /// Those of them without a receipt.
     unsaved_count: u64,
+    /// The counts include every own record up to this position. The file has it after the [`LossState`].
+    #[serde(skip)]
+    log_position: (u32, u64),
 }
 
 impl WriteCounts {
-    fn from_statistics(store: &StoreStatistics) -> Self {
+    fn from_store(store: &Store) -> Self {
+        let (log_position, store) = (store.get_last_write_position(), store.get_statistics());
         let missing_count = store.missing_saved_record_count + store.missing_pending_record_count;
         Self {
             write_count: store.own_record_count + missing_count,
             unsaved_count: store.pending_write_count + store.missing_pending_record_count,
+            log_position,
         }
     }
 
-    /// How many of the unsaved writes may have vanished from a `store` that has just been opened.
-    /// `committed_count` is its [`Store::get_committed_write_count`].
-    fn count_vanished_writes(self, store: &StoreStatistics, committed_count: Option<u64>) -> u64 {
-        let current = Self::from_statistics(store);
+    /// Blocks. How many of the unsaved writes may have vanished from a `store` that has just been opened.
+    fn count_vanished_writes(self, store: &Store) -> u64 {
+        let (current, statistics) = (Self::from_store(store), store.get_statistics());
         // `write_count` also falls if a saved record vanishes with its receipt.
         let deficit = self.unsaved_count.saturating_sub(current.unsaved_count);
-        if committed_count.is_none() && store.damaged_record_count > 0 {
-            // Later writes can hide the decrease of `write_count`.
-            return deficit;
-        }
+        let write_count = match store.get_committed_write_count() {
+            Some(committed_count) => self.write_count.max(committed_count),
+            // Later writes can hide the decrease of `write_count`. Any missing record may be one.
+            None if statistics.damaged_record_count > 0 => {
+                let missing_count = current
+                    .write_count
+                    .saturating_sub(statistics.own_record_count);
+                self.write_count + store.count_writes_after(self.log_position) + missing_count
+            }
+            None => self.write_count,
+        };
         // `deficit` includes the writes that were saved after these counts were stored.
-        let write_count = self.write_count.max(committed_count.unwrap_or(0));
         deficit.min(write_count.saturating_sub(current.write_count))
     }
 }
@@ -69,6 +79,17 @@ struct LossState {
 }
 
 impl LossState {
+    fn read_file(files: StateFiles) -> Result<Option<Self>, StoreError> {
+        match files.read_value::<(Self, _)>(STATE_FILE, FORMAT_VERSION) {
+            // The log position is optional.
+            Err(_) => files.read_value(STATE_FILE, FORMAT_VERSION),
+            result => Ok(result?.map(|(mut state, log_position)| {
+                state.counts.log_position = log_position;
+                state
+            })),
+        }
+    }
+
     /// Dismisses the unidentified writes that have become readable. A returned record may be any of
     /// the vanished ones, so the unreported ones count first. Returns whether any has returned.
     fn apply_returns(&mut self, return_count: u64) -> bool {
@@ -97,8 +118,11 @@ deref_to_services!(WriteLosses);
 impl WriteLosses {
     /// Call it before the peer accepts a write.
     pub async fn start(services: Arc<Services>) -> Result<Arc<Self>, StoreError> {
-        let read_file = |files: StateFiles| files.read_value(STATE_FILE, FORMAT_VERSION);
-        let stored_state = match services.environment.run_state_file_job(read_file).await {
+        let stored_state = match services
+            .environment
+            .run_state_file_job(LossState::read_file)
+            .await
+        {
             Err(error @ StoreError::DamagedStateFile { .. }) => {
                 tracing::warn!(%error, "the number of earlier writes is unknown");
                 None
@@ -109,10 +133,13 @@ impl WriteLosses {
         let stored_state: LossState = stored_state.unwrap_or_default();
         let (mut state, statistics) = (stored_state, services.store.get_statistics());
         state.apply_returns(services.store.get_unidentified_return_count());
-        let counts = WriteCounts::from_statistics(&statistics);
-        let lost_count = state
-            .counts
-            .count_vanished_writes(&statistics, services.store.get_committed_write_count());
+        let counts = WriteCounts::from_store(&services.store);
+        let count_vanished_writes =
+            move |store: &Store| stored_state.counts.count_vanished_writes(store);
+        let lost_count = match stored_state.counts.unsaved_count {
+            0 => 0,
+            _ => services.run_store_job(count_vanished_writes).await,
+        };
         state.unidentified_count += lost_count;
         state.unreported_count +=
             (state.counts.write_count).saturating_sub(counts.write_count + lost_count);
@@ -218,7 +245,7 @@ impl WriteLosses {
 
     fn update_counts(&self) {
         let mut state = self.state.lock();
-        state.counts = WriteCounts::from_statistics(&self.store.get_statistics());
+        state.counts = WriteCounts::from_store(&self.store);
     }
 
     async fn persist_state(&self) -> Result<(), StoreError> {
@@ -229,7 +256,11 @@ impl WriteLosses {
         }
         // The job owns the lock, because it outlives a canceled request.
         let write_file = move |files: StateFiles| {
-            files.write_value(STATE_FILE, FORMAT_VERSION, &state)?;
+            files.write_value(
+                STATE_FILE,
+                FORMAT_VERSION,
+                &(state, state.counts.log_position),
+            )?;
             *stored_state = state;
             Ok(())
         };

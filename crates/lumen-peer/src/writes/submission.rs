@@ -124,8 +124,8 @@ async fn save_records(
 /// A resubmitted record is sent like a new one, because its holders may have lost it. If it is to be
 /// reported as pending, it returns to the outbox, and its old receipt confirms nothing.
 async fn persist_pending_writes(writes: &Writes, ids: Vec<IdPrefix>) -> Result<(), StoreError> {
-    let (outbox_ids, ids): (Vec<_>, Vec<_>) =
-        (ids.into_iter()).partition(|id| writes.store.is_write_pending(id));
+    let (outbox_ids, ids): (Vec<_>, Vec<_>) = (ids.into_iter())
+        .partition(|id| writes.store.is_write_pending(id) && !writes.store.has_damaged_receipt(id));
     if ids.iter().any(|id| !writes.store.contains_record(id)) {
         let message = "a record was damaged on disk before it was saved; submit it again";
         return Err(std::io::Error::other(message).into());

@@ -62,6 +62,12 @@ impl Catalog {
         {
             self.lost_writes.save_times.insert(id, saved_at);
         }
+        if let Some(saved_at) = saved_at
+            && self.outbox.get(&id).is_some()
+            && self.revocations.ids.get(&id).is_none()
+        {
+            self.former_save_times.insert(id, saved_at);
+        }
     }
 
     /// Calls [`Self::add_missing_write`] for each own record of `other`.
@@ -72,7 +78,8 @@ impl Catalog {
         for (id, ()) in
             (other.outbox.iter_after(None)).chain(other.lost_writes.ids.iter_after(None))
         {
-            self.add_missing_write(id, other.lost_writes.save_times.get(&id));
+            let saved_at = other.lost_writes.save_times.get(&id);
+            self.add_missing_write(id, saved_at.or(other.former_save_times.get(&id)));
         }
     }
 
@@ -86,7 +93,11 @@ impl Catalog {
                 self.damage.add_record(AddressRange::new(id.address(), 1));
                 if self.outbox.get(&id).is_some() {
                     self.lost_writes.ids.insert(id, ());
-                    self.lost_writes.total_count += 1;
+                    if let Some(saved_at) = self.former_save_times.remove(&id) {
+                        self.lost_writes.save_times.insert(id, saved_at);
+                    } else {
+                        self.lost_writes.total_count += 1;
+                    }
                 }
                 ids.push(id);
             }
@@ -98,8 +109,8 @@ impl Catalog {
         ids.len()
     }
 
-    /// Removes the receipts that overlap the ascending, damaged `ranges` of a file. Their records
-    /// return to the outbox, so discard the records in `ranges` first, or they count as lost writes.
+    /// Removes the receipts that overlap the ascending, damaged `ranges` of a file. Their indexed
+    /// records return to the outbox.
     pub fn discard_receipts(&mut self, file_number: u32, ranges: &[Range<u64>]) {
         self.files.mark_stale(file_number);
         self.damage.event_count += 1;
@@ -117,6 +128,7 @@ impl Catalog {
             self.files.release_reference(file_number, 0);
             if self.is_own_record(&id) {
                 self.outbox.insert(id, ());
+                self.former_save_times.insert(id, receipt.saved_at);
             } else {
                 self.lost_writes.ids.insert(id, ());
                 self.lost_writes.save_times.insert(id, receipt.saved_at);

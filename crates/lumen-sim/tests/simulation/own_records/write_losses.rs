@@ -5,10 +5,10 @@ use std::time::Duration;
 use lumen_core::{RecordId, VerifiedRecord};
 use lumen_peer::repair::LeaveProgress;
 use lumen_peer::writes::{WriteError, WriteStatus};
-use lumen_sim::{SimulatedPeer, Simulation, run_simulation};
+use lumen_sim::{SimulatedPeer, Simulation, WRITE_TIMEOUT, run_simulation};
 use tokio::time::sleep;
 
-use crate::own_records::{damage_record, get_write_status, write_pending_records};
+use crate::own_records::{add_saves, damage_record, get_write_status, write_pending_records};
 
 const LOG_NAME: &str = "records-0000000.log";
 
@@ -333,8 +333,146 @@ fn loss_of_a_write_whose_request_was_canceled_is_reported() {
 }
 
 #[test]
-#[should_panic(expected = "saved writes count as lost, and is_receipt_damaged is true")]
-fn known_issue_saves_are_lost_if_a_lookup_finds_their_receipt_damaged_first() {
+fn loss_of_a_write_is_reported_as_soon_as_the_status_counts_it() {
+    run_simulation(1, async |simulation| {
+        let author = &simulation.add_peers(5).await[4];
+        let record = simulation.create_records(1, 100).remove(0);
+        author.configure(|config| config.is_paused = true);
+        author.peer().set_paused(true);
+        let polling = async {
+            while author.peer().get_status().pending_write_count == 0 {
+                sleep(Duration::from_millis(1)).await;
+            }
+        };
+        let peer = author.peer();
+        tokio::select! {
+            result = peer.write_records(vec![record.bytes().clone()], WRITE_TIMEOUT) => {
+                panic!("the request ended with {result:?}")
+            }
+            () = polling => author.kill(),
+        }
+        drop(peer);
+        damage_record(author, &record);
+        author.start().await;
+        let status = get_write_status(author, record.id()).await;
+        assert_eq!(
+            (status, get_lost_count(author)),
+            (Some(WriteStatus::Lost), 1)
+        );
+    });
+}
+
+#[test]
+fn save_with_a_damaged_receipt_is_lost_to_later_damage_only_if_it_was_resubmitted() {
+    for (is_killed, is_resubmitted) in [(false, false), (true, false), (false, true), (true, true)]
+    {
+        run_simulation(1, async |simulation| {
+            let author = &simulation.add_peers(5).await[4];
+            let records = simulation.create_records(1, 100);
+            let restart_author = async || {
+                if !is_killed {
+                    author.shut_down().await;
+                }
+                author.start().await;
+            };
+            write_pending_records(author, &records).await;
+            let start_offset = author.peer().store().get_log_bytes();
+            author.peer().set_paused(false);
+            author.save_records(&records).await;
+            author.peer().set_paused(true);
+            for offset in start_offset..author.peer().store().get_log_bytes() {
+                author.disk().flip_bits(LOG_NAME, offset, 1);
+            }
+            restart_author().await;
+            let status = get_write_status(author, records[0].id()).await;
+            assert_eq!(status, Some(WriteStatus::Pending));
+            if is_resubmitted {
+                write_pending_records(author, &records).await;
+            }
+            restart_author().await;
+            // Compaction has moved the record out of the damaged file.
+            let suffix = records[0].bytes().last_chunk::<12>().unwrap();
+            for (name, content) in author.disk().read_files() {
+                if let Some(offset) = content.windows(12).position(|window| window == suffix) {
+                    author.disk().flip_bits(&name, offset as u64, 1);
+                }
+            }
+            let expected = match is_resubmitted {
+                true => (Some(WriteStatus::Lost), 1),
+                false => (Some(WriteStatus::Saved), 0),
+            };
+            for _ in 0..2 {
+                let status = get_write_status(author, records[0].id()).await;
+                assert_eq!(
+                    (status, get_lost_count(author)),
+                    expected,
+                    "is_killed is {is_killed}"
+                );
+                restart_author().await;
+            }
+        });
+    }
+}
+
+#[test]
+fn save_just_before_a_kill_is_not_lost_to_damage_that_includes_the_log_end() {
+    run_simulation(1, async |simulation| {
+        let peers = simulation.add_peers(4).await;
+        let (author, records) = (&peers[3], simulation.create_records(4, 100));
+        peers[0].save_records(&records[..1]).await;
+        write_pending_records(author, &records[1..]).await;
+        author.peer().set_paused(false);
+        author.save_records(&records[1..]).await;
+        author.kill();
+        damage_record(author, &records[0]);
+        author.disk().mount().remove_file("log.end").unwrap();
+        author.start().await;
+        assert_ne!(author.peer().get_status().store.damaged_record_count, 0);
+        assert_eq!(get_lost_count(author), 0);
+    });
+}
+
+#[test]
+fn later_write_hides_no_loss_if_the_log_end_and_the_ids_are_destroyed() {
+    run_simulation(1, async |simulation| {
+        let author = &simulation.add_peers(5).await[4];
+        let records = simulation.create_records(2, 100);
+        write_pending_records(author, &records[..1]).await;
+        add_saves(&simulation, author, &records[1..], Duration::ZERO);
+        author.kill();
+        damage_record(author, &records[0]);
+        for name in ["log.end", "pending.ids"] {
+            author.disk().mount().remove_file(name).unwrap();
+        }
+        author.start().await;
+        assert_eq!(get_lost_count(author), 1);
+    });
+}
+
+#[test]
+#[should_panic(expected = "the author has forgotten its save")]
+fn known_issue_save_is_unknown_if_its_record_receipt_and_snapshot_are_destroyed() {
+    run_simulation(1, async |simulation| {
+        let author = &simulation.add_peers(5).await[4];
+        let records = simulation.create_records(1, 100);
+        let start_offset = author.peer().store().get_log_bytes();
+        author.save_records(&records).await;
+        let offsets = start_offset..author.peer().store().get_log_bytes();
+        author.shut_down().await;
+        offsets.for_each(|offset| author.disk().flip_bits(LOG_NAME, offset, 1));
+        author.disk().mount().remove_file("index.snapshot").unwrap();
+        author.start().await;
+        let status = get_write_status(author, records[0].id()).await;
+        assert_eq!(
+            status,
+            Some(WriteStatus::Saved),
+            "the author has forgotten its save"
+        );
+    });
+}
+
+#[test]
+fn saves_are_not_lost_if_a_lookup_finds_their_receipt_damaged_first() {
     for is_receipt_damaged in [false, true] {
         run_simulation(1, async |simulation| {
             let author = &simulation.add_peers(5).await[4];
