@@ -81,7 +81,7 @@ impl Attempt {
             let sending = if sender.batch.is_short() && attempt_count <= MAX_DIRECT_ATTEMPT_COUNT {
                 sender.send_directly().boxed()
             } else if is_sequential {
-                sender.send_sequentially().boxed()
+                sender.send_sequentially(follows_timeout).boxed()
             } else {
                 sender.rank_coordinators();
                 sender.send_through_coordinators().boxed()

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use rand::seq::SliceRandom;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::QUORUM_MACHINE_COUNT;
 use super::attempt::BatchSender;
@@ -30,8 +30,9 @@ impl BatchSender {
     }
 
     /// Ends once every record has its quorum, or every holder was asked twice. The recheck and
-    /// gossip deliver the other copies.
-    pub(super) async fn send_sequentially(&self) {
+    /// gossip deliver the other copies. With `follows_timeout`, the own uplink may delay a ping, so
+    /// a silent holder is not skipped.
+    pub(super) async fn send_sequentially(&self, follows_timeout: bool) {
         let mut holders = self.ranked_holders.clone();
         // The first ones were the coordinators.
         (self.writes.environment).with_rng(|rng| holders.shuffle(rng));
@@ -42,22 +43,42 @@ impl BatchSender {
             if indices.is_empty() {
                 continue;
             }
-            let backoffs = self.writes.network.write_backoffs();
-            let permit = backoffs.acquire_permit(&holder.peer_id()).await;
-            // A holder that was abandoned early may be needed after all. Avoided holders come last.
-            if request_index >= holders.len() || permit.is_some() {
-                request_timeout = ATTEMPT_TIMEOUT;
+            let is_repeated = request_index >= holders.len();
+            let request = async {
+                let backoffs = self.writes.network.write_backoffs();
+                let permit = backoffs.acquire_permit(&holder.peer_id()).await;
+                // A holder that was abandoned early may be needed after all. Avoided holders come last.
+                if is_repeated || permit.is_some() {
+                    request_timeout = ATTEMPT_TIMEOUT;
+                }
+                // A hedge would share the uplink. Only another holder's latency shows that one is slow.
+                let started_at = Instant::now();
+                let result = timeout(request_timeout, self.send_to_holder(holder, &indices)).await;
+                let latency = started_at.elapsed();
+                if result.is_err() || latency > SLOW_SAVE_LATENCY {
+                    self.writes.slow_receivers.lock().add_peer(holder.peer_id());
+                }
+                if result == Ok(true) {
+                    request_timeout = ATTEMPT_TIMEOUT.min(TARGET_SAVE_LATENCY + 2 * latency);
+                }
+            };
+            tokio::select! {
+                biased;
+                () = request => {}
+                () = self.wait_for_silence(holder), if !is_repeated && !follows_timeout => {}
             }
-            // A hedge would share the uplink. Only another holder's latency shows that one is slow.
-            let started_at = Instant::now();
-            let result = timeout(request_timeout, self.send_to_holder(holder, &indices)).await;
-            let latency = started_at.elapsed();
-            if result.is_err() || latency > SLOW_SAVE_LATENCY {
-                self.writes.slow_receivers.lock().add_peer(holder.peer_id());
-            }
-            if result == Ok(true) {
-                request_timeout = ATTEMPT_TIMEOUT.min(TARGET_SAVE_LATENCY + 2 * latency);
-            }
+        }
+    }
+
+    /// Returns if `holder` is late and then answers no ping, which a download limit does not prevent.
+    async fn wait_for_silence(&self, holder: &PeerRecord) {
+        sleep(TARGET_SAVE_LATENCY).await;
+        let network = &self.writes.network;
+        if network.is_saturated()
+            || self.writes.membership.ping_peer(holder).await
+            || network.is_saturated()
+        {
+            std::future::pending().await
         }
     }
 

@@ -167,6 +167,32 @@ fn known_issue_first_large_write_misses_its_timeout_if_half_of_the_holders_are_s
     }
 }
 
+#[test]
+fn suspended_holder_is_skipped_if_the_quorum_needs_a_limited_holder() {
+    for seed in 0..6 {
+        run_simulation(seed, async |simulation| {
+            let author = simulation.add_peers(2).await.remove(0);
+            let holders = simulation
+                .add_configured_peers(3, |config| {
+                    config.limits.download_bytes_per_second = Some(200_000)
+                })
+                .await;
+            author
+                .save_records(&simulation.create_records(30, 30_000))
+                .await;
+            holders[0].suspend();
+            for _ in 0..20 {
+                let started_at = Instant::now();
+                author
+                    .save_records(&simulation.create_records(1, 30_000))
+                    .await;
+                let latency = started_at.elapsed();
+                assert!(latency < Duration::from_secs(8), "latency is {latency:?}");
+            }
+        });
+    }
+}
+
 /// Each of the `client_count` concurrent writes takes 0.2 s of the holder's limit.
 fn check_writes_at_a_limited_holder(client_count: usize) {
     run_simulation(4, async |simulation| {
