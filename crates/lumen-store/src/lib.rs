@@ -10,6 +10,7 @@
 mod author_tag;
 mod catalog;
 mod compaction;
+mod damaged_writes;
 mod error;
 mod file_system;
 mod frame;

@@ -11,6 +11,7 @@ use parking_lot::RwLock;
 
 use crate::author_tag::add_author_tags;
 use crate::catalog::Catalog;
+use crate::damaged_writes::identify_damaged_writes;
 use crate::frame::{ControlEntry, LOG_VERSION, LogEntry, RECORD_OVERHEAD_BYTES};
 use crate::log_end::{LogEnd, LogEndWriter};
 use crate::log_files::{CacheMode, LogFiles, format_log_name, read_existing_bytes};
@@ -37,8 +38,8 @@ pub(crate) struct Recovery {
     pub snapshot_bytes: u64,
     /// Whether the snapshot has an earlier version, so that its migration is repeated until it is replaced.
     pub is_migrated: bool,
-    /// Whether replay kept records despite their tombstones, or writes of a removed snapshot. Only a
-    /// snapshot makes that durable.
+    /// Whether replay kept records despite their tombstones, or writes of a removed snapshot or of damaged
+    /// frames. Only a snapshot makes that durable.
     pub is_restored: bool,
 }
 
@@ -55,6 +56,9 @@ struct Tail {
     first_gap_offset: Option<u64>,
     /// The gaps of the whole file in which a read failed. They are neither torn writes nor damage.
     unreadable_gaps: Vec<Range<u64>>,
+    /// The other gaps of the whole file that precede a `Commit`, and the number of findings for them.
+    committed_gaps: Vec<Range<u64>>,
+    gap_finding_count: u64,
     has_ignored_tombstones: bool,
 }
 
@@ -155,7 +159,9 @@ fn recover_log(
 
     let mut truncated_files = Vec::new();
     let mut active_file = None;
+    let mut has_torn_tail = false;
     let mut has_ignored_tombstones = false;
+    let (mut committed_gaps, mut gap_finding_count) = (Vec::new(), 0);
     // What remains of the bytes that `stored_end.total_length` counts.
     let mut remaining_length = 0;
     for &file_number in &file_numbers {
@@ -179,6 +185,13 @@ fn recover_log(
                 ignores_tombstones,
             )?;
             has_ignored_tombstones |= tail.has_ignored_tombstones;
+            committed_gaps.extend(
+                tail.committed_gaps
+                    .iter()
+                    .map(|gap| (file_number, gap.clone())),
+            );
+            gap_finding_count += tail.gap_finding_count;
+            has_torn_tail |= tail.gap_bytes > MAX_TRAILER_BYTES;
             valid_length = (tail.first_gap_offset)
                 .unwrap_or(u64::MAX)
                 .min(catalog.files.get_length(file_number));
@@ -215,6 +228,15 @@ fn recover_log(
             // Without a `log.end` of the backup, a truncation looks the same.
             catalog.damage.add_range(AddressRange::FULL);
         }
+    }
+    // Any other damage may have destroyed the receipts.
+    let has_all_receipts = !has_torn_tail && catalog.damage.finding_count == gap_finding_count;
+    let lost_ids = (is_from_earlier_release && has_all_receipts)
+        .then(|| identify_damaged_writes(log_files, &catalog, committed_gaps))
+        .flatten()
+        .unwrap_or_default();
+    for &id in &lost_ids {
+        catalog.add_missing_write(id, None);
     }
     if lacks_author_tags {
         add_author_tags(log_files, &mut catalog);
@@ -266,7 +288,7 @@ fn recover_log(
         replay_start,
         snapshot_bytes,
         is_migrated: lacks_author_tags,
-        is_restored: has_ignored_tombstones || newer_catalog.is_some(),
+        is_restored: has_ignored_tombstones || newer_catalog.is_some() || !lost_ids.is_empty(),
     })
 }
 
@@ -286,8 +308,11 @@ fn replay_file(
         gap_bytes: 0,
         first_gap_offset: None,
         unreadable_gaps: Vec::new(),
+        committed_gaps: Vec::new(),
+        gap_finding_count: 0,
         has_ignored_tombstones: false,
     };
+    let mut gaps = Vec::new();
     let reader = LogReader::open(log_files, file_number, CacheMode::Cached);
     for item in reader.scan_range(start_offset..file_length) {
         let frame = match item {
@@ -300,6 +325,7 @@ fn replay_file(
             LogItem::Gap(range) => {
                 tail.first_gap_offset.get_or_insert(range.start);
                 tail.gap_bytes += range.end - range.start;
+                gaps.push(range);
                 continue;
             }
         };
@@ -341,7 +367,12 @@ fn replay_file(
             ) => {
                 if commit == ControlEntry::Commit && tail.gap_bytes >= MIN_RECORD_FRAME_BYTES {
                     report_gap(catalog, file_number);
+                    tail.gap_finding_count += 1;
                 }
+                if commit == ControlEntry::Commit {
+                    tail.committed_gaps.append(&mut gaps);
+                }
+                gaps.clear();
                 tail = Tail {
                     uncommitted_range: frame.offset..frame.offset,
                     commit,

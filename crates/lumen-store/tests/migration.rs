@@ -3,8 +3,8 @@
 use std::fs;
 use std::path::Path;
 
-use lumen_core::{AddressRange, IdPrefix, PublicKey};
-use lumen_store::{OsFileSystem, Store, StoreOptions, compute_author_tag};
+use lumen_core::{AddressRange, IdPrefix, PublicKey, SecretKey, Timestamp, VerifiedRecord};
+use lumen_store::{Origin, OsFileSystem, Store, StoreOptions, compute_author_tag};
 use tempfile::TempDir;
 
 const LOG_NAME: &str = "records-0000000.log";
@@ -68,4 +68,44 @@ fn migration_reports_a_damaged_record_and_a_missing_log_file() {
 fn author_tag_of_snapshot_version_2_is_stable() {
     let author = PublicKey(std::array::from_fn(|index| 1 + index as u8));
     assert_eq!(compute_author_tag(&author, &IdPrefix([0x42; 16])), 0x5210);
+}
+
+/// Rewrites a snapshot of one block without own records as 0.2.0 would have written it.
+fn convert_snapshot_to_version_2(path: &Path) {
+    let mut content = fs::read(path).unwrap();
+    content.truncate(content.len() - 4);
+    content[0] = 2;
+    let metadata_end = 10 + u64::from_le_bytes(content[2..10].try_into().unwrap()) as usize;
+    content.drain(metadata_end..metadata_end + 40);
+    content.extend(crc32fast::hash(&content).to_le_bytes());
+    fs::write(path, content).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the backup's replica stays deleted")]
+fn known_issue_backup_of_a_full_first_file_of_release_0_2_0_restores_no_replica() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_store = || {
+        let options = StoreOptions {
+            log_file_bytes: 10_000,
+            ..StoreOptions::default()
+        };
+        Store::open_from_earlier_release(OsFileSystem::open(directory.path()).unwrap(), options)
+            .unwrap()
+    };
+    let key = SecretKey::from_bytes([1; 32]);
+    let record = VerifiedRecord::sign(&key, Timestamp(0), &[0; 10_000]).unwrap();
+    let (store, id) = (open_store(), record.id().prefix());
+    store.append_records(&[record], Origin::Replica).unwrap();
+    let backup = fs::read(directory.path().join(LOG_NAME)).unwrap();
+    store.delete_records(&[id]).unwrap();
+    store.write_snapshot().unwrap();
+    drop(store);
+    convert_snapshot_to_version_2(&directory.path().join(SNAPSHOT_NAME));
+    // Copying the backup would change no byte of the store.
+    assert_eq!(fs::read(directory.path().join(LOG_NAME)).unwrap(), backup);
+    assert!(
+        open_store().contains_record(&id),
+        "the backup's replica stays deleted"
+    );
 }
