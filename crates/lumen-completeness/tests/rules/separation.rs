@@ -4,11 +4,16 @@ use super::*;
 
 const ALL: [u8; 6] = [1, 2, 3, 4, 5, 6];
 
+fn reconcile_holder(peer: &mut Peer, number: u8) {
+    let claim = peer.get_remote_claim();
+    peer.finish_round(number, claim, Some(MergeLevel::Reconciled));
+}
+
 fn apply_view(peer: &mut Peer, view: View) {
     peer.send_event(Event::ViewChanged(view));
     for _ in 0..2 {
         peer.now += Duration::from_secs(15);
-        peer.finish_round(1, peer.get_remote_claim(), Some(MergeLevel::Reconciled));
+        reconcile_holder(peer, 1);
         peer.send_event(Event::Tick);
     }
 }
@@ -62,11 +67,7 @@ fn departure_after_rounds_that_intersect_every_quorum_is_churn() {
     for is_merge in [false, true] {
         let peer = lose_returned_holders(is_merge, |peer| {
             for number in 2..=4 {
-                peer.finish_round(
-                    number,
-                    peer.get_remote_claim(),
-                    Some(MergeLevel::Reconciled),
-                );
+                reconcile_holder(peer, number);
             }
         });
         assert!(is_confirming(&peer));
@@ -76,9 +77,7 @@ fn departure_after_rounds_that_intersect_every_quorum_is_churn() {
 /// Holder 2 may belong to a third group, which lacks the records that the holders 3 to 6 have saved.
 #[test]
 fn round_with_a_third_group_does_not_end_the_wait_for_the_writers() {
-    let peer = lose_returned_holders(false, |peer| {
-        peer.finish_round(2, peer.get_remote_claim(), Some(MergeLevel::Reconciled));
-    });
+    let peer = lose_returned_holders(false, |peer| reconcile_holder(peer, 2));
     assert!(!is_confirming(&peer));
 }
 
@@ -136,11 +135,7 @@ fn merge_that_membership_has_dropped_vetoes_until_its_rounds_finish() {
     }
     for number in [2, 3] {
         assert_eq!(peer.get_answer().verdict, Verdict::Vetoed(Veto::Merge));
-        peer.finish_round(
-            number,
-            peer.get_remote_claim(),
-            Some(MergeLevel::Reconciled),
-        );
+        reconcile_holder(&mut peer, number);
     }
     assert!(is_confirming(&peer));
 }
@@ -199,7 +194,7 @@ fn outage_awaits_the_separated_holders_unless_the_returned_one_has_had_a_round()
     for (has_round, expected) in [(false, ChunkState::Partial), (true, ChunkState::Complete)] {
         let (mut peer, _) = create_peer_with_returned_holder();
         if has_round {
-            peer.finish_round(2, peer.get_remote_claim(), Some(MergeLevel::Reconciled));
+            reconcile_holder(&mut peer, 2);
         }
         peer.now += Duration::from_secs(15);
         peer.send_event(Event::Tick);
