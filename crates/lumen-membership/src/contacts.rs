@@ -9,7 +9,7 @@ use lumen_net::{PeerAddress, Ticket};
 use serde::{Deserialize, Serialize};
 
 use crate::network_time::ClockErrors;
-use crate::partition::{Dismissals, MachinePositions, ReportedLoss, Suspicion};
+use crate::partition::{Dismissals, MachinePositions, ReportedLoss, ReturnCounts, Suspicion};
 use crate::public_contacts::{FIRST_PUBLIC_SEEDS, PublicContacts};
 use crate::record::truncate_address;
 use crate::routing::get_ring_distance;
@@ -58,9 +58,12 @@ pub(super) struct Contacts {
     /// Stored after `clock_errors`.
     #[serde(skip)]
     pub dismissed_machines: Dismissals,
-    /// Stored last, with their ages at `updated_at`.
+    /// Stored after `dismissed_machines`, with their ages at `updated_at`.
     #[serde(skip)]
     pub recent_losses: Vec<ReportedLoss>,
+    /// Stored last. A file can end before it.
+    #[serde(skip)]
+    pub return_counts: ReturnCounts,
     /// The latest public socket address of this peer.
     pub own_socket_address: Option<SocketAddr>,
     /// The time online minus the time offline at that address, at `updated_at`.

@@ -74,7 +74,8 @@ async fn fetch_loss_reports(membership: &Membership) {
                 if is_merged(peer) && !report.has_lasting_suspicion() {
                     state.partition.confirm_merge();
                 }
-                state.adopt_dismissals(report.dismissed_machines);
+                let dismissals = state.partition.extract_current_dismissals(report);
+                state.adopt_dismissals(dismissals);
             });
         }
     }

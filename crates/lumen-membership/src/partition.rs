@@ -77,12 +77,58 @@ pub(super) struct Dismissal {
 
 pub(super) type Dismissals = BTreeMap<MachineHash, Dismissal>;
 
+/// How often each machine has returned after a dismissal, with its position. The dismissal of a peer
+/// with a lower count predates a return, whatever the clocks show.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct ReturnCounts(BTreeMap<MachineHash, (u32, Address)>);
+
+impl ReturnCounts {
+    fn get_count(&self, machine: &MachineHash) -> u32 {
+        self.0.get(machine).map_or(0, |(count, _)| *count)
+    }
+
+    /// A lower `count` than the present one has no effect. At the size limit, it evicts another machine.
+    fn raise_count(&mut self, machine: MachineHash, count: u32, position: Address) {
+        if count > self.get_count(&machine) {
+            if self.0.len() >= MAX_DISMISSED_MACHINES && !self.0.contains_key(&machine) {
+                self.0.pop_first();
+            }
+            self.0.insert(machine, (count, position));
+        }
+    }
+
+    /// Removes the `dismissals` that satisfy `has_returned`, and counts those returns.
+    fn revoke_dismissals(
+        &mut self,
+        dismissals: &mut Dismissals,
+        has_returned: impl Fn(MachineHash, Address) -> bool,
+    ) {
+        for (machine, dismissal) in
+            dismissals.extract_if(.., |machine, it| has_returned(*machine, it.position))
+        {
+            let count = self.get_count(&machine).saturating_add(1);
+            self.raise_count(machine, count, dismissal.position);
+        }
+    }
+
+    /// Removes the outdated `dismissals` of a peer that has `counts`.
+    fn remove_outdated_dismissals(&self, dismissals: &mut Dismissals, counts: &Self) {
+        dismissals.retain(|machine, _| counts.get_count(machine) >= self.get_count(machine));
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct ReportedLoss {
-    machine: MachineHash,
-    position: Address,
+    pub machine: MachineHash,
+    pub position: Address,
     machine_count: u16,
     age_seconds: u16,
+}
+
+impl ReportedLoss {
+    fn get_age(&self) -> Duration {
+        Duration::from_secs(self.age_seconds.into())
+    }
 }
 
 /// What a peer knows about missing machines. A view carries it to a peer that has not seen them fail.
@@ -92,7 +138,10 @@ pub(super) struct LossReport {
     suspicion: Option<(Suspicion, Duration)>,
     /// They can be the first losses of a partition.
     recent_losses: Vec<ReportedLoss>,
-    pub dismissed_machines: Dismissals,
+    dismissed_machines: Dismissals,
+    /// `None` from a peer that counts no returns.
+    #[serde(default)]
+    return_counts: Option<ReturnCounts>,
 }
 
 impl LossReport {
@@ -106,6 +155,7 @@ impl LossReport {
 pub(super) struct PartitionDetector {
     /// The position of each departed machine, and when no restarting peer can still expect it.
     departures: BTreeMap<MachineHash, (Address, Instant)>,
+    /// Kept for [`MAX_COMPARABLE_FILE_AGE`], so that a restarting peer learns the times of those it missed.
     recent_losses: BTreeMap<MachineHash, Loss>,
     /// With its expiry time.
     suspicion: Option<(Suspicion, Instant)>,
@@ -114,12 +164,20 @@ pub(super) struct PartitionDetector {
     /// The machines that have left, or that an operator has declared gone, for as long as the view would
     /// show their return. An older dismissal could end the suspicion of a later partition.
     dismissed_machines: Dismissals,
+    pub return_counts: ReturnCounts,
     has_merge_since_loss: bool,
     /// From the peer whose view the running discovery has received.
     pub received_report: Option<LossReport>,
 }
 
 impl PartitionDetector {
+    pub fn new(return_counts: ReturnCounts) -> Self {
+        Self {
+            return_counts,
+            ..Self::default()
+        }
+    }
+
     /// Records that `machines` failed, out of `machine_count` neighbor machines. Returns whether
     /// they and the other recent losses indicate a partition.
     pub fn record_losses(
@@ -132,7 +190,7 @@ impl PartitionDetector {
             return false;
         }
         self.recent_losses
-            .retain(|_, loss| now - loss.lost_at <= EVENT_LIFETIME);
+            .retain(|_, loss| now - loss.lost_at <= MAX_COMPARABLE_FILE_AGE);
         for (machine, position) in machines {
             self.reachable_machines.remove(&machine);
             self.dismissed_machines.remove(&machine);
@@ -146,10 +204,52 @@ impl PartitionDetector {
                 },
             );
         }
+        self.detect_mass_loss(now, now)
+    }
+
+    /// Like [`Self::record_losses`], for the `machines` that failed during a `downtime`. The ages of
+    /// `stored_losses` are those at its start.
+    pub fn record_missed_losses(
+        &mut self,
+        machines: MachinePositions,
+        machine_count: usize,
+        mut stored_losses: Vec<ReportedLoss>,
+        downtime: Duration,
+        now: Instant,
+    ) -> bool {
+        stored_losses.retain(|it| !machines.contains_key(&it.machine));
+        let reported_losses = self.received_report.iter().flat_map(|it| &it.recent_losses);
+        let dated_losses = Vec::from_iter(machines.keys().filter_map(|machine| {
+            let reported = reported_losses.clone().find(|it| it.machine == *machine)?;
+            // An older loss is that of another ring, because this peer still listed the machine.
+            (reported.get_age() <= downtime).then_some(ReportedLoss {
+                machine_count: machine_count as u16,
+                ..*reported
+            })
+        }));
+        let mut is_mass_loss = false;
+        if dated_losses.len() < machines.len() {
+            // An undated loss may have been within `EVENT_LIFETIME` of any other.
+            self.set_losses(&stored_losses, Duration::ZERO, now);
+            is_mass_loss = self.record_losses(machines, machine_count, now);
+        }
+        self.set_losses(&stored_losses, downtime, now);
+        self.set_losses(&dated_losses, Duration::ZERO, now);
+        for loss in dated_losses {
+            is_mass_loss |= self.detect_mass_loss(self.recent_losses[&loss.machine].lost_at, now);
+        }
+        is_mass_loss
+    }
+
+    /// Suspects a partition if the losses in the [`EVENT_LIFETIME`] up to `end` indicate one, and
+    /// returns whether they do.
+    fn detect_mass_loss(&mut self, end: Instant, now: Instant) -> bool {
+        let losses = (self.recent_losses.iter())
+            .filter(|(_, loss)| loss.lost_at <= end && end - loss.lost_at <= EVENT_LIFETIME);
         // The known range grows after a loss, so later counts include the replacements.
-        let first_loss = self.recent_losses.values().min_by_key(|loss| loss.lost_at);
-        let original_machine_count = first_loss.map_or(machine_count, |loss| loss.machine_count);
-        if !is_mass_loss(self.recent_losses.len(), original_machine_count) {
+        let first_loss = losses.clone().min_by_key(|(_, loss)| loss.lost_at);
+        let original_machine_count = first_loss.map_or(0, |(_, loss)| loss.machine_count);
+        if !is_mass_loss(losses.clone().count(), original_machine_count) {
             return false;
         }
         let mut suspicion = self
@@ -158,10 +258,7 @@ impl PartitionDetector {
             .map(|(earlier, _)| earlier)
             .unwrap_or_default();
         let free_count = MAX_MEMBERS.saturating_sub(suspicion.missing_machines.len());
-        let lost = self
-            .recent_losses
-            .iter()
-            .map(|(machine, loss)| (*machine, loss.position));
+        let lost = losses.map(|(machine, loss)| (*machine, loss.position));
         suspicion.missing_machines.extend(lost.take(free_count));
         suspicion.original_machine_count = original_machine_count;
         (suspicion.has_merged, self.has_merge_since_loss) = (false, false);
@@ -198,9 +295,10 @@ impl PartitionDetector {
         (self.recent_losses)
             .retain(|lost, loss| *lost != machine && !has_returned(*lost, loss.position));
         self.departures.remove(&machine);
-        (self.dismissed_machines).retain(|dismissed, it| {
-            *dismissed != machine && !has_returned(*dismissed, it.position)
-        });
+        (self.return_counts)
+            .revoke_dismissals(&mut self.dismissed_machines, |dismissed, position| {
+                dismissed == machine || has_returned(dismissed, position)
+            });
         self.suspicion.take_if(|(suspicion, _)| {
             (suspicion.missing_machines).retain(|lost, position| !has_returned(*lost, *position));
             if suspicion.missing_machines.contains_key(&machine) {
@@ -215,6 +313,8 @@ impl PartitionDetector {
     pub fn restrict_range(&mut self, known_range: AddressRange) {
         (self.departures).retain(|_, (position, _)| known_range.contains(*position));
         (self.dismissed_machines).retain(|_, it| known_range.contains(it.position));
+        (self.return_counts.0)
+            .retain(|_, (_, position)| self.suspicion.is_some() || known_range.contains(*position));
         self.recent_losses
             .retain(|_, loss| known_range.contains(loss.position));
     }
@@ -312,16 +412,41 @@ impl PartitionDetector {
     }
 
     /// Adds `machines`, from before a short downtime, to `received_report`. One that the report has as
-    /// missing may have returned meanwhile, and is omitted.
+    /// missing may have returned meanwhile, and is omitted. Its loss is adopted, unless the return
+    /// counts show that the sender has only missed the dismissal.
     pub fn restore_dismissals(&mut self, mut machines: Dismissals) {
         let report = self.received_report.get_or_insert_default();
-        for loss in &report.recent_losses {
-            machines.remove(&loss.machine);
+        let has_counts = report.return_counts.is_some();
+        let counts = report.return_counts.get_or_insert_default();
+        counts.remove_outdated_dismissals(&mut machines, &self.return_counts);
+        let dismissed_machines = machines.clone();
+        let mut is_loss_adopted = |machine: &MachineHash| {
+            machines.remove(machine);
+            !has_counts || !dismissed_machines.contains_key(machine)
+        };
+        (report.recent_losses).retain(|loss| is_loss_adopted(&loss.machine));
+        if let Some((suspicion, _)) = &mut report.suspicion {
+            (suspicion.missing_machines).retain(|machine, _| is_loss_adopted(machine));
         }
-        if let Some((suspicion, _)) = &report.suspicion {
-            machines.retain(|machine, _| !suspicion.missing_machines.contains_key(machine));
+        for (machine, dismissal) in machines {
+            let count = self.return_counts.get_count(&machine);
+            counts.raise_count(machine, count, dismissal.position);
+            report.dismissed_machines.insert(machine, dismissal);
         }
-        report.dismissed_machines.extend(machines);
+    }
+
+    /// Merges the return counts of `report`, and returns its dismissals that predate no known return.
+    pub fn extract_current_dismissals(&mut self, mut report: LossReport) -> Dismissals {
+        let (own_counts, counts) = (
+            &mut self.return_counts,
+            report.return_counts.unwrap_or_default(),
+        );
+        own_counts.remove_outdated_dismissals(&mut report.dismissed_machines, &counts);
+        counts.remove_outdated_dismissals(&mut self.dismissed_machines, own_counts);
+        for (machine, (count, position)) in counts.0.into_iter().take(MAX_DISMISSED_MACHINES) {
+            own_counts.raise_count(machine, count, position);
+        }
+        report.dismissed_machines
     }
 
     /// Forgets what is valid only while the view is maintained.
@@ -332,7 +457,7 @@ impl PartitionDetector {
 
     pub fn export_losses(&self, now: Instant) -> Vec<ReportedLoss> {
         let recent_losses = (self.recent_losses.iter())
-            .filter(|(_, loss)| now - loss.lost_at <= EVENT_LIFETIME)
+            .filter(|(_, loss)| now - loss.lost_at <= MAX_COMPARABLE_FILE_AGE)
             .map(|(&machine, loss)| ReportedLoss {
                 machine,
                 position: loss.position,
@@ -342,15 +467,18 @@ impl PartitionDetector {
         recent_losses.collect()
     }
 
-    /// Lets `losses` count together with the next one.
-    pub fn add_losses(&mut self, losses: Vec<ReportedLoss>, now: Instant) {
-        for reported in losses.into_iter().take(MAX_MEMBERS) {
-            let age = Duration::from_secs(reported.age_seconds.into());
-            self.recent_losses.entry(reported.machine).or_insert(Loss {
-                lost_at: now.checked_sub(age).unwrap_or(now),
-                position: reported.position,
-                machine_count: reported.machine_count.into(),
-            });
+    /// Lets `losses` count together with the next one. Their ages are those of `elapsed` ago.
+    fn set_losses(&mut self, losses: &[ReportedLoss], elapsed: Duration, now: Instant) {
+        for reported in losses {
+            let age = reported.get_age() + elapsed;
+            self.recent_losses.insert(
+                reported.machine,
+                Loss {
+                    lost_at: now.checked_sub(age).unwrap_or(now),
+                    position: reported.position,
+                    machine_count: reported.machine_count.into(),
+                },
+            );
         }
     }
 
@@ -368,29 +496,26 @@ impl PartitionDetector {
             suspicion,
             recent_losses: self.export_losses(now),
             dismissed_machines: self.dismissed_machines.clone(),
+            return_counts: Some(self.return_counts.clone()),
         }
     }
 
     /// Applies `received_report`, apart from `online_machines`. A suspicion thus outlasts the peers that
-    /// saw the loss, and ends when theirs does. With `has_seen_losses`, only the dismissals apply.
-    pub fn adopt_report(
-        &mut self,
-        online_machines: &BTreeSet<MachineHash>,
-        has_seen_losses: bool,
-        now: Instant,
-    ) {
+    /// saw the loss, and ends when theirs does.
+    pub fn adopt_report(&mut self, online_machines: &BTreeSet<MachineHash>, now: Instant) {
         let mut report = self.received_report.take().unwrap_or_default();
         let is_offline = |machine: &MachineHash| !online_machines.contains(machine);
-        if !has_seen_losses {
-            report.recent_losses.retain(|it| is_offline(&it.machine));
-            self.add_losses(report.recent_losses, now);
-            if let Some((mut suspicion, lifetime)) = report.suspicion {
-                (suspicion.missing_machines).retain(|machine, _| is_offline(machine));
-                self.add_suspicion(suspicion, now + lifetime.min(ASSUMPTION_LIFETIME));
-            }
+        (report.recent_losses)
+            .retain(|it| is_offline(&it.machine) && !self.recent_losses.contains_key(&it.machine));
+        report.recent_losses.truncate(MAX_MEMBERS);
+        self.set_losses(&report.recent_losses, Duration::ZERO, now);
+        if let Some((mut suspicion, lifetime)) = report.suspicion.take() {
+            (suspicion.missing_machines).retain(|machine, _| is_offline(machine));
+            self.add_suspicion(suspicion, now + lifetime.min(ASSUMPTION_LIFETIME));
         }
-        (report.dismissed_machines).retain(|machine, _| is_offline(machine));
-        self.adopt_dismissals(report.dismissed_machines);
+        let mut dismissals = self.extract_current_dismissals(report);
+        (self.return_counts).revoke_dismissals(&mut dismissals, |machine, _| !is_offline(&machine));
+        self.adopt_dismissals(dismissals);
     }
 
     fn add_suspicion(&mut self, mut added: Suspicion, expires_at: Instant) {
@@ -400,10 +525,12 @@ impl PartitionDetector {
             _ if added.is_resolved() => {}
             None => self.suspicion = Some((added, expires_at)),
             Some((own, own_expires_at)) => {
+                // The union of two known ranges can exceed half of one, although both suspicions expire.
+                own.has_merged =
+                    added.has_merged && !own.may_be_smaller_side(&self.reachable_machines);
                 own.missing_machines.extend(added.missing_machines);
                 own.original_machine_count =
                     own.original_machine_count.min(added.original_machine_count);
-                own.has_merged &= added.has_merged;
                 *own_expires_at = expires_at.max(*own_expires_at);
             }
         }

@@ -72,6 +72,15 @@ impl From<ContactsV1> for Contacts {
     }
 }
 
+/// The last value of a file, or the default if the file ends before it.
+struct OptionalSuffix<T>(T);
+
+impl<'de, T: Deserialize<'de> + Default> Deserialize<'de> for OptionalSuffix<T> {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(Self(T::deserialize(deserializer).unwrap_or_default()))
+    }
+}
+
 pub(super) async fn read_contacts(environment: &Environment) -> Result<Contacts, StoreError> {
     let read = environment.run_state_file_job(move |files| {
         match files.read_value(CONTACTS_FILE, FORMAT_VERSION) {
@@ -83,7 +92,14 @@ pub(super) async fn read_contacts(environment: &Environment) -> Result<Contacts,
                 files.read_value(CONTACTS_FILE, 2)
             }
             result => Ok(result?.map(
-                |(contacts, clock_errors, dismissed_machines, recent_losses)| Contacts {
+                |(
+                    contacts,
+                    clock_errors,
+                    dismissed_machines,
+                    recent_losses,
+                    OptionalSuffix(return_counts),
+                )| Contacts {
+                    return_counts,
                     recent_losses,
                     dismissed_machines,
                     clock_errors,
@@ -123,6 +139,7 @@ pub async fn try_write_contacts(membership: &Membership) -> Result<(), StoreErro
                 &contacts.clock_errors,
                 &contacts.dismissed_machines,
                 &contacts.recent_losses,
+                &contacts.return_counts,
             ),
         )
     });

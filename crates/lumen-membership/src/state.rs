@@ -118,8 +118,8 @@ impl State {
                 (contacts.updated_at, contacts.clock_errors.clone()),
                 now,
             ),
+            partition: PartitionDetector::new(contacts.return_counts.clone()),
             contacts,
-            partition: PartitionDetector::default(),
             merge: MergeDetector::default(),
             probes: ProbeScheduler::default(),
             was_in_small_group: false,
@@ -263,11 +263,7 @@ impl State {
             .measure_downtime(self.contacts.updated_at, self.now);
         self.partition
             .restore_suspicion(self.contacts.suspicion.take(), downtime, self.now);
-        let recent_losses = std::mem::take(&mut self.contacts.recent_losses);
-        if downtime <= MAX_COMPARABLE_FILE_AGE {
-            // They do not age in the downtime, because the next loss may have been at its start.
-            self.partition.add_losses(recent_losses, self.now);
-        }
+        let mut stored_losses = std::mem::take(&mut self.contacts.recent_losses);
         let mut missing = std::mem::take(&mut self.contacts.expected_machines);
         missing.retain(|_, position| self.view.known_range().contains(*position));
         for departure in self.partition.iter_departures(self.now) {
@@ -276,25 +272,30 @@ impl State {
         let expected_count = missing.len();
         for member in self.view.iter_online() {
             (self.partition).record_return(member.machine, member.position, &self.contacts);
-            missing.retain(|_, position| {
-                *position != member.position || self.contacts.is_position_shared(*position)
-            });
+            let is_other_peer = |position: Address| {
+                position != member.position || self.contacts.is_position_shared(position)
+            };
+            missing.retain(|_, position| is_other_peer(*position));
+            stored_losses.retain(|it| it.machine != member.machine && is_other_peer(it.position));
         }
         for machine in self.list_machines(self.view.iter_online()).into_keys() {
             missing.remove(&machine);
         }
-        let is_mass_loss = downtime <= MAX_COMPARABLE_FILE_AGE
-            && self
-                .partition
-                .record_losses(missing, expected_count, self.now);
+        let is_short_downtime = downtime <= MAX_COMPARABLE_FILE_AGE;
+        let is_mass_loss = is_short_downtime
+            && (self.partition).record_missed_losses(
+                missing,
+                expected_count,
+                stored_losses,
+                downtime,
+                self.now,
+            );
         let online_machines = self.iter_online().map(|member| member.machine).collect();
-        // This peer has then counted the losses itself, and its operator may have dismissed them.
-        let has_seen_losses = downtime <= MAX_COMPARABLE_FILE_AGE;
         let dismissed_machines = std::mem::take(&mut self.contacts.dismissed_machines);
-        if has_seen_losses {
+        if is_short_downtime {
             self.partition.restore_dismissals(dismissed_machines);
         }
-        (self.partition).adopt_report(&online_machines, has_seen_losses, self.now);
+        (self.partition).adopt_report(&online_machines, self.now);
         let absent = self
             .contacts
             .neighbors
@@ -335,6 +336,7 @@ impl State {
         self.contacts.suspicion = self.partition.export_suspicion(self.now);
         self.contacts.dismissed_machines = self.partition.get_dismissed_machines().clone();
         self.contacts.recent_losses = self.partition.export_losses(self.now);
+        self.contacts.return_counts = self.partition.return_counts.clone();
         self.contacts.clock_errors = self.time.compute_clock_errors();
         self.contacts.updated_at = self.time.get_time(self.now);
     }
