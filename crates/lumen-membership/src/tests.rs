@@ -271,21 +271,3 @@ fn suspicion_timeout_follows_the_peak_of_an_overload() {
         assert_eq!(removal_seconds, Some(expected_seconds));
     }
 }
-
-/// See journal/bug-pause-keeps-failed-peers-online.md.
-#[test]
-#[should_panic(expected = "a single queuing_delay of 15 s delays the removal")]
-fn known_issue_queuing_delay_of_a_pause_keeps_a_failed_peer_online() {
-    let mut state = create_state();
-    for is_suspected in [false, true] {
-        push_entries(&mut state, vec![create_entry(2, 1, is_suspected)]).unwrap();
-    }
-    state.view.queuing_delay = Duration::from_secs(15);
-    assert!(state.view.expire_members(state.now).is_empty());
-    state.view.queuing_delay = Duration::ZERO;
-    let now = state.now + Duration::from_secs(60);
-    assert!(
-        !state.view.expire_members(now).is_empty(),
-        "a single queuing_delay of 15 s delays the removal beyond 60 s"
-    );
-}

@@ -117,6 +117,7 @@ impl NetworkState {
             biased;
             () = accepting => {}
             () = evicting => {}
+            () = self.exchanges.run_activity_loop() => {}
         }
     }
 

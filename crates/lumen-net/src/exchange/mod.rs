@@ -9,6 +9,7 @@ mod responder;
 mod segments;
 mod senders;
 mod short_stream;
+mod uptime;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use std::time::Duration;
 use lumen_core::PeerId;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
 
 use self::packet::{
     Body, MAX_RESPONSE_FRAGMENTS, Packet, Reply, RequesterClock, StreamPacket, Token,
@@ -25,6 +27,7 @@ use self::packet::{
 pub(crate) use self::requester::Delivery;
 use self::responder::{IncomingExchanges, Origin};
 use self::senders::RecentSenders;
+use self::uptime::{ACTIVITY_INTERVAL, Uptime};
 use crate::network_state::NetworkState;
 use crate::{Datagram, DatagramSocket, NetworkSecret, PeerAddress};
 
@@ -74,6 +77,7 @@ pub(crate) struct Exchanges {
     senders: Mutex<RecentSenders>,
     registrations: Mutex<BTreeMap<ExchangeKey, mpsc::Sender<(Arrival, u64)>>>,
     incoming: Mutex<IncomingExchanges>,
+    uptime: Mutex<Uptime>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -97,6 +101,7 @@ impl Exchanges {
             senders: Mutex::default(),
             registrations: Mutex::default(),
             incoming: Mutex::default(),
+            uptime: Mutex::new(Uptime::new(Instant::now())),
         }
     }
 
@@ -122,6 +127,14 @@ impl Exchanges {
     /// Fails every running request and short stream.
     pub fn cancel_requests(&self) {
         self.registrations.lock().clear();
+    }
+
+    /// Keeps an idle period from counting as a pause of the process. Never returns.
+    pub async fn run_activity_loop(&self) {
+        loop {
+            self.uptime.lock().record_activity(Instant::now());
+            sleep(ACTIVITY_INTERVAL).await;
+        }
     }
 
     /// Handles incoming datagrams until the transport closes.
@@ -182,6 +195,10 @@ impl Exchanges {
 
     fn record_round_trip(&self, network: &NetworkState, remote_id: &PeerId, echoed_ms: u32) {
         let time = self.measure_round_trip(echoed_ms);
+        // A reply that waited out a pause of this process shows no queue. `time` is exact to 1 ms.
+        if time > self.uptime.lock().record_activity(Instant::now()) + Duration::from_millis(1) {
+            return;
+        }
         // A longer time is a replay or a suspend, unless the delay has been rising toward it.
         if (time <= MAX_ROUND_TRIP_TIME
             || time <= MAX_OVERLOADED_ROUND_TRIP_TIME && network.load.was_overloaded())

@@ -333,3 +333,20 @@ async fn responses_after_20_seconds_count_only_in_a_rising_overload() {
         assert_eq!(client.get_overload_delay().is_some(), expects_overload);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn responses_that_span_an_own_pause_indicate_no_saturation() {
+    for pause_seconds in [3, 16] {
+        let switch = Switch::new();
+        let client = switch.start_peer(1);
+        let addresses = [2, 3, 4].map(|it| serve_bytes(switch.start_peer(it), Duration::ZERO).0);
+        for pause in [Duration::ZERO, Duration::from_secs(pause_seconds)] {
+            sleep(Duration::from_secs(5)).await;
+            let requests = (addresses.iter()).map(|it| request_bytes(&client, it, [0; 3]));
+            // No task runs while the clock advances.
+            tokio::join!(biased; futures::future::join_all(requests), tokio::time::advance(pause));
+            sleep(Duration::from_secs(1)).await;
+            assert_eq!(client.get_queuing_delay(), Duration::ZERO);
+        }
+    }
+}
