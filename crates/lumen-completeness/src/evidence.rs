@@ -346,6 +346,40 @@ impl<'a> Situation<'a> {
         }
     }
 
+    /// The holders that a claim names, and that are neither checked nor in the view.
+    pub fn list_offline_holder_ids(&self) -> BTreeSet<PeerId> {
+        (self.iter_unchecked_holders().map(|holder| holder.peer_id))
+            .filter(|peer_id| self.neighbors.iter().all(|it| it.peer_id != *peer_id))
+            .collect()
+    }
+
+    /// Whether holders are missing, and `peer_ids` has all of them. It has none of a claim that names none.
+    pub fn lacks_only_holders(&self, peer_ids: &BTreeSet<PeerId>) -> bool {
+        let history = self.merge_partial_histories();
+        let missing_sets = Vec::from_iter(
+            (self.list_open_claims().into_iter())
+                .filter_map(|claim| self.find_missing_machines(claim))
+                .chain(self.find_missing_quorum(&self.list_claims_if_all_sources_lag()))
+                .chain(
+                    history
+                        .iter_holder_sets()
+                        .filter_map(|it| self.find_missing_partial_quorum(it)),
+                ),
+        );
+        let is_covered = |machine_ids: &BTreeSet<Arc<str>>| {
+            !machine_ids.is_empty()
+                && (self.iter_unchecked_holders()).all(|it| {
+                    peer_ids.contains(&it.peer_id) || !machine_ids.contains(&it.machine_id)
+                })
+        };
+        !missing_sets.is_empty() && missing_sets.iter().all(is_covered)
+    }
+
+    fn iter_unchecked_holders(&self) -> impl Iterator<Item = &'a Holder> {
+        (self.iter_claims().flat_map(Claim::iter_named_holders))
+            .filter(|holder| holder.range.contains(self.address) && !self.has_returned(holder))
+    }
+
     /// Keeps the holder sets that are awaited, and the newest one, whose holders may still be saving records.
     fn merge_partial_histories(&self) -> PartialHistory {
         let mut history = PartialHistory::merge(self.iter_claims().map(|it| &it.partial_history));

@@ -76,6 +76,11 @@ impl Completeness {
             (self.statuses).list_ranges(range, |it| it.state == ChunkState::Syncing)
         });
         boundaries.extend(&postponed_ranges);
+        boundaries.extend(
+            self.dismissed_ids
+                .iter_range(AddressRange::FULL)
+                .map(|(range, _)| range),
+        );
         boundaries.sort_unstable();
         boundaries.dedup();
 
@@ -85,7 +90,7 @@ impl Completeness {
         let mut due_ids = BTreeSet::new();
         let (mut promotions, mut new_claims) = (Vec::new(), Vec::new());
         let (mut completions, mut resumed_ranges) = (Vec::new(), Vec::new());
-        let mut omissions = Vec::new();
+        let (mut omissions, mut dismissals) = (Vec::new(), Vec::new());
         let is_resuming = !self.list_resuming_ranges().is_empty();
         let machine_ids = self.view.neighbors.iter().map(|peer| &*peer.machine_id);
         let has_clock_majority = has_quorum(machine_ids.chain([&*self.machine_id]));
@@ -108,7 +113,7 @@ impl Completeness {
                 .into_iter()
                 .chain(reports.iter().map(|(_, it)| &it.claim));
             let remembered_claims = Vec::from_iter(known_claims.flat_map(Claim::iter_open_claims));
-            let situation = Situation {
+            let mut situation = Situation {
                 address,
                 own_id: self.own_id,
                 own_machine_id: &self.machine_id,
@@ -123,6 +128,11 @@ impl Completeness {
                 has_clock_majority,
                 is_loss_accepted,
             };
+            if is_loss_accepted {
+                dismissals.push((range, situation.list_offline_holder_ids()));
+            } else if let Some(peer_ids) = self.dismissed_ids.get(address) {
+                situation.is_loss_accepted = situation.lacks_only_holders(peer_ids);
+            }
             if situation.needs_transfer() {
                 append_range(&mut duties.transfers, range);
                 continue;
@@ -202,7 +212,11 @@ impl Completeness {
             self.claims.insert(range, claim);
             self.actions.insert(Action::PersistClaims);
         }
+        for (range, peer_ids) in dismissals {
+            self.dismissed_ids.insert(range, peer_ids);
+        }
         for (range, omitted_ids) in omissions {
+            self.dismissed_ids.remove(range);
             (self.separated_holders).record_completion(range, &omitted_ids);
         }
         for range in resumed_ranges {

@@ -118,7 +118,8 @@ pub enum Event {
     HandoffFinished(PeerId, Announcement),
     /// Ends the deferral that [`Completeness::has_deferred_judgment`] reports.
     JudgmentDue,
-    /// An operator declares that the holders which are missing now will not return.
+    /// An operator declares that the holders which are missing now will not return. A range that
+    /// also awaits checks with online holders becomes complete after those.
     LossAccepted,
     /// An operator has declared, here or at a neighbor, that these separated holders will not return.
     HoldersDismissed(Vec<PeerId>),
@@ -166,6 +167,8 @@ pub struct Completeness {
     vetoed_at: RingMap<Duration>,
     /// When [`Veto::AuthorAudits`](crate::Veto::AuthorAudits) ends.
     audit_deadlines: RingMap<Duration>,
+    /// The holders that a range missed at [`Event::LossAccepted`], until it is complete or reset.
+    dismissed_ids: RingMap<BTreeSet<PeerId>>,
     gossip_failures: GossipFailures,
     partial_holders: PartialHolders,
     merge_progress: MergeProgress,
@@ -189,6 +192,7 @@ impl Completeness {
             observed_set: find_last_holder_set(&claims),
             vetoed_at: RingMap::default(),
             audit_deadlines: RingMap::default(),
+            dismissed_ids: RingMap::default(),
             gossip_failures: GossipFailures::default(),
             claims,
             evidence: Evidence::default(),
@@ -373,6 +377,8 @@ impl Completeness {
         let is_online = |peer_id: &PeerId| self.view.find_neighbor(*peer_id).is_some();
         self.evidence.failed_ids.retain(is_online);
         self.gossip_failures.retain_peers(is_online);
+        (self.dismissed_ids)
+            .update_range(AddressRange::FULL, |ids| ids.retain(|id| !is_online(id)));
         self.evidence.failed_source_ids.retain(is_online);
         if self.evidence.reports.len() > MAX_REPORTING_PEER_COUNT {
             self.evidence
@@ -433,6 +439,7 @@ impl Completeness {
         self.statuses.resize(range);
         self.evidence.reset_range(outside);
         self.recent_rounds.remove_range(outside);
+        self.dismissed_ids.remove(outside);
         self.actions
             .extend([Action::PublishSlice, Action::PersistClaims]);
     }
@@ -459,6 +466,7 @@ impl Completeness {
         self.statuses.reset_range(range, update);
         self.evidence.reset_range(range);
         self.recent_rounds.remove_range(range);
+        self.dismissed_ids.remove(range);
         self.partial_holders.start_times.remove(range);
         self.actions.insert(Action::PublishSlice);
     }

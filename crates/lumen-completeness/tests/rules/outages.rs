@@ -240,3 +240,62 @@ fn outage_is_short_only_if_both_of_two_clocks_agree() {
         assert_eq!(peer.get_state(0), Some(expected));
     }
 }
+
+/// Of the last holders, 1 to 3 are online, and 4 is missing. The operator accepts that loss before
+/// the checks with `checked_numbers` succeed, and before `action`.
+fn accept_loss_before_checks(
+    checked_numbers: &[u8],
+    action: impl Fn(&mut Peer),
+) -> Option<ChunkState> {
+    let claim = create_claim(get_time(HOUR), &[0, 1, 2, 3, 4]);
+    let view = create_view(&[1, 2, 3], ChunkState::Syncing);
+    let mut peer = Peer::start(RingMap::from_iter([(FULL, claim)]), 3 * HOUR, view);
+    peer.send_event(Event::LossAccepted);
+    action(&mut peer);
+    assert_ne!(peer.get_state(0), Some(ChunkState::Complete));
+    for &number in checked_numbers {
+        peer.finish_round(number, peer.get_remote_claim(), None);
+    }
+    peer.get_state(0)
+}
+
+#[test]
+fn accepted_loss_applies_once_the_online_holders_are_checked() {
+    for failed_numbers in [&[][..], &[1, 2, 3]] {
+        let state = accept_loss_before_checks(&[1, 2, 3], |peer| {
+            for &number in failed_numbers {
+                peer.send_event(Event::CheckFailed(
+                    get_id(number),
+                    peer.machine.get_version(),
+                ));
+            }
+        });
+        assert_eq!(state, Some(ChunkState::Complete));
+    }
+}
+
+#[test]
+fn accepted_loss_does_not_apply_to_a_later_one() {
+    for (views, checked_numbers) in [
+        (&[&[1, 2][..]][..], &[1, 2][..]),
+        (&[&[1, 2, 3, 4], &[1, 2, 3]], &[1, 2, 3]),
+    ] {
+        let state = accept_loss_before_checks(checked_numbers, |peer| {
+            for numbers in views {
+                peer.send_event(Event::ViewChanged(create_view(
+                    numbers,
+                    ChunkState::Syncing,
+                )));
+            }
+        });
+        assert_eq!(state, Some(ChunkState::Partial));
+    }
+}
+
+#[test]
+fn accepted_loss_does_not_apply_to_holders_that_a_later_check_names() {
+    let state = accept_loss_before_checks(&[2, 3], |peer| {
+        peer.finish_round(1, create_claim(get_time(2 * HOUR), &[1, 4, 5]), None);
+    });
+    assert_eq!(state, Some(ChunkState::Partial));
+}

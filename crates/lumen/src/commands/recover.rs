@@ -13,7 +13,9 @@ pub(super) async fn run_command(context: &Context) -> anyhow::Result<Outcome> {
             .map(|range| range.length())
             .sum();
         if length == 0 && !report.was_partition_suspected {
-            return "This peer was waiting for no missing holder.".into();
+            return "This peer was waiting for no missing holder, or has yet to check the online \
+                ones. After those checks, the holders that are missing now do not count."
+                .into();
         }
         let mut message = String::new();
         if length > 0 {
