@@ -1,15 +1,24 @@
 //! The header and the trailer of a backup, by which an import tells whether the file is whole.
 
-/// Neither prefix starts with the version byte of a record.
+/// No prefix starts with the version byte of a record.
 const HEADER_PREFIX: &[u8] = b"lumen-backup";
 const TRAILER_PREFIX: &[u8] = b"lumen-end";
+const INCOMPLETE_PREFIX: &[u8] = b"lumen-incomplete";
 pub(crate) const BACKUP_VERSION: u32 = 1;
 
 /// An entry of a backup that is not a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum BackupMarker {
-    Header { version: u32 },
-    Trailer { record_count: u64 },
+    Header {
+        version: u32,
+    },
+    /// The export had uncovered ranges. With a cursor, a later increment has their records.
+    Incomplete {
+        has_cursor: bool,
+    },
+    Trailer {
+        record_count: u64,
+    },
 }
 
 impl BackupMarker {
@@ -19,6 +28,11 @@ impl BackupMarker {
             let version = u32::from_be_bytes(bytes.try_into().ok()?);
             return Some(Self::Header { version });
         }
+        if let Some(&[flag]) = entry.strip_prefix(INCOMPLETE_PREFIX) {
+            return Some(Self::Incomplete {
+                has_cursor: flag == 1,
+            });
+        }
         let record_count = u64::from_be_bytes(entry.strip_prefix(TRAILER_PREFIX)?.try_into().ok()?);
         Some(Self::Trailer { record_count })
     }
@@ -27,6 +41,7 @@ impl BackupMarker {
     pub fn to_bytes(self) -> Vec<u8> {
         let entry = match self {
             Self::Header { version } => [HEADER_PREFIX, &version.to_be_bytes()].concat(),
+            Self::Incomplete { has_cursor } => [INCOMPLETE_PREFIX, &[has_cursor.into()]].concat(),
             Self::Trailer { record_count } => {
                 [TRAILER_PREFIX, &record_count.to_be_bytes()].concat()
             }

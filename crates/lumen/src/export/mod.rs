@@ -73,7 +73,7 @@ pub async fn export_to_stream(
         table.write_rows(read_from_start(file)?, &mut output)?;
         warn_of_blank_columns(table);
     }
-    output.write_all(&query.format.encode_trailer(report.record_count))?;
+    output.write_all(&query.encode_footer(&report))?;
     output.flush()?;
     Ok(report)
 }
@@ -117,7 +117,7 @@ pub async fn export_to_file(
         let entries = read_entries(read_from_start(&file.file)?, query.format);
         cursor_file.prepare_update(entries.map(|entry| Ok(entry?.0)))?;
     }
-    file.finish_output(table.as_ref(), report.record_count)?;
+    file.finish_output(table.as_ref(), &report)?;
     cursor_file.map(CursorFile::commit_update).transpose()?;
     table.iter().for_each(warn_of_blank_columns);
     Ok(report)

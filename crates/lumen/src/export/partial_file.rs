@@ -16,7 +16,7 @@ use tempfile::TempPath;
 use super::cursor_file::{CursorFile, HashingWriter};
 use super::resumed_output::ResumedOutput;
 use super::table::Table;
-use super::{ExportQuery, read_from_start, rename_without_replacing};
+use super::{ExportQuery, ExportReport, read_from_start, rename_without_replacing};
 
 const CHECKPOINT_VERSION: u32 = 2;
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
@@ -202,17 +202,19 @@ impl PartialFile {
     }
 
     /// Creates the durable output file, as a `table` if one is given, and removes the other two.
-    pub fn finish_output(mut self, table: Option<&Table>, record_count: u64) -> anyhow::Result<()> {
+    pub fn finish_output(
+        mut self,
+        table: Option<&Table>,
+        report: &ExportReport,
+    ) -> anyhow::Result<()> {
         if let Some(table) = table {
             self.rename_to_output(write_temporary_file(&self.output_path, |output| {
                 table.write_rows(read_from_start(&self.file)?, output)
             })?)?;
             std::fs::remove_file(&self.partial_path)?;
         } else {
-            (self
-                .file
-                .write_all(&self.query.format.encode_trailer(record_count)))
-            .with_context(|| format!("cannot write {}", self.partial_path.display()))?;
+            (self.file.write_all(&self.query.encode_footer(report)))
+                .with_context(|| format!("cannot write {}", self.partial_path.display()))?;
             self.file.sync_all()?;
             self.rename_to_output(self.partial_path.clone())?;
         }
@@ -341,7 +343,10 @@ mod tests {
             let file = PartialFile::open(&path, &query, String::new())?;
             std::fs::write(&path, "notes")?;
             let table = Table::new(format, None);
-            assert!(file.finish_output(table.as_ref(), 0).is_err());
+            assert!(
+                file.finish_output(table.as_ref(), &ExportReport::default())
+                    .is_err()
+            );
             assert_eq!(std::fs::read_to_string(&path)?, "notes");
         }
         Ok(())
@@ -378,7 +383,11 @@ mod tests {
             if !is_last {
                 std::fs::write(&path, "")?;
             }
-            if file.finish_output(None, record_count).is_err() {
+            let report = ExportReport {
+                record_count,
+                ..ExportReport::default()
+            };
+            if file.finish_output(None, &report).is_err() {
                 std::fs::remove_file(&path)?;
             }
         }
@@ -424,7 +433,7 @@ mod tests {
         open_file()?.start_resumption(None)?;
         let mut file = open_file()?;
         assert!(file.start_resumption(None)?.is_none());
-        file.finish_output(None, 0)?;
+        file.finish_output(None, &ExportReport::default())?;
         assert_eq!(directory.path().read_dir()?.count(), 1);
         Ok(())
     }

@@ -7,6 +7,7 @@ use lumen_core::PublicKey;
 use lumen_query::{Columns, FilterOptions};
 use serde::{Deserialize, Serialize};
 
+use super::ExportReport;
 use crate::api::ListParameters;
 use crate::backup_marker::{BACKUP_VERSION, BackupMarker};
 use crate::client::Client;
@@ -36,7 +37,7 @@ impl ExportFormat {
         })
     }
 
-    /// The bytes after the last encoded page.
+    /// The last entry.
     pub(super) fn encode_trailer(self, record_count: u64) -> Vec<u8> {
         self.encode_marker(BackupMarker::Trailer { record_count })
     }
@@ -125,6 +126,19 @@ pub struct ExportQuery {
 }
 
 impl ExportQuery {
+    /// The bytes after the last encoded page.
+    pub(super) fn encode_footer(&self, report: &ExportReport) -> Vec<u8> {
+        let mut footer = Vec::new();
+        if !report.uncovered_ranges.is_empty() {
+            let has_cursor = self.cursor_path.is_some();
+            footer = self
+                .format
+                .encode_marker(BackupMarker::Incomplete { has_cursor });
+        }
+        footer.extend(self.format.encode_trailer(report.record_count));
+        footer
+    }
+
     /// Refuses options that are invalid for any peer. `output_path` is `None` for a stream.
     pub(crate) fn check_options(&self, output_path: Option<&Path>) -> anyhow::Result<()> {
         if let (Some(since_us), Some(until_us)) = (self.selection.since_us, self.selection.until_us)

@@ -27,6 +27,8 @@ const OFFLINE_SAVE_TIMEOUT: Duration = Duration::from_millis(100);
 const STARTUP_SAVE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Exceeds the time that a peer takes to shrink its slice, hand the rest off and compact its files.
 const DISK_SPACE_TIMEOUT: Duration = Duration::from_secs(120);
+/// Applies without a handoff. Compaction still frees the replicas that have become own records.
+const COMPACTION_TIMEOUT: Duration = Duration::from_secs(15);
 const DISK_SPACE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Appends the entries for one request to `batch`, which stays empty at the end of the file.
@@ -82,7 +84,7 @@ async fn submit_within_quota(
 ) -> anyhow::Result<()> {
     let mut remainder = &records[..];
     let mut part_length = remainder.len();
-    let mut stored_at = Instant::now();
+    let (mut stored_at, mut own_record_count) = (Instant::now(), None);
     while !remainder.is_empty() {
         match submit_batch(
             client,
@@ -102,13 +104,21 @@ async fn submit_within_quota(
                 return Err(error);
             }
             Err(_) if part_length > 1 => part_length /= 2,
-            Err(error)
-                if stored_at.elapsed() > DISK_SPACE_TIMEOUT
-                    || !can_hand_off_replicas(client).await? =>
-            {
-                return Err(error);
+            Err(error) => {
+                // A concurrent batch may have taken the freed space.
+                let count = client.get_status().await?.store.own_record_count;
+                if own_record_count.replace(count) != Some(count) {
+                    stored_at = Instant::now();
+                }
+                let timeout = match can_hand_off_replicas(client).await? {
+                    true => DISK_SPACE_TIMEOUT,
+                    false => COMPACTION_TIMEOUT,
+                };
+                if stored_at.elapsed() > timeout {
+                    return Err(error);
+                }
+                tokio::time::sleep(DISK_SPACE_POLL_INTERVAL).await;
             }
-            Err(_) => tokio::time::sleep(DISK_SPACE_POLL_INTERVAL).await,
         }
     }
     Ok(())

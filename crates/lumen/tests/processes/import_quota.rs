@@ -184,3 +184,31 @@ async fn backup_restores_from_a_file_or_a_pipe_even_without_records() -> Result<
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn restore_of_the_backup_of_an_incomplete_export_fails() -> Result<()> {
+    let (cluster, directory) = (TestCluster::start(5).await?, tempfile::tempdir()?);
+    save_records(cluster.get_client(0), &create_records_of_size(0..3, 100)).await?;
+    get_stdout(&mut cluster.build_command(0, &["pause"]));
+    let path = directory.path().join("all.backup");
+    let path = path.to_str().unwrap();
+    let mut export = cluster.build_command(0, &["export", "--output", path]);
+    export.assert().code(4);
+    let mut import = cluster.build_command(1, &["import", path]);
+    assert_failure(&mut import, 1, "incomplete export");
+    let status = cluster.get_client(1).get_status().await?;
+    assert_eq!(status.store.own_record_count, 3);
+    Ok(())
+}
+
+#[tokio::test]
+async fn restore_over_replicas_waits_for_compaction() -> Result<()> {
+    let (cluster, directory) = (start_cluster().await?, tempfile::tempdir()?);
+    let path = directory.path().join("backup.records");
+    write_backup(&path, 90)?;
+    for peer_index in [1, 0] {
+        get_stdout(cluster.build_command(peer_index, &["import"]).arg(&path));
+    }
+    assert_eq!(count_own_records(&cluster).await?, 90);
+    Ok(())
+}

@@ -49,6 +49,8 @@ struct MarkerValidator {
     /// The records since the header that has no trailer yet.
     open_record_count: Option<u64>,
     has_mismatch: bool,
+    has_incomplete_export: bool,
+    has_incomplete_increment: bool,
 }
 
 impl MarkerValidator {
@@ -61,6 +63,11 @@ impl MarkerValidator {
                     "the backup has the unknown version {version}. Upgrade lumen"
                 );
                 self.open_record_count.replace(0).is_some()
+            }
+            BackupMarker::Incomplete { has_cursor } => {
+                self.has_incomplete_export |= !has_cursor;
+                self.has_incomplete_increment |= has_cursor;
+                self.open_record_count.is_none()
             }
             BackupMarker::Trailer { record_count } => {
                 self.open_record_count.take() != Some(record_count)
@@ -126,6 +133,18 @@ pub fn read_backup(
         ));
     }
     if markers.has_marker {
+        summary
+            .omissions
+            .extend(markers.has_incomplete_export.then(|| {
+            "The backup is from an incomplete export, so it may lack records. Export it again, or \
+             also import another backup."
+                .into()
+        }));
+        summary.notes.extend(markers.has_incomplete_increment.then(|| {
+            "The backup has the increment of an incomplete export. The records that it lacks are in \
+             later increments of its cursor."
+                .into()
+        }));
         summary.omissions.extend(markers.is_truncated().then(|| {
             "The backup is truncated: its header or trailer is missing, or the trailer has another \
              record count. Copy or export it again."
