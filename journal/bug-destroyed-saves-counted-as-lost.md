@@ -18,3 +18,7 @@ Updating `writes.state` before each receipt would have cost two more fsyncs, and
 **Tests.** `destroyed_save_is_not_counted_as_a_lost_pending_write`, `save_that_is_destroyed_with_its_receipt_before_a_snapshot_stays_saved` and `save_just_before_a_kill_is_not_lost_to_other_damage`.
 
 **Cost** (arithmetic). One more fsync per batch of receipts, the fourth at the author in a save. 32 B on disk and 48 B in memory per save until the next snapshot. `log.end` gains fields.
+
+**Fourth fix.** Without `log.end`, 3 such writes still counted as lost on real processes, and now none does. `writes.state` ends with the log position of its counts, so a start counts the later writes
+that could hide a loss. Records that compaction has moved since, and missing ones, count as later, which can still overstate a loss. It costs no I/O.
+The test is `save_just_before_a_kill_is_not_lost_to_damage_that_includes_the_log_end`, and `later_write_hides_no_loss_if_the_log_end_and_the_ids_are_destroyed` is its control.

@@ -1,4 +1,4 @@
-# A suspended holder with a download limit delays writes (open)
+# A suspended holder with a download limit delayed writes
 
 **Found by** the third network tester, a model, with real processes.
 
@@ -6,4 +6,10 @@
 
 **Cause.** Since 0b407b3, `send_sequentially` gives each limited holder that the quorum needs one copy in turn, without a hedge.
 
-**No fix was tried.** That change stays, because over 80% of concurrent writes timed out without it. There is no test yet.
+**Fix.** After 1.5 s the author pings the holder, and skips it once if no answer arrives within 4 s. A shorter timeout would also abandon a holder that is only limited.
+An attempt that follows a timeout sends no ping, because the own uplink may be the slow link.
+
+**Test.** `suspended_holder_is_skipped_if_the_quorum_needs_a_limited_holder`, which measured 13 s before. On real processes, 1 of 6 suspensions cost 13 s before, and none of 6 cost over 1.4 s after.
+So that run did not reach the new code.
+
+**Cost.** One ping per late request. Such a write still takes about 6 s, and the lower bulk rate stays.

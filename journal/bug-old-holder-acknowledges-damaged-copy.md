@@ -16,3 +16,5 @@ that another peer has sent. The unverified acknowledgements still decide whether
 in a debug build, and 1.9 s in a release build without the fix (real processes, one run each).
 
 **Limits.** A 0.2.0 holder answers from its page cache, and no request makes it bypass that. An author that runs 0.2.0 reads nothing back. That program is released.
+
+[A later fix](bug-read-back-stalls-writes.md) replaced most downloads by scans.
