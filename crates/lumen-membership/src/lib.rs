@@ -140,8 +140,7 @@ pub struct Membership {
     clocks_probed_at: tokio::sync::Mutex<Option<Instant>>,
     /// Locked while clocks are sampled before a refusal.
     clocks_resampled_at: tokio::sync::Mutex<Option<Instant>>,
-    /// When this peer last acknowledged a write.
-    acknowledged_at: Mutex<Option<Instant>>,
+    acknowledgement_state: Mutex<unreached_holders::AcknowledgementState>,
     tasks: Mutex<Vec<Task<()>>>,
 }
 
@@ -229,7 +228,7 @@ impl Membership {
             contacts_file_lock: Arc::default(),
             clocks_probed_at: Default::default(),
             clocks_resampled_at: Default::default(),
-            acknowledged_at: Mutex::default(),
+            acknowledgement_state: Mutex::default(),
             tasks: Mutex::default(),
         });
         persistence::offer_forwarders(&membership).await;
@@ -486,7 +485,7 @@ impl Membership {
         self.update_state(State::restart_discovery);
     }
 
-    /// Stores the contacts and tells every neighbor that this peer goes offline, within 5 s.
+    /// Stores the contacts and tells every neighbor that this peer goes offline, within 9 s.
     /// Links that shut down at the same time would forward nothing.
     pub async fn announce_departure(&self) {
         let unreached_positions = Box::pin(self.list_unreached_positions()).await;

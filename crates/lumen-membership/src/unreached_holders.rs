@@ -4,29 +4,44 @@
 //! partition. It names those holders, so that they do not take it for churn.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use lumen_core::Address;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
-use crate::timing::EVENT_LIFETIME;
+use crate::timing::{EVENT_LIFETIME, REQUEST_TIMEOUT};
 use crate::{Membership, Neighborhood, PeerRecord};
 
 /// This many fit in a signed record beside the largest slice.
 const MAX_POSITION_COUNT: usize = 512;
+/// Saturation extends the timeout of a ping, and thereby the shutdown, at most to this.
+const MAX_PING_TIMEOUT: Duration = REQUEST_TIMEOUT.saturating_mul(2);
+
+#[derive(Default)]
+pub(super) struct AcknowledgementState {
+    /// When this peer last acknowledged a write.
+    acknowledged_at: Option<Instant>,
+    is_departing: bool,
+}
 
 impl Membership {
-    /// Notes that this peer is about to acknowledge a write.
-    pub fn record_acknowledgement(&self) {
-        *self.acknowledged_at.lock() = Some(Instant::now());
+    /// Notes that this peer is about to acknowledge a write, and returns whether it may. After the
+    /// start of a shutdown, the write could be beyond a partition that the departure does not name.
+    pub fn record_acknowledgement(&self) -> bool {
+        let mut state = self.acknowledgement_state.lock();
+        state.acknowledged_at = Some(Instant::now());
+        !state.is_departing
     }
 
-    /// Empty without a recent write, and under saturation, which makes pings time out.
+    /// Empty without a recent write. This peer acknowledges no further one.
     pub(super) async fn list_unreached_positions(&self) -> Vec<Address> {
-        let acknowledged_at = *self.acknowledged_at.lock();
-        if acknowledged_at.is_none_or(|time| time.elapsed() > EVENT_LIFETIME)
-            || self.network.is_saturated()
-        {
+        let acknowledged_at = {
+            let mut state = self.acknowledgement_state.lock();
+            state.is_departing = true;
+            state.acknowledged_at
+        };
+        if acknowledged_at.is_none_or(|time| time.elapsed() > EVENT_LIFETIME) {
             return Vec::new();
         }
         let (range, neighborhood) = (self.get_own_record().slice.range(), self.get_neighborhood());
@@ -49,7 +64,7 @@ impl Membership {
         tokio::select! {
             biased;
             () = async { drop(changes.wait_for(is_offline).await) } => false,
-            has_answered = self.ping_peer(peer) => !has_answered,
+            result = timeout(MAX_PING_TIMEOUT, self.ping_peer(peer)) => result != Ok(true),
         }
     }
 }

@@ -29,7 +29,8 @@ pub(super) async fn run_detection_loop(slice: Arc<SliceManager>) {
         let (mut suspected_ids, mut departure_ids) = (BTreeSet::new(), BTreeSet::new());
         while changes.changed().await.is_ok() {
             let neighborhood = changes.borrow_and_update().clone();
-            if !(neighborhood.separated_departure_ids).is_subset(&departure_ids) {
+            for peer_id in (neighborhood.separated_departure_ids).difference(&departure_ids) {
+                slice.handle_event(Event::HolderUnreachable(*peer_id));
                 has_separated_departure.store(true, Ordering::Relaxed);
                 refutation.notify_one();
             }

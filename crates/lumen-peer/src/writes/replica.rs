@@ -197,7 +197,7 @@ fn acknowledge_records(
 ) -> Option<Acknowledgement> {
     let slice = writes.slice.get_slice();
     indices.retain(|&index| slice.get_state_at(ids[index].address()) >= Some(ChunkState::Partial));
-    writes.membership.record_acknowledgement();
+    writes.membership.record_acknowledgement().then_some(())?;
     let (key, machine_id) = (&writes.identity.peer_key, writes.config.machine_id.clone());
     (!indices.is_empty()).then(|| Acknowledgement::sign(key, machine_id, nonce, ids, &indices))
 }

@@ -58,23 +58,135 @@ fn shutdowns_beyond_a_bridged_partition_are_churn_only_after_the_heal() {
     }
 }
 
+struct BridgedNetwork {
+    /// A single unsaved one.
+    record: Vec<VerifiedRecord>,
+    /// Holders of the record, and then its author.
+    writers: Vec<SimulatedPeer>,
+    /// Another holder.
+    reader: SimulatedPeer,
+}
+
+/// A peer that does not hold the record bridges every partition.
+async fn create_bridged_network(simulation: &Simulation, writer_count: usize) -> BridgedNetwork {
+    simulation.set_replication(5);
+    let peers = create_network(simulation, 11).await;
+    sleep(Duration::from_mins(10)).await;
+    let record = simulation.create_records(1, 100);
+    let (mut writers, others): (Vec<_>, Vec<_>) = (peers.into_iter())
+        .partition(|it| it.peer().get_status().slice.contains(record[0].address()));
+    let reader = writers.pop().unwrap();
+    writers.truncate(writer_count - 1);
+    writers.push(others[0].clone());
+    simulation.network().set_bridge_machine(others[1].machine());
+    BridgedNetwork {
+        record,
+        writers,
+        reader,
+    }
+}
+
+/// The round trips of the writers rise by 1.2 s. They read for up to `read_seconds`, and shut down.
+fn check_saturated_shutdowns(is_partitioned: bool, is_reader_saturated: bool, read_seconds: u64) {
+    run_simulation(1, async |simulation| {
+        let BridgedNetwork {
+            record,
+            writers,
+            reader,
+        } = create_bridged_network(&simulation, 4).await;
+        let network = simulation.network();
+        if is_partitioned {
+            network.partition_machines(writers.iter().map(SimulatedPeer::machine), Direction::Both);
+        }
+        writers[3].save_records(&record).await;
+        let profile = lumen_sim::LinkProfile {
+            latency: Duration::from_millis(600),
+            ..Default::default()
+        };
+        for peer in writers.iter().chain(is_reader_saturated.then_some(&reader)) {
+            network.set_link_profile(peer.machine(), profile);
+        }
+        let absent_records = simulation.create_records(20, 10);
+        let reads =
+            (writers.iter().chain([&reader])).map(|it| count_absent_records(it, &absent_records));
+        let _ = tokio::time::timeout(Duration::from_secs(read_seconds), join_all(reads)).await;
+        join_all(writers.iter().map(SimulatedPeer::shut_down)).await;
+        sleep(Duration::from_mins(11)).await;
+        assert_eq!(
+            count_absent_records(&reader, &record).await,
+            0,
+            "the saved record is NotFound, and is_reader_saturated is {is_reader_saturated}"
+        );
+        if !is_partitioned {
+            let records = simulation.create_records(20, 10);
+            assert_eq!(count_absent_records(&reader, &records).await, 20);
+        }
+    });
+}
+
+#[test]
+fn saturated_shutdowns_beyond_a_bridged_partition_hide_no_save() {
+    for (is_partitioned, is_reader_saturated) in [(true, false), (true, true), (false, true)] {
+        check_saturated_shutdowns(is_partitioned, is_reader_saturated, 4);
+    }
+}
+
+/// See journal/bug-bridged-partition.md.
+#[test]
+#[should_panic(expected = "the saved record is NotFound")]
+fn known_issue_three_saturated_holders_are_removed_before_their_departures_arrive() {
+    check_saturated_shutdowns(true, false, 30);
+}
+
+#[test]
+fn bridged_partition_during_the_shutdowns_hides_no_save() {
+    // With this seed, the author asks the 3 reachable holders before they exit.
+    run_simulation(4, async |simulation| {
+        let BridgedNetwork {
+            record,
+            mut writers,
+            reader,
+        } = create_bridged_network(&simulation, 5).await;
+        let author = writers[4].clone();
+        author
+            .save_records(&simulation.create_records(100, 10))
+            .await;
+        // The pings of this holder delay the departures by 4 s.
+        writers.remove(0).kill();
+        let write = async {
+            sleep(Duration::from_millis(200)).await;
+            let machines = writers.iter().map(SimulatedPeer::machine);
+            simulation
+                .network()
+                .partition_machines(machines, Direction::Both);
+            let encoded = vec![record[0].bytes().clone()];
+            let results = author
+                .peer()
+                .write_records(encoded, Duration::from_secs(4))
+                .await;
+            author.shut_down().await;
+            results.unwrap()[0].status == lumen_peer::writes::WriteStatus::Saved
+        };
+        let shutdowns = join_all(writers[..3].iter().map(SimulatedPeer::shut_down));
+        let (_, is_saved) = tokio::join!(biased; shutdowns, write);
+        sleep(Duration::from_mins(11)).await;
+        let is_absent = count_absent_records(&reader, &record).await == 1;
+        assert!(!(is_saved && is_absent), "the saved record is NotFound");
+    });
+}
+
 #[test]
 fn shutdowns_at_the_start_of_a_bridged_partition_hide_no_save() {
     for (writer_count, pause_seconds) in [(4, 0), (5, 0), (4, 3), (4, 12)] {
         run_simulation(1, async |simulation| {
-            simulation.set_replication(5);
-            let peers = create_network(&simulation, 11).await;
-            sleep(Duration::from_mins(10)).await;
-            let record = &simulation.create_records(1, 100)[..];
-            let (mut writers, others): (Vec<_>, Vec<_>) = (peers.into_iter())
-                .partition(|it| it.peer().get_status().slice.contains(record[0].address()));
-            let reader = writers.pop().unwrap();
-            writers.truncate(writer_count - 1);
-            writers.push(others[0].clone());
+            let BridgedNetwork {
+                record,
+                writers,
+                reader,
+            } = create_bridged_network(&simulation, writer_count).await;
             let network = simulation.network();
-            network.set_bridge_machine(others[1].machine());
             network.partition_machines(writers.iter().map(SimulatedPeer::machine), Direction::Both);
-            others[0].save_records(record).await;
+            writers[writer_count - 1].save_records(&record).await;
             let shut_down = async |(index, peer): (u64, &SimulatedPeer)| {
                 sleep(Duration::from_secs(index * pause_seconds)).await;
                 peer.shut_down().await;
