@@ -16,8 +16,14 @@ if it has acknowledged a write in the last 5 minutes, it pings its fellow holder
 The first attempt still gave `not_found`: a neighbor grew and caught up 0.4 s after the departures, apparently from a holder that they had not reached yet. Such a departure therefore keeps its peer in the view, as suspected, for 10 s.
 Rejected on paper: to omit the announcement, or to count one that arrives only indirectly as a crash. Both miss a group of 3 holders, and turn shutdowns beside one silent peer into a suspected partition.
 
-**What remains.** A partition that begins after the pings is not named. Only a write in the last moments of a shutdown can be hidden by it. Holders that crash announce nothing, and count as lost machines.
-A saturated peer sends no such pings, and relies on the 5 minutes. A restart forgets the separated holders until the next refutation.
+**Saturation and late writes.** A saturated peer sent no such pings, and a saturated receiver ignored the departure. Now the pings are always sent, for up to 8 s, and the receiver counts the departed holder without a ping of its own.
+A partition that began after the pings hid a write that was acknowledged meanwhile, so a peer acknowledges none once its shutdown has begun. Both were known from the source, and gave `not_found` in the simulator:
+`saturated_shutdowns_beyond_a_bridged_partition_hide_no_save` and `bridged_partition_during_the_shutdowns_hides_no_save`. On real processes, 8 of 20 writes were saved beyond the partition during the shutdowns, and none with the fix (1 run each). Saturation was not run there.
+The cost: a saturated shutdown takes up to 8 s longer, and with round trips of over 8 s, shutdowns on 3 machines can give `possible_loss` until they return.
+
+**What remains.** If saturation delays the refutations of 3 holders beyond 10 s, the other side removes them as failed before their departures arrive, and takes 3 crashes for churn
+(`known_issue_three_saturated_holders_are_removed_before_their_departures_arrive`). The departures came 20 s after the removal there, so using them would leave wrong answers in between. That was not tried. Holders that crash announce nothing, and count as lost machines.
+A saturated peer pings no refuting holder, and relies on the 5 minutes. A restart forgets the separated holders until the next refutation.
 
 **Test.** `shutdowns_beyond_a_bridged_partition_are_churn_only_after_the_heal`, `shutdowns_at_the_start_of_a_bridged_partition_hide_no_save`, and the control `shutdowns_after_writes_and_a_crash_are_no_partition`.
 

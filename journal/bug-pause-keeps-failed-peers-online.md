@@ -1,4 +1,4 @@
-# A short pause keeps failed peers online for 3 minutes (open)
+# A short pause keeps failed peers online for 3 minutes
 
 **Found by** the network tester, a model, with real processes in network namespaces.
 
@@ -6,6 +6,9 @@
 
 **Cause** (from the source). Responses that wait in the socket buffer count as round trips, so the queuing delay briefly equals the pause. `Member::update_suspicion_timeout` keeps that maximum although every later response is fast: 10 + 8 × (3 + 15) = 154 s. `Link::max_queuing_delay` keeps it too, with a factor of 16.
 
-**Proposed fix** (not tried). Discard round-trip samples that span a pause of the own process, or let the maximum decay.
+**Fix.** The exchanges note every second that the process runs. A gap of over 2 s is a pause, and a round trip that spans it is no sample.
+A decaying maximum was rejected: in a real overload, a few fast responses do not show that the other hops have recovered (`suspicion_timeout_follows_the_peak_of_an_overload`).
 
-**Test.** `known_issue_queuing_delay_of_a_pause_keeps_a_failed_peer_online`, a unit test of `lumen-membership`. It sets the queuing delay directly, so a fix that discards samples needs another test. Pauses of 8 and 16 s during reads did not reproduce the bug in the simulator.
+**Test.** `responses_that_span_an_own_pause_indicate_no_saturation` replaces the expected failure in `lumen-membership`, which set the queuing delay directly.
+
+**Cost.** One timer per second. By the source, 3 other peers that resume together can still give such samples, and a pause of 2 s can extend the removal to 42 s.

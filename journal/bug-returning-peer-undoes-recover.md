@@ -15,7 +15,7 @@ and the control `dismissal_does_not_apply_to_a_later_loss_of_the_same_machines`.
 
 **Cost** (arithmetic). 16 B per listed machine in a view and in `contacts.state`, for at most 256 machines.
 
-**Risk.** If dismissed machines return and are cut off again within one peer's downtime of under 10 minutes, and the sender of its view has not seen them, that peer passes the old dismissal on.
+**Risk.** If dismissed machines return and are cut off again within one peer's downtime of under 10 minutes, and the sender of its view has not seen them, that peer passed the old dismissal on. [Return counts](bug-outdated-recover.md) fix that.
 
 **Leaves before a partition.** The operator tester also found a suspicion that outlasted a heal after leaves in the healthy ring. With this fix, misses were answered within 45 s of the heal in 3 of 3 runs on real processes.
 Why those machines counted as missing was not traced. Plain shutdowns in place of the leaves were not tried.

@@ -1,4 +1,4 @@
-# A peer that returns within 10 minutes ignores a reported suspicion (open)
+# A peer that returns within 10 minutes ignores a reported suspicion
 
 **Found by** the partition tester, a model, with real processes.
 
@@ -6,6 +6,13 @@
 
 **Cause** (from the source). `finish_discovery` sets `has_seen_losses` from the downtime alone, and `adopt_report` then drops the reported suspicion and losses. But the peer has checked only its `expected_machines`, which lack those that came online during its downtime.
 
-**Proposed fix** (not tried). Adopt a reported suspicion or loss that names machines outside `expected_machines`, whatever the downtime.
+**Fix.** A peer adopts the report after any downtime. Adopting only the machines outside `expected_machines` was rejected: a loss of 2 old and 2 new machines would fall below the threshold.
+The first attempt undid the peer's own `lumen recover` if the sender had missed it. Its stored dismissals therefore still apply to itself, unless the [return counts](bug-outdated-recover.md) show them outdated or the sender has none.
+Two suspicions that both expire also expire when joined, although their machines can exceed half of one known range. No test covers that rule.
 
-**Test.** `known_issue_peer_ignores_a_reported_suspicion_after_a_short_downtime`, in the simulator.
+**Test.** `peer_adopts_a_reported_suspicion_after_a_short_downtime`. On real processes, 20 of 20 records were `not_found` before the fix, and `unavailable` with it until the heal (1 run each).
+`recover_ends_the_suspicion_of_neighbors_only_for_the_machines_that_its_peer_misses` relied on this bug for a peer without the suspicion. That peer now arrives by a merge, and the assertions are unchanged.
+
+**Cost.** A false suspicion also spreads to restarting peers.
+
+**What remains.** A merge passes no suspicion on, so a peer that first forms a ring without a witness still lacks it.
