@@ -24,8 +24,9 @@ use super::{
     FileSummary, ImportFormat, ImportOptions, ImportReport, ImportResult, MIN_ROWS_PER_JOB,
     ValidatedFile, start_phase, validate_file,
 };
-use crate::client::{Client, ClientError};
+use crate::client::{Client, ClientError, retry_while_overloaded};
 use crate::import_log::ImportRecorder;
+use crate::import_log::entries::find_reordered_imports;
 
 const LOCK_FILE: &str = "import-lock";
 
@@ -122,7 +123,7 @@ async fn import_rows(
         pending_count: 0,
     };
     let (mut signer, mut summary) = (None, file.summary.clone());
-    let (mut continued_ids, mut is_known_file) = (Vec::new(), false);
+    let mut continued_ids = Vec::new();
     if file.summary.format != ImportFormat::Records {
         let state_files = StateFiles::new(OsFileSystem::open_without_lock(data_directory)?);
         let key = Identity::read_author_key(&state_files)?
@@ -147,11 +148,17 @@ async fn import_rows(
         if let Some(recorder) = recorder {
             let rows = row_keys.iter().zip(&plan.timestamp_offsets);
             let new_keys = Vec::from_iter(rows.filter_map(|(&key, offset)| offset.map(|_| key)));
-            continued_ids = block_in_place(|| {
+            let imports = retry_while_overloaded(|| client.list_imports())
+                .await?
+                .imports;
+            block_in_place(|| {
                 let history =
                     ImportHistory::from_data_directory(data_directory, &file.path, options)?;
-                is_known_file = history.has_file(&row_keys);
-                history.record_file(recorder.get_import_id(), row_keys, new_keys)
+                continued_ids = find_reordered_imports(&imports, report, |row_count, path| {
+                    history.has_file(&row_keys, row_count, path)
+                });
+                let result = history.record_file(recorder.get_import_id(), row_keys, new_keys);
+                result.map(|import_ids| continued_ids.extend(import_ids))
             })
             .context("nothing was published: cannot write the import history")?;
         }
@@ -179,7 +186,7 @@ async fn import_rows(
         start_phase(progress, "Saving", submission_count as u64);
         if let Some(recorder) = recorder {
             recorder
-                .start_publication(&file.entries, report, continued_ids.clone(), is_known_file)
+                .start_publication(&file.entries, report, continued_ids.clone())
                 .await?;
         }
         for import_id in continued_ids {

@@ -1,11 +1,14 @@
 //! The state transitions of the import log, without I/O.
 
+use std::path::Path;
+
 use lumen_core::Timestamp;
 use lumen_peer::Problem;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use super::{ImportEntry, ImportOutcome, ImportSource, ImportState, ImportUpdate, PublicationPlan};
+use super::{ImportEntry, ImportOutcome, ImportSource, ImportState, ImportUpdate};
+use crate::import::ImportReport;
 
 /// Older entries are deleted, unless they are running or unfinished.
 const MAX_ENDED_ENTRY_COUNT: usize = 20;
@@ -193,33 +196,48 @@ fn is_source_included(source: &ImportSource, successor: &ImportSource) -> bool {
     is_same_file && is_selected("table") && is_selected("header_line")
 }
 
-/// Finds the import without row keys, as release 0.2.0 left it, that `plan` repeats. The history must
-/// show that some earlier import had exactly the rows of `plan`, in any order.
-pub(super) fn find_reordered_import(
+/// Finds the imports without row keys, as release 0.2.0 left them, whose rows are all in the file of
+/// `report`. `has_file(row_count, path)` says whether the history has an import, of `path` if that is
+/// given, that consisted of `row_count` rows of this file.
+pub(crate) fn find_reordered_imports(
     entries: &[ImportEntry],
-    plan: &PublicationPlan,
-) -> Option<u32> {
-    // With new rows, that import did not finish, so its entry was not deleted.
-    let has_new_rows = plan.new_count > 0;
-    let has_all_entries = entries.first()?.id as usize == entries.len();
-    let mut candidates = entries.iter().filter_map(|entry| {
-        let earlier_plan = entry.progress.plan.as_ref()?;
-        let is_candidate = earlier_plan.new_count + earlier_plan.duplicate_count
-            == plan.new_count + plan.duplicate_count
-            && earlier_plan.duplicate_count + entry.progress.published_count
-                <= plan.duplicate_count
-            && entry.state != ImportState::Continued;
-        is_candidate.then_some(entry)
+    report: ImportReport,
+    has_file: impl Fn(usize, Option<&Path>) -> bool,
+) -> Vec<u32> {
+    let has_all_entries = (entries.first()).is_some_and(|entry| entry.id as usize == entries.len());
+    let candidates = entries.iter().filter_map(|entry| {
+        let plan = entry.progress.plan.as_ref()?;
+        let row_count = (plan.new_count + plan.duplicate_count) as usize;
+        (plan.duplicate_count + entry.progress.published_count <= report.duplicate_count as u64)
+            .then_some((entry, row_count, &plan.rows_digest))
     });
-    let entry = candidates.next().filter(|_| candidates.next().is_none())?;
-    ((has_new_rows || has_all_entries) && is_open(entry) && entry.source.content_hash.is_none())
-        .then_some(entry.id)
+    let is_reordered = |&(entry, row_count, rows_digest): &(&ImportEntry, usize, &String)| {
+        let source = &entry.source;
+        // The history has the path of an upload only with its modification time, which the log lacks.
+        let path = Some(Path::new(&source.file_name))
+            .filter(|path| !source.is_upload && path.is_absolute());
+        let is_ambiguous = candidates
+            .clone()
+            .any(|(other, other_count, other_digest)| {
+                other_count == row_count
+                    && other_digest != rows_digest
+                    && (path.is_none() || other.source.file_name == source.file_name)
+            });
+        // With unpublished rows, the import in the history did not finish, so its entry was not deleted.
+        (report.duplicate_count < row_count || has_all_entries)
+            && is_open(entry)
+            && source.content_hash.is_none()
+            && !is_ambiguous
+            && has_file(row_count, path)
+    };
+    let imports = candidates.clone().filter(is_reordered);
+    imports.map(|(entry, ..)| entry.id).collect()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::import_log::ImportProgress;
+    use crate::import_log::{ImportProgress, PublicationPlan};
 
     fn start_import(entries: &mut ImportEntries, is_upload: bool) -> u32 {
         let source = ImportSource {
@@ -307,45 +325,54 @@ mod tests {
         }
     }
 
+    /// The history has an import of `/monday.csv` that consisted of `known_count` rows of the file.
+    fn find_imports(
+        entries: &ImportEntries,
+        [new_count, duplicate_count, known_count]: [usize; 3],
+    ) -> Vec<u32> {
+        let report = ImportReport {
+            new_count,
+            duplicate_count,
+            pending_count: 0,
+        };
+        find_reordered_imports(entries.as_slice(), report, |row_count, path| {
+            row_count == known_count && path.is_none_or(|path| path == "/monday.csv")
+        })
+    }
+
     #[test]
     fn reordered_file_continues_only_the_sole_import_with_its_counts() {
-        let find_import = |entries: &ImportEntries, new_count, duplicate_count| {
-            let plan = PublicationPlan {
-                rows_digest: "sorted".into(),
-                new_count,
-                duplicate_count,
-            };
-            find_reordered_import(entries.as_slice(), &plan)
-        };
         let mut entries = ImportEntries::default();
-        for (digest, expected) in [("monday", Some(1)), ("tuesday", None)] {
+        for (digest, expected) in [("monday", &[1][..]), ("tuesday", &[])] {
             let id = start_import(&mut entries, false);
             entries.apply_update(id, create_update(Some(digest), 1000, None));
             entries.interrupt_imports();
-            assert_eq!(find_import(&entries, 2000, 1005), expected);
-            assert_eq!(find_import(&entries, 0, 3005), expected);
-            assert_eq!(find_import(&entries, 2001, 1004), None);
-            assert_eq!(find_import(&entries, 2001, 1005), None);
+            assert_eq!(find_imports(&entries, [2000, 1005, 3005]), expected);
+            assert_eq!(find_imports(&entries, [0, 3005, 3005]), expected);
+            assert_eq!(find_imports(&entries, [2001, 1005, 3005]), expected);
+            assert!(find_imports(&entries, [2001, 1004, 3005]).is_empty());
+            assert!(find_imports(&entries, [2001, 1005, 3006]).is_empty());
         }
     }
 
     #[test]
-    #[should_panic(expected = "the import stays unfinished")]
-    fn known_issue_sorted_and_extended_file_does_not_continue_an_import_without_keys() {
+    fn path_separates_imports_with_equal_counts() {
         let mut entries = ImportEntries::default();
-        let id = start_import(&mut entries, false);
-        entries.apply_update(id, create_update(Some("monday"), 1000, None));
-        entries.interrupt_imports();
-        let plan = PublicationPlan {
-            rows_digest: "sorted and extended".into(),
-            new_count: 2001,
-            duplicate_count: 1005,
-        };
-        assert_eq!(
-            find_reordered_import(entries.as_slice(), &plan),
-            Some(id),
-            "the import stays unfinished"
-        );
+        for (path, digest, expected) in [
+            ("/tuesday.csv", "a", &[][..]),
+            ("/monday.csv", "b", &[2]),
+            ("/monday.csv", "b", &[3]),
+            ("/monday.csv", "c", &[]),
+        ] {
+            let source = ImportSource {
+                file_name: path.into(),
+                ..Default::default()
+            };
+            let id = entries.start_import(source, Timestamp(0));
+            entries.apply_update(id, create_update(Some(digest), 1000, None));
+            entries.interrupt_imports();
+            assert_eq!(find_imports(&entries, [2001, 1005, 3005]), expected);
+        }
     }
 
     #[test]

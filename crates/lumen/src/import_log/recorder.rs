@@ -12,7 +12,7 @@ use serde_json::Value;
 use tokio::task::block_in_place;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::entries::{find_reordered_import, is_open};
+use super::entries::is_open;
 use super::{ImportOutcome, ImportProgress, ImportSource, ImportUpdate, PublicationPlan};
 use crate::client::{Client, ClientError, ImportLease, retry_while_overloaded};
 use crate::import::{ImportOptions, ImportReport, ImportResult};
@@ -71,14 +71,12 @@ impl ImportRecorder {
 
     /// Call this before the first record is submitted, once the progress bar counts published rows.
     /// `entries` has the file's rows, and is left at its start. The imports whose rows are the first
-    /// of them are added to `extended_ids`. `is_known_file` says that an earlier import had exactly
-    /// these rows, in any order.
+    /// of them are added to `extended_ids`.
     pub async fn start_publication(
         &self,
         entries: &File,
         report: ImportReport,
         mut extended_ids: Vec<u32>,
-        is_known_file: bool,
     ) -> anyhow::Result<()> {
         let row_count = (report.new_count + report.duplicate_count) as u64;
         let list = retry_while_overloaded(|| self.reporter.client.list_imports()).await?;
@@ -96,9 +94,6 @@ impl ImportRecorder {
             new_count: report.new_count as u64,
             duplicate_count: report.duplicate_count as u64,
         };
-        if is_known_file {
-            extended_ids.extend(find_reordered_import(&list.imports, &plan));
-        }
         self.reporter.plan.get_or_init(|| (plan, extended_ids));
         let result = self.reporter.send_update(None).await;
         result.context("nothing was published: cannot record the import")

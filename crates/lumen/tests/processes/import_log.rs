@@ -149,16 +149,35 @@ async fn sorted_file_with_all_rows_continues_an_interrupted_import() -> Result<(
     Ok(())
 }
 
-#[tokio::test]
-async fn sorted_file_continues_an_import_of_release_0_2() -> Result<()> {
+/// Returns the state of an unfinished import of release 0.2.0 after an import of `rows`.
+async fn continue_import_of_release_0_2(rows: &str) -> Result<ImportState> {
     let mut cluster = TestCluster::start(1).await?;
-    let import_table = |cluster: &TestCluster, table: &str| {
+    let import_rows = |cluster: &TestCluster, rows: &str| {
+        let table = format!("species,count\n{rows}");
         assert_failure(&mut build_import(cluster, 0, table, &[]), 4, "pending");
     };
-    import_table(&cluster, "species,count\nOtis,1\nArdea,2\n");
+    import_rows(&cluster, "Otis,1\nArdea,2\n");
     restart_with_version_1_log(&mut cluster, 1, 2).await?;
-    import_table(&cluster, "species,count\nArdea,2\nOtis,1\n");
-    let imports = cluster.get_client(0).list_imports().await?.imports;
-    assert_eq!(imports[1].state, ImportState::Continued);
+    import_rows(&cluster, rows);
+    Ok(cluster.get_client(0).list_imports().await?.imports[1].state)
+}
+
+#[tokio::test]
+async fn sorted_file_continues_an_import_of_release_0_2() -> Result<()> {
+    for rows in ["Ardea,2\nOtis,1\n", "Ardea,2\nBubo,3\nGrus,4\nOtis,1\n"] {
+        let state = continue_import_of_release_0_2(rows).await?;
+        assert_eq!(state, ImportState::Continued, "{rows}");
+    }
     Ok(())
+}
+
+#[tokio::test]
+#[should_panic(expected = "the import stays unfinished")]
+async fn known_issue_scattered_new_rows_do_not_continue_an_import_of_release_0_2() {
+    let result = continue_import_of_release_0_2("Ardea,2\nBubo,3\nOtis,1\nPica,4\n").await;
+    assert_eq!(
+        result.unwrap(),
+        ImportState::Continued,
+        "the import stays unfinished"
+    );
 }

@@ -54,6 +54,8 @@ pub struct Comparison {
     pub similar_indexes: Vec<usize>,
     /// How many of them lack only their `coreid` there, as release 0.1.0 published it for `<coreId>`.
     pub unlinked_count: usize,
+    /// The history keys of those that resemble it with the cell texts of release 0.2.0.
+    pub legacy_keys: Vec<u64>,
     /// How many of the published rows that they resemble are pending.
     pub similar_pending_count: usize,
     /// The `--source` values of those rows, if the file has none.
@@ -148,6 +150,7 @@ impl Comparator<'_> {
                 plan,
                 similar_indexes: Vec::new(),
                 unlinked_count: 0,
+                legacy_keys: Vec::new(),
                 similar_pending_count: 0,
                 earlier_sources: BTreeSet::new(),
                 history_keys,
@@ -193,6 +196,9 @@ impl Comparator<'_> {
             {
                 comparison.similar_indexes.push(row.row_index);
                 comparison.earlier_sources.extend(row.source);
+                if form == RowForm::LegacyCells {
+                    (comparison.legacy_keys).push(comparison.history_keys[row.row_index]);
+                }
             }
         }
         comparison.similar_pending_count = unpaired_pending_count - count_pending_rows(&remainder);

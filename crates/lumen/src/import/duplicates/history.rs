@@ -1,7 +1,7 @@
 //! Tells a repeated or extended file from another file that has some equal rows.
 //!
 //! The history holds two digests per imported file: of its rows, and of those with its path.
-//! It never decides that a row is published, so its loss can only cause a question.
+//! A third one stores an answer of the user, so the loss of the history can only cause a question.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -50,9 +50,19 @@ impl<'a> ImportHistory<'a> {
         })
     }
 
-    /// Whether an earlier import had exactly `rows`, in any order.
-    pub fn has_file(&self, rows: &[u64]) -> bool {
-        self.file_digests.contains(&rows.iter().fold(0, add_row))
+    /// Whether an earlier import had `row_count` of `rows`, in any order, and the others are adjacent.
+    /// The last row is adjacent to the first. `file_path` selects the imports of that path by release 0.2.0.
+    pub fn has_file(&self, rows: &[u64], row_count: usize, file_path: Option<&Path>) -> bool {
+        let Some(first_rows) = rows.get(..row_count) else {
+            return false;
+        };
+        let file_digests = foldhash::HashSet::from_iter(self.file_digests.iter().copied());
+        let mut digest = first_rows.iter().fold(0, add_row);
+        let next_rows = rows.iter().cycle().skip(row_count);
+        rows.iter().zip(next_rows).any(|(first_row, next_row)| {
+            digest = add_row(digest, next_row).wrapping_sub(add_row(0, first_row));
+            file_digests.contains(&file_path.map_or(digest, |path| hash_value((digest, path))))
+        })
     }
 
     /// Call this before the import `import_id` publishes `new_rows`, which are among `rows`. Returns the
@@ -94,9 +104,24 @@ impl<'a> ImportHistory<'a> {
         self.file_digests
             .retain(|digest| !digests.contains(digest) && *digest != overlap_digest);
         self.file_digests.extend(digests);
-        let start_index = self.file_digests.len().saturating_sub(MAX_DIGEST_COUNT);
-        write_digests(&self.path, &self.file_digests[start_index..])?;
+        self.write_file()?;
         Ok(continued_ids)
+    }
+
+    /// Whether [`Self::record_skipped_rows`] was called with exactly `rows`, in any order.
+    pub fn has_skipped_rows(&self, rows: &[u64]) -> bool {
+        self.file_digests.contains(&hash_skipped_rows(rows))
+    }
+
+    /// Stores that the user counts the similar `rows` as published.
+    pub fn record_skipped_rows(mut self, rows: &[u64]) -> io::Result<()> {
+        self.file_digests.push(hash_skipped_rows(rows));
+        self.write_file()
+    }
+
+    fn write_file(&self) -> io::Result<()> {
+        let start_index = self.file_digests.len().saturating_sub(MAX_DIGEST_COUNT);
+        write_digests(&self.path, &self.file_digests[start_index..])
     }
 
     /// The tables that `--table` selects, in any order, and `--header-line` are part of the path.
@@ -154,6 +179,10 @@ impl<'a> ImportHistory<'a> {
 /// The entry that replaces `file_digest` for [`EarlierVersion::Overlapped`].
 fn mark_overlap(file_digest: u64) -> u64 {
     !file_digest
+}
+
+fn hash_skipped_rows(rows: &[u64]) -> u64 {
+    hash_value(("skipped", rows.iter().fold(0, add_row)))
 }
 
 pub fn read_digests(path: &Path) -> io::Result<Vec<u64>> {
@@ -217,6 +246,27 @@ mod tests {
                 [1]
             );
             assert_eq!(find_version()?, Some(EarlierVersion::SamePath));
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn sorted_file_is_found_beside_adjacent_new_rows() -> io::Result<()> {
+        let (directory, options) = (tempfile::tempdir()?, ImportOptions::default());
+        let open_history =
+            || ImportHistory::from_data_directory(directory.path(), Path::new("a.csv"), &options);
+        open_history()?.record_file(1, vec![1, 2, 3], Vec::new())?;
+        for (rows, path, expected) in [
+            (&[3, 2, 1][..], None, true),
+            (&[3, 2, 1, 8, 9], Some("a.csv"), true),
+            (&[8, 3, 2, 1, 9], Some("a.csv"), true),
+            (&[3, 8, 9, 2, 1], Some("a.csv"), true),
+            (&[3, 2, 1], Some("b.csv"), false),
+            (&[3, 2, 8, 9], None, false),
+            (&[3, 2], None, false),
+        ] {
+            let result = open_history()?.has_file(rows, 3, path.map(Path::new));
+            assert_eq!(result, expected, "{rows:?} at {path:?}");
         }
         Ok(())
     }

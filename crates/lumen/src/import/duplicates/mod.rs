@@ -23,6 +23,7 @@ mod unfinished_rows;
 use std::path::Path;
 
 use anyhow::{Context, bail};
+use tokio::task::block_in_place;
 
 use super::columns::Column;
 use super::{
@@ -82,8 +83,14 @@ pub async fn create_plan(
     } else if !options.dry_run && (searches_network || is_stamp_valid(data_directory)) {
         commit_stamp(data_directory).context(STAMP_ERROR)?;
     }
-    resolve_similar_rows(&mut comparison, file, options.similar_rows)?;
     let history = ImportHistory::from_data_directory(data_directory, &file.path, options)?;
+    // The upgrade made these rows similar, not an edit, so one answer makes them count as equal.
+    let has_only_legacy_rows = !comparison.legacy_keys.is_empty()
+        && comparison.legacy_keys.len() == comparison.similar_indexes.len()
+        && comparison.earlier_sources.is_empty();
+    let is_answered = has_only_legacy_rows && history.has_skipped_rows(&comparison.legacy_keys);
+    let action = (options.similar_rows).or(is_answered.then_some(SimilarRows::Skip));
+    resolve_similar_rows(&mut comparison, file, action)?;
     // If the earlier version of the file had a source, its equal rows are those of another file.
     let is_skip_implied =
         options.similar_rows == Some(SimilarRows::Skip) && comparison.earlier_sources.is_empty();
@@ -109,6 +116,10 @@ pub async fn create_plan(
                 "network"
             )
         );
+    }
+    if has_only_legacy_rows && !is_answered && is_skip_implied && !options.dry_run {
+        block_in_place(|| history.record_skipped_rows(&comparison.legacy_keys))
+            .context("nothing was published: cannot write the import history")?;
     }
     Ok((comparison.plan, comparison.history_keys))
 }

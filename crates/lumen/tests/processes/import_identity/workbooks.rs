@@ -88,20 +88,28 @@ async fn equal_rows_in_another_sheet_cause_a_question() -> Result<()> {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the answered question is repeated")]
-async fn known_issue_cell_texts_of_release_0_2_cause_a_question_at_each_extension() {
-    let cluster = TestCluster::start(4).await.unwrap();
-    import_content(&cluster, 0, "species,cover\nPoa,0.25\n", &[]);
-    let import_values = |values: &[f64], options: &[&str]| {
+async fn answer_about_cell_texts_of_release_0_2_applies_to_the_same_rows() -> Result<()> {
+    let cluster = TestCluster::start(4).await?;
+    import_content(&cluster, 0, "species,cover\nPoa,0.25\nPoa,0.125\n", &[]);
+    let build_command = |values: &[f64], options: &[&str]| {
         let workbook = create_workbook(&[("Plots", values)]).unwrap();
         build_import(&cluster, 0, workbook, options)
-            .output()
-            .unwrap()
-            .status
     };
-    assert!(import_values(&[0.25, 0.5], &["--similar-rows=skip"]).success());
-    assert!(
-        import_values(&[0.25, 0.5, 0.75], &[]).success(),
-        "the answered question is repeated"
+    let import_values = |values: &[f64], options: &[&str]| {
+        get_json(&mut build_command(values, options))["new_count"].take()
+    };
+    import_values(&[0.25, 0.5], &["--similar-rows=skip", "--dry-run"]);
+    assert_question(build_command(&[0.25, 0.5], &[]), "--similar-rows");
+    assert_eq!(import_values(&[0.25, 0.5], &["--similar-rows=skip"]), 1);
+    let values = [0.5, 0.25, 0.75];
+    for expected in [1, 0] {
+        assert_eq!(import_values(&values, &[]), expected);
+    }
+    assert_question(
+        build_command(&[0.5, 0.25, 0.75, 0.125], &[]),
+        "--similar-rows",
     );
+    assert_question(build_command(&[0.25, 0.9], &[]), "--skip-equal-rows");
+    assert_eq!(import_values(&values, &["--similar-rows=publish"]), 1);
+    Ok(())
 }
