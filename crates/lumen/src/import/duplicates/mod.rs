@@ -3,6 +3,7 @@
 mod candidates;
 mod comparable_row;
 mod comparison;
+mod day_groups;
 mod digest;
 mod history;
 mod legacy_cells;

@@ -28,7 +28,7 @@ pub const PARTITION_LENGTH: u64 = RING_LENGTH / PARTITION_COUNT;
 
 /// Raise the number after any change to the format or to the hash of a name or cell. Another value
 /// invalidates all blocks.
-const HASH_CONTEXT: &str = concat!("lumen ", env!("CARGO_PKG_VERSION"), " import cache 14");
+const HASH_CONTEXT: &str = concat!("lumen ", env!("CARGO_PKG_VERSION"), " import cache 15");
 const READ_BUFFER_BYTES: usize = 256 << 10;
 /// A block is the unit of parallel work.
 const MAX_RECORDS_PER_BLOCK: usize = 512;

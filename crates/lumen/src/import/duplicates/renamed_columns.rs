@@ -12,7 +12,9 @@ use super::spelling::hash_value;
 
 /// Fewer cells, such as one species and count, can be equal under other names by chance.
 pub const MIN_RENAMED_CELL_COUNT: usize = 3;
-/// The maximum number of searches for one published row.
+/// Fewer rows can be rounded forms of unrelated ones by chance.
+const MIN_ROUNDED_MATCH_COUNT: usize = 3;
+/// The maximum number of searches for one published row and tolerance.
 const MAX_MAPPING_COUNT: usize = 8;
 /// A value in more columns of a row, such as 0, does not tell them apart.
 const MAX_EQUAL_CELL_COUNT: usize = 8;
@@ -25,10 +27,12 @@ pub struct RenameDetector {
     value_columns: Option<Vec<(u64, u64)>>,
     /// Created once a published row has a text of the file, and one that the file lacks.
     value_index: Option<ValueIndex>,
-    /// By the hash of a text, the sorted columns of the file that have its value in any spelling.
+    /// By the hash of a text and of `allows_rounding`, the sorted columns of the file that have its value in any spelling.
     respelled_columns: HashMap<u64, Vec<u64>>,
     /// The number of matches for each pair of a published column and a column of the file.
     match_counts: HashMap<(u64, u64), MatchCounts>,
+    /// The same for the searches with [`Tolerance::PRECISE_VALUES`].
+    rounded_match_counts: HashMap<(u64, u64), MatchCounts>,
 }
 
 /// The strongest evidence is first.
@@ -40,6 +44,8 @@ struct MatchCounts {
     partial_row_count: usize,
     /// One of the first mappings of a row pairs both columns, and has a match.
     mapping_count: usize,
+    /// Such a match needs a rounding that is no evidence by [`check_mapping`].
+    chance_count: usize,
 }
 
 /// A published column that the file lacks, with the sorted columns of the file that have its value.
@@ -53,31 +59,64 @@ impl RenameDetector {
         index: &mut RowIndex,
         date_orders: &DateOrders,
     ) -> bool {
-        let Some((choices, has_respelled_cell)) = self.list_choices(row, index) else {
-            return false;
-        };
-        // A count is a respelled `7.00`, and a rounded form of many other measurements.
-        let tolerance = Tolerance {
-            allows_rounding: !has_respelled_cell,
-            ..Tolerance::EQUAL_VALUES
-        };
-        let mut mappings = list_mappings(row, &choices);
+        let [equal_search, rounded_search] = [Tolerance::EQUAL_VALUES, Tolerance::PRECISE_VALUES]
+            .map(|tolerance| self.list_choices(row, index, tolerance));
+        let mut has_match = false;
+        if let Some((choices, has_respelled_cell)) = &equal_search {
+            // A count is a respelled `7.00`, and a rounded form of many other measurements.
+            let tolerance = Tolerance {
+                allows_rounding: !has_respelled_cell,
+                ..Tolerance::EQUAL_VALUES
+            };
+            has_match = self.add_mappings(row, choices, index, date_orders, tolerance);
+            if equal_search == rounded_search && (has_match || tolerance.allows_rounding) {
+                return has_match;
+            }
+        }
+        if let Some((choices, _)) = &rounded_search {
+            let tolerance = Tolerance::PRECISE_VALUES;
+            has_match |= self.add_mappings(row, choices, index, date_orders, tolerance);
+        }
+        has_match
+    }
+
+    /// Counts the matches under the mappings of `choices`, and returns whether any mapping can have one.
+    fn add_mappings(
+        &mut self,
+        row: &ComparableRow,
+        choices: &[ColumnChoice],
+        index: &mut RowIndex,
+        date_orders: &DateOrders,
+        tolerance: Tolerance,
+    ) -> bool {
         let mapping_count = choices
             .iter()
             .map(|choice| choice.1.len().max(1))
             .fold(1, usize::saturating_mul);
-        let has_counterpart = mapping_count > MAX_MAPPING_COUNT
-            && self.add_aligned_row(row, &choices, index, date_orders, tolerance);
-        mappings.retain(|mapping| {
-            index.has_match(&row.rename_columns(mapping), date_orders, tolerance)
-        });
-        for (&column, &new_column) in mappings.iter().flatten() {
-            self.match_counts
-                .entry((column, new_column))
-                .or_default()
-                .mapping_count += 1;
+        let mut has_counterpart = mapping_count > MAX_MAPPING_COUNT
+            && self.add_aligned_row(row, choices, index, date_orders, tolerance);
+        for mapping in list_mappings(row, choices) {
+            let renamed_row = row.rename_columns(&mapping);
+            let Some(is_evidence) = check_mapping(&renamed_row, index, date_orders, tolerance)
+            else {
+                continue;
+            };
+            has_counterpart = true;
+            for columns in mapping {
+                let counts = self.get_counts(columns, tolerance);
+                counts.mapping_count += usize::from(is_evidence);
+                counts.chance_count += usize::from(!is_evidence);
+            }
         }
-        has_counterpart || !mappings.is_empty()
+        has_counterpart
+    }
+
+    fn get_counts(&mut self, columns: (u64, u64), tolerance: Tolerance) -> &mut MatchCounts {
+        let counts = match tolerance.requires_precision {
+            true => &mut self.rounded_match_counts,
+            false => &mut self.match_counts,
+        };
+        counts.entry(columns).or_default()
     }
 
     /// Counts the match under the mapping of [`align_row`]. Returns whether any mapping can have one.
@@ -97,7 +136,8 @@ impl RenameDetector {
             .iter()
             .flat_map(|[left, right]| std::iter::zip(left, right));
         let mapping = HashMap::from_iter(pairs.map(|(&column, &new_column)| (column, new_column)));
-        if !index.has_match(&row.rename_columns(&mapping), date_orders, tolerance) {
+        if check_mapping(&row.rename_columns(&mapping), index, date_orders, tolerance) != Some(true)
+        {
             return true;
         }
         for [columns, new_columns] in groups
@@ -106,7 +146,7 @@ impl RenameDetector {
         {
             for &column in columns {
                 for &new_column in new_columns {
-                    let counts = self.match_counts.entry((column, new_column)).or_default();
+                    let counts = self.get_counts((column, new_column), tolerance);
                     counts.whole_row_count += usize::from(is_whole);
                     counts.partial_row_count += usize::from(!is_whole);
                 }
@@ -121,6 +161,7 @@ impl RenameDetector {
         &mut self,
         row: &ComparableRow,
         index: &RowIndex,
+        tolerance: Tolerance,
     ) -> Option<(Vec<ColumnChoice>, bool)> {
         let is_in_file = |column| index.find_column(column).is_some();
         if row.cells.iter().all(|cell| is_in_file(cell.column)) {
@@ -142,10 +183,12 @@ impl RenameDetector {
             self.respelled_columns.clear();
         }
         let mut find_respelled_columns = |text: &str| {
-            let entry = self.respelled_columns.entry(hash_value(text));
+            let entry = self
+                .respelled_columns
+                .entry(hash_value((text, tolerance.allows_rounding)));
             let columns = entry.or_insert_with(|| {
                 let values = (self.value_index).get_or_insert_with(|| index.create_value_index());
-                let entries = values.find_texts(text).flat_map(find_entries);
+                let entries = values.find_texts(text, tolerance).flat_map(find_entries);
                 Vec::from_iter(BTreeSet::from_iter(entries.map(|entry| entry.1)))
             });
             columns.clone()
@@ -179,7 +222,21 @@ impl RenameDetector {
 
     /// One mapping for all rows, because the values of a single row can fit other columns by chance.
     pub fn select_mapping(&self) -> HashMap<u64, u64> {
-        let mut counts = Vec::from_iter(&self.match_counts);
+        let filter_counts = |counts, min_count: usize| {
+            HashMap::<(u64, u64), MatchCounts>::iter(counts).filter(move |(columns, counts)| {
+                let chance_count = (self.rounded_match_counts.get(*columns))
+                    .map_or(0, |counts| counts.chance_count);
+                counts
+                    .mapping_count
+                    .max(counts.whole_row_count + counts.partial_row_count)
+                    >= chance_count.max(min_count)
+            })
+        };
+        let mut counts = Vec::from_iter(filter_counts(&self.match_counts, 0));
+        counts.extend(filter_counts(
+            &self.rounded_match_counts,
+            MIN_ROUNDED_MATCH_COUNT,
+        ));
         counts.sort_unstable_by_key(|&(columns, count)| (Reverse(count), columns));
         let (mut mapping, mut new_columns) = (HashMap::default(), HashSet::default());
         for (&(column, new_column), _) in counts {
@@ -189,6 +246,20 @@ impl RenameDetector {
         }
         mapping
     }
+}
+
+/// Whether the match of `renamed_row` is evidence for its mapping; `None` without a match. In a dense
+/// column, a single number has a rounded form by chance.
+fn check_mapping(
+    renamed_row: &ComparableRow,
+    index: &mut RowIndex,
+    date_orders: &DateOrders,
+    tolerance: Tolerance,
+) -> Option<bool> {
+    let row_match = index
+        .find_matches(renamed_row, date_orders, tolerance, 1)
+        .pop()?;
+    Some(!tolerance.requires_precision || !row_match.is_rounded || row_match.is_rounded_copy)
 }
 
 /// The first ways to assign the cells of `row` to columns of the file that have their values.

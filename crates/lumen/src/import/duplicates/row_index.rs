@@ -23,6 +23,10 @@ const MAX_SORT_ORDER_COUNT: usize = 16;
 const MAX_SCANNED_ROW_COUNT: usize = 8;
 /// A date that agrees with more times than this is searched after all other cells.
 const MAX_DAY_VALUE_COUNT: usize = 64;
+/// With fewer decimals, two kinds of measurements often agree by chance.
+const MIN_PRECISE_DECIMAL_COUNT: i8 = 2;
+/// Unrelated tables often share a day and a site.
+const MIN_AMBIGUOUS_FRAGMENT_LENGTH: usize = 3;
 
 /// The distinct values of one column.
 #[derive(Default)]
@@ -88,7 +92,10 @@ impl ColumnValues {
         }
         for number in &spelling.numbers {
             for (&decimal_count, numbers) in &self.numbers {
-                let margin = match tolerance.allows_rounding || tolerance.allows_ambiguity {
+                let allows_rounding = tolerance.allows_rounding
+                    && (!tolerance.requires_precision
+                        || decimal_count.min(number.decimal_count) >= MIN_PRECISE_DECIMAL_COUNT);
+                let margin = match allows_rounding || tolerance.allows_ambiguity {
                     true => number.compute_tolerance(decimal_count),
                     false => 0.0,
                 };
@@ -103,8 +110,7 @@ impl ColumnValues {
         let compare_value = |index| {
             let value = &self.spellings[index as usize];
             Some((
-                (spelling.compare_value(value))
-                    .filter(|&agreement| tolerance.allows_agreement(agreement))?,
+                tolerance.compare_values(spelling, value)?,
                 compute_distance(spelling, value).to_bits(),
                 index,
             ))
@@ -121,12 +127,14 @@ impl ColumnValues {
 pub struct ValueIndex(ColumnValues);
 
 impl ValueIndex {
-    /// The texts that state the same value as `text`.
-    pub fn find_texts(&self, text: &str) -> impl Iterator<Item = &str> {
+    /// The texts that agree best with `text` within `tolerance`.
+    pub fn find_texts(&self, text: &str, tolerance: Tolerance) -> impl Iterator<Item = &str> {
         let values = self
             .0
-            .find_values(&Spelling::from_text(text, None), Tolerance::EQUAL_VALUES);
+            .find_values(&Spelling::from_text(text, None), tolerance);
+        let best_agreement = values.first().map(|value| value.0);
         (values.into_iter())
+            .take_while(move |value| Some(value.0) == best_agreement)
             .filter_map(|(.., index)| Some(&**self.0.spellings.get_index(index as usize)?.0))
     }
 }
@@ -177,9 +185,11 @@ struct SortOrder {
 #[derive(Clone, Copy)]
 pub struct Tolerance {
     pub allows_rounding: bool,
+    /// Rounding counts only between numbers with [`MIN_PRECISE_DECIMAL_COUNT`] decimals and 3 significant digits.
+    pub requires_precision: bool,
     pub allows_cleared_cells: bool,
     pub allows_fragments: bool,
-    /// See [`Agreement::Ambiguous`]. Applies only to two rows with the same columns.
+    /// See [`Agreement::Ambiguous`]. Applies only if one row has all columns of the other.
     pub allows_ambiguity: bool,
     /// Yields one match per distinct row, even if it has no unpaired copy.
     pub allows_paired_rows: bool,
@@ -190,6 +200,7 @@ pub struct Tolerance {
 impl Tolerance {
     pub const MAX: Self = Self {
         allows_rounding: true,
+        requires_precision: false,
         allows_cleared_cells: true,
         allows_fragments: true,
         allows_ambiguity: true,
@@ -203,12 +214,30 @@ impl Tolerance {
         ..Self::MAX
     };
 
-    fn allows_agreement(self, agreement: Agreement) -> bool {
-        match agreement {
-            Agreement::Equal => true,
-            Agreement::Rounded => self.allows_rounding,
-            Agreement::Ambiguous => self.allows_ambiguity,
-        }
+    /// Accepts rounded coordinates, but no count as a rounded measurement.
+    pub const PRECISE_VALUES: Self = Self {
+        requires_precision: true,
+        allows_ambiguity: false,
+        ..Self::MAX
+    };
+
+    /// `None` unless `left` and `right` agree within this tolerance.
+    fn compare_values(self, left: &Spelling, right: &Spelling) -> Option<Agreement> {
+        let is_precise = |spelling: &Spelling| {
+            spelling.numbers.first().is_some_and(|number| {
+                number.decimal_count >= MIN_PRECISE_DECIMAL_COUNT
+                    && number.value.abs() * 10f64.powi(number.decimal_count.into()) >= 100.0
+            })
+        };
+        left.compare_value(right)
+            .filter(|agreement| match agreement {
+                Agreement::Equal => true,
+                Agreement::Rounded => {
+                    self.allows_rounding
+                        && (!self.requires_precision || is_precise(left) && is_precise(right))
+                }
+                Agreement::Ambiguous => self.allows_ambiguity,
+            })
     }
 }
 
@@ -219,7 +248,10 @@ pub struct RowMatch {
     /// The sum of [`compute_distance`] over the rounded cells.
     distance: f64,
     pub is_rounded: bool,
+    /// Several cells are rounded, and one row has all columns of the other.
+    pub is_rounded_copy: bool,
     pub is_ambiguous: bool,
+    pub has_same_columns: bool,
     /// One row has all cells of the other, and these are under two thirds of its own.
     pub is_fragment: bool,
 }
@@ -232,6 +264,8 @@ pub struct RowIndex {
     indexed_columns: Vec<u32>,
     sort_orders: Vec<SortOrder>,
     source_column: Option<u32>,
+    /// The number of cells in the shortest row.
+    min_cell_count: usize,
 }
 
 impl RowIndex {
@@ -294,6 +328,7 @@ impl RowIndex {
                 .then_some(values.spellings.len())
         });
         self.indexed_columns = columns;
+        self.min_cell_count = self.rows.keys().map(|cells| cells.len()).min().unwrap_or(0);
         self.source_column = self.find_column(Column::from_name(SOURCE_COLUMN).key);
     }
 
@@ -424,7 +459,7 @@ impl RowIndex {
         if cells.len() < cell_count.clamp(1, 2) {
             return matches;
         }
-        tolerance.allows_ambiguity &= cells.len() == cell_count;
+        tolerance.allows_ambiguity &= cells.len() >= cell_count.min(self.min_cell_count);
         let order_index = self.select_sort_order(|column, values| match cells.get(&column) {
             Some(cell)
                 if tolerance.allows_ambiguity
@@ -594,16 +629,19 @@ impl Query<'_> {
             return None;
         }
         let (mut shared_count, mut max_agreement) = (0, Agreement::Equal);
-        let (mut distance, mut has_filled_cell) = (0.0, false);
+        let (mut distance, mut rounded_count, mut has_filled_cell) = (0.0, 0, false);
         for &(column, value) in cells {
             match self.cells.get(&column) {
                 Some(cell) => {
                     let spelling = &self.index.columns[column as usize].spellings[value as usize];
                     let published_spelling = cell.get_spelling(self.date_orders);
-                    let agreement = published_spelling.compare_value(spelling)?;
+                    let agreement = self
+                        .tolerance
+                        .compare_values(published_spelling, spelling)?;
                     max_agreement = max_agreement.max(agreement);
                     if agreement != Agreement::Equal {
                         distance += compute_distance(published_spelling, spelling);
+                        rounded_count += 1;
                     }
                     shared_count += 1;
                 }
@@ -620,19 +658,21 @@ impl Query<'_> {
                     .min(cells.len())
                     .max(self.tolerance.min_fragment_length);
         let has_cleared_cell = shared_count < self.cells.len();
+        let is_subset = shared_count == self.cell_count.min(cells.len());
         // A count under `wren` instead of `robin` is another observation.
         let is_allowed = (!has_cleared_cell
             || self.tolerance.allows_cleared_cells && !has_filled_cell)
-            && self.tolerance.allows_agreement(max_agreement)
             && (max_agreement != Agreement::Ambiguous
-                || shared_count == self.cell_count.max(cells.len()))
+                || is_subset && (!is_fragment || shared_count >= MIN_AMBIGUOUS_FRAGMENT_LENGTH))
             && (!is_fragment || self.tolerance.allows_fragments);
         (is_similar && is_allowed).then_some(RowMatch {
             distinct_row,
             shared_count,
             distance,
             is_rounded: max_agreement != Agreement::Equal,
+            is_rounded_copy: rounded_count > 1 && is_subset,
             is_ambiguous: max_agreement == Agreement::Ambiguous,
+            has_same_columns: shared_count == self.cell_count.max(cells.len()),
             is_fragment,
         })
     }

@@ -11,6 +11,7 @@ use foldhash::{HashMap, HashSet};
 use indexmap::IndexMap;
 
 use super::comparable_row::ComparableRow;
+use super::day_groups::{DayGroups, RowDay};
 use super::digest::{DateOrders, PublishedRow};
 use super::renamed_columns::{MIN_RENAMED_CELL_COUNT, RenameDetector};
 use super::row_index::{RowIndex, RowMatch, Tolerance};
@@ -106,12 +107,15 @@ enum PairKind {
     OtherLayout,
     /// A value agrees only in an ambiguous reading, or only after renaming its column and rounding.
     Ambiguous,
+    /// A value agrees only in an ambiguous reading, and one row has further cells.
+    AmbiguousSubset,
 }
 
 impl PairKind {
     fn from_match(row_match: RowMatch) -> Self {
         match (row_match.is_fragment, row_match.is_rounded) {
-            _ if row_match.is_ambiguous => Self::Ambiguous,
+            _ if row_match.is_ambiguous && row_match.has_same_columns => Self::Ambiguous,
+            _ if row_match.is_ambiguous => Self::AmbiguousSubset,
             (true, _) => Self::Fragment,
             (false, true) => Self::Rounded,
             (false, false) => Self::Respelled,
@@ -132,6 +136,7 @@ struct Candidate {
     copies: Vec<PublishedRow>,
     /// The number of cells in the file's columns.
     comparable_cell_count: usize,
+    day: RowDay,
     group_key: u64,
     table_key: u64,
 }
@@ -146,6 +151,10 @@ pub struct RowMatcher {
     file_group_keys: HashMap<usize, u64>,
     file_groups: HashMap<u64, Group>,
     published_groups: HashMap<u64, Group>,
+    /// By row index.
+    file_row_days: HashMap<usize, RowDay>,
+    file_days: DayGroups,
+    published_days: DayGroups,
     /// The published rows by their set of columns.
     published_tables: HashMap<u64, Group>,
     pairs: Vec<Pair>,
@@ -170,6 +179,7 @@ impl RowMatcher {
             .push_back(distinct_row);
         self.file_group_keys
             .insert(row_index, add_to_group(&mut self.file_groups, row));
+        (self.file_row_days).insert(row_index, self.file_days.add_row(row, 0));
     }
 
     /// Call this between the rows of the file and the published ones. `row_count` includes the rows
@@ -195,6 +205,7 @@ impl RowMatcher {
             .entry(table_key)
             .or_default()
             .row_count += 1;
+        let day = self.published_days.add_row(row, table_key);
         if !self.is_edited_file {
             self.index.mark_published_columns(row);
         }
@@ -218,6 +229,7 @@ impl RowMatcher {
                 comparable_cell_count: (row.cells.iter())
                     .filter_map(|cell| self.index.find_column(cell.column))
                     .count(),
+                day,
                 group_key,
                 table_key,
             };
@@ -257,7 +269,10 @@ impl RowMatcher {
         let has_other_columns = match kind {
             PairKind::Fragment => true,
             PairKind::OtherLayout => candidate.comparable_cell_count < cell_count,
-            PairKind::Respelled | PairKind::Rounded | PairKind::Ambiguous => false,
+            PairKind::Respelled
+            | PairKind::Rounded
+            | PairKind::Ambiguous
+            | PairKind::AmbiguousSubset => false,
         };
         let has_date =
             || (row.cells.iter()).any(|cell| Spelling::from_text(&cell.text, None).is_date());
@@ -510,6 +525,10 @@ impl RowMatcher {
             {
             }
         }
+    }
+
+    /// Sets [`Group::ambiguous_count`], unless the pairs count regardless of it.
+    fn count_ambiguous_rows(&mut self, candidates: &[Candidate], date_orders: &DateOrders) {
         if self.is_file_mostly_paired() {
             return;
         }
@@ -549,8 +568,13 @@ impl RowMatcher {
         );
         for restart_count in 0.. {
             self.pair_candidates(&mut candidates, date_orders);
+            let table_keys = HashSet::from_iter(self.pairs.iter().map(|pair| pair.table_key));
+            self.mark_midnight_pairs(&candidates);
+            self.remove_daily_values(&candidates);
+            self.remove_chance_subsets(&candidates);
+            self.count_ambiguous_rows(&candidates, date_orders);
             let is_final = self.is_file_mostly_paired() || restart_count == MAX_RESTART_COUNT;
-            let chance_table_keys = self.remove_chance_pairs();
+            let chance_table_keys = self.remove_chance_pairs(table_keys);
             // A removed pair may have taken the only match of another table's row.
             candidates.retain(|candidate| !chance_table_keys.contains(&candidate.table_key));
             if is_final
@@ -586,9 +610,78 @@ impl RowMatcher {
         }
     }
 
-    /// Returns the keys of the published tables that lose all their pairs.
-    fn remove_chance_pairs(&mut self) -> HashSet<u64> {
-        let mut table_keys = HashSet::from_iter(self.pairs.iter().map(|pair| pair.table_key));
+    /// A date equals its midnight, but a daily row is no closer to the reading at 00:00 than to any other.
+    fn mark_midnight_pairs(&mut self, candidates: &[Candidate]) {
+        // The other rows of a workbook's series may be published unchanged.
+        if self.is_edited_file {
+            return;
+        }
+        let (file_days, published_days) = (&self.file_days, &self.published_days);
+        for pair in &mut self.pairs {
+            let file_day = self.file_row_days[&pair.row.row_index];
+            let published_day = candidates[pair.candidate_index].day;
+            if file_days.is_daily_row(file_day, published_days, published_day)
+                || published_days.is_daily_row(published_day, file_days, file_day)
+            {
+                pair.kind = match file_day.cell_count == published_day.cell_count {
+                    true => PairKind::Ambiguous,
+                    false => PairKind::AmbiguousSubset,
+                };
+            }
+        }
+    }
+
+    /// Removes the ambiguous pairs of each table in which most of them join a daily value to a reading.
+    fn remove_daily_values(&mut self, candidates: &[Candidate]) {
+        let is_ambiguous = |pair: &Pair| matches!(pair.kind, PairKind::Ambiguous);
+        let (file_days, published_days) = (&self.file_days, &self.published_days);
+        let mut vote_balances = HashMap::<u64, isize>::default();
+        for pair in self.pairs.iter().filter(|pair| is_ambiguous(pair)) {
+            let file_day = self.file_row_days[&pair.row.row_index];
+            let published_day = candidates[pair.candidate_index].day;
+            let is_daily = file_days.is_daily_value(file_day, published_days, published_day)
+                || published_days.is_daily_value(published_day, file_days, file_day);
+            *vote_balances.entry(pair.table_key).or_default() += if is_daily { 1 } else { -1 };
+        }
+        (self.pairs).retain(|pair| !is_ambiguous(pair) || vote_balances[&pair.table_key] <= 0);
+    }
+
+    /// Removes all pairs of [`PairKind::AmbiguousSubset`], unless most have lost a time, on a day of
+    /// which over two thirds of the rows are paired on each side.
+    fn remove_chance_subsets(&mut self, candidates: &[Candidate]) {
+        let is_subset = |pair: &Pair| matches!(pair.kind, PairKind::AmbiguousSubset);
+        let get_days = |pair: &Pair| {
+            [
+                self.file_row_days[&pair.row.row_index],
+                candidates[pair.candidate_index].day,
+            ]
+        };
+        let mut pair_counts = HashMap::<u64, usize>::default();
+        for day in self.pairs.iter().flat_map(get_days) {
+            *pair_counts.entry(day.day_key).or_default() += 1;
+        }
+        let is_paired = |groups: &DayGroups, day: RowDay| {
+            3 * pair_counts[&day.day_key] > 2 * groups.get_row_count(day)
+        };
+        let subset_days = self
+            .pairs
+            .iter()
+            .filter(|pair| is_subset(pair))
+            .map(get_days);
+        let repeat_count = (subset_days.clone())
+            .filter(|&[file_day, published_day]| {
+                file_day.time_count != published_day.time_count
+                    && is_paired(&self.file_days, file_day)
+                    && is_paired(&self.published_days, published_day)
+            })
+            .count();
+        if repeat_count < MIN_TABLE_PAIR_COUNT || 2 * repeat_count <= subset_days.count() {
+            self.pairs.retain(|pair| !is_subset(pair));
+        }
+    }
+
+    /// Returns those of `table_keys` that keep no pair.
+    fn remove_chance_pairs(&mut self, mut table_keys: HashSet<u64>) -> HashSet<u64> {
         for pair in &self.pairs {
             for (groups, key) in [
                 (
@@ -622,7 +715,7 @@ impl RowMatcher {
                         || file_group.fraction_digit_count != group.fraction_digit_count
                 }
                 PairKind::Fragment => is_table_paired && !is_lookup_table || is_file_mostly_paired,
-                PairKind::Ambiguous => {
+                PairKind::Ambiguous | PairKind::AmbiguousSubset => {
                     table.is_mostly_paired() && !is_lookup_table || is_file_mostly_paired
                 }
                 PairKind::OtherLayout => {

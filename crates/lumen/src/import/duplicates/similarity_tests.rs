@@ -218,8 +218,12 @@ fn assert_repeat_is_recognized(published_table: &[&str], file_table: &[&str]) {
 }
 
 #[test]
-#[should_panic(expected = "repeated rows count as new")]
-fn known_issue_renamed_and_rounded_columns_are_new() {
+fn renamed_and_rounded_columns_are_similar() {
+    assert_similar_count(
+        &["species;date;lat;lon", "Tit;2024-05-2#;51.#234;4.#678"],
+        &["taxon;day;y;x", "Tit;2024-05-2#;51.#2;4.#7"],
+        10,
+    );
     assert_repeat_is_recognized(
         &["species;date;lat;lon", "Tit;2024-05-2#;51.#234;4.#678"],
         &["x;taxon;date;y", "4.#7;Tit;2# May 2024;51.#2"],
@@ -227,8 +231,14 @@ fn known_issue_renamed_and_rounded_columns_are_new() {
 }
 
 #[test]
-#[should_panic(expected = "repeated rows count as new")]
-fn known_issue_date_without_its_time_beside_an_added_column_is_new() {
+fn date_without_its_time_beside_an_added_column_is_similar() {
+    for dated_table in [
+        ["species;date;count;sex;site", "Tit;2#/05/2024;2;;Pond"],
+        ["species;date;sex", "Tit;2#/05/2024;"],
+    ] {
+        let timed_table = ["species;date;count;sex", "Tit;2024-05-2# 06:30;2;"];
+        assert_similar_count(&timed_table, &dated_table, 10);
+    }
     assert_repeat_is_recognized(
         &["species;date", "Tit;2024-05-2# 06:30"],
         &["species;date;site", "Tit;2024-05-2#;Pond"],
@@ -246,7 +256,29 @@ fn known_issue_time_displayed_one_second_early_is_new() {
 
 #[test]
 #[should_panic(expected = "repeated rows count as new")]
+fn known_issue_renamed_columns_that_are_rounded_to_one_decimal_are_new() {
+    assert_repeat_is_recognized(
+        &["species;date;mass", "Tit;2024-05-2#;1#.234"],
+        &["taxon;day;weight", "Tit;2024-05-2#;1#.2"],
+    );
+}
+
+#[test]
+#[should_panic(expected = "repeated rows count as new")]
 fn known_issue_date_in_another_calendar_is_new() {
+    assert_repeat_is_recognized(
+        &["species;date", "Tit #;2024-05-20"],
+        &["species;date", "Tit #;1403/02/31"],
+    );
+}
+
+#[test]
+fn date_in_the_buddhist_calendar_is_similar() {
+    assert_similar_count(
+        &["species;date", "Tit #;2024-02-29 06:30"],
+        &["species;date", "Tit #;29/2/2567 6:30"],
+        10,
+    );
     assert_repeat_is_recognized(
         &["species;date", "Tit;2024-05-2#"],
         &["species;date", "Tit;2#/05/2567"],
@@ -254,14 +286,110 @@ fn known_issue_date_in_another_calendar_is_new() {
 }
 
 #[test]
-#[should_panic(expected = "daily means count as similar")]
-fn known_issue_daily_means_in_the_columns_of_a_logger_are_similar() {
+fn daily_means_in_the_columns_of_a_logger_are_new() {
     let readings = [
         "date;temperature",
         "2024-05-2# 06:30;12.1",
         "2024-05-2# 09:30;13.1",
         "2024-05-2# 12:30;14.1",
     ];
-    let similar_count = count_similar_rows(&[&readings], &["date;temperature", "2024-05-2#;13.1"]);
+    assert_similar_count(&readings, &["date;temperature", "2024-05-2#;13.1"], 0);
+    assert_similar_count(&readings, &["date;temperature;n", "2024-05-2#;13.1;3"], 0);
+    let dated_readings = [
+        "date;temperature",
+        "2024-05-2#;12.1",
+        "2024-05-2#;13.1",
+        "2024-05-2#;14.1",
+    ];
+    assert_similar_count(&readings, &dated_readings, 30);
+}
+
+#[test]
+fn daily_row_is_not_the_reading_at_midnight() {
+    let mut readings = [
+        "date;site;temperature",
+        "2024-05-2# 00:00;Pond;13.1",
+        "2024-05-2# 08:00;Pond;12.1",
+        "2024-05-2# 16:00;Pond;14.1",
+    ];
+    for daily_table in [
+        ["date;site;temperature", "2024-05-2#;Pond;13.1"],
+        ["date;site;temperature;n", "2024-05-2#;Pond;13.1;3"],
+        ["date;site", "2024-05-2#;Pond"],
+    ] {
+        assert_similar_count(&readings, &daily_table, 0);
+    }
+    let csv_readings = readings;
+    readings[1] = "2024-05-2#;Pond;13.1";
+    assert_similar_count(&readings, &csv_readings, 30);
+}
+
+#[test]
+fn one_rounded_measurement_is_no_renamed_column() {
+    assert_similar_count(
+        &[
+            "site;observer;length",
+            "Pond;Ann;1.#200",
+            "Pond;Ann;2.#234",
+            "Pond;Ann;3.#234",
+            "Pond;Ann;4.#234",
+        ],
+        &[
+            "site;recorder;mass",
+            "Pond;Ann;1.#2",
+            "Pond;Ann;2.#2",
+            "Pond;Ann;3.#2",
+            "Pond;Ann;4.#2",
+        ],
+        0,
+    );
+    assert_similar_count(
+        &["species;date;site;mass", "Tit;2024-05-2#;Pond;1.#234"],
+        &["taxon;day;locality;weight", "Tit;2024-05-2#;Pond;1.#2"],
+        10,
+    );
+}
+
+#[test]
+fn rows_of_one_site_without_their_times_are_no_daily_values() {
+    for (header, sites) in [
+        ("date;plot", ["1", "2", "3"]),
+        ("date;plot;cover", ["1;0.5", "2;0.7", "3;0.9"]),
+        ("date;lat;lon", ["51.1;4.1", "51.2;4.2", "51.3;4.3"]),
+    ] {
+        let [first, second, third] =
+            sites.map(|site| format!("2024-05-2# 06:3{};{site}", &site[site.len() - 1..]));
+        let dated_row = format!("2024-05-2#;{}", sites[1]);
+        assert_similar_count(
+            &[header, &first, &second, &third],
+            &[header, &dated_row],
+            10,
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "daily means count as similar")]
+fn known_issue_daily_means_of_integer_readings_are_similar() {
+    let readings = [
+        "date;humidity",
+        "2024-05-2# 06:30;61",
+        "2024-05-2# 09:30;62",
+        "2024-05-2# 12:30;63",
+    ];
+    let similar_count = count_similar_rows(&[&readings], &["date;humidity", "2024-05-2#;62"]);
     assert_eq!(similar_count, 0, "daily means count as similar");
+}
+
+#[test]
+#[should_panic(expected = "repeated rows count as new")]
+fn known_issue_part_of_each_day_without_times_beside_an_added_column_is_new() {
+    assert_repeat_is_recognized(
+        &[
+            "species;date",
+            "Tit;2024-05-2# 06:30",
+            "Owl;2024-05-2# 22:30",
+        ],
+        &["species;date;site", "Tit;2024-05-2#;Pond"],
+    );
 }

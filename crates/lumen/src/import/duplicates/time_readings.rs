@@ -14,6 +14,9 @@ const UNIX_EPOCH_SERIAL_DATE: f64 = 25_569.0;
 const SECONDS_PER_DAY: f64 = 86_400.0;
 const SECOND_NS: i64 = 1_000_000_000;
 const MINUTE_NS: i64 = 60 * SECOND_NS;
+/// A spreadsheet in a Thai locale displays the years 1900 to 2099 as these.
+const BUDDHIST_YEARS: std::ops::RangeInclusive<i16> = 2443..=2642;
+const BUDDHIST_YEAR_OFFSET: i16 = 543;
 
 #[derive(Clone, Copy, PartialEq)]
 pub struct TimeReading {
@@ -271,6 +274,9 @@ pub fn list_time_readings(
                 )
             })
             .unwrap_or_default();
+        if let Some(gregorian_text) = convert_buddhist_year(text) {
+            readings.extend(list_time_readings(&gregorian_text, None, date_order));
+        }
         readings.dedup();
         if let [_, _, b'-' | b'/', _, _, b'-' | b'/', _, _]
         | [_, _, b'-' | b'/', _, _, b'-' | b'/', _, _, b' ', ..] = text.as_bytes()
@@ -284,6 +290,19 @@ pub fn list_time_readings(
         }
     }
     readings
+}
+
+/// Converts the first number of four digits in `text`, if it is among [`BUDDHIST_YEARS`].
+fn convert_buddhist_year(text: &str) -> Option<String> {
+    let mut fields = text.split(|character: char| !character.is_ascii_digit());
+    let digits = fields
+        .find(|digits| digits.len() >= 4)
+        .filter(|digits| digits.len() == 4)?;
+    let year: i16 = digits
+        .parse()
+        .ok()
+        .filter(|year| BUDDHIST_YEARS.contains(year))?;
+    Some(text.replacen(digits, &(year - BUDDHIST_YEAR_OFFSET).to_string(), 1))
 }
 
 /// Reads `20240517` and serial dates.
