@@ -147,7 +147,10 @@ async fn import_rows(
         check_table_quota(client, &cache, &file, &plan.timestamp_offsets).await?;
         if let Some(recorder) = recorder {
             let rows = row_keys.iter().zip(&plan.timestamp_offsets);
-            let new_keys = Vec::from_iter(rows.filter_map(|(&key, offset)| offset.map(|_| key)));
+            let mut new_keys =
+                Vec::from_iter(rows.filter_map(|(&key, offset)| offset.map(|_| key)));
+            // This import can be interrupted too.
+            new_keys.extend(plan.resumed_indexes.iter().map(|&index| row_keys[index]));
             let imports = retry_while_overloaded(|| client.list_imports())
                 .await?
                 .imports;

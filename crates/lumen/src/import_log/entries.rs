@@ -185,6 +185,8 @@ fn is_repeated_by(entry: &ImportEntry, successor: &ImportEntry) -> bool {
 fn is_source_included(source: &ImportSource, successor: &ImportSource) -> bool {
     let is_same_file = match (&source.content_hash, &successor.content_hash) {
         (Some(hash), Some(next_hash)) => hash == next_hash,
+        // Nothing identifies the content of a pipe.
+        (None, _) if source.file_bytes == 0 && !source.is_upload => false,
         _ => (&source.file_name, source.file_bytes) == (&successor.file_name, successor.file_bytes),
     };
     let is_selected = |name| match (source.options.get(name), successor.options.get(name)) {
@@ -323,6 +325,21 @@ mod tests {
             entries.apply_update(id, create_update(Some("a"), 0, None));
             assert_eq!(list_states(&entries)[0], expected);
         }
+    }
+
+    #[test]
+    fn import_from_stdin_without_a_plan_is_not_continued() {
+        let mut entries = ImportEntries::default();
+        for digest in [None, Some("a")] {
+            let source = ImportSource {
+                file_name: "-".into(),
+                ..Default::default()
+            };
+            let id = entries.start_import(source, Timestamp(0));
+            entries.apply_update(id, create_update(digest, 0, None));
+            entries.interrupt_imports();
+        }
+        assert_eq!(list_states(&entries)[0], ImportState::Unfinished);
     }
 
     /// The history has an import of `/monday.csv` that consisted of `known_count` rows of the file.

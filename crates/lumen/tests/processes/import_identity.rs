@@ -83,6 +83,17 @@ async fn row_without_its_private_values_is_not_published_again_silently() -> Res
 }
 
 #[tokio::test]
+async fn row_with_another_private_value_is_new() -> Result<()> {
+    let cluster = TestCluster::start(4).await?;
+    let arguments = ["--private-columns=include", "--similar-rows=skip"];
+    for (latitude, expected) in [("51.25", 1), ("43.25", 1), ("43.250", 0)] {
+        let table = format!("species,count,private_latitude\nEagle,1,{latitude}\n");
+        assert_eq!(import_content(&cluster, 0, &table, &arguments), expected);
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn preview_shows_the_new_rows_with_their_timestamps() -> Result<()> {
     let cluster = TestCluster::start(4).await?;
     let rows = (1..=9).map(|day| format!("Heron,2024,1,{day},1\n"));

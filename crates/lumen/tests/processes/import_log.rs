@@ -149,6 +149,35 @@ async fn sorted_file_with_all_rows_continues_an_interrupted_import() -> Result<(
     Ok(())
 }
 
+#[tokio::test]
+async fn rows_of_an_interrupted_import_do_not_make_its_other_rows_similar() -> Result<()> {
+    let (cluster, directory) = (TestCluster::start(1).await?, tempfile::tempdir()?);
+    let header = "site,species,males,females\n";
+    let table = format!("{header}Pond,Teal,2,\nPond,Coot,1,1\n");
+    assert_failure(
+        &mut build_import(&cluster, 0, table, &["--source=the marsh"]),
+        4,
+        "pending",
+    );
+    let rows = String::from_iter((0..10).map(|index| format!("Plot {index},Tit,1,1\n")));
+    let path = directory.path().join("list.csv");
+    let path = path.to_str().unwrap();
+    std::fs::write(path, format!("{header}{rows}"))?;
+    let mut child = start_import(&cluster, path).await?;
+    let client = cluster.get_client(0);
+    // The import removes its row keys when it ends, so a copy reproduces a kill just before that.
+    let keys_path = cluster.get_data_directory(0).join("import-rows-v1-2");
+    let keys = std::fs::read(&keys_path)?;
+    child.wait()?;
+    wait_for_import(client, |entry| entry.state == ImportState::Pending).await?;
+    std::fs::write(keys_path, keys)?;
+    std::fs::write(path, format!("{header}{rows}Pond,Teal,,3\n"))?;
+    let arguments = ["import", path, "--source=the marsh", "--dry-run"];
+    let output = get_stdout(&mut cluster.build_command(0, &arguments));
+    assert!(output.contains(": 1 new"), "{output}");
+    Ok(())
+}
+
 /// Returns the state of an unfinished import of release 0.2.0 after an import of `rows`.
 async fn continue_import_of_release_0_2(rows: &str) -> Result<ImportState> {
     let mut cluster = TestCluster::start(1).await?;

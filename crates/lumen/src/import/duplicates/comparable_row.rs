@@ -18,6 +18,7 @@ pub type ColumnSet = foldhash::HashSet<u64>;
 const MAX_NESTING_DEPTH: usize = 16;
 
 /// A value of a row, or of an object in it.
+#[derive(Clone)]
 pub struct Cell<'a> {
     /// [`Column::key`], unless the cell is nested or the row has another name with that key, as with
     /// `M` and `m`.
@@ -33,7 +34,7 @@ impl Cell<'_> {
 }
 
 /// Ignores the column order, the case and punctuation of names, blank cells, and whitespace around values.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct ComparableRow<'a> {
     pub exact_hash: u64,
     /// The hash that version 1 of the history has for the row.
@@ -42,6 +43,8 @@ pub struct ComparableRow<'a> {
     pub content_hash: u64,
     /// Without private values, and sorted by column.
     pub cells: Vec<Cell<'a>>,
+    /// The top-level cells that are private as a whole.
+    pub private_cells: Vec<Cell<'a>>,
 }
 
 impl<'a> ComparableRow<'a> {
@@ -92,9 +95,14 @@ impl<'a> ComparableRow<'a> {
                 };
                 row.history_key = row.history_key.wrapping_add(history_hash);
                 if let Some(text) =
-                    remove_private_values(name, column.role, std::mem::take(text), has_label)
+                    remove_private_values(name, column.role, text.clone(), has_label)
                 {
                     row.add_cell(name_key, text, 0);
+                } else {
+                    row.private_cells.push(Cell {
+                        column: name_key,
+                        text: std::mem::take(text),
+                    });
                 }
             }
         }
@@ -114,7 +122,24 @@ impl<'a> ComparableRow<'a> {
             history_key: self.history_key,
             content_hash: self.content_hash,
             cells,
+            private_cells: Vec::new(),
         }
+    }
+
+    /// Returns the row with its private cells in `columns` among [`Self::cells`].
+    pub fn include_private_cells(&self, columns: &ColumnSet) -> Cow<'_, Self> {
+        let mut row = Cow::Borrowed(self);
+        for cell in self
+            .private_cells
+            .iter()
+            .filter(|cell| columns.contains(&cell.column))
+        {
+            let index = row
+                .cells
+                .partition_point(|other| other.column < cell.column);
+            row.to_mut().cells.insert(index, cell.clone());
+        }
+        row
     }
 
     /// Adds each member of an object as a cell.

@@ -11,13 +11,14 @@ use rayon::slice::ParallelSliceMut;
 use tokio::task::block_in_place;
 
 use super::candidates::{Candidates, select_candidates};
-use super::comparable_row::{ComparableRow, parse_rows};
+use super::comparable_row::{ColumnSet, ComparableRow, parse_rows};
 use super::digest::{DateOrders, PublishedRow};
 use super::legacy_cells::replace_cells;
 use super::outline_cache::OutlineCache;
 use super::plan::{ImportPlan, Remainder, plan_import};
 use super::similarity::{RowMatcher, SimilarRow};
 use super::spelling::Spelling;
+use super::unfinished_rows::{UnfinishedRows, find_resumed_rows};
 use crate::api::ListParameters;
 use crate::client::{Client, ClientError};
 use crate::import::columns::Column;
@@ -84,6 +85,7 @@ impl Comparator<'_> {
         &self,
         searches_network: bool,
         date_order: Option<DateOrder>,
+        unfinished_imports: &[UnfinishedRows],
     ) -> anyhow::Result<Comparison> {
         let Self {
             client,
@@ -123,6 +125,7 @@ impl Comparator<'_> {
             date_orders,
         };
         let mut file_date_orders = DateOrders::new(date_order);
+        let mut file_private_columns = ColumnSet::default();
         let (mut comparison, mut remainder) = block_in_place(|| {
             published_rows.par_sort_unstable();
             let (mut digests, mut history_keys) = (Vec::new(), Vec::new());
@@ -131,6 +134,7 @@ impl Comparator<'_> {
                 digests.push(row.exact_hash);
                 history_keys.push(row.history_key);
                 file_date_orders.add_row(row);
+                file_private_columns.extend(row.private_cells.iter().map(|cell| cell.column));
                 if !has_dates
                     && sample_count < DATE_SAMPLE_ROW_COUNT
                     && published_rows
@@ -144,8 +148,12 @@ impl Comparator<'_> {
                         .any(|cell| Spelling::from_text(&cell.text, None).is_date());
                 }
             })?;
-            let (plan, remainder) =
+            let (mut plan, mut remainder) =
                 plan_import(&digests, &file.timestamps, published_rows, pending_rows);
+            plan.resumed_indexes =
+                find_resumed_rows(unfinished_imports, &history_keys, &plan.timestamp_offsets);
+            // Similarity depends on all new rows, so a repetition compares those of the first attempt.
+            remainder.row_indexes.extend(&plan.resumed_indexes);
             let comparison = Comparison {
                 plan,
                 similar_indexes: Vec::new(),
@@ -188,12 +196,23 @@ impl Comparator<'_> {
                     self.visit_file_rows(form, |_, row| digests.push(row.exact_hash))
                 })?;
                 comparison.similar_indexes = remainder.take_equal_rows(&digests);
+                (comparison.similar_indexes)
+                    .retain(|&index| comparison.plan.timestamp_offsets[index].is_some());
                 comparison.unlinked_count = comparison.similar_indexes.len();
             }
             for row in self
-                .take_similar_rows(form, &file_date_orders, &publications, &mut remainder)
+                .take_similar_rows(
+                    form,
+                    &file_date_orders,
+                    &file_private_columns,
+                    &publications,
+                    &mut remainder,
+                )
                 .await?
             {
+                if comparison.plan.timestamp_offsets[row.row_index].is_none() {
+                    continue;
+                }
                 comparison.similar_indexes.push(row.row_index);
                 comparison.earlier_sources.extend(row.source);
                 if form == RowForm::LegacyCells {
@@ -210,39 +229,35 @@ impl Comparator<'_> {
         &self,
         form: RowForm,
         file_date_orders: &DateOrders,
+        file_private_columns: &ColumnSet,
         publications: &Publications,
         remainder: &mut Remainder,
     ) -> anyhow::Result<Vec<SimilarRow>> {
         let mut row_indexes = foldhash::HashSet::from_iter(remainder.row_indexes.iter().copied());
         let mut matcher = RowMatcher::default();
+        let private_columns = self
+            .find_shared_private_columns(file_private_columns, publications, remainder)
+            .await?;
         block_in_place(|| {
             self.visit_file_rows(form, |row_index, row| {
                 if row_indexes.contains(&row_index) {
-                    matcher.add_file_row(row_index, row, file_date_orders);
+                    let row = row.include_private_cells(&private_columns);
+                    matcher.add_file_row(row_index, &row, file_date_orders);
                 }
             })
             .map(|()| matcher.finish_file(self.file.summary.row_count))
         })?;
         let mut unvisited_rows =
             foldhash::HashSet::from_iter(remainder.published_rows.iter().copied());
-        let writes = Listing::Writes {
-            pending: false,
-            ids: publications.ids.clone(),
-        };
-        let mut listings = vec![writes];
-        listings.extend(
-            publications
-                .has_remote_rows
-                .then(|| self.create_network_listing()),
-        );
         let link_column = Column::from_name(CORE_ID_COLUMN).key;
-        for listing in listings {
+        for listing in self.create_listings(publications) {
             start_phase(self.progress, "Comparing", RING_LENGTH);
             self.visit_published_rows(listing, |published_row, row| {
                 let has_form = form != RowForm::Unlinked
                     || row.cells.iter().all(|cell| cell.column != link_column);
                 if has_form && unvisited_rows.remove(&published_row) {
-                    matcher.add_published_row(row, published_row, &publications.date_orders);
+                    let row = row.include_private_cells(&private_columns);
+                    matcher.add_published_row(&row, published_row, &publications.date_orders);
                 }
             })
             .await?;
@@ -260,6 +275,45 @@ impl Comparator<'_> {
             .published_rows
             .retain(|row| !paired_rows.contains(row));
         Ok(similar_rows)
+    }
+
+    fn create_listings(&self, publications: &Publications) -> Vec<Listing> {
+        let mut listings = vec![Listing::Writes {
+            pending: false,
+            ids: publications.ids.clone(),
+        }];
+        listings.extend(
+            publications
+                .has_remote_rows
+                .then(|| self.create_network_listing()),
+        );
+        listings
+    }
+
+    /// Those of `file_columns` in which a published row of `remainder` has a private value too.
+    async fn find_shared_private_columns(
+        &self,
+        file_columns: &ColumnSet,
+        publications: &Publications,
+        remainder: &Remainder,
+    ) -> anyhow::Result<ColumnSet> {
+        let mut columns = ColumnSet::default();
+        if file_columns.is_empty() {
+            return Ok(columns);
+        }
+        for listing in self.create_listings(publications) {
+            self.visit_published_rows(listing, |published_row, row| {
+                if remainder
+                    .published_rows
+                    .binary_search(&published_row)
+                    .is_ok()
+                {
+                    columns.extend(row.private_cells.iter().map(|cell| cell.column));
+                }
+            })
+            .await?;
+        }
+        Ok(&columns & file_columns)
     }
 
     /// Passes each row of the file, with its index, to `visit_row`. Blocks.

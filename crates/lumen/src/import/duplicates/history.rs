@@ -38,10 +38,7 @@ impl<'a> ImportHistory<'a> {
         options: &'a ImportOptions,
     ) -> io::Result<Self> {
         let path = data_directory.join(HISTORY_FILE);
-        let file_digests = match read_digests(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-            digests => digests?,
-        };
+        let file_digests = read_digests(&path)?;
         Ok(Self {
             file_path,
             options,
@@ -185,8 +182,12 @@ fn hash_skipped_rows(rows: &[u64]) -> u64 {
     hash_value(("skipped", rows.iter().fold(0, add_row)))
 }
 
+/// A missing file has no digests.
 pub fn read_digests(path: &Path) -> io::Result<Vec<u64>> {
-    let content = std::fs::read(path)?;
+    let content = match std::fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        content => content?,
+    };
     Ok(Vec::from_iter(
         content
             .as_chunks()

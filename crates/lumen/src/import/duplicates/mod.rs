@@ -41,6 +41,7 @@ pub use legacy_cells::LegacyCells;
 pub use outline_cache::OutlineCache;
 use plan::ImportPlan;
 use stamp::{commit_stamp, invalidate_stamp, is_stamp_valid, prepare_stamp};
+use unfinished_rows::read_unfinished_rows;
 pub use unfinished_rows::remove_unfinished_rows;
 
 /// A file that contains all of a longer earlier file is that file, renamed or moved.
@@ -64,8 +65,9 @@ pub async fn create_plan(
         Some(scope) => scope == DuplicateCheck::Network,
         None => is_author_key_imported(data_directory)? || !is_stamp_valid(data_directory),
     };
+    let unfinished_imports = block_in_place(|| read_unfinished_rows(data_directory))?;
     let mut comparison = comparator
-        .compare_file(searches_network, options.date_order)
+        .compare_file(searches_network, options.date_order, &unfinished_imports)
         .await?;
     // The peer omits a damaged record, and this comparison may have been the first to read it.
     let status = client.get_status().await?;
@@ -77,7 +79,9 @@ pub async fn create_plan(
     if is_damaged && !searches_network && options.duplicate_check.is_none() {
         invalidate_stamp(data_directory).context(STAMP_ERROR)?;
         searches_network = true;
-        comparison = comparator.compare_file(true, options.date_order).await?;
+        comparison = comparator
+            .compare_file(true, options.date_order, &unfinished_imports)
+            .await?;
     }
     if comparison.has_remote_rows {
         invalidate_stamp(data_directory).context(STAMP_ERROR)?;

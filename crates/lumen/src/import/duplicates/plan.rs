@@ -15,6 +15,8 @@ pub struct ImportPlan {
     pub timestamp_offsets: Vec<Option<u32>>,
     /// The published rows of the file that are not yet saved.
     pub pending_count: usize,
+    /// The indexes of the rows that an interrupted import of the file has published.
+    pub resumed_indexes: Vec<usize>,
 }
 
 /// The rows without a counterpart on the other side. Both lists are in the order of their digests.
@@ -38,6 +40,7 @@ pub fn plan_import(
     let mut plan = ImportPlan {
         timestamp_offsets: vec![None; digests.len()],
         pending_count: 0,
+        resumed_indexes: Vec::new(),
     };
     for indexes in row_indexes.chunk_by(|&left, &right| digests[left] == digests[right]) {
         let digest = digests[indexes[0]];

@@ -40,6 +40,7 @@ pub fn read_unfinished_rows(data_directory: &Path) -> io::Result<Vec<UnfinishedR
             .to_string_lossy()
             .strip_prefix(FILE_PREFIX)
             && let Ok(import_id) = suffix.parse()
+            // A dry run has no lock, so another import can remove the file.
             && let Some((file_digests, row_keys)) = read_digests(&entry.path())?.split_first_chunk()
         {
             imports.push(UnfinishedRows {
@@ -50,6 +51,40 @@ pub fn read_unfinished_rows(data_directory: &Path) -> io::Result<Vec<UnfinishedR
         }
     }
     Ok(imports)
+}
+
+/// The indexes of the published rows of a file that were new to an interrupted import of it.
+pub fn find_resumed_rows(
+    imports: &[UnfinishedRows],
+    row_keys: &[u64],
+    timestamp_offsets: &[Option<u32>],
+) -> Vec<usize> {
+    let mut sorted_keys = None;
+    let Some(import) = (imports.iter())
+        .filter(|import| {
+            import.is_subset(sorted_keys.get_or_insert_with(|| {
+                let mut keys = row_keys.to_vec();
+                keys.sort_unstable();
+                keys
+            }))
+        })
+        .max_by_key(|import| import.import_id)
+    else {
+        return Vec::new();
+    };
+    let mut planned_counts = foldhash::HashMap::<u64, usize>::default();
+    for &key in &import.row_keys {
+        *planned_counts.entry(key).or_default() += 1;
+    }
+    // The new copies of a row are its last ones.
+    let planned_indexes = (0..row_keys.len()).rev().filter(|&index| {
+        let count = planned_counts.get_mut(&row_keys[index]);
+        count
+            .filter(|count| **count > 0)
+            .map(|count| *count -= 1)
+            .is_some()
+    });
+    Vec::from_iter(planned_indexes.filter(|&index| timestamp_offsets[index].is_none()))
 }
 
 /// A backup has no such file, and a remaining one can only cause a question.
