@@ -393,3 +393,21 @@ fn known_issue_part_of_each_day_without_times_beside_an_added_column_is_new() {
         &["species;date;site", "Tit;2024-05-2#;Pond"],
     );
 }
+
+#[test]
+#[should_panic(expected = "repeated rows count as new")]
+fn known_issue_time_that_is_displayed_without_its_date_is_new() {
+    assert_repeat_is_recognized(
+        &["species;time", "Tit;2024-05-17 06:0#"],
+        &["species;time", "Tit;06:0#"],
+    );
+}
+
+#[test]
+#[should_panic(expected = "repeated rows count as new")]
+fn known_issue_row_that_an_earlier_release_split_is_new() {
+    assert_repeat_is_recognized(
+        &["text;tail", "Tit 1#;5 first line", "second line;"],
+        &["species;mass;note", "Tit;1#,5;first line\nsecond line"],
+    );
+}

@@ -104,6 +104,11 @@ impl CellFormatter {
         color.is_some() && color == self.background_color
     }
 
+    pub fn has_background_color(&self, colors: &[[u8; 3]]) -> bool {
+        self.background_color
+            .is_some_and(|color| colors.contains(&color))
+    }
+
     /// `drift` belongs to the column of `value`, whose cells must be formatted in order.
     pub fn format_value(&self, value: &DataRef, drift: &mut TimeDrift) -> anyhow::Result<String> {
         if matches!(value, DataRef::Empty) {
@@ -131,7 +136,13 @@ impl CellFormatter {
         if section.tokens.iter().any(is_time_token) || is_time && self.code == "General" {
             self.format_serial_date(number, section, drift)
         } else if section.shows_value() {
-            Ok(format_number(number, section))
+            let text = format_number(number, section);
+            Ok(match find_literal_sign(section) {
+                Some(sign) if number > 0.0 && text.starts_with(char::is_numeric) => {
+                    format!("{sign}{text}")
+                }
+                _ => text,
+            })
         } else if number == 0.0
             && (positive_section.shows_value()
                 || has_label(positive_section) && !has_label(section))
@@ -285,6 +296,20 @@ fn has_code_prefix(section: &Section) -> bool {
         && prefix.all(|&character| character.is_alphanumeric() || "-_".contains(character))
 }
 
+/// The sign that `section` displays before the value, as in `\-0.0` and `"<"0.0`.
+fn find_literal_sign(section: &Section) -> Option<char> {
+    let mut tokens = section
+        .tokens
+        .iter()
+        .filter(|&&token| token != Token::Literal(' '));
+    match (tokens.next()?, tokens.next()?) {
+        (&Token::Literal(sign), Token::Digit(_) | Token::General) => {
+            "-−<>≤≥".contains(sign).then_some(sign)
+        }
+        _ => None,
+    }
+}
+
 /// Applies a `section` without digit placeholders, such as `"P"General` or `"P"@`.
 fn add_code_prefix(text: String, section: &Section) -> String {
     let is_value = |token: &Token| matches!(token, Token::General | Token::Text);
@@ -333,6 +358,13 @@ fn format_number(number: f64, section: &Section) -> String {
     if !is_code || has_notation || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
         return digits;
     }
+    let has_unit = tokens.get(last_index + 1) == Some(&Token::Literal(' '))
+        && tokens[..last_index].iter().all(is_digit);
+    let tokens = if has_unit {
+        &tokens[..=last_index]
+    } else {
+        &tokens[..]
+    };
     let mut reversed_text = String::new();
     for (index, token) in tokens.iter().enumerate().rev() {
         match *token {

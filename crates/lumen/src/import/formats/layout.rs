@@ -13,6 +13,8 @@ use crate::import::{ChoiceAction, ImportOptions, Question, QuestionKind, format_
 pub const SAMPLE_ROW_COUNT: usize = 100;
 /// The names of the header that the preview repeats.
 const NOTED_NAME_COUNT: usize = 4;
+/// Fewer pairs of a text and a number above a header are usually metadata, such as `Wind,3`.
+const MIN_UNNAMED_TABLE_ROW_COUNT: usize = 10;
 
 pub struct Layout {
     /// The rows above the header.
@@ -159,6 +161,13 @@ impl Layout {
                 next_count > 1 && has_column_names(row)
                     || value_count > 2 && next_count == value_count && !row.text.contains(':')
             });
+            let observations = titles[index + 1..].iter().take_while(|row| {
+                row.iter_values().count() == 2
+                    && row.iter_values().any(is_numeric)
+                    && !row.text.contains([':', '='])
+            });
+            let starts_table = starts_table
+                || value_count == 2 && observations.count() >= MIN_UNNAMED_TABLE_ROW_COUNT;
             let has_title_shape = is_comment(row) && has_column_names(header)
                 || is_table
                     && !starts_table

@@ -14,6 +14,7 @@ mod json_document;
 mod layout;
 mod lines;
 mod number_format;
+mod rich_text;
 mod row;
 mod row_classifier;
 mod row_shape;

@@ -13,7 +13,7 @@ use crate::import::vocabulary::{
     is_listed, is_missing_value, is_numeric, is_observation_column, split_words,
 };
 
-const TOTAL_LABELS: [&str; 22] = [
+const TOTAL_LABELS: [&str; 24] = [
     "total",
     "totals",
     "grand total",
@@ -23,6 +23,8 @@ const TOTAL_LABELS: [&str; 22] = [
     "subtotaal",
     "summe",
     "gesamt",
+    "ergebnis",
+    "gesamtergebnis",
     "insgesamt",
     "totale",
     "totaux",

@@ -205,7 +205,9 @@ impl<'a, 'file> SheetReader<'a, 'file> {
             };
             let anomaly = CellAnomaly {
                 error,
-                is_invisible: formatter.is_invisible(cell.get_value()),
+                is_invisible: formatter.is_invisible(cell.get_value())
+                    || (self.scan.run_colors.get(&cell.get_position()))
+                        .is_some_and(|colors| formatter.has_background_color(colors)),
                 legacy_text: (legacy_text != text).then_some(legacy_text),
             };
             self.next_cell = (!text.trim().is_empty()).then_some((

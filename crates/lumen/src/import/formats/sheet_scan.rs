@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::File;
 use std::io::{BufReader, Read};
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use quick_xml::events::{BytesStart, Event};
@@ -14,6 +15,7 @@ use super::cell_text::DateSystem;
 use super::comments::{MarkedComments, read_entry, resolve_target};
 use super::conditional_formats::{CellRange, RuleScanner, find_hiding_styles};
 use super::lines::MAX_ROW_BYTES;
+use super::rich_text::{RunColors, RunScanner};
 use super::workbook::WORKBOOK_PATH;
 use crate::import::privacy::has_annotation_mark;
 
@@ -38,6 +40,8 @@ pub struct SheetScan {
     pub merged_ranges: BTreeMap<(u32, u32), (u32, u32)>,
     /// A mark in a text box, or in the header or footer of the printed page.
     pub sheet_mark: Option<String>,
+    /// By row and column.
+    pub run_colors: HashMap<(u32, u32), Arc<RunColors>>,
     pub marked_comments: MarkedComments,
     /// The rows that have a marked comment, but no value.
     pub blank_marked_rows: BTreeSet<u32>,
@@ -114,6 +118,7 @@ pub fn scan_sheet(
     mut scan: SheetScan,
     needs_recalculation: bool,
     hiding_styles: &[bool],
+    shared_colors: &HashMap<u32, Arc<RunColors>>,
 ) -> anyhow::Result<SheetScan> {
     let mut reader =
         quick_xml::Reader::from_reader(BufReader::with_capacity(64 << 10, source).take(0));
@@ -124,6 +129,7 @@ pub fn scan_sheet(
         .collect();
     let (mut is_shared_string, mut is_in_formula, mut is_in_page_header) = (false, false, false);
     let mut buffer = Vec::new();
+    let (mut runs, mut column_number, mut shared_index) = (RunScanner::default(), 0_u32, None);
     let mut rules = RuleScanner::default();
     let (mut value_count, mut has_value) = (0, false);
     let (mut row_number, mut lacks_result, mut is_text) = (0, false, false);
@@ -137,18 +143,25 @@ pub fn scan_sheet(
         );
         let event = event?;
         rules.add_event(&event, hiding_styles)?;
+        runs.add_event(&event);
         is_in_formula |=
             matches!(&event, Event::Start(element) if element.local_name().as_ref() == "f");
         is_in_page_header |= matches!(&event, Event::Start(element) if element.local_name().as_ref() == "headerFooter");
         match event {
             Event::Start(element) | Event::Empty(element) => match element.local_name().as_ref() {
                 "c" => {
+                    column_number = column_number.saturating_add(1);
+                    if (!shared_colors.is_empty() || element.attributes_raw().contains("inlineStr"))
+                        && let Some(reference) = parse_attribute::<String>(&element, "r")?
+                    {
+                        column_number = parse_reference(&reference.to_ascii_uppercase())?.1 + 1;
+                    }
                     is_text = !needs_recalculation && element.attributes_raw().contains("\"str\"");
                     is_shared_string = element.attributes_raw().contains("\"s\"");
                 }
                 "f" => lacks_result = !is_text,
                 "row" => {
-                    value_count = 0;
+                    (value_count, column_number) = (0, 0);
                     row_number = parse_attribute(&element, "r")?.unwrap_or(row_number + 1);
                     ensure!(
                         (1..=MAX_ROW_COUNT).contains(&row_number),
@@ -197,6 +210,22 @@ pub fn scan_sheet(
                     "row {row_number} has a formula without a result. Open the workbook in a spreadsheet program, recalculate all formulas and save it"
                 ),
                 "c" if std::mem::take(&mut has_value) => {
+                    let colors = match shared_index.take() {
+                        Some(index) => shared_colors.get(&index).cloned(),
+                        None => (!runs.colors.is_empty())
+                            .then(|| std::mem::take(&mut runs.colors).into()),
+                    };
+                    if let Some(colors) = colors {
+                        ensure!(
+                            scan.run_colors.len() < 4 * MAX_ROW_COUNT as usize,
+                            "the sheet has too many cells with several colors"
+                        );
+                        let position = (
+                            row_number.saturating_sub(1),
+                            column_number.saturating_sub(1),
+                        );
+                        scan.run_colors.insert(position, colors);
+                    }
                     value_count += 1;
                     scan.has_values = true;
                     scan.blank_marked_rows.remove(&row_number.saturating_sub(1));
@@ -212,6 +241,7 @@ pub fn scan_sheet(
                     !is_shared_string || text.parse::<u32>().is_ok() && !text.starts_with('+'),
                     "row {row_number} has the invalid shared string index {text:?}"
                 );
+                shared_index = is_shared_string.then(|| text.parse::<u32>().ok()).flatten();
                 // Each `&` ends the event, and the letter after it is a formatting code.
                 let code_length = if text.starts_with('K') {
                     "KRRGGBB".len()

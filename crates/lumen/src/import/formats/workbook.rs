@@ -12,6 +12,7 @@ use zip::{ZipArchive, ZipWriter};
 use super::annotations::TitleScanner;
 use super::comments::{find_entry, find_sheet_annotations};
 use super::layout::{Layout, SAMPLE_ROW_COUNT};
+use super::rich_text::scan_shared_strings;
 use super::sheet_marks::{apply_sheet_marks, get_column_name};
 use super::sheet_reader::{SheetReader, SheetRow};
 use super::sheet_scan::{read_workbook_properties, scan_sheet};
@@ -23,6 +24,7 @@ use crate::import::rows::RowCollector;
 use crate::import::{PrivateColumns, format_names};
 
 pub const WORKBOOK_PATH: &str = "xl/workbook.xml";
+const SHARED_STRINGS_PATH: &str = "xl/sharedStrings.xml";
 /// The cell reader keeps the shared strings, the styles and the list of sheets in memory.
 const MAX_SHARED_STRING_BYTES: u64 = 128 << 20;
 const MAX_METADATA_BYTES: u64 = 8 << 20;
@@ -32,6 +34,12 @@ pub fn read_workbook(input: &InputFile, collector: &mut RowCollector) -> anyhow:
     check_entry_sizes(&mut archive)?;
     verify_checksums(&mut archive).context("the workbook is damaged")?;
     let properties = read_workbook_properties(&mut archive).context("the workbook is damaged")?;
+    let shared_colors = match find_entry(&archive, SHARED_STRINGS_PATH) {
+        Some(index) => {
+            scan_shared_strings(archive.by_index(index)?).context("the workbook is damaged")?
+        }
+        None => HashMap::new(),
+    };
     // Both readers share the file's offset, so all scans precede the cell reader.
     let mut scans = HashMap::new();
     for (name, path) in properties.sheet_paths {
@@ -51,6 +59,7 @@ pub fn read_workbook(input: &InputFile, collector: &mut RowCollector) -> anyhow:
                     scan,
                     properties.needs_recalculation,
                     &properties.hiding_styles,
+                    &shared_colors,
                 )
             }),
         );

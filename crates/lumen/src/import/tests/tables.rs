@@ -263,3 +263,30 @@ fn header_that_may_be_an_observation_is_shown_and_needs_confirmation() {
     );
     assert_eq!(get_preview(content, "--header-line 1").row_count, 2);
 }
+
+#[test]
+fn long_table_of_two_columns_is_no_title() {
+    assert_error(create_two_tables(10), "", "two tables");
+}
+
+#[test]
+#[should_panic(expected = "the first table is omitted")]
+fn known_issue_short_table_of_two_columns_counts_as_a_title() {
+    assert!(
+        validate_content(create_two_tables(3), "").is_err(),
+        "the first table is omitted"
+    );
+}
+
+fn create_two_tables(first_row_count: usize) -> String {
+    let [first_rows, rows] = [
+        "Tiainen,2\n".repeat(first_row_count),
+        "Varis,3,Lampi\n".repeat(40),
+    ];
+    format!("Laji,Määrä\n{first_rows}\nLaji,Määrä,Paikka\n{rows}")
+}
+
+#[test]
+fn german_totals_row_is_no_observation() {
+    assert_error("Art,Anzahl\nMeise,2\nAmsel,3\nErgebnis,5\n", "", "a total");
+}

@@ -490,3 +490,44 @@ fn known_issue_sorted_time_series_keeps_its_rounding_error() {
     let texts = format_time_column(serials.into_iter().rev());
     assert_eq!(texts[0], "2025-01-01", "the rounding error is published");
 }
+
+#[test]
+fn literal_sign_is_published_but_no_unit() {
+    for (number, code, expected) in [
+        (33.5, r"\-0.0", "-33.5"),
+        (0.5, r#""<"0.0"#, "<0.5"),
+        (12.0, r"\-000", "-012"),
+        (-2.5, r"0.0;\-0.0", "-2.5"),
+        (2.5, r"_-* #,##0.00_-;\-* #,##0.00_-", "2.5"),
+        (15.0, r#"00" g""#, "15"),
+    ] {
+        let preview = get_preview(create_formatted_number(number, code), "");
+        assert_eq!(preview.first_rows[0][1], expected, "{code}");
+    }
+}
+
+#[test]
+fn white_part_of_a_text_marks_its_row() {
+    for (color, text, is_hidden) in [
+        (r#"rgb="FFFFFFFF""#, "nest", true),
+        (r#"theme="0""#, "nest", true),
+        (r#"theme="0" tint="-0.5""#, "nest", false),
+        (r#"rgb="FFFF0000""#, "nest", false),
+        (r#"rgb="FFFFFFFF""#, " ", false),
+    ] {
+        let runs = format!("<r><t>seen</t></r><r><rPr><color {color}/></rPr><t>{text}</t></r>");
+        for cell in [
+            format!(r#"<c t="inlineStr"><is>{runs}</is></c>"#),
+            r#"<c r="C2" t="s"><v>1</v></c>"#.into(),
+        ] {
+            let sheet = create_sheet(&format!("species,count,note\nHeron,1,{cell}"));
+            let strings = format!("<sst><si><t>plain</t></si><si>{runs}</si></sst>");
+            let files = vec![("xl/sharedStrings.xml".into(), strings)];
+            let workbook = create_workbook_with_files(&[(r#"name="Birds""#, &sheet)], files);
+            match is_hidden {
+                true => assert_error(workbook, "", "the color of its background"),
+                false => assert_eq!(get_preview(workbook, "").row_count, 1),
+            }
+        }
+    }
+}
