@@ -1,9 +1,9 @@
 //! When a slice grows and shrinks.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use lumen_core::RING_LENGTH;
+use lumen_core::{PeerId, RING_LENGTH};
 use serde::{Deserialize, Serialize};
 
 use super::compute_chunk_length;
@@ -20,6 +20,8 @@ const LENGTH_BUCKET_COUNT: usize = 25;
 const MAX_LENGTH_FACTOR: u64 = 5;
 /// The same in a peer's first hour, so that the slices of a new network follow its growth.
 const INITIAL_MAX_LENGTH_FACTOR: u64 = 3;
+/// How long a slice that has replaced a holder keeps its length, although that holder has recovered.
+const REPLACEMENT_DURATION: Duration = Duration::from_hours(24);
 
 /// What a [`Sizer`] needs to know at one instant.
 #[derive(Clone, Copy, Debug)]
@@ -59,6 +61,9 @@ pub struct Sizer {
     /// Whether the slice has grown by a step since this process started or joined.
     #[serde(skip)]
     pub(super) has_grown: bool,
+    /// The holders that had a maximum length of 0 when the slice grew, each with the age at that time.
+    #[serde(skip)]
+    replacement_ages: BTreeMap<PeerId, Duration>,
 }
 
 impl Sizer {
@@ -125,6 +130,22 @@ impl Sizer {
         // A slice that a full disk has reduced to a few addresses would otherwise need 60 steps.
         let chunk_length = compute_chunk_length(length.max(repair_length / 4));
         repair_length.min(length + GROWTH_STEP_CHUNK_COUNT * chunk_length)
+    }
+
+    /// Records that the slice grows to replace the holders with `peer_ids`.
+    pub(super) fn record_replacements(&mut self, peer_ids: impl Iterator<Item = PeerId>) {
+        (self.replacement_ages).extend(peer_ids.map(|peer_id| (peer_id, self.age)));
+    }
+
+    /// Retains and returns the holders that were replaced within [`REPLACEMENT_DURATION`] and
+    /// satisfy `is_neighbor`.
+    pub(super) fn retain_replaced_ids(
+        &mut self,
+        is_neighbor: impl Fn(PeerId) -> bool,
+    ) -> BTreeSet<PeerId> {
+        (self.replacement_ages)
+            .retain(|peer_id, age| self.age < *age + REPLACEMENT_DURATION && is_neighbor(*peer_id));
+        self.replacement_ages.keys().copied().collect()
     }
 
     /// Returns the greatest required length of the last 24 hours, once they are all recorded.

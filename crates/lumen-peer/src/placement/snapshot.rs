@@ -72,6 +72,14 @@ impl Snapshot<'_> {
             self.get_credible_suspicions(),
         );
         required_length = required_length.max(quorum_length);
+        // A disk that has recovered may fail again, so it is no reason to shrink.
+        let neighbors = &neighborhood.neighbors;
+        let replaced_ids =
+            sizer.retain_replaced_ids(|id| neighbors.iter().any(|peer| peer.peer_id() == id));
+        if !replaced_ids.is_empty() {
+            let replacement_length = self.compute_length(self.replication, &replaced_ids);
+            required_length = required_length.max(replacement_length.min(affordable_length));
+        }
         let own_machine_length = self.compute_own_machine_length();
         let compute_repair_length = |threshold| {
             let range = AddressRange::new(position, self.compute_length(threshold, &NO_PEERS));
@@ -130,6 +138,11 @@ impl Snapshot<'_> {
         // they would confirm the absence of the other side's records.
         if is_partition_suspected && neighborhood.merged_rings.is_empty() {
             target_length = target_length.max(affordable_length);
+        }
+        if target_length > length {
+            let replaced_peers = (self.iter_other_peers())
+                .filter(|peer| peer.max_slice_length == 0 && !peer.slice.range().is_empty());
+            sizer.record_replacements(replaced_peers.map(PeerRecord::peer_id));
         }
         Target {
             length: target_length,

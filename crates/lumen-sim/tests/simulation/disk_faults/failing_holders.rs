@@ -36,8 +36,7 @@ fn holders_with_failing_disks_are_replaced_for_a_departure() {
 }
 
 #[test]
-#[should_panic(expected = "healthy slices oscillate, and is_intermittent is true")]
-fn known_issue_intermittent_disk_failures_make_healthy_slices_oscillate() {
+fn intermittent_disk_failures_do_not_make_healthy_slices_oscillate() {
     for is_intermittent in [false, true] {
         run_simulation(5, async |simulation| {
             simulation.set_replication(5);
