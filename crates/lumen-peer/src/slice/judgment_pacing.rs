@@ -42,6 +42,14 @@ impl JudgmentPacer {
         (self.is_deferred).send_if_modified(|it| std::mem::replace(it, is_deferred) != is_deferred);
     }
 
+    /// Makes the deferrable events of the next `duration` share one judgment.
+    pub fn defer_judgments(&self, duration: Duration) {
+        let (now, mut settled_at) = (Instant::now(), self.settled_at.lock());
+        if *settled_at <= now + BURST_PERIOD {
+            *settled_at = now + BURST_PERIOD + duration;
+        }
+    }
+
     /// Waits until the duties reflect all earlier events.
     pub async fn wait_for_judgment(&self) {
         let mut changes = self.is_deferred.subscribe();

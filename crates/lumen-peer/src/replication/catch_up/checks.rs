@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
-use lumen_completeness::{Duties, Event, Version};
+use lumen_completeness::{Duties, Event, Obstacle, Version};
 use lumen_core::ranges::{get_incomplete_ranges, merge_ranges};
 use lumen_core::{AddressRange, ChunkState, MAX_RECORD_BYTES, PeerId, Timestamp};
 use lumen_net::{NetError, Priority};
@@ -40,6 +40,11 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_LARGE_ROUND_COUNT: usize = 4;
 /// How long a full store runs no check after it has declined a record.
 const FULL_STORE_RETRY_DELAY: Duration = Duration::from_secs(90);
+/// After this many checks with one holder, a further one rarely changes the judgment.
+const MAX_URGENT_ATTEMPT_COUNT: u32 = 3;
+/// How long the results of those further checks, and of all checks while holders are missing, are
+/// collected for one judgment.
+const RETRY_JUDGMENT_DELAY: Duration = Duration::from_secs(1);
 
 /// What consecutive passes share.
 #[derive(Default)]
@@ -70,10 +75,9 @@ struct Pass<'a> {
 
 impl Checks {
     /// When the next outstanding check may start.
-    pub fn get_retry_time(&self) -> Option<Instant> {
-        self.backoffs
-            .values()
-            .filter_map(|backoff| backoff.retry_at)
+    pub fn get_retry_time(&self, duties: &Duties) -> Option<Instant> {
+        (duties.checks.keys())
+            .filter_map(|peer_id| self.backoffs.get(peer_id)?.retry_at)
             .min()
     }
 
@@ -87,8 +91,12 @@ impl Checks {
         let slice = &replication.slice;
         let mut duty_changes = slice.watch_duties();
         let duties = slice.get_duties();
-        self.backoffs
-            .retain(|peer_id, _| duties.checks.contains_key(peer_id));
+        // The repeated checks of a blocked range are not due while a new holder is checked. Without
+        // their backoffs, each arrival would restart them at the shortest delay.
+        self.backoffs.retain(|peer_id, backoff| {
+            duties.checks.contains_key(peer_id)
+                || (!duties.checked_ranges.is_empty() && backoff.has_recent_retry())
+        });
         // The checks of another step are no retries.
         let postponed_range = slice.lock_state().completeness.find_postponed_range();
         if std::mem::replace(&mut self.postponed_range, postponed_range) != postponed_range {
@@ -145,6 +153,7 @@ impl Checks {
                         peer_id,
                         ranges,
                         backoff.scale_duration(PROGRESS_TIMEOUT),
+                        backoff.failure_count < MAX_URGENT_ATTEMPT_COUNT,
                     );
                     running.push(check.map_ok(move |()| peer_id));
                 }
@@ -179,6 +188,10 @@ impl Checks {
     }
 }
 
+fn awaits_missing_holders(duties: &Duties) -> bool {
+    (duties.obstacles.iter()).any(|(_, obstacle)| matches!(obstacle, Obstacle::MissingHolders(_)))
+}
+
 /// Without a connection to any holder, it assumes a forwarded path.
 fn get_median_round_trip_time(replication: &Replication, duties: &Duties) -> Duration {
     let get_time = |peer_id| replication.network.get_round_trip_time(peer_id);
@@ -194,13 +207,23 @@ impl Pass<'_> {
         peer_id: PeerId,
         ranges: Vec<AddressRange>,
         progress_timeout: Duration,
+        is_urgent: bool,
     ) -> Result<(), StoreError> {
         let (slice, membership) = (&self.replication.slice, &self.replication.membership);
+        let defer_judgment = || {
+            if !is_urgent || awaits_missing_holders(slice.lock_state().completeness.duties()) {
+                slice.judgment_pacer.defer_judgments(RETRY_JUDGMENT_DELAY);
+            }
+        };
+        let report_failure = |version| {
+            defer_judgment();
+            slice.handle_event(Event::CheckFailed(peer_id, version));
+        };
         let load = self.replication.network.load();
         let permit = load.acquire_permit(Priority::CatchUp).await;
         let initial_version = slice.get_version().sequence_number;
         let Some(holder) = membership.find_peer(peer_id).await else {
-            slice.handle_event(Event::CheckFailed(peer_id, initial_version));
+            report_failure(initial_version);
             return Ok(());
         };
         let held_range = holder.slice.range();
@@ -224,12 +247,13 @@ impl Pass<'_> {
                         time: cutoff.time,
                         ..version
                     };
+                    defer_judgment();
                     self.replication.report_round(version, None, &outcome);
                 }
                 Err(SyncError::Store(error)) => return Err(error),
                 Err(error) => {
                     tracing::debug!(?peer_id, ?range, %error, "a check failed");
-                    slice.handle_event(Event::CheckFailed(peer_id, version.sequence_number));
+                    report_failure(version.sequence_number);
                     return Ok(());
                 }
             }
@@ -241,7 +265,7 @@ impl Pass<'_> {
         if postponed_range == self.postponed_range
             && slice.get_duties().checks.contains_key(&peer_id)
         {
-            slice.handle_event(Event::CheckFailed(peer_id, initial_version));
+            report_failure(initial_version);
         }
         Ok(())
     }

@@ -58,13 +58,14 @@ pub(super) async fn run_catch_up_loop(replication: Arc<Replication>) {
                 if has_transferred || must_yield_to_withdrawal(&replication) {
                     continue;
                 }
+                let retry_time = checks.get_retry_time(&replication.slice.get_duties());
                 tokio::select! {
                     biased;
                     () = sources.wait_for_change() => {}
                     Ok(()) = duty_changes.changed() => {}
                     // The pass may have yielded under an overload that has ended since.
                     () = sleep(MAX_WITHDRAWAL_WAIT), if has_merged(&replication) => {}
-                    Some(()) = OptionFuture::from(checks.get_retry_time().map(sleep_until)) => {}
+                    Some(()) = OptionFuture::from(retry_time.map(sleep_until)) => {}
                 }
             }
             Err(error) => {

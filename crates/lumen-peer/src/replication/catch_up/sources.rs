@@ -98,7 +98,7 @@ async fn connect_peer(network: &Network, peer: &PeerRecord) -> Result<(), NetErr
 /// A retry delay that doubles with each failure.
 #[derive(Default)]
 pub(super) struct Backoff {
-    failure_count: u32,
+    pub failure_count: u32,
     pub retry_at: Option<Instant>,
 }
 
@@ -116,6 +116,11 @@ impl Backoff {
     /// Doubles `duration` for each failure.
     pub fn scale_duration(&self, duration: Duration) -> Duration {
         duration * (1 << self.failure_count.min(MAX_DOUBLING_COUNT))
+    }
+
+    /// Whether there were several failures, and the delay ended less than [`MAX_RETRY_DELAY`] ago, if at all.
+    pub fn has_recent_retry(&self) -> bool {
+        self.failure_count > 1 && (self.retry_at).is_some_and(|it| it.elapsed() < MAX_RETRY_DELAY)
     }
 
     pub fn is_running(&self) -> bool {
