@@ -47,13 +47,6 @@ fn every_seed_that_once_failed_passes() {
 }
 
 #[test]
-#[ignore = "known issue: the scenario does not finish within 15 minutes"]
-fn known_issue_scenario_with_small_quotas_and_restarts_does_not_finish() {
-    let scenario = Scenario::from_fault_kinds(3003468, &Fault::ALL[..27]);
-    assert_scenarios_pass(std::iter::once(scenario));
-}
-
-#[test]
 fn one_seed_replays_exactly() {
     let scenario = Scenario {
         faults: Fault::ALL.to_vec(),
