@@ -171,10 +171,16 @@ async fn serve_round(
         chunks: session.get_chunks_since(version),
         claims: match request.purpose {
             Purpose::CatchUp | Purpose::CrossCheck { .. } => {
+                // A peer with a failed disk advertises at most `partial`, so the initiator would
+                // discard a claim that it is complete.
+                let claim_version = match replication.store.has_disk_failed() {
+                    true => lumen_completeness::Version::default(),
+                    false => version.sequence_number,
+                };
                 (replication.slice.lock_state().completeness).list_claims_since(
                     replication.slice.get_monotonic_time(),
                     request.range,
-                    version.sequence_number,
+                    claim_version,
                 )
             }
             _ => Vec::new(),

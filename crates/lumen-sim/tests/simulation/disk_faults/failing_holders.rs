@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use lumen_core::ChunkState;
 use lumen_peer::repair::LeaveProgress;
 use lumen_sim::run_simulation;
+use lumen_store::Origin;
 use tokio::time::sleep;
 
 #[test]
@@ -71,4 +73,29 @@ fn intermittent_disk_failures_do_not_make_healthy_slices_oscillate() {
             );
         });
     }
+}
+
+/// The failing holders lack no record, so their own catch-up succeeds.
+#[test]
+fn checks_with_three_failing_holders_count() {
+    run_simulation(1, async |simulation| {
+        let peers = simulation.add_peers(8).await;
+        let records = simulation.create_records(20, 100);
+        peers[7].save_records(&records[1..]).await;
+        sleep(Duration::from_secs(60)).await;
+        for peer in &peers[..3] {
+            peer.disk().fail_syncs(0, u64::MAX);
+            let store = peer.peer().store().clone();
+            assert!(store.append_records(&records[..1], Origin::Own).is_err());
+        }
+        sleep(Duration::from_secs(30)).await;
+        let restarted_peer = peers[3].start().await;
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(restarted_peer.get_status().state, ChunkState::Complete);
+        let progress = peers[7].peer().leave_network(Duration::from_mins(2)).await;
+        assert_eq!(progress, LeaveProgress::default());
+        // Only 3 other machines with working disks remain.
+        let progress = peers[6].peer().leave_network(Duration::from_mins(2)).await;
+        assert_ne!(progress, LeaveProgress::default());
+    });
 }
