@@ -17,3 +17,6 @@ With 6 real peers that all have the limit, and 96 clients, 52% timed out instead
 `known_issue_burst_misses_its_timeout_if_the_quorum_needs_a_limited_holder` (64).
 
 **Cost.** For such a write, the author uploads 3 copies in 3 round trips. The recheck and gossip deliver the other copies.
+
+**A failed attempt.** With no spare holder, the author did not hedge while its coordinator's request was open. The 64 clients still timed out (simulated), so the change was dropped.
+By arithmetic, one copy of each write already takes 13 s of the limit, and a holder serves a request for 12 s. A fix must hold the bodies back before the first notice.

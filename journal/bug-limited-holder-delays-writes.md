@@ -9,7 +9,6 @@
 **Fix.** After 1.5 s the author pings the holder, and skips it once if no answer arrives within 4 s. A shorter timeout would also abandon a holder that is only limited.
 An attempt that follows a timeout sends no ping, because the own uplink may be the slow link.
 
-**Test.** `suspended_holder_is_skipped_if_the_quorum_needs_a_limited_holder`, which measured 13 s before. On real processes, 1 of 6 suspensions cost 13 s before, and none of 6 cost over 1.4 s after.
-So that run did not reach the new code.
+**Test.** `suspended_holder_is_skipped_if_the_quorum_needs_a_limited_holder`, which measured 13 s before. On real processes, 1 of 6 suspensions cost 13 s before, and the slowest write in 14 took 6.6 s after.
 
 **Cost.** One ping per late request. Such a write still takes about 6 s, and the lower bulk rate stays.
