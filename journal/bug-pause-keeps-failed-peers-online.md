@@ -10,5 +10,6 @@
 A decaying maximum was rejected: in a real overload, a few fast responses do not show that the other hops have recovered (`suspicion_timeout_follows_the_peak_of_an_overload`).
 
 **Test.** `responses_that_span_an_own_pause_indicate_no_saturation` replaces the expected failure in `lumen-membership`, which set the queuing delay directly.
+The fix is not confirmed on real processes: in 5 variants on loopback without added latency, the build without it also removed the failed peers within 11 s.
 
 **Cost.** One timer per second. By the source, 3 other peers that resume together can still give such samples, and a pause of 2 s can extend the removal to 42 s.
