@@ -23,3 +23,5 @@ The only remedy is to ask about every extension, but the manual promises that an
 `test_extended_file_is_offered_its_earlier_source` in the browser, and `known_issue_separate_list_at_the_same_path_counts_as_an_extension`, which is expected to fail.
 
 **Cost.** One question for an undated file that was extended and either moved or uploaded.
+
+**Checked again.** In one run a user appends a row, and in another writes a second list with the same bytes to that path. Release 0.2.0 documents that the first publishes one row without a question, so asking would break its scripts. Nothing was changed.

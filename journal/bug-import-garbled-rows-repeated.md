@@ -16,3 +16,6 @@ ordinary tables, and the answer still published the rows.
 **Test.** `rows_that_were_split_at_another_separator_cause_a_question`.
 
 **Cost.** 4 B per record in the import cache (arithmetic).
+
+**Open.** The last operator tester, a model, found two kinds that are still repeated: a multi-line row that was split into two records, and an archive with a literal tab in `meta.xml`. Probably no record has the row's words in order.
+No fix was tried. `known_issue_row_that_an_earlier_release_split_is_new` is expected to fail.

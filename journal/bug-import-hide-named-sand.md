@@ -11,3 +11,5 @@
 **Test.** `localized_boolean_is_a_flag`.
 
 **Cost.** A Danish `protected` = `Sand` is no mark, as in 0.2.0. A hide named `Vero` still causes the question.
+
+**Reported again, and kept.** `hide` = `Vero` is also an Italian flag, and the row does not show which. `--private-rows include` answers the question, whereas a leak is permanent.

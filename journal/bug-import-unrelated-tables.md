@@ -11,8 +11,7 @@ So nearly every row had a match, and each search visited hundreds of values.
 **Fix.** The combinations are undone. An ambiguous reading counts only between rows with the same columns. A renamed column is found only by equal values, and without rounding if a value is respelled.
 A search does not list the values that its tolerance excludes. Also, `align_row` made a binary search in a list that is not sorted if a value is respelled; it uses a map, which has no test of its own.
 
-**Open.** A daily value that agrees with a reading of its day, in the same columns, is similar, because it looks like that reading without its time.
-`known_issue_daily_means_in_the_columns_of_a_logger_are_similar` is expected to fail.
+[Daily values](bug-import-daily-values.md) in the same columns were fixed later.
 
 **Tests.** `daily_table_is_not_similar_to_the_readings_of_a_logger`, `counts_are_not_renamed_and_rounded_measurements`.
 
