@@ -41,6 +41,10 @@ An incremental listing among 16 peers took 96 kB instead of 71 kB (simulated); t
 Authors also send 16 B per record of an incremental listing, and read their saves for a filter. A full listing sends digests instead, for its 8 most frequent authors.
 A peer that begins no response within 2 s counts as unreachable, also if it is only slow.
 
+**Attempt, not kept.** The reader repeated its request until the peer answered, membership removed it, or 7.5 s had passed. An acknowledged request without an answer made the read `unavailable`.
+In the simulator, reads and listings then found the copy of an author that was suspended for 3 or 6 s. A miss took up to 7.5 s after a crash, and a longer silence still gave `not_found`.
+It was finished too late for a run on real processes.
+
 ## Larger rings (open)
 
 `known_issue_only_copy_at_the_author_is_absent_in_a_ring_beyond_one_view` shows it. A fix exists, but none whose cost is independent of the ring's size.

@@ -5,7 +5,9 @@ longer log started. Records that it had saved with the 2 missing holders were `n
 
 **Cause.** A [log extent](../docs/completeness.md#reverted-stores) has only the start of the current process. The second process opens the log beyond the end that the witnesses know.
 
-**Not attempted.** The fix enlarges every round's messages, which shifts the timing of all simulations, and no time was left to verify that.
+**Attempt, not kept.** The design below was built with 64 processes. Witnesses also stored each longer extent at once, and a response without an extent exposed a holder with a known one.
+The three expected failures of those cases then passed, and so did the regression seeds. But `full_rings_that_restart_at_the_merge_shrink_and_converge` and `peer_leaves_over_a_slow_link` failed.
+They were not traced: the cause may be the added bytes and durable writes, or only the shifted timing.
 
 **Design.**
 
