@@ -18,5 +18,8 @@ A version that only counted the copies at the deletion was too weak: it passed w
 
 **Cost.** A substitute fetches the range, and keeps it for a day even if the disk recovers. The usual grace periods apply, so that follows at once only below 4 working holders.
 
-**Open.** In one timing of `failing_holders_of_a_saved_record_do_not_block_a_departure`, healthy peers grew, but 2 records stayed unconfirmed for 10 minutes. The cause was not found.
-Later commits changed the timing, and the test then passed on 9 of 9 seeds, so no test shows it. Its failure message lists the holders' states.
+**Second cause.** `failing_holders_of_a_saved_record_do_not_block_a_departure` still failed with 5 of 40 seeds, with substitutes that stayed `partial`. A failing holder that lacks no record finishes its own catch-up.
+It then advertised `partial`, but claimed in checks to be complete. The initiator discards such a claim, so 3 of these holders blocked every catch-up.
+
+**Second fix.** While its disk has failed, a peer sends its stored claim, as after a restart. `checks_with_three_failing_holders_count` fails without that. The 40 seeds were not run again.
+Among 8 real peers of which 3 had failing fsyncs, a restarted peer became `complete` and a `leave` succeeded; neither did at 0f20243. A further `leave`, with 3 working holders left, still exited with 4.
