@@ -9,4 +9,4 @@
 **Proposed fix**, not tried. Report the ranges of long downloads with a backlog to the state machine, and keep them for a minute after such a round fails, which covers the detection of a crash.
 `record_holder_set` then treats them like unreconciled ranges, so a departure makes them lag. `RoundMonitor::has_download_backlog` has the condition.
 
-**Test.** None.
+**Test.** `test_holders_with_a_backlog_do_not_confirm_absence` is slow and expected to fail.
