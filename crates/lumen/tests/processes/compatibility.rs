@@ -6,7 +6,7 @@ use anyhow::Result;
 use lumen::api::WriteStatus;
 use lumen::cluster::{PeerProcess, PeerSpec};
 
-use crate::support::{BINARY, assert_failure, build_command, get_json};
+use crate::support::{BINARY, TestCluster, assert_failure, build_command, get_json};
 
 async fn start_peer_from_copy(fixture_name: &str, parent_directory: &Path) -> Result<PeerProcess> {
     let data_directory = parent_directory.join("peer");
@@ -56,6 +56,33 @@ async fn assert_peer_restored(peer: &PeerProcess, expected: ExpectedPeer) -> Res
     assert_state_files_readable(peer)
 }
 
+async fn assert_settings_imports_and_cursor_restored(peer: &PeerProcess) -> Result<()> {
+    let data_directory = &peer.spec.data_directory;
+    let status = peer.client().get_status().await?;
+    assert_eq!(
+        (status.is_paused, status.disk_quota_bytes),
+        (true, 20_000_000)
+    );
+
+    let log = get_json(&mut build_command(data_directory, &["imports"]));
+    assert_eq!(log["imports"][0]["published_count"], 4);
+    let arguments = ["import", "-", "--dry-run", "--duplicate-check=local"];
+    let rows = "species,count\nHeron,2\nStork,1\nCrane,5\nEgret,3\nIbis,7\n";
+    let result = get_json(build_command(data_directory, &arguments).write_stdin(rows));
+    assert_eq!(result["new_count"], 1);
+
+    // A paused peer lists only its own disk, so the export is incomplete.
+    let arguments = ["export", "--cursor=export.cursor", "--output=new.jsonl"];
+    build_command(data_directory, &arguments)
+        .current_dir(data_directory)
+        .assert()
+        .code(4);
+    let row: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(data_directory.join("new.jsonl"))?)?;
+    assert_eq!(row["payload_text"], "pending");
+    Ok(())
+}
+
 /// The peer was killed with two records in its index snapshot and a pending write after it.
 #[tokio::test]
 async fn data_directory_of_release_0_1_0_opens_whole() -> Result<()> {
@@ -82,7 +109,6 @@ async fn data_directory_of_release_0_1_0_opens_whole() -> Result<()> {
 async fn data_directory_of_release_0_2_0_opens_whole() -> Result<()> {
     let directory = tempfile::tempdir()?;
     let peer = start_peer_from_copy("release-0.2.0", directory.path()).await?;
-    let data_directory = &peer.spec.data_directory;
     assert_peer_restored(
         &peer,
         ExpectedPeer {
@@ -95,28 +121,62 @@ async fn data_directory_of_release_0_2_0_opens_whole() -> Result<()> {
         },
     )
     .await?;
-    let status = peer.client().get_status().await?;
-    assert_eq!(
-        (status.is_paused, status.disk_quota_bytes),
-        (true, 20_000_000)
-    );
+    assert_settings_imports_and_cursor_restored(&peer).await
+}
 
-    let log = get_json(&mut build_command(data_directory, &["imports"]));
-    assert_eq!(log["imports"][0]["published_count"], 4);
-    let arguments = ["import", "-", "--dry-run", "--duplicate-check=local"];
-    let rows = "species,count\nHeron,2\nStork,1\nCrane,5\nEgret,3\nIbis,7\n";
-    let result = get_json(build_command(data_directory, &arguments).write_stdin(rows));
-    assert_eq!(result["new_count"], 1);
+/// As for release 0.2.0. The peer also exported `all.backup`, had an export killed, lost a pending
+/// write to damage, and last started while its port was in use.
+#[tokio::test]
+async fn data_directory_of_unreleased_formats_opens_whole() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let peer = start_peer_from_copy("unreleased", directory.path()).await?;
+    let data_directory = &peer.spec.data_directory;
+    assert_peer_restored(
+        &peer,
+        ExpectedPeer {
+            peer_id: "f3d505144ac06fed4b2cb97a00c4135c273c28a417d705cbb450149bcc3e2255",
+            author: "661d0c4085952e1f585cff6f80b5676bfa41d4508d19f4116ae884473f78d063",
+            record_count: 7,
+            saved_id: "5de7f90409e8fe70755e5c893670ce97cfeb4a27f9fe353a36066691d8b248ab",
+            replica_id: "ac938eb262ded8bfdf551e7d61ffcb4ce1f1b4717649e3a2049d15d6d0e6a370",
+            pending_id: "a2f0717a39d18bb74b3452fa8b7a8591cec5fb4d20c9fcd9f3ce88964ac98d55",
+        },
+    )
+    .await?;
+    assert_settings_imports_and_cursor_restored(&peer).await?;
 
-    // A paused peer lists only its own disk, so the export is incomplete.
-    let arguments = ["export", "--cursor=export.cursor", "--output=new.jsonl"];
-    build_command(data_directory, &arguments)
+    let lost_id = "1cc8155b9cc01c1d312005f61ab94149bd034ac9f07bcfe94a89505c9322f762";
+    let write_result = peer.client().get_write_result(lost_id.parse()?).await?;
+    assert_eq!(write_result.unwrap().status, WriteStatus::Lost);
+    assert_eq!(peer.client().get_status().await?.lost_write_count, 1);
+
+    // The checkpoint covers 0 bytes of the partial file. An unreadable one causes exit code 1.
+    let export = build_command(data_directory, &["export", "--output=interrupted.jsonl"])
         .current_dir(data_directory)
         .assert()
         .code(4);
-    let row: serde_json::Value =
-        serde_json::from_slice(&std::fs::read(data_directory.join("new.jsonl"))?)?;
-    assert_eq!(row["payload_text"], "pending");
+    let stderr = String::from_utf8_lossy(&export.get_output().stderr);
+    assert!(!stderr.contains("starts over"), "{stderr}");
+    let rows = std::fs::read_to_string(data_directory.join("interrupted.jsonl"))?;
+    assert_eq!(rows.lines().count(), 7);
+    assert!(!data_directory.join("interrupted.jsonl.checkpoint").exists());
+    Ok(())
+}
+
+#[tokio::test]
+async fn backup_of_unreleased_format_is_restored() -> Result<()> {
+    let cluster = TestCluster::start(4).await?;
+    let backup_path = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/tests/data/unreleased/all.backup"
+    );
+
+    cluster
+        .build_command(0, &["import", backup_path])
+        .assert()
+        .success();
+
+    assert_eq!(cluster.get_client(0).get_status().await?.record_count, 6);
     Ok(())
 }
 
