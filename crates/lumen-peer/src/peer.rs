@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lumen_core::{PeerId, Record, RecordId, Slice, Timestamp};
+use lumen_core::{ChunkState, PeerId, Record, RecordId, Slice, Timestamp};
 use lumen_net::{Network, Ticket, Transport};
 use lumen_store::{ScrubReport, StateFiles, Store, StoreError};
 use tokio::sync::watch;
@@ -100,7 +100,7 @@ impl Peer {
         // At a first start, a stored slice is that of a network whose founding was interrupted.
         let persisted = match is_first_start {
             true => PersistedState::default(),
-            false => PersistedState::load(&environment).await?,
+            false => PersistedState::load(&environment, identity.peer_key.peer_id()).await?,
         };
         let membership_config = MembershipConfig {
             peer_key: identity.peer_key.clone(),
@@ -109,7 +109,7 @@ impl Peer {
             replication: parameters.replication,
             is_founder,
             may_form_ring_without_member: is_new_network_requested,
-            is_sole_recorded_holder: persisted.is_sole_recorded_holder(identity.peer_key.peer_id()),
+            is_sole_recorded_holder: persisted.is_lone_founder,
             tickets: match &config.network {
                 NetworkChoice::Join(tickets) => tickets.clone(),
                 _ => Vec::new(),
@@ -117,12 +117,9 @@ impl Peer {
         };
         let membership =
             Membership::start(membership_config, environment.clone(), network.clone()).await?;
-        membership.advertise_slice(
-            persisted
-                .sizing
-                .to_initial_slice(identity.peer_key.peer_id()),
-            0,
-        );
+        // With an empty slice, this peer would count as no holder while its store opens.
+        let stored_range = persisted.get_range(identity.peer_key.peer_id());
+        membership.advertise_slice(Slice::with_state(stored_range, ChunkState::Syncing), 0);
         let write_parameters = {
             let (environment, executor) = (environment.clone(), executor.clone());
             move || {
@@ -147,7 +144,7 @@ impl Peer {
             opening_duration: called_at.elapsed(),
         });
         let write_losses = writes::WriteLosses::start(services.clone()).await?;
-        let slice = Arc::new(SliceManager::load(services.clone(), persisted).await?);
+        let slice = Arc::new(SliceManager::new(services.clone(), persisted));
         // Otherwise each start would rebuild the index.
         if is_upgrade && let Err(error) = slice.persist_state().await {
             tracing::warn!(%error, "the converted slice state was not stored");
@@ -288,7 +285,7 @@ impl Peer {
         let slice = self.watch_slice().borrow().clone();
         let (sync, repair) = (self.replication.get_status(), self.repair.get_status());
         let mut status = status::get_status(&self.services, &slice, sync, repair);
-        status.problems.extend(slice::find_problems(&self.slice));
+        status.problems.extend(self.slice.find_problem());
         status.problems.extend(self.ingest.disk.find_problem());
         status.problems.extend(self.writes.find_problems());
         status.received_record_count = self.ingest.get_received_record_count();

@@ -66,7 +66,7 @@ pub struct PeerStatus {
     pub store: StoreStatistics,
     /// Progress and cost of catch-up and gossip.
     pub sync: ReplicationStatus,
-    /// The state of gossip, handoff and the checks of own saves.
+    /// The state of gossip, handoff and the audit of own saves.
     #[serde(default)]
     pub repair: RepairStatus,
     /// What the operator should know or correct.
@@ -196,15 +196,6 @@ fn find_problems(services: &Services, status: &PeerStatus) -> Vec<Problem> {
                 and writes may be refused as overloaded. If this lasts, write less, or check the load \
                 on this machine and its link."
             ),
-        );
-    }
-    if neighborhood.is_partition_suspected {
-        report(
-            "partition_suspected",
-            "Many neighbors became unreachable at once. Until they return, a missing record is \
-            reported as unavailable; if fewer than half were lost, for at most an hour. Check the network \
-            connection. Only if they are gone for good, run `lumen recover`."
-                .into(),
         );
     }
     let offset_seconds = status.clock_offset_us / 1_000_000;

@@ -15,8 +15,6 @@ const LONG_GRACE_PERIOD: Duration = Duration::from_secs(300);
 pub const MIN_WRITABLE_MACHINE_COUNT: usize = 4;
 /// With fewer holders, growth waits only for [`SHORT_GRACE_PERIOD`].
 const SUFFICIENT_MACHINE_COUNT: usize = 10;
-/// The same while a partition is suspected, whose other side has further copies.
-pub(super) const SUFFICIENT_MACHINE_COUNT_IN_PARTITION: usize = 6;
 /// How many machines an address may lack before slices grow over it. This halves the data that
 /// churn moves; see journal/slice-hysteresis.md.
 const MAX_UNREPAIRED_MACHINE_COUNT: u8 = 2;
@@ -45,6 +43,20 @@ pub(crate) fn align_outward(range: AddressRange, chunk_length: u64) -> AddressRa
     let start = u64::from(range.start()) / chunk_length * chunk_length;
     let end = (u64::from(range.start()) + range.length()).next_multiple_of(chunk_length);
     AddressRange::new(start as Address, end - start)
+}
+
+/// The shortest length whose [`round_outward`] from `position` contains each of `ranges`.
+pub(crate) fn compute_covering_length(position: Address, ranges: &[AddressRange]) -> u64 {
+    let (mut min_length, mut max_length) = (0, RING_LENGTH);
+    while min_length < max_length {
+        let length = min_length.midpoint(max_length);
+        let slice_range = round_outward(position, length);
+        match ranges.iter().all(|it| slice_range.contains_range(*it)) {
+            true => max_length = length,
+            false => min_length = length + 1,
+        }
+    }
+    min_length
 }
 
 /// The number of addresses that a quota can cover, after `reserved_bytes` for own records and the headroom.
@@ -137,24 +149,20 @@ pub(crate) fn measure_length_through(position: Address, range: AddressRange) -> 
 }
 
 /// How long a slice at `position` may stay below its repair length, if each missing address has
-/// holders on at least `machine_count` machines.
+/// holders on at least `machine_count` machines. `is_quorum_missing` tells whether any range nearby
+/// lacks a quorum, which usually means a partition whose other side has further copies.
 pub fn compute_grace_period(
     position: Address,
     machine_count: usize,
-    is_partition_suspected: bool,
+    is_quorum_missing: bool,
 ) -> Duration {
-    let sufficient_count = if is_partition_suspected {
-        SUFFICIENT_MACHINE_COUNT_IN_PARTITION
-    } else {
-        SUFFICIENT_MACHINE_COUNT
-    };
     if machine_count < MIN_WRITABLE_MACHINE_COUNT {
         Duration::ZERO
-    } else if machine_count < sufficient_count {
-        SHORT_GRACE_PERIOD
-    } else if is_partition_suspected {
+    } else if is_quorum_missing {
         // A partition of up to 10 minutes then moves no slice.
         2 * LONG_GRACE_PERIOD + 2 * SHORT_GRACE_PERIOD * (position % 256) / 256
+    } else if machine_count < SUFFICIENT_MACHINE_COUNT {
+        SHORT_GRACE_PERIOD
     } else {
         LONG_GRACE_PERIOD + LONG_GRACE_PERIOD * (position % 256) / 256
     }
@@ -212,6 +220,22 @@ mod tests {
             assert!(range.contains_range(AddressRange::new(position, length)));
             assert!(range.contains_range(round_outward(position, rng.random_range(0..=length))));
             assert!(range.length() <= length + length / 4);
+        }
+    }
+
+    #[test]
+    fn covering_length_is_the_shortest_that_contains_the_ranges() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(3);
+        assert_eq!(compute_covering_length(7, &[]), 0);
+        for _ in 0..1_000 {
+            let position = rng.random();
+            let ranges =
+                [(); 2].map(|()| AddressRange::new(rng.random(), rng.random_range(1..1 << 30)));
+            let contains_ranges = |length| {
+                (ranges.iter()).all(|range| round_outward(position, length).contains_range(*range))
+            };
+            let length = compute_covering_length(position, &ranges);
+            assert!(contains_ranges(length) && !contains_ranges(length - 1));
         }
     }
 

@@ -13,7 +13,7 @@ pub use lengths::{
     compute_max_slice_length, compute_repair_length, compute_repair_threshold,
     compute_required_length, round_outward,
 };
-pub(crate) use lengths::{align_outward, measure_length_through};
+pub(crate) use lengths::{align_outward, compute_covering_length, measure_length_through};
 pub use sizer::{Sizer, SizingInput};
 pub use snapshot::{Snapshot, Target};
 

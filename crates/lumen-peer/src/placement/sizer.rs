@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use lumen_core::{PeerId, RING_LENGTH};
+use lumen_core::{AddressRange, PeerId, RING_LENGTH, RingMap};
 use serde::{Deserialize, Serialize};
 
 use super::compute_chunk_length;
@@ -64,6 +64,9 @@ pub struct Sizer {
     /// The holders that had a maximum length of 0 when the slice grew, each with the age at that time.
     #[serde(skip)]
     replacement_ages: BTreeMap<PeerId, Duration>,
+    /// The ranges with too few holders to save a write, each with the age at which that began.
+    #[serde(skip)]
+    shortage_ages: RingMap<Duration>,
 }
 
 impl Sizer {
@@ -130,6 +133,26 @@ impl Sizer {
         // A slice that a full disk has reduced to a few addresses would otherwise need 60 steps.
         let chunk_length = compute_chunk_length(length.max(repair_length / 4));
         repair_length.min(length + GROWTH_STEP_CHUNK_COUNT * chunk_length)
+    }
+
+    /// Records that exactly `ranges` have too few holders, at `elapsed` after the previous input.
+    /// Returns them with the durations of their shortages.
+    pub(super) fn record_shortages(
+        &mut self,
+        elapsed: Duration,
+        ranges: impl Iterator<Item = AddressRange>,
+    ) -> RingMap<Duration> {
+        let (age, previous_ages) = (self.age + elapsed, std::mem::take(&mut self.shortage_ages));
+        for range in ranges {
+            self.shortage_ages.insert(range, age);
+            for (part, start_age) in previous_ages.iter_range(range) {
+                self.shortage_ages.insert(part, *start_age);
+            }
+        }
+        let shortages = self.shortage_ages.iter_range(AddressRange::FULL);
+        shortages
+            .map(|(range, start_age)| (range, age - *start_age))
+            .collect()
     }
 
     /// Records that the slice grows to replace the holders with `peer_ids`.

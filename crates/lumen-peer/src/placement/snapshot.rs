@@ -5,14 +5,21 @@ use std::time::Duration;
 
 use lumen_core::{Address, AddressRange, ChunkState, PeerId, RING_LENGTH, Slice};
 
-use super::lengths::SUFFICIENT_MACHINE_COUNT_IN_PARTITION;
 use super::{
     HANDOFF_MACHINE_COUNT, MIN_WRITABLE_MACHINE_COUNT, Sizer, SizingInput, Successor,
     compute_chunk_length, compute_grace_period, compute_repair_length, compute_repair_threshold,
     compute_required_length, measure_length_through, round_outward,
 };
 use crate::membership::{MAX_REQUIRED_PEERS, Neighborhood, PeerRecord};
-use lumen_core::ranges::{iter_acknowledging_ranges, iter_complete_ranges, split_at_boundaries};
+use lumen_core::ranges::{
+    iter_acknowledging_ranges, iter_complete_ranges, merge_ranges, split_at_boundaries,
+    subtract_ranges,
+};
+
+/// How long a range without a quorum must have had too few holders before a slice grows over it.
+const MIN_SHORTAGE_WITHOUT_QUORUM: Duration = Duration::from_mins(10);
+/// The same for a range with a complete holder, which may not yet have noticed that the quorum is lost.
+const MIN_SHORTAGE_WITH_QUORUM: Duration = Duration::from_secs(20);
 
 static NO_PEERS: BTreeSet<PeerId> = BTreeSet::new();
 
@@ -44,15 +51,24 @@ pub struct Snapshot<'a> {
 pub struct Target {
     /// The length that the slice should have now.
     pub length: u64,
-    /// The length to which it grows once the grace period has passed.
-    pub repair_length: u64,
+    /// Whether it grows further once a short delay or the grace period has passed.
+    pub is_growth_pending: bool,
+}
+
+/// The result of [`Snapshot::find_shortfall`].
+#[derive(Default)]
+struct Shortfall {
+    /// The length to which the slice grows once `grace_period` has passed.
+    repair_length: u64,
+    grace_period: Duration,
+    /// Whether a shortage is younger than [`MIN_SHORTAGE_WITH_QUORUM`].
+    is_undecided: bool,
 }
 
 impl Snapshot<'_> {
     /// Advances `sizer` by the online time `elapsed` since the previous call.
     pub fn compute_target(&self, sizer: &mut Sizer, elapsed: Duration) -> Target {
         let Self {
-            position,
             neighborhood,
             length,
             max_slice_length,
@@ -66,12 +82,12 @@ impl Snapshot<'_> {
             required_length = required_length.max(affordable_length);
         }
         // The nearest machines cover an address whoever else does, because withdrawals need them.
-        // Writes that lack a quorum do not wait for suspicions to expire.
-        let quorum_length = self.compute_length(
+        // Writes that lack holders do not wait for suspicions to expire.
+        let writable_length = self.compute_length(
             MIN_WRITABLE_MACHINE_COUNT as u8,
             self.get_credible_suspicions(),
         );
-        required_length = required_length.max(quorum_length);
+        required_length = required_length.max(writable_length);
         // A disk that has recovered may fail again, so it is no reason to shrink.
         let neighbors = &neighborhood.neighbors;
         let replaced_ids =
@@ -80,43 +96,16 @@ impl Snapshot<'_> {
             let replacement_length = self.compute_length(self.replication, &replaced_ids);
             required_length = required_length.max(replacement_length.min(affordable_length));
         }
-        let own_machine_length = self.compute_own_machine_length();
-        let compute_repair_length = |threshold| {
-            let range = AddressRange::new(position, self.compute_length(threshold, &NO_PEERS));
-            compute_repair_length(
-                position,
-                self.count_machines_outside_slice(range),
-                threshold,
-            )
-            .max(quorum_length)
-            .min(own_machine_length)
-        };
         let threshold = compute_repair_threshold(self.replication);
-        let is_partition_suspected = neighborhood.is_partition_suspected;
-        // The other side of a partition has further copies, so only the worst shortfalls are urgent.
-        let urgent_length = compute_repair_length(match is_partition_suspected {
-            true => threshold.min(SUFFICIENT_MACHINE_COUNT_IN_PARTITION as u8),
-            false => threshold,
-        });
-        let repair_length = match is_partition_suspected && urgent_length <= length {
-            true => compute_repair_length(threshold),
-            false => urgent_length,
-        };
-        let min_machine_count = self
-            .count_machines_outside_slice(round_outward(position, urgent_length))
-            .map(|(_, machine_count)| machine_count)
-            .min();
+        let shortfall = self.find_shortfall(sizer, elapsed, threshold, writable_length);
+        let repair_length = shortfall.repair_length;
         let mut target_length = sizer.compute_target_length(SizingInput {
             elapsed,
             length,
             required_length,
             repair_length,
             max_slice_length,
-            grace_period: compute_grace_period(
-                position,
-                min_machine_count.unwrap_or(usize::MAX),
-                is_partition_suspected,
-            ),
+            grace_period: shortfall.grace_period,
             is_syncing: self.slice.get_lowest_state(self.slice.range())
                 == Some(ChunkState::Syncing),
         });
@@ -124,7 +113,7 @@ impl Snapshot<'_> {
         if target_length > self.stored_length {
             let needed_length = match sizer.has_grown {
                 true => {
-                    (self.compute_growth_length(threshold).max(quorum_length)).max(repair_length)
+                    (self.compute_growth_length(threshold).max(writable_length)).max(repair_length)
                 }
                 false => required_length,
             };
@@ -134,11 +123,6 @@ impl Snapshot<'_> {
         if let Some(max_length) = max_required_length {
             target_length = target_length.min(max_length + max_length / 4);
         }
-        // Holders that joined during a partition do not suspect it. Without this peer among them,
-        // they would confirm the absence of the other side's records.
-        if is_partition_suspected && neighborhood.merged_rings.is_empty() {
-            target_length = target_length.max(affordable_length);
-        }
         if target_length > length {
             let replaced_peers = (self.iter_other_peers())
                 .filter(|peer| peer.max_slice_length == 0 && !peer.slice.range().is_empty());
@@ -146,8 +130,90 @@ impl Snapshot<'_> {
         }
         Target {
             length: target_length,
-            repair_length,
+            is_growth_pending: shortfall.is_undecided || repair_length > target_length,
         }
+    }
+
+    /// Finds the addresses beyond the slice that it must repair: those on fewer than `threshold`
+    /// machines, and all within `writable_length`.
+    ///
+    /// A range without a complete holder has no quorum. Growth cannot restore one, and would copy
+    /// records that the other side of a partition still has, so it waits for a long shortage.
+    fn find_shortfall(
+        &self,
+        sizer: &mut Sizer,
+        elapsed: Duration,
+        threshold: u8,
+        writable_length: u64,
+    ) -> Shortfall {
+        let position = self.position;
+        let length = (self
+            .compute_length(threshold, &NO_PEERS)
+            .max(writable_length))
+        .min(self.compute_own_machine_length());
+        let missing_ranges =
+            Vec::from_iter(AddressRange::new(position, length).subtract(self.slice.range()));
+        // A holder that is `syncing` finishes sooner than a new one would.
+        let count_holders =
+            |part| self.count_machines(part, |peer| clip_to_quota(peer, [peer.slice.range()]));
+        // A complete holder counts beyond its quota too, because it keeps the range until it is replaced.
+        let count_sources = |part| {
+            self.count_machines(part, |peer| {
+                clip_to_quota(peer, [peer.slice.range()])
+                    .chain(iter_complete_ranges(peer.slice.chunks()))
+            })
+        };
+        let scarce_ranges = (missing_ranges.iter().copied().flat_map(count_sources))
+            .filter_map(|(part, count)| (count < MIN_WRITABLE_MACHINE_COUNT).then_some(part));
+        let shortages = sizer.record_shortages(elapsed, scarce_ranges);
+        let mut shortfall = Shortfall::default();
+        if missing_ranges.is_empty() {
+            return shortfall;
+        }
+        let ranges_without_quorum = self.list_ranges_without_quorum();
+        let mut repairable_ranges =
+            subtract_ranges(missing_ranges, ranges_without_quorum.iter().copied());
+        let mut overdue_ranges = Vec::new();
+        for (range, &duration) in shortages.iter_range(AddressRange::FULL) {
+            if duration < MIN_SHORTAGE_WITH_QUORUM {
+                shortfall.is_undecided = true;
+                repairable_ranges = subtract_ranges(repairable_ranges, [range]);
+            } else if duration >= MIN_SHORTAGE_WITHOUT_QUORUM {
+                overdue_ranges
+                    .extend(range.intersect(AddressRange::new(position, writable_length)));
+            }
+        }
+        let ranges = merge_ranges(repairable_ranges.into_iter().chain(overdue_ranges));
+        let machine_counts = Vec::from_iter(ranges.iter().copied().flat_map(count_holders));
+        let writable_ranges = ranges
+            .iter()
+            .flat_map(|it| it.intersect(AddressRange::new(position, writable_length)));
+        let min_length =
+            (writable_ranges.map(|it| measure_length_through(position, it))).fold(0, u64::max);
+        let compute_length =
+            |threshold| compute_repair_length(position, machine_counts.iter().copied(), threshold);
+        let is_quorum_missing = !ranges_without_quorum.is_empty();
+        // Only the worst shortfalls are urgent then.
+        let urgent_length = compute_length(MIN_WRITABLE_MACHINE_COUNT as u8).min(writable_length);
+        shortfall.repair_length = match is_quorum_missing && urgent_length > self.length {
+            true => urgent_length,
+            false => compute_length(threshold).max(min_length),
+        };
+        let repaired_range = AddressRange::new(position, shortfall.repair_length);
+        let min_machine_count = (machine_counts.iter())
+            .filter_map(|(part, count)| part.overlaps(repaired_range).then_some(*count))
+            .fold(usize::MAX, usize::min);
+        shortfall.grace_period =
+            compute_grace_period(position, min_machine_count, is_quorum_missing);
+        shortfall
+    }
+
+    /// The known addresses at which neither this peer nor an unsuspected neighbor is complete.
+    fn list_ranges_without_quorum(&self) -> Vec<AddressRange> {
+        let slices = self.iter_unsuspected_peers().map(|peer| &peer.slice);
+        let complete_ranges =
+            (slices.chain([self.slice])).flat_map(|it| iter_complete_ranges(it.chunks()));
+        subtract_ranges(vec![self.neighborhood.known_range], complete_ranges)
     }
 
     /// Moves from the present length to `target_length`. A slice shrinks chunk by chunk, and stops
@@ -208,21 +274,12 @@ impl Snapshot<'_> {
     /// Whether [`HANDOFF_MACHINE_COUNT`] other machines with a stronger obligation are complete at
     /// each address of `range`. Peers that shrink at the same time thus never count each other.
     pub fn is_held_by_others(&self, range: AddressRange) -> bool {
-        self.is_held_by_peers(range, |_| true)
-    }
-
-    /// Like [`Self::is_held_by_others`], among the peers that satisfy `is_counted`.
-    pub fn is_held_by_peers(
-        &self,
-        range: AddressRange,
-        is_counted: impl Fn(&PeerRecord) -> bool,
-    ) -> bool {
         let complete_ranges =
             (self.iter_other_peers()).flat_map(|peer| iter_complete_ranges(peer.slice.chunks()));
         (split_at_boundaries(range, complete_ranges).iter()).all(|part| {
             let address = part.start();
             self.has_preferred_holders(address, |peer| {
-                is_counted(peer) && peer.slice.get_state_at(address) == Some(ChunkState::Complete)
+                peer.slice.get_state_at(address) == Some(ChunkState::Complete)
             })
         })
     }
@@ -326,8 +383,9 @@ impl Snapshot<'_> {
                 self.count_machines(part, |peer| {
                     let distance = u64::from(self.position.wrapping_sub(peer.position()));
                     let nearer_range = AddressRange::new(peer.position(), distance);
-                    (peer.slice.range().intersect(nearer_range))
-                        .chain(iter_acknowledging_ranges(peer.slice.chunks()))
+                    let ranges = (peer.slice.range().intersect(nearer_range))
+                        .chain(iter_acknowledging_ranges(peer.slice.chunks()));
+                    clip_to_quota(peer, ranges)
                 })
             });
         compute_repair_length(self.position, machine_counts, threshold)
@@ -336,11 +394,9 @@ impl Snapshot<'_> {
     /// The length beyond which nearer peers on this machine can cover every address. A machine
     /// counts as one replica, so growing further would add none.
     fn compute_own_machine_length(&self) -> u64 {
-        let peers = self.neighborhood.neighbors.iter().filter(|peer| {
-            *peer.machine_id == *self.machine_id
-                && !self.get_credible_suspicions().contains(&peer.peer_id())
-        });
-        self.compute_length_among(peers.map(|peer| &**peer), 1)
+        let peers =
+            (self.iter_unsuspected_peers()).filter(|peer| *peer.machine_id == *self.machine_id);
+        self.compute_length_among(peers, 1)
     }
 
     fn compute_length_among<'a>(
@@ -359,43 +415,29 @@ impl Snapshot<'_> {
         compute_required_length(successors, machine_count, max_length)
     }
 
-    /// The suspected neighbors, unless overload or another ring's tombstones may be the cause.
+    /// The suspected neighbors, unless overload may be the cause.
     fn get_credible_suspicions(&self) -> &BTreeSet<PeerId> {
-        let neighborhood = self.neighborhood;
-        let may_be_merging =
-            neighborhood.is_partition_suspected || !neighborhood.merged_rings.is_empty();
-        if may_be_merging || self.is_saturated {
-            &NO_PEERS
-        } else {
-            &neighborhood.suspected_ids
+        match self.is_saturated {
+            true => &NO_PEERS,
+            false => &self.neighborhood.suspected_ids,
         }
     }
 
-    fn count_machines_outside_slice(
-        &self,
-        range: AddressRange,
-    ) -> impl Iterator<Item = (AddressRange, usize)> {
-        // A holder that is `syncing` finishes sooner than a new one would.
-        (range.subtract(self.slice.range()))
-            .flat_map(|part| self.count_machines(part, |peer| [peer.slice.range()]))
+    fn iter_unsuspected_peers(&self) -> impl Iterator<Item = &PeerRecord> {
+        let neighbors = self.neighborhood.neighbors.iter().map(|peer| &**peer);
+        neighbors.filter(|peer| !self.get_credible_suspicions().contains(&peer.peer_id()))
     }
 
     /// Splits `range` into parts, each with the number of machines on which an unsuspected neighbor
-    /// has one of its `list_ranges` within its `max_slice_length`.
+    /// has one of its `list_ranges`.
     fn count_machines<'a, Ranges: IntoIterator<Item = AddressRange>>(
         &'a self,
         range: AddressRange,
         list_ranges: impl Fn(&'a PeerRecord) -> Ranges,
     ) -> Vec<(AddressRange, usize)> {
         let mut held_ranges = Vec::new();
-        for peer in &self.neighborhood.neighbors {
-            if self.get_credible_suspicions().contains(&peer.peer_id()) {
-                continue;
-            }
-            let max_range = get_max_range(peer.position(), peer.max_slice_length);
-            let parts = (list_ranges(peer).into_iter())
-                .flat_map(|held| held.intersect(max_range))
-                .filter(|held| held.overlaps(range));
+        for peer in self.iter_unsuspected_peers() {
+            let parts = (list_ranges(peer).into_iter()).filter(|held| held.overlaps(range));
             held_ranges.extend(parts.map(|held| (held, &peer.machine_id)));
         }
         let count_machines = |part: AddressRange| {
@@ -411,6 +453,15 @@ impl Snapshot<'_> {
 /// The longest slice that the quota of a peer at `position` allows.
 fn get_max_range(position: Address, max_slice_length: u64) -> AddressRange {
     round_outward(position, max_slice_length.min(RING_LENGTH))
+}
+
+/// The parts of `ranges` that the quota of `peer` lets it cover.
+fn clip_to_quota(
+    peer: &PeerRecord,
+    ranges: impl IntoIterator<Item = AddressRange>,
+) -> impl Iterator<Item = AddressRange> {
+    let max_range = get_max_range(peer.position(), peer.max_slice_length);
+    (ranges.into_iter()).flat_map(move |range| range.intersect(max_range))
 }
 
 /// The length up to which a peer with room relieves a full one.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use lumen_core::{AddressRange, Chunk, ChunkState, IdPrefix};
 use lumen_sync::IndexEntry;
+use tokio::time::Instant;
 
 /// The age up to which confirmations count. Their holders can have lost the records since.
 const CONFIRMATION_LIFETIME: Duration = Duration::from_mins(5);
@@ -15,7 +16,7 @@ const CONFIRMATION_LIFETIME: Duration = Duration::from_mins(5);
 pub(super) struct EpochTime {
     /// The membership epoch, which also advances after a suspend that stops the monotonic clock.
     pub epoch: u64,
-    pub monotonic_time: Duration,
+    pub monotonic_time: Instant,
 }
 
 impl EpochTime {
@@ -31,8 +32,6 @@ pub(super) struct Confirmations {
     min_state: ChunkState,
     /// The number of other machines that must confirm a record.
     pub required_count: usize,
-    /// The chunks in which a confirmation has counted.
-    pub confirmed_ranges: Vec<AddressRange>,
     /// The earliest start of a round in which a confirmation has counted.
     pub first_round_time: Option<EpochTime>,
     /// In ID order.
@@ -50,7 +49,6 @@ impl Confirmations {
             own_machine_id,
             min_state,
             required_count,
-            confirmed_ranges: Vec::new(),
             first_round_time: None,
             records: (entries.into_iter().map(|entry| (entry, BTreeSet::new()))).collect(),
         }
@@ -62,22 +60,6 @@ impl Confirmations {
             machine_ids.len() < self.required_count && range.contains(entry.id.address())
         });
         unconfirmed.map(|(entry, _)| *entry).collect()
-    }
-
-    /// The same records without confirmations, of which each needs `required_count`.
-    pub fn create_empty_copy(&self, required_count: usize) -> Self {
-        let entries = self.records.iter().map(|(entry, _)| *entry).collect();
-        Self::new(
-            entries,
-            self.own_machine_id.clone(),
-            self.min_state,
-            required_count,
-        )
-    }
-
-    /// The IDs of all records, in ascending order.
-    pub fn list_ids(&self) -> Vec<IdPrefix> {
-        self.records.iter().map(|(entry, _)| entry.id).collect()
     }
 
     pub fn iter_confirmed(&self) -> impl Iterator<Item = &IndexEntry> {
@@ -110,34 +92,15 @@ impl Confirmations {
             let is_counted = |chunk: &Chunk| {
                 chunk.state >= self.min_state && chunk.range.contains(entry.id.address())
             };
-            if let Some(chunk) = chunks.iter().find(|chunk| is_counted(chunk))
+            if chunks.iter().any(is_counted)
                 && (offered.binary_search_by_key(&entry.id, |other| other.id)).is_ok()
                 && !declined_ids.contains(&entry.id)
             {
                 machine_ids.insert(machine_id.clone());
                 let times = self.first_round_time.into_iter().chain([started_at]);
                 self.first_round_time = times.min_by_key(|time| (time.epoch, time.monotonic_time));
-                if !self.confirmed_ranges.contains(&chunk.range) {
-                    self.confirmed_ranges.push(chunk.range);
-                }
             }
         }
-    }
-
-    /// The parts of `range` in which every record has its confirmations.
-    pub fn list_delivered_ranges(&self, range: AddressRange) -> Vec<AddressRange> {
-        let mut delivered = lumen_core::RingMap::from_iter([(range, ())]);
-        let is_unconfirmed =
-            |(_, machine_ids): &(_, BTreeSet<_>)| machine_ids.len() < self.required_count;
-        for run in
-            (self.records).chunk_by(|first, second| is_unconfirmed(first) == is_unconfirmed(second))
-        {
-            if is_unconfirmed(&run[0]) {
-                let (first, last) = (run[0].0.id.address(), run[run.len() - 1].0.id.address());
-                delivered.remove(AddressRange::new(first, u64::from(last - first) + 1));
-            }
-        }
-        delivered.iter_range(range).map(|(part, ())| part).collect()
     }
 }
 
@@ -147,13 +110,6 @@ mod tests {
 
     use super::*;
 
-    fn create_time(epoch: u64, minutes: u64) -> EpochTime {
-        EpochTime {
-            epoch,
-            monotonic_time: Duration::from_mins(minutes),
-        }
-    }
-
     #[test]
     fn only_offered_and_accepted_records_count_once_per_other_complete_machine() {
         let entries = [10u128, 20, 30, 40].map(|address| IndexEntry {
@@ -162,6 +118,11 @@ mod tests {
             location: 0,
             author_tag: 0,
         });
+        let start_time = Instant::now();
+        let create_time = |epoch, minutes| EpochTime {
+            epoch,
+            monotonic_time: start_time + Duration::from_mins(minutes),
+        };
         let range = AddressRange::new(0, 50);
         let mut confirmations =
             Confirmations::new(entries.to_vec(), "own".into(), ChunkState::Complete, 2);
@@ -188,14 +149,5 @@ mod tests {
         assert!(confirmations.has_expired(create_time(1, 6)));
         assert!(confirmations.has_expired(create_time(2, 0)));
         assert_eq!(confirmations.list_unconfirmed(range), entries[1..]);
-        assert_eq!(
-            confirmations.list_delivered_ranges(range),
-            [(0, 20), (41, 9)].map(|(start, length)| AddressRange::new(start, length))
-        );
-        confirmations.required_count = 1;
-        assert_eq!(
-            confirmations.list_delivered_ranges(range),
-            [(0, 20), (21, 19), (41, 9)].map(|(start, length)| AddressRange::new(start, length))
-        );
     }
 }

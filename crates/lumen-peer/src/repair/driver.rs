@@ -8,32 +8,33 @@ use lumen_net::Task as Spawned;
 use tokio::time::{Instant, sleep_until};
 
 use super::queue::{Job, MAX_INTERVAL, Task};
-use super::{Repair, State, delivery, gossip, merge};
+use super::{Repair, delivery, gossip};
 
 struct Driver {
     repair: Arc<Repair>,
     /// Dropping a value cancels its job.
     jobs: BTreeMap<u64, Spawned<()>>,
-    /// Changes when further holders may have become reachable.
-    connectivity: Option<(u64, u64, bool)>,
+    /// The membership epoch of the previous update.
+    epoch: Option<u64>,
 }
 
 pub(super) async fn run_driver(repair: Arc<Repair>) {
     let mut slice_changes = repair.slice.watch_slice();
-    let mut neighborhood_changes = repair.membership.watch_neighborhood();
+    let mut duty_changes = repair.slice.watch_duties();
     let mut driver = Driver {
         repair: repair.clone(),
         jobs: BTreeMap::new(),
-        connectivity: None,
+        epoch: None,
     };
     loop {
         let wake_time = (repair.slice.get_sized_range())
-            .and_then(|(slice_range, _)| driver.update_jobs(slice_range));
+            .and_then(|slice_range| driver.update_jobs(slice_range));
         tokio::select! {
             biased;
             () = repair.state_changed.notified() => {}
             _ = slice_changes.changed() => {}
-            _ = neighborhood_changes.changed() => {}
+            // The first sizing in an epoch need not change the slice.
+            _ = duty_changes.changed() => {}
             // Other holders may lack the same record.
             () = repair.replication.wait_for_gossip_repair() => if !repair.network.is_saturated() {
                 repair.request_task(Task::Gossip);
@@ -44,31 +45,14 @@ pub(super) async fn run_driver(repair: Arc<Repair>) {
 }
 
 impl Driver {
-    /// Applies the slice and the neighborhood, and starts the due jobs. Returns when the next is due.
+    /// Applies the slice and the epoch, and starts the due jobs. Returns when the next is due.
     fn update_jobs(&mut self, slice_range: AddressRange) -> Option<Instant> {
         let repair = &self.repair;
-        let neighborhood = repair.membership.get_neighborhood();
-        if !neighborhood.is_known {
-            return None;
-        }
-        let connectivity = (
-            neighborhood.epoch,
-            neighborhood.merge_count,
-            neighborhood.is_partition_suspected,
-        );
-        let has_reconnected = self.connectivity.replace(connectivity) != Some(connectivity);
-        let has_merge =
-            !neighborhood.merged_rings.is_empty() || !repair.slice.list_merge_rounds().is_empty();
-        let now = Instant::now();
-        let State { queue, saves, .. } = &mut *repair.state.lock();
-        saves.set_slice(slice_range);
+        let (now, epoch) = (Instant::now(), repair.membership.get_neighborhood().epoch);
+        let queue = &mut repair.state.lock().queue;
         queue.handle_slice(now, slice_range);
-        if has_reconnected {
+        if self.epoch.replace(epoch) != Some(epoch) {
             queue.handle_reconnection(now);
-        }
-        // Further rounds become due as holders appear and chunks become complete.
-        if has_merge && !queue.has_work(Task::Merge) {
-            queue.handle_request(now, Task::Merge);
         }
         while let Some(job) = queue.poll_job(now) {
             let spawned = repair.executor().spawn_task(run_job(repair.clone(), job));
@@ -81,7 +65,6 @@ impl Driver {
 
 async fn run_job(repair: Arc<Repair>, job: Job) {
     let mut progress = match job.task {
-        Task::Merge => Box::pin(merge::run_merge_job(&repair)).await,
         Task::Gossip => Box::pin(gossip::run_gossip_job(&repair)).await,
         _ => Box::pin(delivery::run_delivery_job(&repair, job)).await,
     };

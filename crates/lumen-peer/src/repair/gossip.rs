@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use lumen_completeness::Event;
 use lumen_core::ranges::{clip_chunks, merge_ranges, subtract_ranges};
 use lumen_core::{AddressRange, ChunkState, MAX_RECORD_BYTES, PeerId};
 use rand::RngExt;
@@ -11,7 +10,7 @@ use rand::seq::IndexedRandom;
 use super::Repair;
 use super::queue::Progress;
 use crate::membership::PeerRecord;
-use crate::replication::{BackgroundRoundResult, RoundKind, RoundOutcome, run_background_round};
+use crate::replication::{BackgroundRoundResult, RoundKind, run_background_round};
 
 const MAX_ROUNDS_PER_JOB: usize = 16;
 /// The share of rounds whose holder is drawn from all holders instead of those that need no dial.
@@ -23,19 +22,14 @@ pub(super) async fn run_gossip_job(repair: &Repair) -> Progress {
     let mut progress = Progress::default();
     let mut compared_ranges = Vec::new();
     let mut failed_peers = Vec::new();
-    let count_retries = || (repair.slice.lock_state().completeness.list_gossip_retries()).len();
     for _ in 0..MAX_ROUNDS_PER_JOB {
         let Some((peer, range)) = choose_round(repair, &compared_ranges, &failed_peers) else {
             break;
         };
-        let retry_count = count_retries();
         let mut uncovered = vec![range];
-        if let Some(outcome) = compare_with_holder(repair, &peer, range).await {
+        let round = run_background_round(&repair.replication, &peer, range, RoundKind::Gossip);
+        if let BackgroundRoundResult::Finished(outcome) = round.await {
             progress.has_repaired |= outcome.report.records_sent > 0;
-            // While retries succeed, the next one follows at once.
-            if (1..retry_count).contains(&count_retries()) {
-                continue;
-            }
             uncovered = subtract_ranges(
                 uncovered,
                 outcome.remote_chunks.iter().map(|chunk| chunk.range),
@@ -52,31 +46,6 @@ pub(super) async fn run_gossip_job(repair: &Repair) -> Progress {
     progress
 }
 
-/// Runs a gossip round, and reports its failure. If the slice state then awaits `peer`, a download
-/// replaces a postponed round, whose upload can take as long as the backlog of `peer`.
-async fn compare_with_holder(
-    repair: &Repair,
-    peer: &Arc<PeerRecord>,
-    range: AddressRange,
-) -> Option<RoundOutcome> {
-    let run_round = |kind| run_background_round(&repair.replication, peer, range, kind);
-    let is_postponed = match run_round(RoundKind::Gossip).await {
-        BackgroundRoundResult::Finished(outcome) => return Some(outcome),
-        _ if is_store_full(repair) => return None,
-        result => matches!(result, BackgroundRoundResult::Postponed),
-    };
-    let peer_id = peer.peer_id();
-    repair.slice.handle_event(Event::GossipFailed(peer_id));
-    let retry_ids = repair.slice.lock_state().completeness.list_gossip_retries();
-    if is_postponed
-        && retry_ids.contains(&peer_id)
-        && let BackgroundRoundResult::Finished(outcome) = run_round(RoundKind::Download).await
-    {
-        return Some(outcome);
-    }
-    None
-}
-
 fn is_store_full(repair: &Repair) -> bool {
     repair.store.get_bulk_room_bytes() < MAX_RECORD_BYTES as u64
 }
@@ -88,13 +57,12 @@ fn choose_round(
     compared_ranges: &[AddressRange],
     failed_peers: &[PeerId],
 ) -> Option<(Arc<PeerRecord>, AddressRange)> {
-    let (slice, retained_range) = (repair.slice.get_slice(), repair.slice.get_retained_range());
+    let slice = repair.slice.get_slice();
     let own_chunks = slice
         .chunks()
         .iter()
         .filter(|chunk| repair.replication.allows_gossip(chunk));
-    let own_ranges =
-        merge_ranges(own_chunks.flat_map(|chunk| chunk.range.intersect(retained_range)));
+    let own_ranges = merge_ranges(own_chunks.map(|chunk| chunk.range));
     let remaining = subtract_ranges(own_ranges.clone(), compared_ranges.iter().copied());
     if remaining.is_empty() {
         return None;
@@ -108,20 +76,6 @@ fn choose_round(
             {
                 candidates.push((peer.clone(), chunk.range));
             }
-        }
-    }
-    // Retries end with the first failure of a job, so that the reachable holders still get theirs.
-    if compared_ranges.is_empty() && failed_peers.is_empty() {
-        let state = repair.slice.lock_state();
-        let find_candidate =
-            |id: &PeerId| candidates.iter().find(|(peer, _)| peer.peer_id() == *id);
-        if let Some(retry) = state
-            .completeness
-            .list_gossip_retries()
-            .iter()
-            .find_map(find_candidate)
-        {
-            return Some(retry.clone());
         }
     }
     let connected_peers = repair.network.get_connected_peers();

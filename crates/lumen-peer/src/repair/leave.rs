@@ -21,7 +21,7 @@ pub struct LeaveProgress {
     pub pending_write_count: u64,
     /// Replicas and saved own records that 4 other machines have not yet confirmed.
     pub pending_handoff_count: u64,
-    /// Whether the peer still needs other holders to take over its slice.
+    /// Whether the peer still needs other holders to take over its votes or its slice.
     pub is_slice_retained: bool,
     /// The bytes of the log that return read errors, and may hold records that the counts omit.
     pub unreadable_bytes: u64,
@@ -91,8 +91,7 @@ impl Repair {
             self.slice.set_leaving(true);
             let is_finished = self.measure_progress(&departure).await == LeaveProgress::default();
             let has_timed_out = started_at.elapsed() >= timeout;
-            // An announcement that outlived this process would veto misses until it expires.
-            if (is_finished && !self.slice.is_announcing()) || has_timed_out {
+            if is_finished || has_timed_out {
                 // Only a measurement during which no client can append a record is final.
                 let mut has_left = self.has_left.write().await;
                 let mut progress = self.measure_progress(&departure).await;
@@ -139,7 +138,7 @@ impl Repair {
     }
 
     async fn measure_progress(&self, departure: &Arc<Departure>) -> LeaveProgress {
-        // Until the withdrawal, this peer acknowledges further writes.
+        // Until the withdrawal, this peer votes for further writes.
         let is_withdrawn = self.slice.is_withdrawn();
         departure.discard_earlier_epochs(self.membership.get_neighborhood().epoch);
         let statistics = self.store.get_statistics();

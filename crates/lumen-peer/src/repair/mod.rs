@@ -1,22 +1,19 @@
-//! Keeps records on their holders: gossip, handoff, the author's checks of its saves, and `leave`.
+//! Keeps records on their holders: gossip, handoff, the author's audit of its saves, and `leave`.
 //!
-//! `queue` decides which range is repaired when, and `driver` runs its jobs: `merge` and `gossip`
+//! `queue` decides which range is repaired when, and `driver` runs its jobs: `gossip`
 //! inside the slice, and `delivery` outside it. docs/repair.md states the invariants.
 
-mod bridge_detection;
 mod confirmations;
 mod delivery;
 mod driver;
 mod gossip;
 mod leave;
-mod merge;
 mod queue;
-mod saves;
 
 use std::sync::{Arc, Weak};
 
 pub use leave::LeaveProgress;
-use lumen_core::{IdPrefix, Problem};
+use lumen_core::Problem;
 use parking_lot::Mutex;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
@@ -25,7 +22,6 @@ use tokio::time::Instant;
 
 use self::leave::Departure;
 use self::queue::{RepairQueue, Task};
-use self::saves::Saves;
 use crate::placement::HANDOFF_MACHINE_COUNT;
 use crate::replication::Replication;
 use crate::services::{Services, deref_to_services};
@@ -37,8 +33,6 @@ use crate::slice::SliceManager;
 pub struct RepairStatus {
     /// The jobs in progress.
     pub running_job_count: u64,
-    /// The saved own records outside the slice that 4 other machines have yet to confirm.
-    pub unconfirmed_write_count: u64,
     /// Whether the peer is verifying that the network has its saves.
     pub is_auditing: bool,
     /// Whether records outside the slice have lacked confirmations in several attempts.
@@ -72,7 +66,6 @@ deref_to_services!(Repair);
 
 struct State {
     queue: RepairQueue,
-    saves: Saves,
     /// Alive while the peer is leaving.
     departure: Weak<Departure>,
 }
@@ -87,7 +80,6 @@ impl Repair {
         let random_offset = services.environment.with_rng(|rng| rng.random());
         let state = State {
             queue: RepairQueue::new(Instant::now(), random_offset),
-            saves: Saves::default(),
             departure: Weak::new(),
         };
         let repair = Arc::new(Self {
@@ -99,23 +91,13 @@ impl Repair {
             has_left: RwLock::default(),
         });
         (repair.executor()).spawn_detached(driver::run_driver(repair.clone()));
-        let detection = bridge_detection::run_detection_loop(repair.slice.clone());
-        repair.executor().spawn_detached(detection);
         repair
     }
 
-    /// Takes saved own records, each with the number of other machines that acknowledged it.
-    pub fn report_saves(&self, machine_counts: impl IntoIterator<Item = (IdPrefix, usize)>) {
-        let ids = (machine_counts.into_iter())
-            .filter_map(|(id, count)| (count < HANDOFF_MACHINE_COUNT).then_some(id));
-        self.state.lock().saves.add_ids(ids);
-    }
-
     pub fn get_status(&self) -> RepairStatus {
-        let State { queue, saves, .. } = &*self.state.lock();
+        let queue = &self.state.lock().queue;
         RepairStatus {
             running_job_count: queue.get_running_job_count() as u64,
-            unconfirmed_write_count: saves.get_unconfirmed_count() as u64,
             is_auditing: queue.is_auditing(Instant::now()),
             is_handoff_stalled: queue.is_stalled(Task::Handoff),
         }

@@ -5,15 +5,16 @@
 
 use std::sync::Arc;
 
-use lumen_core::{AddressRange, Chunk, ChunkState, RING_LENGTH, Slice};
+use lumen_core::{AddressRange, Slice};
 use tokio::time::sleep;
 
 use super::SliceManager;
+use super::manager::SliceState;
 use super::resizing::UPDATE_INTERVAL;
 
 /// Whether `current` only promotes some ranges of `advertised`. Neighbors that learn of it late rely
 /// on this peer less than they could, which is safe.
-pub(super) fn is_partial_promotion(advertised: &Slice, current: &Slice) -> bool {
+fn is_partial_promotion(advertised: &Slice, current: &Slice) -> bool {
     let range = current.range();
     advertised.range() == range
         && advertised.get_lowest_state(range) == current.get_lowest_state(range)
@@ -21,29 +22,23 @@ pub(super) fn is_partial_promotion(advertised: &Slice, current: &Slice) -> bool 
             .all(|chunk| current.get_lowest_state(chunk.range) >= Some(chunk.state))
 }
 
-/// Adds the rest of `range` to `slice` as `syncing`, if `range` contains it. Readers ask a holder in any state.
-pub(super) fn extend_slice(slice: &Slice, range: AddressRange) -> Slice {
-    let inner = slice.range();
-    if inner.is_empty() {
-        return Slice::with_state(range, ChunkState::Syncing);
-    } else if !range.contains_range(inner) {
-        return slice.clone();
+impl SliceManager {
+    /// Advertises `slice`, unless it is a partial promotion, and the limits of `state`.
+    pub(super) fn advertise_urgent_changes(&self, state: &SliceState, slice: &Slice) {
+        let advertised = &self.membership.get_own_record().slice;
+        match is_partial_promotion(advertised, slice) {
+            true => self.advertise_slice(state, advertised.clone()),
+            false => self.advertise_slice(state, slice.clone()),
+        }
     }
-    let start = if range.length() == RING_LENGTH {
-        inner.start()
-    } else {
-        range.start()
-    };
-    let prefix = AddressRange::new(start, inner.start().wrapping_sub(start).into());
-    let suffix = AddressRange::new(
-        inner.end(),
-        range.length() - prefix.length() - inner.length(),
-    );
-    let [prefix, suffix] = [prefix, suffix].map(|range| Chunk {
-        range,
-        state: ChunkState::Syncing,
-    });
-    Slice::from_chunks([&[prefix], slice.chunks(), &[suffix]].concat())
+
+    fn advertise_slice(&self, state: &SliceState, slice: Slice) {
+        let _target_range = match state.is_leaving || state.is_stopping || state.has_disk_failed {
+            true => AddressRange::EMPTY,
+            false => state.target_range,
+        };
+        (self.membership).advertise_slice(slice, state.max_slice_length);
+    }
 }
 
 /// Advertises the partial promotions together. The delay lets a usual catch-up finish first.
@@ -53,18 +48,14 @@ pub(super) async fn run_advertisement_loop(slice: Arc<SliceManager>) {
         sleep(4 * UPDATE_INTERVAL + 8 * slice.network.get_queuing_delay()).await;
         let state = slice.lock_state();
         let current = changes.borrow_and_update().clone();
-        if state.is_sized {
-            (slice.membership).advertise_slice(
-                extend_slice(&current, state.unannounced_range),
-                state.max_slice_length,
-            );
-        }
+        slice.advertise_slice(&state, current);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use lumen_core::ChunkState::{Complete, Partial, Syncing};
+    use lumen_core::{Chunk, ChunkState};
 
     use super::*;
 
@@ -73,25 +64,6 @@ mod tests {
             range: AddressRange::new(10 * index, 10),
             state,
         }))
-    }
-
-    #[test]
-    fn unannounced_range_is_advertised_as_syncing() {
-        let slice = Slice::with_state(AddressRange::new(10, 10), Complete);
-        let range = AddressRange::new(0, 30);
-        assert_eq!(
-            extend_slice(&slice, range),
-            create_slice(&[Syncing, Complete, Syncing])
-        );
-        assert_eq!(
-            extend_slice(&Slice::default(), range),
-            create_slice(&[Syncing; 3])
-        );
-        assert_eq!(extend_slice(&slice, AddressRange::EMPTY), slice);
-        assert_eq!(
-            extend_slice(&slice, AddressRange::FULL).range().length(),
-            RING_LENGTH
-        );
     }
 
     #[test]

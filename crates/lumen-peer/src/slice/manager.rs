@@ -1,197 +1,138 @@
-//! Feeds [`Completeness`] with the neighborhood, the store's damage and the results of rounds, and
-//! performs its actions.
+//! Owns the chunk table, and keeps it consistent with the voter histories, the membership epoch and the store.
 
-mod stored_handoffs;
-
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use lumen_completeness::{
-    Action, Answer, Claim, Completeness, Duties, Event, Neighbor, Verdict, Version, Veto, View,
-};
-use lumen_core::ranges::{merge_ranges, subtract_ranges};
-use lumen_core::{Address, AddressRange, Chunk, ChunkState, RING_LENGTH, RingMap, Slice};
-use lumen_store::{Origin, Store, StoreError};
-use lumen_sync::IndexEntry;
+use lumen_core::ranges::{iter_complete_ranges, merge_ranges, subtract_ranges};
+use lumen_core::{Address, AddressRange, Chunk, ChunkState, RING_LENGTH, Slice};
+use lumen_store::StoreError;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
-use self::stored_handoffs::StoredHandoffs;
-use super::advertisement::{extend_slice, is_partial_promotion};
-use super::judgment_pacing::JudgmentPacer;
-use super::persistence::{PersistedState, Sizing, restore_log_extents};
-use crate::membership::Neighborhood;
-use crate::placement::{align_outward, compute_chunk_length, round_outward};
+use super::chunk_table::{ChunkTable, Version};
+use super::persistence::PersistedState;
+use crate::placement::{
+    align_outward, compute_chunk_length, compute_covering_length, measure_length_through,
+    round_outward,
+};
 use crate::services::{Services, deref_to_services};
 
 /// A point in the history of the slice.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct SliceVersion {
-    pub sequence_number: Version,
+    pub table_version: Version,
+    pub sequence_number: lumen_completeness::Version,
     /// The [`SliceManager::get_monotonic_time`].
     pub time: Duration,
 }
 
-/// How a range with undelivered replicas has left the slice.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Withdrawal {
-    /// Whether this peer has held the range. Own records then count as replicas, because it can have
-    /// acknowledged them to another peer that the same records were submitted to.
-    pub includes_own_records: bool,
-    /// See [`lumen_completeness::Announcement::was_reconciled`].
-    pub was_reconciled: bool,
-}
-
-impl Withdrawal {
-    pub fn includes_entry(self, entry: &IndexEntry) -> bool {
-        self.includes_own_records || Store::get_origin(entry) == Origin::Replica
-    }
-}
-
-/// Whether `entry` is a replica, or an own record that `undelivered_ranges` counts as one.
-fn is_replica(entry: &IndexEntry, undelivered_ranges: &RingMap<Withdrawal>) -> bool {
-    let withdrawal = undelivered_ranges.get(entry.id.address());
-    withdrawal
-        .copied()
-        .unwrap_or_default()
-        .includes_entry(entry)
-}
-
 pub(crate) struct SliceState {
-    pub completeness: Completeness,
-    pub sizing: Sizing,
-    pub is_sized: bool,
-    pub max_slice_length: u64,
+    pub completeness: lumen_completeness::Completeness,
+    pub(super) table: ChunkTable,
+    pub(super) persisted: PersistedState,
+    /// Whether placement has sized the slice in this membership epoch.
+    pub(super) is_sized: bool,
+    /// What placement would keep if no withdrawal had to wait.
+    pub(super) target_range: AddressRange,
+    /// The addresses that catch-up omits for now.
+    pub(super) postponed_ranges: Vec<AddressRange>,
+    /// Since when only a delay or the voter histories have prevented a withdrawal.
+    pub(super) withdrawal_due_at: Option<Instant>,
+    pub(super) max_slice_length: u64,
     /// When `max_slice_length` last fell, or was first advertised in this epoch.
-    pub max_length_reduced_at: Instant,
+    pub(super) max_length_reduced_at: Instant,
     /// When a record of the slice last did not fit the store.
-    pub room_shortage_at: Option<Instant>,
-    pub is_leaving: bool,
-    /// Growth waits for deletions of handed-off records, or it could count those as present.
-    pub running_deletion_count: usize,
-    /// The addresses that are withdrawn as soon as that is safe, and possibly uncovered ones.
-    pub surplus_range: AddressRange,
-    /// The ranges outside the slice whose replicas may be on too few holders.
-    pub undelivered_ranges: RingMap<Withdrawal>,
-    /// The slice before the withdrawals that are not announced yet. It stays advertised.
-    pub unannounced_range: AddressRange,
-    /// The number of withdrawals that have needed an announcement.
-    pub withdrawal_count: u64,
-    /// The latest value of [`Store::has_disk_failed`].
-    has_disk_failed: bool,
-    /// What `completeness` was last told, with whether there was a version conflict.
-    view: Option<(Arc<Neighborhood>, bool)>,
+    pub(super) room_shortage_at: Option<Instant>,
+    pub(super) is_leaving: bool,
+    pub(super) is_stopping: bool,
+    /// Growth waits for deletions, or this peer could vote with records that are about to be deleted.
+    pub(super) running_deletion_count: usize,
+    /// The latest value of [`lumen_store::Store::has_disk_failed`].
+    pub(super) has_disk_failed: bool,
+    /// The latest membership epoch.
+    epoch: u64,
+    catch_up_ranges: Vec<AddressRange>,
 }
 
-/// Owns the slice. Every method first applies a new neighborhood and store damage, so no result is stale.
+/// Owns the slice. Every method first applies a new epoch and store damage, so no result is stale.
 pub(crate) struct SliceManager {
     services: Arc<Services>,
+    pub(super) voting: super::legacy::VotingStub,
+    pub judgment_pacer: super::legacy::JudgmentPacer,
     state: Mutex<SliceState>,
     slice: watch::Sender<Slice>,
     reported_slice: watch::Sender<Slice>,
     duty_changes: watch::Sender<()>,
-    pub judgment_pacer: JudgmentPacer,
-    pub(super) announcement_request: Notify,
-    pub(super) is_announcing: AtomicBool,
-    pub(super) verification_request: Notify,
     pub(super) persistence_request: Notify,
-    persistence_lock: tokio::sync::Mutex<()>,
-    /// The content of `handoffs.state`.
-    stored_handoffs: tokio::sync::Mutex<StoredHandoffs>,
+    pub(super) persistence_lock: tokio::sync::Mutex<()>,
 }
 
 deref_to_services!(SliceManager);
 
 impl SliceManager {
-    pub async fn load(
-        services: Arc<Services>,
-        mut persisted: PersistedState,
-    ) -> Result<Self, StoreError> {
-        // The claims may describe a store that has been lost.
-        let is_store_lost = services.store.is_new() && persisted.claims != RingMap::default();
-        if is_store_lost {
-            persisted
-                .claims
-                .update_range(AddressRange::FULL, Claim::mark_as_lost);
-        }
-        let own_id = services.identity.peer_key.peer_id();
-        let stored_handoffs = StoredHandoffs::load(&services.environment).await?;
-        let mut state = SliceState {
-            completeness: Completeness::new(
-                own_id,
-                services.config.machine_id.clone(),
-                persisted.claims,
+    /// Starts with the stored slice and every range that names this peer as a voter, all `Syncing`.
+    pub fn new(services: Arc<Services>, persisted: PersistedState) -> Self {
+        let length = persisted.sizing.length;
+        let state = SliceState {
+            completeness: lumen_completeness::Completeness::new(
+                services.identity.peer_key.peer_id(),
+                "".into(),
+                Default::default(),
             ),
-            sizing: persisted.sizing,
+            table: ChunkTable::default(),
             is_sized: false,
+            target_range: persisted.get_range(services.identity.peer_key.peer_id()),
+            persisted,
+            postponed_ranges: Vec::new(),
+            withdrawal_due_at: None,
             max_slice_length: 0,
             max_length_reduced_at: Instant::now(),
             room_shortage_at: None,
             is_leaving: false,
+            is_stopping: false,
             running_deletion_count: 0,
-            surplus_range: AddressRange::EMPTY,
-            undelivered_ranges: RingMap::default(),
-            unannounced_range: AddressRange::EMPTY,
-            withdrawal_count: 0,
             has_disk_failed: false,
-            view: None,
+            epoch: services.membership.get_neighborhood().epoch,
+            catch_up_ranges: Vec::new(),
         };
-        stored_handoffs.restore_state(&mut state);
-        restore_log_extents(&services, &mut state.completeness, persisted.log_extents);
         let manager = Self {
+            voting: super::legacy::VotingStub::new(services.store.clone()),
+            judgment_pacer: super::legacy::JudgmentPacer,
             services,
             state: Mutex::new(state),
             slice: watch::Sender::default(),
             reported_slice: watch::Sender::default(),
             duty_changes: watch::Sender::default(),
-            judgment_pacer: JudgmentPacer::new(),
-            announcement_request: Notify::new(),
-            is_announcing: AtomicBool::default(),
-            verification_request: Notify::new(),
             persistence_request: Notify::new(),
             persistence_lock: Default::default(),
-            stored_handoffs: stored_handoffs.into(),
         };
-        if is_store_lost {
-            manager.persist_state().await?;
+        {
+            let mut state = manager.state.lock();
+            let length = length.max(manager.compute_named_length());
+            manager.set_length(&mut state, length);
+            manager.publish_slice(&mut state);
         }
-        Ok(manager)
+        manager
     }
 
     /// Durably makes this peer the complete holder of the whole ring.
     pub async fn found_network(&self) -> Result<(), StoreError> {
         {
             let mut state = self.lock_state();
+            (state.target_range, state.persisted.is_lone_founder) = (AddressRange::FULL, true);
             self.set_length(&mut state, RING_LENGTH);
-            self.apply_event(&mut state, Event::NetworkFounded);
         }
+        self.report_catch_up(
+            [AddressRange::FULL],
+            self.get_version(),
+            ChunkState::Complete,
+        );
         self.persist_state().await
     }
 
-    /// Makes the current sizing and claims durable.
-    pub async fn persist_state(&self) -> Result<(), StoreError> {
-        let _write_guard = self.persistence_lock.lock().await;
-        let (persisted, damage_count) = {
-            let state = self.state.lock();
-            let persisted = PersistedState {
-                sizing: state.sizing.clone(),
-                claims: state.completeness.claims().clone(),
-                log_extents: state.completeness.list_stored_extents(),
-            };
-            (persisted, self.store.get_reported_damage_count())
-        };
-        // The stored slice is the only other sign that own records may be replicas.
-        self.persist_handoffs().await?;
-        persisted.store(&self.environment).await?;
-        // Until the claims record the damage, the store reports it again at each start.
-        self.store.acknowledge_damage(damage_count);
-        Ok(())
-    }
-
-    /// The current slice; empty until the neighborhood is first known. A replica acknowledges a
-    /// record only if, read after the record's ingest, its address is at least `Partial` here.
+    /// The current slice.
     pub fn get_slice(&self) -> Slice {
         let _state = self.lock_state();
         self.slice.borrow().clone()
@@ -202,225 +143,152 @@ impl SliceManager {
         self.slice.subscribe()
     }
 
-    /// Like [`Self::watch_slice`], for [`Completeness::build_reported_slice`].
+    /// Like [`Self::watch_slice`], but a range that has refused a record is at most `Partial`.
     pub fn watch_reported_slice(&self) -> watch::Receiver<Slice> {
         let _state = self.lock_state();
         self.reported_slice.subscribe()
     }
 
-    /// The time of [`Completeness`]. Its origin lies a day before the start, so that a round whose
-    /// time bound lags the start does not count as recent.
+    /// The time since the store was opened.
     pub fn get_monotonic_time(&self) -> Duration {
-        Duration::from_hours(24) + self.started_at.elapsed()
+        self.started_at.elapsed()
     }
 
     /// Read this before taking an index snapshot.
     pub fn get_version(&self) -> SliceVersion {
         SliceVersion {
-            sequence_number: self.lock_state().completeness.get_version(),
+            table_version: self.lock_state().table.version(),
+            sequence_number: Default::default(),
             time: self.get_monotonic_time(),
         }
     }
 
     /// The chunks covered without interruption since `version`, each with its lowest state since.
     pub fn get_chunks_since(&self, version: SliceVersion) -> Vec<Chunk> {
-        (self.lock_state().completeness).list_chunks_since(version.sequence_number)
+        (self.lock_state().table).list_chunks_since(version.table_version)
     }
 
-    /// The part of `range` that another peer's check must compare.
-    pub fn find_compared_range(&self, range: AddressRange) -> AddressRange {
-        let state = self.lock_state();
-        (state.completeness).find_compared_range(range, |part| self.has_replica(&state, part))
+    /// The ranges below `Complete` that catch-up should fetch now. There are none until the
+    /// neighborhood is known, because the slice may be about to shrink.
+    pub fn list_catch_up_ranges(&self) -> Vec<AddressRange> {
+        self.lock_state().catch_up_ranges.clone()
     }
 
-    /// Selects the replicas, and the own records that count as replicas at the time of the call.
-    pub fn create_replica_filter(&self) -> impl Fn(&IndexEntry) -> bool + use<> {
-        let undelivered_ranges = self.lock_state().undelivered_ranges.clone();
-        move |entry| is_replica(entry, &undelivered_ranges)
-    }
-
-    fn has_replica(&self, state: &SliceState, range: AddressRange) -> bool {
-        let index = self.store.get_index();
-        (index.iter_range(range)).any(|entry| is_replica(&entry, &state.undelivered_ranges))
-    }
-
-    /// The rounds that the incomplete ranges need.
-    pub fn get_duties(&self) -> Duties {
-        self.lock_state().completeness.duties().clone()
-    }
-
-    /// Reports changes of [`Self::get_duties`].
+    /// Reports changes of [`Self::list_catch_up_ranges`].
     pub fn watch_duties(&self) -> watch::Receiver<()> {
         self.duty_changes.subscribe()
     }
 
-    /// Runs `look_up`, and returns its result with the meaning of a record that it lacks in `range`.
-    pub async fn answer_look_up<T>(
+    /// Raises `ranges` to `chunk_state` after a catch-up that began at `version`: `Complete` with a
+    /// quorum, and `Partial` without. It has no effect where a range was reset after `version`.
+    pub fn report_catch_up(
         &self,
-        range: AddressRange,
-        look_up: impl Future<Output = T>,
-    ) -> (T, Answer) {
-        let (version, mut answer) = {
-            let completeness = &self.lock_state().completeness;
-            (
-                completeness.get_version(),
-                completeness.get_answer(self.get_monotonic_time(), range),
-            )
-        };
-        if answer.verdict == Verdict::Vetoed(Veto::PendingHandoff) {
-            self.verification_request.notify_one();
+        ranges: impl IntoIterator<Item = AddressRange>,
+        version: SliceVersion,
+        chunk_state: ChunkState,
+    ) {
+        let mut state = self.lock_state();
+        for range in ranges {
+            (state.table).promote_range(range, version.table_version, chunk_state);
         }
-        let result = look_up.await;
-        (self.lock_state().completeness).revise_answer(&mut answer, range, version);
-        (result, answer)
-    }
-
-    /// Whether a look-up of holders that started at `version` may be relied on.
-    pub fn is_view_intact_since(&self, version: SliceVersion) -> bool {
-        (self.lock_state().completeness).is_view_intact_since(version.sequence_number)
+        let (slice, position) = (state.table.build_slice(), self.get_position());
+        let sizing = &mut state.persisted.sizing;
+        let complete_length = iter_complete_ranges(slice.chunks())
+            .flat_map(|range| range.intersect(AddressRange::new(position, sizing.length)))
+            .map(|range| measure_length_through(position, range))
+            .fold(0, u64::max);
+        if complete_length > sizing.stored_length {
+            sizing.stored_length = complete_length;
+            self.persistence_request.notify_one();
+        }
+        self.publish_slice(&mut state);
     }
 
     /// Reports that the store lacks records at `addresses` because it had no room or failed.
     pub fn report_unstored_records(&self, addresses: impl IntoIterator<Item = Address>) {
         let mut state = self.lock_state();
-        let ranges = addresses
-            .into_iter()
-            .map(|address| AddressRange::new(address, 1));
+        let ranges = addresses.into_iter().map(|it| AddressRange::new(it, 1));
         for range in align_to_chunks(&state, ranges) {
-            self.apply_event(&mut state, Event::RecordsUnstored(range));
+            state.table.mark_as_lagging(range);
         }
+        self.publish_slice(&mut state);
     }
 
-    /// Returns the chunks in which the store lost records to `syncing`.
+    /// Returns the chunks in which the store lost records to `Syncing`.
     pub fn apply_store_damage(&self) {
         drop(self.lock_state());
     }
 
-    pub fn handle_event(&self, event: Event) {
-        self.apply_event(&mut self.lock_state(), event);
+    /// Empties the target range before a clean shutdown, so that other holders take over the votes.
+    pub fn set_stopping(&self) {
+        let mut state = self.lock_state();
+        state.is_stopping = true;
+        self.publish_slice(&mut state);
     }
 
-    /// Locks the state, and first brings it up to date with the neighborhood and the store.
+    pub(super) fn get_position(&self) -> Address {
+        self.identity.peer_key.peer_id().position()
+    }
+
+    /// Locks the state, and first brings it up to date with the membership epoch and the store.
     pub fn lock_state(&self) -> MutexGuard<'_, SliceState> {
         let mut state = self.state.lock();
-        if state.has_disk_failed != self.store.has_disk_failed() {
-            state.has_disk_failed = !state.has_disk_failed;
-            self.apply_event(&mut state, Event::DiskStateChanged);
+        let mut reset_ranges = align_to_chunks(&state, self.voting.take_damaged_ranges());
+        let epoch = self.membership.get_neighborhood().epoch;
+        let has_disk_failed = self.store.has_disk_failed();
+        if (state.epoch, state.has_disk_failed) != (epoch, has_disk_failed) {
+            state.is_sized &= state.epoch == epoch;
+            (state.epoch, state.has_disk_failed) = (epoch, has_disk_failed);
+            reset_ranges = vec![AddressRange::FULL];
         }
-        let mut neighborhood = self.membership.get_neighborhood();
-        let has_conflict = self
-            .network
-            .transport()
-            .get_incompatible_version()
-            .is_some();
-        let is_unchanged = |(known, had_conflict): &(_, bool)| {
-            Arc::ptr_eq(known, &neighborhood) && *had_conflict == has_conflict
-        };
-        if !state.view.as_ref().is_some_and(is_unchanged) {
-            // The event applies only to a holder in the previous view.
-            for peer_id in &neighborhood.separated_departure_ids {
-                self.apply_event(&mut state, Event::HolderUnreachable(*peer_id));
+        if !reset_ranges.is_empty() {
+            for range in reset_ranges {
+                state.table.demote_range(range, ChunkState::Syncing);
             }
-            let mut view = create_view(&neighborhood, has_conflict);
-            let unmerged_holders = state.completeness.list_unmerged_holders(&view);
-            if !unmerged_holders.is_empty() {
-                self.membership.report_lost_peers(&unmerged_holders);
-                neighborhood = self.membership.get_neighborhood();
-                view = create_view(&neighborhood, has_conflict);
-            }
-            state.view = Some((neighborhood, has_conflict));
-            self.apply_event(&mut state, Event::ViewChanged(view));
-        }
-        for range in align_to_chunks(&state, self.store.take_damaged_ranges()) {
-            self.apply_event(&mut state, Event::RecordsDamaged(range));
+            self.publish_slice(&mut state);
         }
         state
     }
 
-    pub(super) fn apply_event(&self, state: &mut SliceState, event: Event) {
-        let now = self.get_monotonic_time();
-        (state.completeness).handle_event(now, Event::TimeRead(self.membership.get_network_time()));
-        self.judgment_pacer.run_event(|may_defer| {
-            state.completeness.apply_event(now, event, may_defer);
-            state.completeness.has_deferred_judgment()
-        });
-        while let Some(action) = state.completeness.poll_action() {
-            match action {
-                Action::PublishSlice => self.publish_slice(state),
-                Action::PersistClaims => self.persistence_request.notify_one(),
-                Action::RunRounds => self.duty_changes.send_replace(()),
-            }
+    /// The shortest length of a slice that covers every range that names this peer as a voter.
+    pub(super) fn compute_named_length(&self) -> u64 {
+        compute_covering_length(self.get_position(), &self.voting.list_named_ranges())
+    }
+
+    /// Grows the slice if a voter history names this peer outside it.
+    pub(super) fn cover_named_ranges(&self, state: &mut SliceState) {
+        let range = state.table.range();
+        if !(self.voting.list_named_ranges().iter()).all(|named| range.contains_range(*named)) {
+            let length = (state.persisted.sizing.length).max(self.compute_named_length());
+            self.set_length(state, length);
+            self.publish_slice(state);
         }
     }
 
-    /// Resizes the slice.
     pub(super) fn set_length(&self, state: &mut SliceState, length: u64) {
-        let range = round_outward(self.identity.peer_key.peer_id().position(), length);
-        self.set_range(state, length, range);
+        self.set_range(state, length, round_outward(self.get_position(), length));
     }
 
-    /// Like [`Self::set_length`], for a `range` that may end before `length` does.
+    /// Resizes the slice to `range`, which may end before `length` does. It does nothing if `range`
+    /// omits an address that names this peer, or adds one during a deletion.
     pub(super) fn set_range(&self, state: &mut SliceState, length: u64, range: AddressRange) {
-        // Holders that advertise `complete` can lack records that this peer has acknowledged.
-        for (part, &withdrawal) in self
-            .build_withdrawals(state, range)
-            .iter_range(range.complement())
-        {
-            let index = self.store.get_index();
-            if index
-                .iter_range(part)
-                .any(|entry| withdrawal.includes_entry(&entry))
-            {
-                state.undelivered_ranges.insert(part, withdrawal);
-                state.unannounced_range = self.membership.get_own_record().slice.range();
-                state.withdrawal_count += 1;
-                self.announcement_request.notify_one();
-            } else {
-                state.undelivered_ranges.remove(part);
-            }
-        }
-        state.is_sized = true;
-        state.sizing.length = length;
-        let old_range = state.completeness.range();
+        let old_range = state.table.range();
         if range != old_range {
+            if state.running_deletion_count > 0 && !old_range.contains_range(range)
+                || !self.voting.try_set_held_range(range)
+            {
+                return;
+            }
             tracing::debug!(?old_range, ?range, "slice resized");
-            let stored_ranges = Vec::from_iter(state.completeness.iter_stored_ranges(range));
-            self.apply_event(state, Event::SliceResized(range));
-            for added in subtract_ranges(range.subtract(old_range).collect(), stored_ranges) {
-                if !self.has_replica(state, added) {
-                    self.apply_event(state, Event::RangeFoundEmpty(added));
-                }
-            }
+            state.table.set_range(range);
+            self.persistence_request.notify_one();
         }
-        state.undelivered_ranges.remove(range);
+        let sizing = &mut state.persisted.sizing;
+        (sizing.length, sizing.stored_length) = (length, sizing.stored_length.min(length));
     }
 
-    /// The ranges that a resizing to `range` leaves with replicas, if the store has any there.
-    fn build_withdrawals(&self, state: &SliceState, range: AddressRange) -> RingMap<Withdrawal> {
-        let (mut withdrawals, mut held_range) = (RingMap::default(), state.completeness.range());
-        if !state.is_sized {
-            // An earlier process can have left replicas anywhere.
-            withdrawals.insert(AddressRange::FULL, Withdrawal::default());
-            for (part, stored) in state.undelivered_ranges.iter_range(AddressRange::FULL) {
-                withdrawals.insert(part, *stored);
-            }
-            let own_id = self.identity.peer_key.peer_id();
-            held_range = state.sizing.to_initial_slice(own_id).range();
-        }
-        for part in held_range.subtract(range) {
-            let withdrawal = Withdrawal {
-                includes_own_records: true,
-                was_reconciled: state
-                    .completeness
-                    .is_reconciled(self.get_monotonic_time(), part),
-            };
-            withdrawals.insert(part, withdrawal);
-        }
-        withdrawals
-    }
-
-    /// Advertises the slice and its maximum length.
-    pub(super) fn publish_slice(&self, state: &SliceState) {
+    /// Tells the watchers and the neighbors of any change of `state`.
+    pub(super) fn publish_slice(&self, state: &mut SliceState) {
         // A failed disk may have lost any record that the index lists.
         let limit_states = |slice: Slice| match state.has_disk_failed {
             true => Slice::from_chunks(slice.chunks().iter().map(|chunk| Chunk {
@@ -429,21 +297,47 @@ impl SliceManager {
             })),
             false => slice,
         };
-        let slice = limit_states(state.completeness.build_slice());
-        let mut advertised_slice = match state.is_sized {
-            true => extend_slice(&slice, state.unannounced_range),
-            false => state
-                .sizing
-                .to_initial_slice(self.identity.peer_key.peer_id()),
-        };
-        let own_record = self.membership.get_own_record();
-        if is_partial_promotion(&own_record.slice, &advertised_slice) {
-            advertised_slice = own_record.slice.clone();
-        }
-        (self.membership).advertise_slice(advertised_slice, state.max_slice_length);
-        let reported_slice = limit_states(state.completeness.build_reported_slice());
+        let slice = limit_states(state.table.build_slice());
+        let reported_slice = limit_states(state.table.build_reported_slice());
+        self.advertise_urgent_changes(state, &slice);
         for (sender, slice) in [(&self.slice, slice), (&self.reported_slice, reported_slice)] {
             sender.send_if_modified(|published| std::mem::replace(published, slice) != *published);
+        }
+        let incomplete_ranges = [ChunkState::Syncing, ChunkState::Partial]
+            .into_iter()
+            .filter(|_| state.is_sized)
+            .flat_map(|chunk_state| state.table.list_ranges(chunk_state));
+        let ranges = subtract_ranges(
+            merge_ranges(incomplete_ranges),
+            state.postponed_ranges.iter().copied(),
+        );
+        if ranges != state.catch_up_ranges {
+            state.catch_up_ranges = ranges;
+            self.duty_changes.send_replace(());
+        }
+    }
+}
+
+/// Covers each range that names this peer at once, and demotes the ranges that lose their quorum.
+pub(super) async fn run_voting_loop(slice: Arc<SliceManager>) {
+    let mut history_changes = slice.voting.watch_changes();
+    let mut quorum_changes = slice.voting.watch_missing_quorums();
+    let mut demoted_ranges = Vec::new();
+    loop {
+        let missing_ranges = quorum_changes.borrow_and_update().clone();
+        {
+            let mut state = slice.lock_state();
+            slice.cover_named_ranges(&mut state);
+            for range in subtract_ranges(missing_ranges.clone(), demoted_ranges) {
+                state.table.demote_range(range, ChunkState::Partial);
+                slice.publish_slice(&mut state);
+            }
+        }
+        demoted_ranges = missing_ranges;
+        tokio::select! {
+            biased;
+            _ = history_changes.changed() => {}
+            _ = quorum_changes.changed() => {}
         }
     }
 }
@@ -453,67 +347,10 @@ fn align_to_chunks(
     state: &SliceState,
     ranges: impl IntoIterator<Item = AddressRange>,
 ) -> Vec<AddressRange> {
-    let chunk_length = compute_chunk_length(state.sizing.length);
-    let aligned = ranges
-        .into_iter()
-        .map(|range| align_outward(range, chunk_length));
-    let aligned = std::collections::BTreeSet::from_iter(aligned);
-    if aligned.is_empty() {
-        Vec::new()
-    } else {
-        merge_ranges(aligned)
+    let chunk_length = compute_chunk_length(state.persisted.sizing.length);
+    let aligned = BTreeSet::from_iter(ranges.into_iter().map(|it| align_outward(it, chunk_length)));
+    match aligned.is_empty() {
+        true => Vec::new(),
+        false => merge_ranges(aligned),
     }
-}
-
-fn create_view(neighborhood: &Neighborhood, has_version_conflict: bool) -> View {
-    let neighbors = neighborhood.neighbors.iter().map(|peer| Neighbor {
-        peer_id: peer.peer_id(),
-        machine_id: peer.machine_id.clone(),
-        slice: peer.slice.clone(),
-        is_suspected: neighborhood.suspected_ids.contains(&peer.peer_id()),
-    });
-    View {
-        epoch: neighborhood.epoch,
-        known_range: match neighborhood.is_known {
-            false => AddressRange::EMPTY,
-            true => neighborhood.known_range,
-        },
-        neighbors: neighbors.collect(),
-        is_partition_suspected: neighborhood.is_partition_suspected,
-        has_version_conflict,
-        merge_count: neighborhood.merge_count,
-        is_merging: neighborhood.is_merging,
-        merged_rings: neighborhood.merged_rings.clone(),
-    }
-}
-
-#[test]
-fn view_of_the_maximum_size_covers_only_its_known_range() {
-    use crate::membership::{MAX_REQUIRED_PEERS, PeerRecord};
-
-    let record = Arc::new(PeerRecord {
-        address: lumen_net::PeerAddress::new(lumen_core::PeerId([1; 32]), Vec::new()),
-        machine_id: "machine".into(),
-        version: 0,
-        max_slice_length: 0,
-        wire_revision: 0,
-        allowance_bytes: None,
-        slice: Slice::default(),
-    });
-    let neighborhood = Neighborhood {
-        is_known: true,
-        known_range: AddressRange::new(0, 1 << 30),
-        neighbors: vec![record; MAX_REQUIRED_PEERS],
-        epoch: 0,
-        merge_count: 0,
-        is_merging: false,
-        merged_rings: Vec::new(),
-        suspected_ids: Default::default(),
-        separated_departure_ids: Default::default(),
-        is_partition_suspected: false,
-    };
-    assert_eq!(
-        create_view(&neighborhood, false).known_range,
-        neighborhood.known_range
-    );
 }

@@ -1,35 +1,28 @@
-//! This peer's slice: the drivers of `lumen_completeness` and of [`placement`](crate::placement).
+//! This peer's slice: its chunk states, and the driver of [`placement`](crate::placement).
 
 mod advertisement;
-mod announcer;
+mod chunk_table;
 mod handoff;
-mod judgment_pacing;
+mod legacy;
 mod manager;
+mod migration;
 mod persistence;
-mod problems;
 mod protocol;
-mod recovery;
 mod resizing;
-mod withdrawn_claims;
 
 use std::sync::Arc;
 
-pub(crate) use handoff::is_deliverable_replica;
+pub use legacy::RecoveryReport;
+pub(crate) use legacy::accept_missing_holders;
 pub(crate) use manager::{SliceManager, SliceVersion};
-pub(crate) use persistence::PersistedState;
-pub(crate) use problems::find_problems;
+pub(crate) use persistence::{LastHolders, PersistedState};
 pub(crate) use protocol::handle_stream;
-pub use recovery::RecoveryReport;
-pub(crate) use recovery::accept_missing_holders;
 
 pub(crate) fn start_tasks(slice: &Arc<SliceManager>) {
     let executor = slice.executor();
+    executor.spawn_detached(manager::run_voting_loop(slice.clone()));
     executor.spawn_detached(resizing::run_resizing_loop(slice.clone()));
-    executor.spawn_detached(resizing::run_persistence_loop(slice.clone()));
     executor.spawn_detached(resizing::run_density_loop(slice.clone()));
-    executor.spawn_detached(judgment_pacing::run_judgment_loop(slice.clone()));
+    executor.spawn_detached(persistence::run_persistence_loop(slice.clone()));
     executor.spawn_detached(advertisement::run_advertisement_loop(slice.clone()));
-    executor.spawn_detached(announcer::run_announcement_loop(slice.clone()));
-    executor.spawn_detached(announcer::run_verification_loop(slice.clone()));
-    executor.spawn_detached(withdrawn_claims::run_delivery_loop(slice.clone()));
 }

@@ -3,52 +3,62 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_completeness::{Claim, Completeness, Event, Gap, Holder, HolderSet, LogExtent};
-use lumen_core::{AddressRange, ChunkState, PeerId, RING_LENGTH, RingMap, Slice, Timestamp};
+use lumen_core::{AddressRange, PeerId, RING_LENGTH, RingMap, Timestamp};
 use lumen_store::{StateFiles, StoreError};
-use rand::RngExt;
 use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
 
 use super::SliceManager;
+use super::migration::read_earlier_version;
+use super::resizing::UPDATE_INTERVAL;
 use crate::Environment;
 use crate::placement::{Sizer, round_outward};
-use crate::services::Services;
 
-const STATE_FILE: &str = "slice";
-const FORMAT_VERSION: u16 = 4;
+pub(super) const STATE_FILE: &str = "slice";
+const FORMAT_VERSION: u16 = 5;
+/// The timers of [`Sizer`] are stored this often.
+const MAX_PERSISTENCE_INTERVAL: Duration = Duration::from_mins(5);
 
 /// What placement keeps across a restart.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Sizing {
+pub(super) struct Sizing {
     /// The slice length before rounding.
     pub length: u64,
+    /// The length through the last address of the slice at which the store has been complete.
+    pub stored_length: u64,
     pub bytes_per_address: f64,
     pub sizer: Sizer,
 }
 
-impl Sizing {
-    /// What a restarted peer advertises until it knows its neighborhood. With an empty slice it
-    /// would count as no holder, although it is online and may have a record's only replicas.
-    pub fn to_initial_slice(&self, own_id: PeerId) -> Slice {
-        Slice::with_state(
-            round_outward(own_id.position(), self.length),
-            ChunkState::Syncing,
-        )
-    }
+/// The peers that held a range when a release without voters last recorded them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LastHolders {
+    pub recorded_at: Timestamp,
+    /// In ascending order, and never empty.
+    pub peer_ids: Vec<PeerId>,
 }
 
 /// What survives a restart. Chunk states do not: every chunk starts as `syncing`.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct PersistedState {
-    pub sizing: Sizing,
-    pub claims: RingMap<Claim>,
-    pub log_extents: Vec<(PeerId, LogExtent)>,
+    pub(super) sizing: Sizing,
+    /// Whether this peer has founded the network, and has never had a neighbor.
+    pub is_lone_founder: bool,
+    /// From versions 2 to 4, for the ranges that have no voter history yet.
+    pub last_holders: RingMap<LastHolders>,
 }
 
 impl PersistedState {
-    /// A damaged file gives the state of a new peer, which claims nothing. A read error may be
-    /// transient, so it is returned.
-    pub async fn load(environment: &Environment) -> Result<Self, StoreError> {
+    /// A damaged file gives the state of a new peer. A read error may be transient, so it is returned.
+    pub async fn load(environment: &Environment, own_id: PeerId) -> Result<Self, StoreError> {
+        let read_file = move |files: StateFiles| match files.read_value(STATE_FILE, FORMAT_VERSION)
+        {
+            Err(StoreError::UnsupportedVersion {
+                version: version @ 2..=4,
+                ..
+            }) => read_earlier_version(&files, version, own_id),
+            result => result,
+        };
         let state = match environment.run_state_file_job(read_file).await {
             Ok(state) => state,
             Err(error @ StoreError::Io(_)) => return Err(error),
@@ -71,100 +81,52 @@ impl PersistedState {
         }
     }
 
-    pub async fn store(self, environment: &Environment) -> Result<(), StoreError> {
-        let write_file =
-            move |files: StateFiles| files.write_value(STATE_FILE, FORMAT_VERSION, &self);
-        environment.run_state_file_job(write_file).await
-    }
-
-    /// Whether this is the state of a founder before its first neighbor.
-    pub fn is_sole_recorded_holder(&self, own_id: PeerId) -> bool {
-        let claims = self.claims.iter_range(AddressRange::FULL);
-        let mut holders = claims
-            .flat_map(|(_, claim)| &claim.last_holders.holders)
-            .peekable();
-        holders.peek().is_some() && holders.all(|holder| holder.peer_id == own_id)
+    /// The addresses of the stored slice.
+    pub fn get_range(&self, own_id: PeerId) -> AddressRange {
+        round_outward(own_id.position(), self.sizing.length)
     }
 }
 
 impl SliceManager {
-    /// What a round reports of the own log.
-    pub fn get_log_extent(&self) -> Option<LogExtent> {
-        let end = self.store.get_log_end();
-        (self.lock_state().completeness).get_log_extent(self.get_monotonic_time(), end)
+    /// Makes the current sizing durable.
+    pub async fn persist_state(&self) -> Result<(), StoreError> {
+        let _write_guard = self.persistence_lock.lock().await;
+        let persisted = self.lock_state().persisted.clone();
+        let write_file =
+            move |files: StateFiles| files.write_value(STATE_FILE, FORMAT_VERSION, &persisted);
+        self.environment.run_state_file_job(write_file).await
     }
 
-    /// The time of the clock that dates the stored claims.
-    pub fn get_claim_time(&self) -> Option<Timestamp> {
-        (self.lock_state().completeness).get_claim_time(self.get_monotonic_time())
+    /// See [`PersistedState::last_holders`].
+    pub fn get_last_holders(&self) -> RingMap<LastHolders> {
+        self.lock_state().persisted.last_holders.clone()
     }
-}
 
-/// Tells `completeness` where this process has opened the log, and `stored_extents`.
-pub(super) fn restore_log_extents(
-    services: &Services,
-    completeness: &mut Completeness,
-    stored_extents: Vec<(PeerId, LogExtent)>,
-) {
-    let start = services.store.get_initial_log_end();
-    let extent = LogExtent {
-        process_id: services.environment.with_rng(|rng| rng.random()),
-        start,
-        end: start,
-        time: Timestamp::MIN,
-    };
-    let own_id = services.identity.peer_key.peer_id();
-    completeness.handle_event(Duration::ZERO, Event::LogExtentRead(own_id, extent));
-    completeness.handle_event(Duration::ZERO, Event::LogExtentsInherited(stored_extents));
-}
-
-fn read_file(files: StateFiles) -> Result<Option<PersistedState>, StoreError> {
-    match files.read_value(STATE_FILE, FORMAT_VERSION) {
-        Err(StoreError::UnsupportedVersion { version: 2, .. }) => {
-            Ok(files.read_value(STATE_FILE, 2)?.map(migrate_version_2))
+    /// Forgets the last holders of `range`. [`Self::persist_state`] makes that durable.
+    pub fn erase_last_holders(&self, range: AddressRange) {
+        let last_holders = &mut self.lock_state().persisted.last_holders;
+        if last_holders.iter_range(range).next().is_some() {
+            last_holders.remove(range);
+            self.persistence_request.notify_one();
         }
-        Err(StoreError::UnsupportedVersion { version: 3, .. }) => {
-            Ok(files.read_value(STATE_FILE, 3)?.map(migrate_version_3))
+    }
+}
+
+pub(super) async fn run_persistence_loop(slice: Arc<SliceManager>) {
+    let mut is_failing = false;
+    loop {
+        // The first write waits too, so that it does not compete with the catch-up after a start.
+        sleep(UPDATE_INTERVAL).await;
+        let request = slice.persistence_request.notified();
+        let _ = timeout(MAX_PERSISTENCE_INTERVAL, request).await;
+        let result = slice.persist_state().await;
+        if let Err(error) = &result {
+            if !is_failing {
+                tracing::warn!(%error, "the slice state was not stored");
+            }
+            sleep(4 * UPDATE_INTERVAL).await;
+            slice.persistence_request.notify_one();
         }
-        result => result,
-    }
-}
-
-/// The network time and the holders, in versions 2 and 3.
-type HolderSetV2 = (Timestamp, Vec<Holder>);
-/// The first 4 fields of [`Claim`].
-type ClaimV3 = (Timestamp, Arc<[Gap]>, HolderSetV2, Arc<[PeerId]>);
-
-fn create_claim((recorded_at, holders): HolderSetV2, gaps: Arc<[Gap]>) -> Claim {
-    Claim::from_holder_set(HolderSet::new(recorded_at, holders).into(), gaps)
-}
-
-/// Version 2 has a holder set in place of each claim, and then timers that no longer exist.
-fn migrate_version_2(
-    (sizing, holder_sets, _): (Sizing, RingMap<HolderSetV2>, RingMap<u32>),
-) -> PersistedState {
-    let claims = (holder_sets.iter_range(AddressRange::FULL))
-        .map(|(range, set)| (range, create_claim(set.clone(), Arc::default())));
-    PersistedState {
-        sizing,
-        claims: claims.collect(),
-        log_extents: Vec::new(),
-    }
-}
-
-fn migrate_version_3((sizing, claims): (Sizing, RingMap<ClaimV3>)) -> PersistedState {
-    let claims = claims.iter_range(AddressRange::FULL).map(|(range, claim)| {
-        let (stored_through, gaps, holder_set, departed_ids) = claim.clone();
-        let claim = Claim {
-            stored_through,
-            departed_ids,
-            ..create_claim(holder_set, gaps)
-        };
-        (range, claim)
-    });
-    PersistedState {
-        sizing,
-        claims: claims.collect(),
-        log_extents: Vec::new(),
+        is_failing = result.is_err();
     }
 }

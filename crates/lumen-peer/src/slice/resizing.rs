@@ -6,16 +6,17 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::select_ok;
-use lumen_completeness::Event;
-use lumen_core::{Address, AddressRange, ChunkState, MAX_RECORD_BYTES};
-use tokio::time::{Instant, sleep, timeout};
+use lumen_core::ranges::{iter_complete_ranges, merge_ranges};
+use lumen_core::{Address, AddressRange, ChunkState, MAX_RECORD_BYTES, Problem, RING_LENGTH};
+use tokio::time::{Instant, sleep};
 
 use super::SliceManager;
 use super::manager::SliceState;
 use super::protocol::request_density;
 use crate::membership::{Neighborhood, PeerRecord};
-use crate::placement::{Snapshot, compute_max_slice_length, measure_length_through, round_outward};
-use lumen_core::ranges::{iter_acknowledging_ranges, iter_complete_ranges};
+use crate::placement::{
+    Snapshot, compute_covering_length, compute_max_slice_length, round_outward,
+};
 
 /// Coalesces bursts of changes, and repeats the sizing while the slice has yet to reach its length.
 /// A slice that is unsettled or catching up reacts 4 times as fast, and one under overload 4 times as slowly.
@@ -24,15 +25,18 @@ const SETTLED_RESIZE_INTERVAL: Duration = Duration::from_secs(15);
 /// How long after `max_slice_length` falls no range is withdrawn. Peers whose values fall at the
 /// same time learn of each other within it.
 const MAX_LENGTH_PROPAGATION_DELAY: Duration = Duration::from_secs(3);
+/// How long catch-up omits a range that is withdrawn as soon as its votes are handed over.
+const MAX_WITHDRAWAL_WAIT: Duration = Duration::from_mins(1);
 /// The bytes that a restarted store is assumed to lack, per byte that it has.
 const MISSING_BYTES_FACTOR: u64 = 4;
 const MAX_CATCH_UP_STEP_COUNT: u64 = 32;
 const DENSITY_SOURCE_COUNT: usize = 3;
 /// Exceeds the intervals at which catch-up and gossip offer a missing record again.
-pub(super) const ROOM_SHORTAGE_DURATION: Duration = Duration::from_mins(3);
+const ROOM_SHORTAGE_DURATION: Duration = Duration::from_mins(3);
 
 pub(super) async fn run_resizing_loop(slice: Arc<SliceManager>) {
     let mut neighborhood_changes = slice.membership.watch_neighborhood();
+    let mut history_changes = slice.voting.watch_changes();
     let mut resized_at: Option<Instant> = None;
     loop {
         update_max_slice_length(&slice);
@@ -49,7 +53,8 @@ pub(super) async fn run_resizing_loop(slice: Arc<SliceManager>) {
             if !is_settled {
                 interval = UPDATE_INTERVAL;
             }
-            let is_syncing = get_lowest_state(&slice.lock_state()) == Some(ChunkState::Syncing);
+            let is_syncing =
+                !(slice.lock_state().table.list_ranges(ChunkState::Syncing)).is_empty();
             let delay = if is_settled && !is_syncing {
                 UPDATE_INTERVAL
             } else {
@@ -60,35 +65,23 @@ pub(super) async fn run_resizing_loop(slice: Arc<SliceManager>) {
         } else {
             resized_at = None;
         }
-        let _ = timeout(interval, neighborhood_changes.changed()).await;
-    }
-}
-
-/// A complete peer renews its claims every 5 minutes, which also stores the sizing timers.
-pub(super) async fn run_persistence_loop(slice: Arc<SliceManager>) {
-    let mut is_failing = false;
-    loop {
-        slice.persistence_request.notified().await;
-        let result = slice.persist_state().await;
-        if let Err(error) = &result {
-            if !is_failing {
-                tracing::warn!(%error, "the slice state was not stored");
-            }
-            sleep(4 * UPDATE_INTERVAL).await;
-            slice.persistence_request.notify_one();
+        tokio::select! {
+            biased;
+            _ = neighborhood_changes.changed() => {}
+            _ = history_changes.changed() => {}
+            () = sleep(interval) => {}
         }
-        is_failing = result.is_err();
-        sleep(UPDATE_INTERVAL).await;
     }
 }
 
 /// Asks complete neighbors for the record density, which a peer cannot measure before it has caught up
 /// or while it lacks room. Catch-up does not wait for the answer.
 pub(super) async fn run_density_loop(slice: Arc<SliceManager>) {
-    let _ = slice
-        .watch_slice()
-        .wait_for(|current| !current.range().is_empty())
-        .await;
+    let _ = (slice
+        .membership
+        .watch_neighborhood()
+        .wait_for(|it| it.is_known))
+    .await;
     let mut has_density = false;
     loop {
         has_density |= (iter_complete_ranges(slice.get_slice().chunks()).next()).is_some();
@@ -130,7 +123,8 @@ async fn fetch_density(slice: &SliceManager) -> Option<f64> {
 }
 
 fn raise_density(state: &mut SliceState, min_density: f64) {
-    state.sizing.bytes_per_address = state.sizing.bytes_per_address.max(min_density);
+    state.persisted.sizing.bytes_per_address =
+        state.persisted.sizing.bytes_per_address.max(min_density);
 }
 
 impl SliceManager {
@@ -138,7 +132,7 @@ impl SliceManager {
     /// needs more than its stored bytes plus `room_bytes`, whatever the neighbors' density is.
     pub fn report_room_shortage(&self, addresses: &[Address], room_bytes: u64) {
         let mut state = self.lock_state();
-        let range = state.completeness.range();
+        let range = state.table.range();
         if !self.store.has_disk_failed() && addresses.iter().any(|it| range.contains(*it)) {
             let min_bytes = self.store.estimate_range_bytes(range) + room_bytes as f64;
             raise_density(&mut state, min_bytes / range.length() as f64);
@@ -151,6 +145,14 @@ impl SliceManager {
         let state = self.lock_state();
         (state.room_shortage_at).is_some_and(|time| time.elapsed() < max_age)
             && !has_all_records(&state)
+    }
+
+    pub fn find_problem(&self) -> Option<Problem> {
+        let message = "This peer lacks records of its slice, because they do not fit its quota or disk. \
+            It shortens the slice once 4 other machines hold the rest. If this lasts, raise \
+            `--disk-quota`, free disk space or add peers.";
+        (self.has_room_shortage(ROOM_SHORTAGE_DURATION))
+            .then(|| Problem::new("slice_too_large", message.to_owned()))
     }
 }
 
@@ -167,7 +169,7 @@ pub(super) fn resize_now(slice: &SliceManager) {
 /// previous estimate but not lower it. A complete one lowers it only beyond its sampling error, or a
 /// slice with few records would grow over the dense range that it has just withdrawn.
 pub(super) fn estimate_density(slice: &SliceManager, state: &SliceState) -> f64 {
-    let range = state.completeness.range();
+    let range = state.table.range();
     let record_count = slice.store.get_index().count_range(range) as f64;
     let stored_bytes = slice.store.estimate_range_bytes(range);
     let max_bytes = if record_count > 0.0 {
@@ -180,27 +182,30 @@ pub(super) fn estimate_density(slice: &SliceManager, state: &SliceState) -> f64 
     let [density, max_density] =
         [stored_bytes, max_bytes].map(|bytes| bytes / range.length().max(1) as f64);
     match has_all_records(state) {
-        true => state.sizing.bytes_per_address.clamp(density, max_density),
-        false => density.max(state.sizing.bytes_per_address),
+        true => state
+            .persisted
+            .sizing
+            .bytes_per_address
+            .clamp(density, max_density),
+        false => density.max(state.persisted.sizing.bytes_per_address),
     }
 }
 
 /// A range that has declined records is still advertised as `complete`, but not reported so.
 fn has_all_records(state: &SliceState) -> bool {
-    let slice = state.completeness.build_reported_slice();
-    slice.get_lowest_state(state.completeness.range()) == Some(ChunkState::Complete)
+    let slice = state.table.build_reported_slice();
+    slice.get_lowest_state(state.table.range()) == Some(ChunkState::Complete)
 }
 
-fn get_lowest_state(state: &SliceState) -> Option<ChunkState> {
-    state
-        .completeness
-        .build_slice()
-        .get_lowest_state(state.completeness.range())
+/// An empty store that has been complete and is not may have lost records.
+pub(super) fn has_nothing_to_hand_off(slice: &SliceManager, state: &SliceState) -> bool {
+    slice.store.get_index().is_empty()
+        && (state.persisted.sizing.stored_length == 0 || has_all_records(state))
 }
 
 fn update_max_slice_length(slice: &SliceManager) {
     let mut state = slice.lock_state();
-    state.sizing.bytes_per_address = estimate_density(slice, &state);
+    state.persisted.sizing.bytes_per_address = estimate_density(slice, &state);
     // With 0, the neighbors' placement does not count this peer as a holder.
     let max_slice_length = if state.is_leaving || slice.store.has_disk_failed() {
         0
@@ -209,7 +214,7 @@ fn update_max_slice_length(slice: &SliceManager) {
         compute_max_slice_length(
             slice.store.get_capacity_bytes(),
             slice.store.estimate_permanent_bytes() + slice.store.get_headroom_bytes() / 7 * 8,
-            state.sizing.bytes_per_address,
+            state.persisted.sizing.bytes_per_address,
         )
     };
     if max_slice_length < state.max_slice_length {
@@ -220,108 +225,132 @@ fn update_max_slice_length(slice: &SliceManager) {
         || max_slice_length > state.max_slice_length + state.max_slice_length / 8
     {
         state.max_slice_length = max_slice_length;
-        slice.publish_slice(&state);
+        slice.publish_slice(&mut state);
     }
 }
 
-/// How many addresses of `range` catch-up may fetch at a time; `None` for all. A peer that fills up
-/// can shrink only if others are complete. If none are, each spends its room on the nearest addresses.
-fn compute_catch_up_length(
+/// The `Syncing` ranges that catch-up omits until nearer ones are done. A peer that fills up can shrink
+/// only if others are complete. If none are, each spends its room on the nearest addresses.
+fn list_ranges_beyond_room(
     slice: &SliceManager,
     state: &SliceState,
     snapshot: &Snapshot,
-    range: AddressRange,
-) -> Option<u64> {
-    if snapshot.slice.get_lowest_state(range) > Some(ChunkState::Syncing) {
-        return None;
-    }
+) -> Vec<AddressRange> {
+    let (range, position) = (state.table.range(), snapshot.position);
+    let syncing_ranges = state.table.list_ranges(ChunkState::Syncing);
+    let get_offset = |part: &AddressRange| match part.contains(position) {
+        true => 0,
+        false => u64::from(part.start().wrapping_sub(position)),
+    };
+    let Some(first_offset) = syncing_ranges.iter().map(get_offset).min() else {
+        return Vec::new();
+    };
     let missing_bytes = MISSING_BYTES_FACTOR * slice.store.estimate_range_bytes(range) as u64;
     let room_bytes = slice.store.get_bulk_room_bytes();
     let lacks_room =
         (state.room_shortage_at).is_some_and(|time| time.elapsed() < ROOM_SHORTAGE_DURATION);
     if room_bytes >= missing_bytes || !(lacks_room || snapshot.awaits_complete_holders(range)) {
-        return None;
-    }
-    // A check that fails for lack of room would cancel those of the `Partial` ranges.
-    if lacks_room
-        && (snapshot.slice.chunks().iter()).any(|chunk| chunk.state == ChunkState::Partial)
-    {
-        return Some(0);
+        return Vec::new();
     }
     let step_count = (room_bytes * MAX_CATCH_UP_STEP_COUNT / missing_bytes).max(1);
-    Some(step_count * range.length().div_ceil(MAX_CATCH_UP_STEP_COUNT))
+    let step_length = step_count * range.length().div_ceil(MAX_CATCH_UP_STEP_COUNT);
+    let end_offset = (first_offset + 1).next_multiple_of(step_length);
+    let allowed_range = AddressRange::new(position, end_offset.min(RING_LENGTH));
+    (syncing_ranges
+        .iter()
+        .flat_map(|part| part.subtract(allowed_range)))
+    .collect()
 }
 
 /// Returns whether the slice is settled: neither waiting to grow nor to shrink.
 fn resize_slice(slice: &SliceManager, neighborhood: &Neighborhood, elapsed: Duration) -> bool {
-    let mut state = slice.lock_state();
-    if state.is_sized && state.max_slice_length == 0 && !state.is_leaving {
+    let state = &mut *slice.lock_state();
+    if state.persisted.is_lone_founder && !neighborhood.neighbors.is_empty() {
+        state.persisted.is_lone_founder = false;
+        slice.persistence_request.notify_one();
+    }
+    state.is_sized = true;
+    if state.max_slice_length == 0 && !state.is_leaving {
         // A failed disk cannot store a withdrawal, and readers find its replicas by the slice.
-        slice.apply_event(&mut state, Event::Tick);
+        slice.publish_slice(state);
         return false;
     }
-    let position = slice.identity.peer_key.peer_id().position();
-    let owned_range = AddressRange::new(position, state.sizing.length);
-    let stored_ranges = state.completeness.iter_stored_ranges(owned_range);
-    let stored_length = stored_ranges
-        .map(|range| measure_length_through(position, range))
-        .max();
+    let sizing = &mut state.persisted.sizing;
     let snapshot = Snapshot {
-        position,
-        stored_length: stored_length.unwrap_or(0),
+        position: slice.get_position(),
         machine_id: &slice.config.machine_id,
         replication: slice.membership.replication(),
         neighborhood,
         is_saturated: slice.network.is_saturated(),
-        slice: &state.completeness.build_slice(),
-        length: state.sizing.length,
+        slice: &state.table.build_slice(),
+        length: sizing.length,
+        stored_length: sizing.stored_length,
         max_slice_length: state.max_slice_length,
     };
-    let mut target = snapshot.compute_target(&mut state.sizing.sizer, elapsed);
-    let room_length = slice.store.get_bulk_room_bytes() as f64 / state.sizing.bytes_per_address;
+    let mut target = snapshot.compute_target(&mut sizing.sizer, elapsed);
+    let room_length = slice.store.get_bulk_room_bytes() as f64 / sizing.bytes_per_address;
     let relief_length = snapshot.compute_relief_length(room_length as u64);
     target.length = target.length.max(relief_length);
-    state.surplus_range = round_outward(snapshot.position, target.length).complement();
-    // Otherwise the successors could lack a source of old records, or of the acknowledged writes.
-    let has_other_sources = |range: AddressRange| {
-        let acknowledging_ranges = iter_acknowledging_ranges(snapshot.slice.chunks())
-            .flat_map(|held| held.intersect(range));
-        let mut held_ranges = state
-            .completeness
-            .iter_stored_ranges(range)
-            .chain(acknowledging_ranges);
-        held_ranges.all(|held| {
-            state.max_length_reduced_at.elapsed() >= MAX_LENGTH_PROPAGATION_DELAY
-                && snapshot.is_held_by_others(held)
-        })
-    };
-    // If both rings of a merge are full, no upload succeeds until a handoff within a ring frees room.
-    let is_full = slice.store.get_bulk_room_bytes() < MAX_RECORD_BYTES as u64;
-    let is_in_own_ring =
-        |peer: &PeerRecord| !state.completeness.may_be_from_other_ring(peer.peer_id());
-    let can_withdraw = |range| {
-        (state.completeness.is_uploaded(range)
-            || is_full && snapshot.is_held_by_peers(range, is_in_own_ring))
-            && has_other_sources(range)
-    };
-    let mut new_length = snapshot.compute_next_length(target.length, can_withdraw);
-    if state.running_deletion_count > 0 {
-        new_length = new_length.min(snapshot.length);
-    }
-    let old_range = state.completeness.range();
-    let max_slice_length = snapshot.max_slice_length.max(relief_length);
-    let extended = Snapshot {
-        max_slice_length,
+    state.target_range = round_outward(snapshot.position, target.length);
+    let snapshot = Snapshot {
+        max_slice_length: snapshot.max_slice_length.max(relief_length),
         ..snapshot
     };
-    let new_range = extended.compute_range(new_length, |range| {
-        state.is_sized && !old_range.overlaps(range) || can_withdraw(range)
-    });
-    let catch_up_length = compute_catch_up_length(slice, &state, &snapshot, new_range);
-    slice.apply_event(&mut state, Event::CatchUpLimited(catch_up_length));
-    if state.running_deletion_count == 0 || old_range.contains_range(new_range) {
-        slice.set_range(&mut state, new_length, new_range);
+    let (length, range, due_range) = plan_range(slice, state, &snapshot, target.length);
+    slice.set_range(state, length, range);
+    state.postponed_ranges = list_ranges_beyond_room(slice, state, &snapshot);
+    if due_range.contains_range(state.table.range()) {
+        state.withdrawal_due_at = None;
+    } else if (state.withdrawal_due_at.get_or_insert_with(Instant::now)).elapsed()
+        < MAX_WITHDRAWAL_WAIT
+    {
+        state.postponed_ranges.push(due_range.complement());
     }
-    slice.apply_event(&mut state, Event::Tick);
-    new_length == target.length && new_length >= target.repair_length
+    slice.publish_slice(state);
+    state.persisted.sizing.length == target.length && !target.is_growth_pending
+}
+
+/// The length and the range that the slice can have now, on its way to `target_length`, and the range
+/// that it will have once its votes are handed over.
+fn plan_range(
+    slice: &SliceManager,
+    state: &SliceState,
+    snapshot: &Snapshot,
+    target_length: u64,
+) -> (u64, AddressRange, AddressRange) {
+    let mut source_ranges = Vec::new();
+    if !(state.is_leaving && has_nothing_to_hand_off(slice, state)) {
+        source_ranges.push(round_outward(snapshot.position, snapshot.stored_length));
+        source_ranges.extend(iter_complete_ranges(snapshot.slice.chunks()));
+    }
+    let source_ranges = merge_ranges(
+        source_ranges
+            .iter()
+            .flat_map(|it| it.intersect(snapshot.slice.range())),
+    );
+    let is_source = |range| source_ranges.iter().any(|it| it.overlaps(range));
+    let has_other_sources = |range| {
+        (source_ranges.iter().flat_map(|it| it.intersect(range)))
+            .all(|it| snapshot.is_held_by_others(it))
+    };
+    let due_length = snapshot.compute_next_length(target_length, has_other_sources);
+    let due_range = snapshot.compute_range(due_length, has_other_sources);
+    if due_range.contains_range(snapshot.slice.range()) {
+        return (due_length, due_range, due_range);
+    }
+    let named_ranges = slice.voting.list_named_ranges();
+    let is_propagated = state.max_length_reduced_at.elapsed() >= MAX_LENGTH_PROPAGATION_DELAY;
+    let can_withdraw = |range| {
+        (is_propagated || !is_source(range))
+            && !named_ranges.iter().any(|it| it.overlaps(range))
+            && has_other_sources(range)
+    };
+    // A range beyond the largest view is exempt from `can_withdraw`, but not from the voter histories.
+    let length = (snapshot.compute_next_length(due_length, can_withdraw))
+        .max(compute_covering_length(snapshot.position, &named_ranges));
+    (
+        length,
+        snapshot.compute_range(length, can_withdraw),
+        due_range,
+    )
 }

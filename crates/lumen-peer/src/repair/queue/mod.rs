@@ -1,7 +1,7 @@
 //! The scheduler of all repair work. It performs no I/O and reads no clock.
 //!
 //! Each [`Task`] has a scope, which follows from the slice. Each address of the scope is in a running
-//! [`Job`] or waits until a due time, unless its task is not periodic and has passed it.
+//! [`Job`] or waits until a due time.
 
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ use crate::replication::MAX_PROBE_RECORD_COUNT;
 pub(super) const MIN_INTERVAL: Duration = Duration::from_secs(4);
 pub(super) const MAX_INTERVAL: Duration = Duration::from_secs(40);
 const BACKOFF_FACTOR: u32 = 3;
-/// Nothing tells an author that the holders have lost a save. An address waits for at most 1.5 times
+/// Nothing tells an author that `lumen recover` has abandoned the replicas of a save. An address waits for at most 1.5 times
 /// this interval, which leaves 4 of the promised 10 minutes to the audit's jobs and to gossip.
 const AUDIT_INTERVAL: Duration = Duration::from_secs(240);
 /// Bounds the rate of look-ups that fail at once, each of which passes only one record.
@@ -34,31 +34,21 @@ const MIN_AUDIT_SLOT_COUNT: usize = 3;
 /// A kind of repair, in order of priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Task {
-    /// Reconciles the slice with the other ring of a merge.
-    Merge,
     /// Compares the slice with other holders.
     Gossip,
     /// Delivers and deletes the replicas outside the slice.
     Handoff,
-    /// Delivers the saves that too few machines have acknowledged.
-    Recheck,
     /// Verifies that a holder has each save.
-    FullAudit,
+    Audit,
 }
 
 impl Task {
-    const ALL: [Self; 5] = [
-        Self::Merge,
-        Self::Gossip,
-        Self::Handoff,
-        Self::Recheck,
-        Self::FullAudit,
-    ];
+    const ALL: [Self; 3] = [Self::Gossip, Self::Handoff, Self::Audit];
 
     /// Gossip spreads every record of the slice, own ones included.
     fn get_scope(self, slice_range: AddressRange) -> AddressRange {
         match self {
-            Self::Merge | Self::Gossip => slice_range,
+            Self::Gossip => slice_range,
             _ => slice_range.complement(),
         }
     }
@@ -66,11 +56,9 @@ impl Task {
     /// The interval after a request.
     fn get_first_interval(self) -> Duration {
         match self {
-            Self::Merge | Self::Gossip => MIN_INTERVAL,
-            // No holder may have these records. A withdrawal or merge reaches the neighbors meanwhile.
-            Self::Handoff | Self::FullAudit => MIN_INTERVAL / 4,
-            // The pushes usually arrive meanwhile.
-            Self::Recheck => MAX_INTERVAL / 2,
+            Self::Gossip => MIN_INTERVAL,
+            // No holder may have these records. A withdrawal reaches the neighbors meanwhile.
+            Self::Handoff | Self::Audit => MIN_INTERVAL / 4,
         }
     }
 
@@ -80,8 +68,8 @@ impl Task {
     /// pauses only after a failure, in proportion to the part of the ring that failed.
     fn compute_pause(self, progress: Progress, passed_length: u64) -> Duration {
         match self {
-            Self::FullAudit if !progress.has_failed => Duration::ZERO,
-            Self::FullAudit => (MAX_INTERVAL.mul_f64(passed_length as f64 / RING_LENGTH as f64))
+            Self::Audit if !progress.has_failed => Duration::ZERO,
+            Self::Audit => (MAX_INTERVAL.mul_f64(passed_length as f64 / RING_LENGTH as f64))
                 .max(MIN_FAILED_AUDIT_PAUSE),
             _ => {
                 let probe_count = progress.offered_count.div_ceil(MAX_PROBE_RECORD_COUNT);
@@ -90,20 +78,14 @@ impl Task {
         }
     }
 
-    /// Whether a job of this task may start beside `running_jobs`. Gossip would repeat the rounds of
-    /// a merge.
+    /// Whether a job of this task may start beside `running_jobs`.
     fn has_free_slot(self, running_jobs: &[Job], audit_slot_count: usize) -> bool {
-        let mut tasks = running_jobs.iter().map(|job| job.task);
-        match self {
-            Self::Merge | Self::Gossip => tasks.all(|task| task > self),
-            Self::FullAudit => tasks.filter(|task| *task == self).count() < audit_slot_count,
-            Self::Handoff => tasks.filter(|task| *task == self).count() < MAX_HANDOFF_JOB_COUNT,
-            Self::Recheck => tasks.all(|task| task != self),
-        }
-    }
-
-    fn is_periodic(self) -> bool {
-        self != Self::Merge
+        let slot_count = match self {
+            Self::Gossip => 1,
+            Self::Handoff => MAX_HANDOFF_JOB_COUNT,
+            Self::Audit => audit_slot_count,
+        };
+        running_jobs.iter().filter(|job| job.task == self).count() < slot_count
     }
 }
 
@@ -120,7 +102,7 @@ struct Entry {
 pub(super) struct Job {
     pub id: u64,
     pub task: Task,
-    /// The whole slice for a merge or gossip. Otherwise it does not cross address 0.
+    /// The whole slice for gossip. Otherwise it does not cross address 0.
     pub range: AddressRange,
     entry: Entry,
     started_at: Instant,
@@ -217,7 +199,7 @@ impl RepairQueue {
             started_at,
             ..
         } = self.running_jobs.remove(index);
-        if task == Task::FullAudit && progress.offered_count > 0 {
+        if task == Task::Audit && progress.offered_count > 0 {
             self.audit_slot_count = match now - started_at < MIN_INTERVAL / 2 {
                 true => (self.audit_slot_count + 1).min(MAX_HANDOFF_JOB_COUNT),
                 false => MIN_AUDIT_SLOT_COUNT,
@@ -228,17 +210,15 @@ impl RepairQueue {
         for remaining_range in range.subtract(passed_range) {
             self.schedule_range(task, remaining_range, entry);
         }
-        if progress.has_failed || task.is_periodic() {
-            let interval = if progress.has_repaired || progress.has_failed && !entry.has_failed {
-                MIN_INTERVAL
-            } else if task == Task::FullAudit && !progress.has_failed {
-                AUDIT_INTERVAL
-            } else {
-                MAX_INTERVAL.min(BACKOFF_FACTOR * entry.interval)
-            };
-            let entry = self.create_entry(now, interval, progress.has_failed);
-            self.schedule_range(task, passed_range, entry);
-        }
+        let interval = if progress.has_repaired || progress.has_failed && !entry.has_failed {
+            MIN_INTERVAL
+        } else if task == Task::Audit && !progress.has_failed {
+            AUDIT_INTERVAL
+        } else {
+            MAX_INTERVAL.min(BACKOFF_FACTOR * entry.interval)
+        };
+        let entry = self.create_entry(now, interval, progress.has_failed);
+        self.schedule_range(task, passed_range, entry);
         if !progress.has_repaired {
             let pause = task.compute_pause(progress, passed_length);
             let paused_until = &mut self.paused_until[task as usize];
@@ -253,12 +233,11 @@ impl RepairQueue {
             .find(|(task, _, entry)| self.get_start_time(*task, entry) <= now)?;
         let range = match task {
             // A round costs no more for a whole overlap than for a part of it.
-            Task::Merge | Task::Gossip => self.slice_range?,
-            Task::Handoff | Task::FullAudit => {
+            Task::Gossip => self.slice_range?,
+            Task::Handoff | Task::Audit => {
                 let max_length = RING_LENGTH / MAX_HANDOFF_JOB_COUNT as u64;
                 AddressRange::new(range.start(), range.length().min(max_length))
             }
-            _ => range,
         };
         self.waiting_ranges[task as usize].remove(range);
         self.next_id += 1;
@@ -280,14 +259,9 @@ impl RepairQueue {
             .min()
     }
 
-    /// Whether an address is waiting for `task` or in one of its jobs.
-    pub fn has_work(&self, task: Task) -> bool {
-        self.iter_entries(task).next().is_some()
-    }
-
     /// Whether an address is in an audit, or waits for anything but its next periodic one.
     pub fn is_auditing(&self, now: Instant) -> bool {
-        (self.iter_entries(Task::FullAudit))
+        (self.iter_entries(Task::Audit))
             .any(|entry| entry.interval < AUDIT_INTERVAL || entry.due_at <= now)
     }
 

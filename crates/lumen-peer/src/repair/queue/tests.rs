@@ -84,7 +84,7 @@ fn audit_passes_each_address_once_from_the_offset_and_repeats_only_failures() {
     let mut harness = Harness::new(SLICE);
     let mut ranges = Vec::new();
     while harness.queue.is_auditing(harness.now) {
-        let job = harness.wait_for_job(Task::FullAudit);
+        let job = harness.wait_for_job(Task::Audit);
         let passed_length = job.range.length().min(1 << 30);
         let progress = Progress {
             remaining_length: job.range.length() - passed_length,
@@ -111,8 +111,8 @@ fn verification_is_paced_by_its_ids_and_repair_is_not() {
             offered_count: 2 * MAX_PROBE_RECORD_COUNT + 1,
             ..IDLE
         };
-        harness.run_job(Task::Recheck, progress);
-        assert_eq!(harness.run_job(Task::Recheck, IDLE), expected_pause);
+        harness.run_job(Task::Handoff, progress);
+        assert_eq!(harness.run_job(Task::Handoff, IDLE), expected_pause);
     }
 }
 
@@ -135,7 +135,7 @@ fn audit_visits_every_address_of_any_ring_every_nine_minutes() {
             harness.now = now + Duration::from_millis(320);
             for job in jobs {
                 let mut progress = IDLE;
-                if job.task == Task::FullAudit {
+                if job.task == Task::Audit {
                     let length = job.range.length().min(RING_LENGTH / job_count);
                     let range = AddressRange::new(job.range.start(), length);
                     check_visit_times(&visit_times, range, harness.now);
@@ -156,14 +156,11 @@ fn jobs_start_by_priority_within_their_limits() {
     let now = harness.now + MAX_INTERVAL;
     let jobs = Vec::from_iter(std::iter::from_fn(|| harness.queue.poll_job(now)));
     let mut expected = vec![Task::Handoff; MAX_HANDOFF_JOB_COUNT];
-    expected.insert(0, Task::Merge);
-    expected.push(Task::Recheck);
-    expected.extend([Task::FullAudit; MIN_AUDIT_SLOT_COUNT]);
+    expected.insert(0, Task::Gossip);
+    expected.extend([Task::Audit; MIN_AUDIT_SLOT_COUNT]);
     assert_eq!(Vec::from_iter(jobs.iter().map(|job| job.task)), expected);
     assert_eq!(jobs[0].range, SLICE);
     assert_eq!(harness.queue.poll_timeout(), None);
-    harness.queue.handle_progress(now, jobs[0].id, IDLE);
-    assert_eq!(harness.queue.poll_job(now).unwrap().task, Task::Gossip);
 }
 
 #[test]
@@ -180,18 +177,18 @@ fn work_for_a_dropped_range_is_canceled() {
     harness.finish_job(handoff_job, FAILED);
     assert!(!harness.queue.is_running(handoff_job.id));
     assert!(
-        Task::ALL[2..]
+        Task::ALL[1..]
             .iter()
-            .all(|task| !harness.queue.has_work(*task))
+            .all(|task| harness.queue.iter_entries(*task).next().is_none())
     );
 }
 
 #[test]
 fn request_during_a_job_repeats_its_range() {
     let mut harness = Harness::new(AddressRange::new(0, 100).complement());
-    let job = harness.wait_for_job(Task::FullAudit);
+    let job = harness.wait_for_job(Task::Audit);
     harness.queue.handle_reconnection(harness.now);
     harness.finish_job(job, IDLE);
     assert!(harness.queue.is_auditing(harness.now));
-    assert_eq!(harness.wait_for_job(Task::FullAudit).range, job.range);
+    assert_eq!(harness.wait_for_job(Task::Audit).range, job.range);
 }

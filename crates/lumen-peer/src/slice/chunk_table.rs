@@ -1,0 +1,224 @@
+//! The state of each address of the slice, and since when it has had it. It performs no I/O.
+
+use lumen_core::ranges::merge_ranges;
+use lumen_core::{AddressRange, Chunk, ChunkState, RingMap, Slice};
+
+/// The sequence number of a change. A result counts only if its work began after every change that
+/// could invalidate it, so nothing depends on the order in which results arrive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Version(u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Entry {
+    state: ChunkState,
+    state_since: Version,
+    covered_since: Version,
+    /// A catch-up that began earlier does not count.
+    reset_at: Version,
+    /// Whether the store has refused a record since its last catch-up.
+    is_lagging: bool,
+}
+
+impl Entry {
+    fn get_reported_state(&self) -> ChunkState {
+        match self.is_lagging {
+            true => self.state.min(ChunkState::Partial),
+            false => self.state,
+        }
+    }
+}
+
+/// A catch-up can finish for any part of a chunk, so states are kept for arbitrary ranges.
+pub(super) struct ChunkTable {
+    range: AddressRange,
+    entries: RingMap<Entry>,
+    version: Version,
+    grown_at: Version,
+}
+
+impl Default for ChunkTable {
+    fn default() -> Self {
+        Self {
+            range: AddressRange::EMPTY,
+            entries: RingMap::default(),
+            version: Version::default(),
+            grown_at: Version::default(),
+        }
+    }
+}
+
+impl ChunkTable {
+    pub fn range(&self) -> AddressRange {
+        self.range
+    }
+
+    pub fn version(&self) -> Version {
+        self.version
+    }
+
+    /// Whether an address joined the slice after `version`.
+    pub fn has_grown_since(&self, version: Version) -> bool {
+        self.grown_at > version
+    }
+
+    /// Added addresses are `Syncing`.
+    pub fn set_range(&mut self, range: AddressRange) {
+        let version = self.advance_version();
+        self.entries.remove(range.complement());
+        for added in range.subtract(std::mem::replace(&mut self.range, range)) {
+            self.grown_at = version;
+            let entry = Entry {
+                state: ChunkState::Syncing,
+                state_since: version,
+                covered_since: version,
+                reset_at: version,
+                is_lagging: false,
+            };
+            self.entries.insert(added, entry);
+        }
+    }
+
+    /// Lowers the addresses of `range` to `max_state`. Their running catch-ups no longer count.
+    pub fn demote_range(&mut self, range: AddressRange, max_state: ChunkState) {
+        let version = self.advance_version();
+        self.entries.update_range(range, |entry| {
+            // A first attempt without a quorum must still end the state `Syncing`.
+            if entry.state >= max_state {
+                entry.reset_at = version;
+            }
+            if entry.state > max_state {
+                (entry.state, entry.state_since) = (max_state, version);
+            }
+        });
+    }
+
+    /// Records that the store lacks a record of `range` that it was offered.
+    pub fn mark_as_lagging(&mut self, range: AddressRange) {
+        let version = self.advance_version();
+        (self.entries).update_range(range, |it| (it.is_lagging, it.reset_at) = (true, version));
+    }
+
+    /// Raises `range` to `state`, except where it was reset after `started_at`.
+    pub fn promote_range(&mut self, range: AddressRange, started_at: Version, state: ChunkState) {
+        let version = self.advance_version();
+        self.entries.update_range(range, |entry| {
+            if entry.reset_at <= started_at {
+                entry.is_lagging &= state < ChunkState::Complete;
+                if entry.state < state {
+                    (entry.state, entry.state_since) = (state, version);
+                }
+            }
+        });
+    }
+
+    /// The slice that other peers see. A lagging range stays `Complete` in it: otherwise no peer of
+    /// a full network could confirm a handoff, which is what makes room.
+    pub fn build_slice(&self) -> Slice {
+        Slice::from_chunks(self.iter_chunks(|entry| entry.state))
+    }
+
+    /// The slice that users see, in which a lagging range is at most `Partial`.
+    pub fn build_reported_slice(&self) -> Slice {
+        Slice::from_chunks(self.iter_chunks(Entry::get_reported_state))
+    }
+
+    /// The chunks covered without interruption since `version`, each with a state that it has had since.
+    pub fn list_chunks_since(&self, version: Version) -> Vec<Chunk> {
+        let entries = self.entries.iter_range(self.range);
+        let states = RingMap::from_iter(
+            (entries.filter(|(_, entry)| entry.covered_since <= version)).map(|(range, entry)| {
+                match entry.state_since <= version {
+                    true => (range, entry.state),
+                    false => (range, ChunkState::Syncing),
+                }
+            }),
+        );
+        let to_chunk = |(range, &state)| Chunk { range, state };
+        states.iter_range(self.range).map(to_chunk).collect()
+    }
+
+    /// The ranges whose reported state is `state`.
+    pub fn list_ranges(&self, state: ChunkState) -> Vec<AddressRange> {
+        let chunks = self.iter_chunks(Entry::get_reported_state);
+        merge_ranges(chunks.filter_map(|chunk| (chunk.state == state).then_some(chunk.range)))
+    }
+
+    fn iter_chunks(&self, get_state: fn(&Entry) -> ChunkState) -> impl Iterator<Item = Chunk> {
+        (self.entries.iter_range(self.range)).map(move |(range, entry)| Chunk {
+            range,
+            state: get_state(entry),
+        })
+    }
+
+    fn advance_version(&mut self) -> Version {
+        self.version.0 += 1;
+        self.version
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lumen_core::ChunkState::{Complete, Partial, Syncing};
+
+    use super::*;
+
+    const FIRST: AddressRange = AddressRange::new(0, 10);
+    const SECOND: AddressRange = AddressRange::new(10, 10);
+    const BOTH: AddressRange = AddressRange::new(0, 20);
+
+    fn create_table(range: AddressRange, state: ChunkState) -> ChunkTable {
+        let mut table = ChunkTable::default();
+        table.set_range(range);
+        table.promote_range(range, table.version(), state);
+        table
+    }
+
+    #[test]
+    fn catch_up_counts_only_where_nothing_was_reset_since_its_start() {
+        let resets: [fn(&mut ChunkTable); 4] = [
+            |table| table.demote_range(SECOND, Syncing),
+            |table| table.demote_range(SECOND, Partial),
+            |table| table.mark_as_lagging(SECOND),
+            |table| [FIRST, BOTH].into_iter().for_each(|it| table.set_range(it)),
+        ];
+        for reset in resets {
+            let mut table = create_table(BOTH, Partial);
+            let started_at = table.version();
+            reset(&mut table);
+            table.promote_range(BOTH, started_at, Complete);
+            assert_eq!(table.list_ranges(Complete), [FIRST]);
+            table.promote_range(BOTH, table.version(), Complete);
+            assert_eq!(table.list_ranges(Complete), [BOTH]);
+        }
+    }
+
+    #[test]
+    fn missing_quorum_does_not_keep_a_range_syncing() {
+        let mut table = create_table(BOTH, Syncing);
+        let started_at = table.version();
+        table.demote_range(BOTH, Partial);
+        table.promote_range(BOTH, started_at, Partial);
+        assert_eq!(table.list_ranges(Partial), [BOTH]);
+    }
+
+    #[test]
+    fn lagging_range_is_advertised_as_complete_and_reported_as_partial() {
+        let mut table = create_table(BOTH, Complete);
+        table.mark_as_lagging(SECOND);
+        table.promote_range(BOTH, table.version(), Partial);
+        assert_eq!(table.build_slice(), Slice::with_state(BOTH, Complete));
+        assert_eq!(table.list_ranges(Partial), [SECOND]);
+    }
+
+    #[test]
+    fn chunks_since_a_version_omit_later_growth_and_promotions() {
+        let mut table = create_table(FIRST, Partial);
+        let version = table.version();
+        let list_chunks = |state| Slice::with_state(FIRST, state).chunks().to_vec();
+        assert_eq!(table.list_chunks_since(version), list_chunks(Partial));
+        table.set_range(BOTH);
+        table.promote_range(BOTH, table.version(), Complete);
+        assert_eq!(table.list_chunks_since(version), list_chunks(Syncing));
+        assert!(table.has_grown_since(version));
+    }
+}

@@ -1,0 +1,128 @@
+//! Reads versions 2 to 4 of `slice.state`. Postcard encodes a struct like the tuple of its fields.
+
+use std::collections::BTreeSet;
+
+use lumen_core::ranges::split_at_boundaries;
+use lumen_core::{AddressRange, PeerId, RingMap, Timestamp};
+use lumen_store::{StateFiles, StoreError};
+use serde::de::DeserializeOwned;
+
+use super::persistence::{LastHolders, PersistedState, STATE_FILE, Sizing};
+use crate::placement::{Sizer, measure_length_through};
+
+/// The length, the bytes per address and the timers.
+type EarlierSizing = (u64, f64, Sizer);
+/// The peer, its machine and its addresses.
+type Holder = (PeerId, String, AddressRange);
+type Period = (Timestamp, Timestamp);
+/// The time and the holders.
+type HolderSetV2 = (Timestamp, Vec<Holder>);
+type HolderSetV4 = (HolderSetV2, Option<Timestamp>, Option<Period>);
+/// When the store was last complete, the outages, the last holders and the departed ones.
+type ClaimStart<HolderSet> = (Timestamp, Vec<Period>, HolderSet, Vec<PeerId>);
+type ClaimV4 = (
+    ClaimStart<HolderSetV4>,
+    bool,
+    // The open claims.
+    Vec<(Vec<Period>, HolderSetV4)>,
+    Vec<(Holder, Timestamp)>,
+    // The second field has the `partial` holders that saved records during an outage.
+    (Vec<Period>, Vec<HolderSetV4>, Option<HolderSetV4>),
+    [Option<Timestamp>; 2],
+    Vec<Holder>,
+    Vec<(PeerId, Timestamp)>,
+);
+
+/// What every earlier version stores about a range.
+struct Claim {
+    /// [`Timestamp::MIN`] if the store has never been complete.
+    stored_through: Timestamp,
+    holder_set: HolderSetV2,
+    /// Whether peers outside `holder_set` may have saved records.
+    is_open: bool,
+}
+
+/// Blocks. `version` is 2, 3 or 4.
+pub(super) fn read_earlier_version(
+    files: &StateFiles,
+    version: u16,
+    own_id: PeerId,
+) -> Result<Option<PersistedState>, StoreError> {
+    let create_claim = |stored_through, holder_set, is_open| Claim {
+        stored_through,
+        holder_set,
+        is_open,
+    };
+    match version {
+        2 => read_claims(files, version, own_id, |set: HolderSetV2| {
+            create_claim(set.0, set, false)
+        }),
+        3 => read_claims(files, version, own_id, |claim: ClaimStart<HolderSetV2>| {
+            create_claim(claim.0, claim.2, false)
+        }),
+        _ => read_claims(files, version, own_id, |claim: ClaimV4| {
+            let ((stored_through, _, (set, ..), _), _, open_claims, _, (_, partial_sets, _), ..) =
+                claim;
+            let is_open = !open_claims.is_empty() || !partial_sets.is_empty();
+            create_claim(stored_through, set, is_open)
+        }),
+    }
+}
+
+/// Every version begins with the sizing and the claims. Nothing after them is needed.
+fn read_claims<StoredClaim: DeserializeOwned + Clone + Eq>(
+    files: &StateFiles,
+    version: u16,
+    own_id: PeerId,
+    convert_claim: impl Fn(StoredClaim) -> Claim,
+) -> Result<Option<PersistedState>, StoreError> {
+    let stored: Option<(EarlierSizing, RingMap<StoredClaim>)> =
+        files.read_value(STATE_FILE, version)?;
+    Ok(stored.map(|(sizing, claims)| {
+        let claims = claims.iter_range(AddressRange::FULL);
+        let claims = claims.map(|(range, claim)| (range, convert_claim(claim.clone())));
+        convert_state(sizing, claims, own_id)
+    }))
+}
+
+fn convert_state(
+    (length, bytes_per_address, sizer): EarlierSizing,
+    claims: impl Iterator<Item = (AddressRange, Claim)>,
+    own_id: PeerId,
+) -> PersistedState {
+    let (mut last_holders, mut all_ids, mut stored_length) =
+        (RingMap::default(), BTreeSet::new(), 0);
+    let position = own_id.position();
+    for (range, claim) in claims {
+        let (recorded_at, holders) = claim.holder_set;
+        all_ids.extend(holders.iter().map(|(peer_id, ..)| *peer_id));
+        if claim.stored_through > Timestamp::MIN {
+            stored_length = (range.intersect(AddressRange::new(position, length)))
+                .map(|part| measure_length_through(position, part))
+                .fold(stored_length, u64::max);
+        }
+        for part in split_at_boundaries(range, holders.iter().map(|(.., held)| *held)) {
+            let holders = holders.iter().filter(|(.., held)| held.overlaps(part));
+            let peer_ids = Vec::from_iter(BTreeSet::from_iter(holders.map(|(id, ..)| *id)));
+            if !claim.is_open && !peer_ids.is_empty() {
+                last_holders.insert(
+                    part,
+                    LastHolders {
+                        recorded_at,
+                        peer_ids,
+                    },
+                );
+            }
+        }
+    }
+    PersistedState {
+        sizing: Sizing {
+            length,
+            stored_length,
+            bytes_per_address,
+            sizer,
+        },
+        is_lone_founder: all_ids == BTreeSet::from([own_id]),
+        last_holders,
+    }
+}
