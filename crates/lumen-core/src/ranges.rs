@@ -1,9 +1,58 @@
 //! Set operations on lists of address ranges.
 
-use crate::{AddressRange, Chunk, ChunkState, Slice};
+use crate::{AddressRange, Chunk, ChunkState, RingMap, Slice};
 
 /// Further chunks in a remote peer's list are ignored.
 pub const MAX_CHUNK_COUNT: usize = 1024;
+
+/// A set of addresses.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct RangeSet(RingMap<()>);
+
+impl FromIterator<AddressRange> for RangeSet {
+    fn from_iter<I: IntoIterator<Item = AddressRange>>(ranges: I) -> Self {
+        Self(ranges.into_iter().map(|range| (range, ())).collect())
+    }
+}
+
+impl RangeSet {
+    /// Adds the addresses of `range`.
+    pub fn insert(&mut self, range: AddressRange) {
+        self.0.insert(range, ());
+    }
+
+    /// Removes the addresses of `range`.
+    pub fn remove(&mut self, range: AddressRange) {
+        self.0.remove(range);
+    }
+
+    /// Whether the set has no address.
+    pub fn is_empty(&self) -> bool {
+        self.iter().next().is_none()
+    }
+
+    /// The ranges in ascending order. None wraps across address 0.
+    pub fn iter(&self) -> impl Iterator<Item = AddressRange> {
+        self.iter_overlaps(AddressRange::FULL)
+    }
+
+    /// The parts of `range` that are in the set. None wraps across address 0.
+    pub fn iter_overlaps(&self, range: AddressRange) -> impl Iterator<Item = AddressRange> {
+        self.0.iter_range(range).map(|(part, ())| part)
+    }
+
+    /// The set as the fewest ranges.
+    pub fn list_ranges(&self) -> Vec<AddressRange> {
+        let mut ranges = Vec::from_iter(self.iter());
+        if let [first, .., last] = &mut ranges[..]
+            && last.end() == first.start()
+        {
+            *first = AddressRange::new(last.start(), last.length() + first.length());
+            ranges.pop();
+        }
+        ranges
+    }
+}
 
 /// The parts of `ranges` that lie outside every range of `removed`.
 pub fn subtract_ranges(

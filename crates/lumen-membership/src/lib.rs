@@ -49,6 +49,7 @@ use lumen_net::{NetError, Network, NetworkSecret, Service, Stream, Task, Ticket}
 use lumen_store::StoreError;
 use parking_lot::Mutex;
 pub use persistence::try_write_contacts;
+use rand::RngExt;
 pub use record::{MAX_MACHINE_ID_BYTES, MachineHash, PeerRecord, create_connected_address};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, timeout};
@@ -192,6 +193,9 @@ impl Membership {
             max_slice_length: 0,
             wire_revision: lumen_net::WIRE_REVISION,
             allowance_bytes: None,
+            target_range: AddressRange::EMPTY,
+            incarnation: environment.with_rng(|rng| rng.random()),
+            started_at: wall_time,
             slice: Slice::default(),
         };
         let mut state = State::new(
@@ -358,6 +362,15 @@ impl Membership {
     pub fn set_wire_revision(&self, wire_revision: u16) {
         self.update_state(|state| {
             state.update_own_record(|record| record.wire_revision = wire_revision)
+        });
+    }
+
+    /// Publishes a new own record if `target_range` changed.
+    pub fn advertise_target_range(&self, target_range: AddressRange) {
+        self.update_state(|state| {
+            if state.own.signed.record.target_range != target_range {
+                state.update_own_record(|record| record.target_range = target_range);
+            }
         });
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lumen_core::{Address, PeerId, SecretKey, Signature, Slice};
+use lumen_core::{Address, AddressRange, PeerId, SecretKey, Signature, Slice, Timestamp};
 use lumen_net::{Encoded, NetError, PeerAddress};
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,12 @@ pub struct PeerRecord {
     pub wire_revision: u16,
     /// `Some` once the peer is nearly full: the bytes that it still takes from any one author.
     pub allowance_bytes: Option<u64>,
+    /// The addresses that the peer means to keep, and thus offers to vote for. Empty while it leaves or stops.
+    pub target_range: AddressRange,
+    /// Random, and different for each process of the peer.
+    pub incarnation: u64,
+    /// When the process started, by its own clock. A longer uptime makes a better voter.
+    pub started_at: Timestamp,
 }
 
 impl PeerRecord {

@@ -27,6 +27,9 @@ fn create_record(index: usize, version: u64) -> PeerRecord {
         max_slice_length: 0,
         wire_revision: 0,
         allowance_bytes: None,
+        target_range: lumen_core::AddressRange::EMPTY,
+        incarnation: 0,
+        started_at: lumen_core::Timestamp(0),
         slice: Slice::default(),
     }
 }

@@ -51,6 +51,8 @@ pub enum Service {
     Write = 3,
     /// Record reads and listings.
     Read = 4,
+    /// Voter histories and their changes.
+    Voting = 5,
     /// A service of a later release, whose requests get [`Stream::refuse_request`](crate::Stream).
     /// A new service takes this variant's code, and moves it to the end.
     #[serde(other)]
@@ -59,12 +61,13 @@ pub enum Service {
 
 impl Service {
     /// Every known service, indexed by its wire code.
-    pub(crate) const ALL: [Self; 5] = [
+    pub(crate) const ALL: [Self; 6] = [
         Self::Membership,
         Self::Sync,
         Self::Slice,
         Self::Write,
         Self::Read,
+        Self::Voting,
     ];
 }
 

@@ -34,7 +34,9 @@ fn get_guaranteed_share(service: Service) -> f64 {
     match service {
         Service::Write => 0.35,
         Service::Membership | Service::Read => 0.15,
-        Service::Sync | Service::Slice | Service::Unknown => 0.05,
+        Service::Sync => 0.05,
+        Service::Voting => 0.04,
+        Service::Slice | Service::Unknown => 0.01,
     }
 }
 

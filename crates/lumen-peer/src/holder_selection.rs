@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::PeerId;
-use lumen_net::NetError;
+use lumen_net::{NetError, Network};
 use rand::seq::SliceRandom;
 
 use crate::membership::{Holders, PeerRecord};
@@ -42,7 +42,12 @@ pub(crate) fn get_hedge_delay(services: &Services, peer_id: PeerId) -> Duration 
 
 /// Added to hedge delays, because a hedge that saturation causes adds to the saturation.
 pub(crate) fn get_saturation_margin(services: &Services) -> Duration {
-    5 * services.network.get_queuing_delay()
+    compute_saturation_margin(&services.network)
+}
+
+/// Like [`get_saturation_margin`], for the modules beneath [`Services`].
+pub(crate) fn compute_saturation_margin(network: &Network) -> Duration {
+    5 * network.get_queuing_delay()
 }
 
 /// Logs a failed request, and tells membership if the peer may be offline.

@@ -13,6 +13,7 @@ mod peer;
 pub mod placement;
 mod reachability;
 pub mod reads;
+mod reconfiguration;
 pub mod repair;
 pub mod replication;
 mod server;
@@ -20,6 +21,7 @@ mod services;
 pub mod slice;
 mod status;
 mod store_maintenance;
+pub mod voting;
 pub mod writes;
 
 pub use config::{NetworkChoice, PeerConfig};

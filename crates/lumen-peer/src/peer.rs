@@ -18,6 +18,7 @@ use crate::replication::{self, Replication, SyncError, SyncReport};
 use crate::server::{self, Server};
 use crate::services::Services;
 use crate::slice::{self, PersistedState, SliceManager};
+use crate::voting::{self, Voting};
 use crate::writes::{self, WriteError, WriteResult};
 use crate::{
     Environment, Identity, NetworkChoice, PeerConfig, PeerStatus, status, store_maintenance,
@@ -102,6 +103,9 @@ impl Peer {
             true => PersistedState::default(),
             false => PersistedState::load(&environment, identity.peer_key.peer_id()).await?,
         };
+        let stored_ledger = voting::read_ledger(&environment).await?;
+        let is_sole_voter = (stored_ledger.as_ref())
+            .is_some_and(|ledger| ledger.is_sole_voter() && !is_first_start);
         let membership_config = MembershipConfig {
             peer_key: identity.peer_key.clone(),
             machine_id: config.machine_id.clone(),
@@ -109,7 +113,7 @@ impl Peer {
             replication: parameters.replication,
             is_founder,
             may_form_ring_without_member: is_new_network_requested,
-            is_sole_recorded_holder: persisted.is_lone_founder,
+            is_sole_recorded_holder: is_sole_voter || persisted.is_lone_founder,
             tickets: match &config.network {
                 NetworkChoice::Join(tickets) => tickets.clone(),
                 _ => Vec::new(),
@@ -120,6 +124,7 @@ impl Peer {
         // With an empty slice, this peer would count as no holder while its store opens.
         let stored_range = persisted.get_range(identity.peer_key.peer_id());
         membership.advertise_slice(Slice::with_state(stored_range, ChunkState::Syncing), 0);
+        membership.advertise_target_range(stored_range);
         let write_parameters = {
             let (environment, executor) = (environment.clone(), executor.clone());
             move || {
@@ -133,6 +138,17 @@ impl Peer {
             write_parameters().await?;
         }
         let (store, is_upgrade) = opening_store.await?;
+        let voting = Voting::load(
+            environment.clone(),
+            network.clone(),
+            membership.clone(),
+            store.clone(),
+            stored_ledger,
+        )
+        .await?;
+        if is_founder {
+            voting.found_network().await?;
+        }
         let services = Arc::new(Services {
             config,
             environment,
@@ -140,6 +156,7 @@ impl Peer {
             store,
             network,
             membership,
+            voting,
             started_at: tokio::time::Instant::now(),
             opening_duration: called_at.elapsed(),
         });
@@ -169,6 +186,7 @@ impl Peer {
             repair.clone(),
             write_losses,
         ));
+        services.voting.start_tasks();
         slice::start_tasks(&slice);
         replication::start_tasks(&replication);
         writes::start_tasks(&writes);
@@ -285,6 +303,7 @@ impl Peer {
         let slice = self.watch_slice().borrow().clone();
         let (sync, repair) = (self.replication.get_status(), self.repair.get_status());
         let mut status = status::get_status(&self.services, &slice, sync, repair);
+        status.problems.extend(self.services.voting.find_problem());
         status.problems.extend(self.slice.find_problem());
         status.problems.extend(self.ingest.disk.find_problem());
         status.problems.extend(self.writes.find_problems());

@@ -8,6 +8,7 @@ use lumen_store::Store;
 use tokio::time::{Instant, timeout_at};
 
 use crate::membership::Membership;
+use crate::voting::Voting;
 use crate::{Environment, Identity, PeerConfig};
 
 /// How long after the start requests wait for the neighbors and their clocks.
@@ -24,6 +25,7 @@ pub(crate) struct Services {
     pub store: Arc<Store>,
     pub network: Arc<Network>,
     pub membership: Arc<Membership>,
+    pub voting: Arc<Voting>,
     /// When the store was open, and how long the start had taken by then.
     pub started_at: Instant,
     pub opening_duration: Duration,

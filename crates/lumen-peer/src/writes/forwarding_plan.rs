@@ -215,6 +215,9 @@ mod tests {
                 max_slice_length: 1 << 32,
                 wire_revision: 0,
                 allowance_bytes: None,
+                target_range: lumen_core::AddressRange::EMPTY,
+                incarnation: 0,
+                started_at: lumen_core::Timestamp(0),
                 slice: Slice::with_state(AddressRange::FULL, ChunkState::Complete),
             })
         };

@@ -48,6 +48,9 @@ fn forged_peer_records_neither_add_nor_replace_nor_remove_a_neighbor() {
                 max_slice_length: RING_LENGTH,
                 wire_revision: 0,
                 allowance_bytes: None,
+                target_range: lumen_core::AddressRange::EMPTY,
+                incarnation: 0,
+                started_at: lumen_core::Timestamp(0),
                 slice: create_complete_slice(),
             };
             let content = Encoded::new(SignedContent {

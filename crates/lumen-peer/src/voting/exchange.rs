@@ -1,0 +1,155 @@
+//! Finds holders, and exchanges histories with them outside any operation.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use lumen_core::ranges::{RangeSet, subtract_ranges};
+use lumen_core::{AddressRange, ChunkState};
+use lumen_net::NetError;
+use lumen_quorum::Rule;
+use rand::RngExt;
+use rand::seq::SliceRandom;
+use tokio::time::{Instant, sleep};
+
+use super::Voting;
+use crate::holder_selection::compute_saturation_margin;
+use crate::membership::{Freshness, PeerRecord};
+
+/// How many holders of each address are asked for its history at first.
+const SOURCES_PER_ADDRESS: usize = 2;
+const MAX_CONCURRENT_EXCHANGE_COUNT: usize = 16;
+/// The interval of the polls of a voter that would like to withdraw doubles between these limits.
+const MIN_POLL_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(30);
+/// The mean interval of the exchanges over the whole slice, by which lineages meet after a heal.
+const EXCHANGE_INTERVAL: Duration = Duration::from_secs(120);
+
+impl Voting {
+    /// The online peers whose slices overlap `ranges`, this peer included.
+    pub async fn list_holders(
+        &self,
+        ranges: &[AddressRange],
+        freshness: Freshness,
+    ) -> Result<Vec<Arc<PeerRecord>>, NetError> {
+        let mut remaining = RangeSet::from_iter(ranges.iter().copied());
+        let mut holders = BTreeMap::new();
+        while let Some(range) = { remaining.iter().next() } {
+            let found = self
+                .membership
+                .find_holders(range.start(), freshness)
+                .await?;
+            remaining.remove(found.range);
+            remaining.remove(AddressRange::new(range.start(), 1));
+            let is_holder =
+                |peer: &&Arc<PeerRecord>| ranges.iter().any(|it| it.overlaps(peer.slice.range()));
+            let peers = found.peers.iter().filter(is_holder);
+            holders.extend(peers.map(|peer| (peer.peer_id(), peer.clone())));
+        }
+        Ok(holders.into_values().collect())
+    }
+
+    /// This peer if it is a holder, and a few other holders of each address of `ranges`. Complete
+    /// ones come first, and then those that need no introduction.
+    pub(super) async fn find_history_sources(
+        &self,
+        ranges: Vec<AddressRange>,
+    ) -> Vec<Arc<PeerRecord>> {
+        let holders = self.list_holders(&ranges, Freshness::Cached).await;
+        let (mut sources, mut others): (Vec<_>, Vec<_>) =
+            (holders.into_iter().flatten()).partition(|holder| holder.peer_id() == self.own_id);
+        self.environment.with_rng(|rng| others.shuffle(rng));
+        others.sort_by_cached_key(|holder| {
+            let is_complete =
+                (holder.slice.chunks().iter()).any(|it| it.state == ChunkState::Complete);
+            (
+                !is_complete,
+                !self.network.is_recent_peer(&holder.peer_id()),
+            )
+        });
+        for _ in 0..SOURCES_PER_ADDRESS {
+            let mut uncovered = RangeSet::from_iter(ranges.iter().copied());
+            sources.extend(others.extract_if(.., |holder| {
+                let is_needed = uncovered.iter_overlaps(holder.slice.range()).count() > 0;
+                uncovered.remove(holder.slice.range());
+                is_needed
+            }));
+        }
+        sources
+    }
+
+    /// Learns the histories of `ranges` from a few holders, so that the next operation asks the
+    /// current voters at once.
+    pub async fn refresh_histories(self: &Arc<Self>, ranges: &[AddressRange]) {
+        self.exchange_histories(ranges, false).await
+    }
+
+    /// With `sends_updates`, a holder whose history is behind is sent the own.
+    async fn exchange_histories(self: &Arc<Self>, ranges: &[AddressRange], sends_updates: bool) {
+        let mut sources = self.find_history_sources(ranges.to_vec()).await;
+        sources.retain(|source| source.peer_id() != self.own_id);
+        let exchange = |source: Arc<PeerRecord>| async move {
+            let shared = ranges
+                .iter()
+                .flat_map(|it| it.intersect(source.slice.range()));
+            let shared = Vec::from_iter(shared);
+            let mut tally = self.create_tally(Rule::Probe, &shared);
+            let Some(ballot) = self.request_stamps(source.clone(), &tally).await else {
+                return;
+            };
+            tally.add_ballot(source.peer_id(), &ballot);
+            self.learn_histories(&tally);
+            let mut own = self.read_state(|it| it.ledger().histories().clip_to_ranges(&shared));
+            // Another lineage blocks its receiver until it has probed both, so only a proposer sends one.
+            own = (own.iter())
+                .filter(|(range, history)| {
+                    let mut parts = tally.histories().iter_parts(*range);
+                    history.branches().len() == 1 && parts.any(|(_, remote)| remote != *history)
+                })
+                .map(|(range, history)| (range, history.clone()))
+                .collect();
+            if sends_updates && !own.is_empty() {
+                let _ = self.send_history_map(&source, &own).await;
+            }
+        };
+        let exchanges = futures::stream::iter(sources);
+        (exchanges.for_each_concurrent(MAX_CONCURRENT_EXCHANGE_COUNT, exchange)).await
+    }
+}
+
+/// Polls the holders of the ranges that name this peer outside its target range. They may be beyond
+/// its view, and may not know the history yet, as when many peers join one founder.
+pub(super) async fn run_exchange_loop(voting: Arc<Voting>) {
+    let draw_exchange_time = || {
+        let factor = voting
+            .environment
+            .with_rng(|rng| rng.random_range(0.5..1.5));
+        Instant::now() + EXCHANGE_INTERVAL.mul_f64(factor)
+    };
+    let mut exchange_at = draw_exchange_time();
+    let (mut polled_ranges, mut poll_interval) = (Vec::new(), MIN_POLL_INTERVAL);
+    let mut poll_at = Instant::now();
+    loop {
+        sleep(MIN_POLL_INTERVAL + compute_saturation_margin(&voting.network)).await;
+        if !voting.membership.get_neighborhood().is_known {
+            continue;
+        }
+        let target_range = voting.membership.get_own_record().target_range;
+        let surplus_ranges = subtract_ranges(voting.list_named_ranges(), [target_range]);
+        if surplus_ranges.is_empty() || polled_ranges.is_empty() {
+            // Usually a proposer tells this peer before the first poll.
+            (poll_interval, poll_at) = (MIN_POLL_INTERVAL, Instant::now());
+        } else if Instant::now() >= poll_at {
+            voting.exchange_histories(&surplus_ranges, true).await;
+            poll_at = Instant::now() + poll_interval;
+            poll_interval = MAX_POLL_INTERVAL.min(2 * poll_interval);
+        }
+        polled_ranges = surplus_ranges;
+        if Instant::now() >= exchange_at {
+            let held_range = voting.read_state(|state| state.held_range());
+            voting.exchange_histories(&[held_range], true).await;
+            exchange_at = draw_exchange_time();
+        }
+    }
+}

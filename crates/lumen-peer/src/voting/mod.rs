@@ -1,0 +1,178 @@
+//! This peer as a voter and as a requester: the driver of `lumen_quorum`.
+//!
+//! `reconfiguration` changes the voters. docs/quorums.md describes the protocol.
+
+mod collection;
+mod exchange;
+mod monitor;
+mod persistence;
+pub mod protocol;
+mod view;
+
+use std::sync::Arc;
+
+use lumen_core::ranges::RangeSet;
+use lumen_core::{AddressRange, PeerId};
+use lumen_net::Network;
+use lumen_quorum::{
+    Ballot, HistoryMap, KnownHistories, Ledger, OpenBallot, Rule, Tally, VoterState,
+};
+use lumen_store::Store;
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+pub use self::monitor::MissingQuorum;
+pub(crate) use self::persistence::read_ledger;
+pub(crate) use self::view::VoterView;
+use crate::Environment;
+use crate::membership::Membership;
+
+/// The cache of histories outside the slice is emptied beyond this many ranges, about 1 MB.
+const MAX_CACHED_RANGE_COUNT: usize = 1024;
+
+struct State {
+    voter: VoterState,
+    /// The damage that the slice has yet to take.
+    damaged_ranges: RangeSet,
+    /// The store's count of the findings that `voter` has recorded.
+    damage_count: u64,
+    /// When this peer last accepted the proposals of a recovery.
+    recovery_accepted_at: Option<Instant>,
+}
+
+/// Issues this peer's ballots, and collects those of others.
+pub(crate) struct Voting {
+    own_id: PeerId,
+    environment: Arc<Environment>,
+    network: Arc<Network>,
+    membership: Arc<Membership>,
+    store: Arc<Store>,
+    state: Mutex<State>,
+    /// What the latest operations have learned. These are only hints.
+    cached_histories: Mutex<HistoryMap>,
+    changes: watch::Sender<()>,
+    persistence_lock: Arc<tokio::sync::Mutex<()>>,
+    missing_quorums: Mutex<Vec<MissingQuorum>>,
+    ranges_without_quorum: watch::Sender<Vec<AddressRange>>,
+}
+
+impl Voting {
+    pub fn start_tasks(self: &Arc<Self>) {
+        let executor = &self.environment.executor;
+        executor.spawn_detached(persistence::run_persistence_loop(self.clone()));
+        executor.spawn_detached(monitor::run_monitor_loop(self.clone()));
+        executor.spawn_detached(exchange::run_exchange_loop(self.clone()));
+    }
+
+    /// Locks the state, and first records the store's damage, so that no vote overlooks it.
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        let mut state = self.state.lock();
+        let damaged_ranges = self.store.take_damaged_ranges();
+        if !damaged_ranges.is_empty() {
+            for range in damaged_ranges {
+                state.voter.record_loss(range);
+                state.damaged_ranges.insert(range);
+            }
+            state.damage_count = self.store.get_reported_damage_count();
+            self.changes.send_replace(());
+        }
+        state
+    }
+
+    pub fn read_state<T>(&self, read: impl FnOnce(&VoterState) -> T) -> T {
+        read(&self.lock_state().voter)
+    }
+
+    /// Runs `update`, and has any change stored in the background.
+    pub fn update_state<T>(&self, update: impl FnOnce(&mut VoterState) -> T) -> T {
+        let voter = &mut self.lock_state().voter;
+        let previous = (voter.ledger().clone(), voter.held_range());
+        let result = update(voter);
+        if (&previous.0, previous.1) != (voter.ledger(), voter.held_range()) {
+            self.changes.send_replace(());
+        }
+        result
+    }
+
+    /// The current ledger.
+    pub fn get_ledger(&self) -> Ledger {
+        self.read_state(|state| state.ledger().clone())
+    }
+
+    /// Reports changes of the ledger and of the held range, and new damage.
+    pub fn watch_changes(&self) -> watch::Receiver<()> {
+        self.changes.subscribe()
+    }
+
+    /// Call this before the work on `ranges`: a look-up, an index snapshot, or the storing of records.
+    pub fn open_ballot(&self, ranges: &[AddressRange]) -> OpenBallot {
+        self.read_state(|state| state.open_ballot(ranges))
+    }
+
+    /// Call this after the work is durable.
+    pub fn close_ballot(&self, open: OpenBallot, known: &KnownHistories) -> Ballot {
+        let mut ballot = self.read_state(|state| state.close_ballot(&open, known));
+        self.withhold_votes_of_failed_disk(&mut ballot);
+        ballot
+    }
+
+    /// A failed disk may have lost any record that the index lists.
+    fn withhold_votes_of_failed_disk(&self, ballot: &mut Ballot) {
+        if self.store.has_disk_failed() {
+            ballot.withhold_votes([AddressRange::FULL]);
+        }
+    }
+
+    /// Starts an operation on `ranges`, with the own and the cached histories as hints.
+    pub fn create_tally(&self, rule: Rule, ranges: &[AddressRange]) -> Tally {
+        let mut hints = self.cached_histories.lock().clip_to_ranges(ranges);
+        let own = self.read_state(|state| state.ledger().histories().clip_to_ranges(ranges));
+        for (range, history) in own.iter() {
+            hints.insert(range, history.clone());
+        }
+        Tally::new(rule, ranges, hints)
+    }
+
+    /// Merges the histories of `tally` into the ledger where it has a use for them, and caches them.
+    pub fn learn_histories(&self, tally: &Tally) {
+        self.merge_histories(tally.histories());
+        let mut cache = self.cached_histories.lock();
+        for (range, history) in tally.histories().iter() {
+            if cache.iter_parts(range).any(|(_, cached)| cached != history) {
+                if cache.iter().count() >= MAX_CACHED_RANGE_COUNT {
+                    *cache = HistoryMap::default();
+                }
+                cache.insert(range, history.clone());
+            }
+        }
+    }
+
+    /// Merges `histories` into the ledger, which is stored in the background.
+    pub fn merge_histories(&self, histories: &HistoryMap) {
+        if self.lock_state().voter.merge_histories(histories) {
+            self.changes.send_replace(());
+        }
+    }
+
+    /// The addresses that the slice must cover, because this peer can vote there.
+    pub fn list_named_ranges(&self) -> Vec<AddressRange> {
+        self.read_state(|state| state.ledger().list_named_ranges())
+    }
+
+    /// Makes `range` the addresses at which this peer votes, and forgets the histories outside it.
+    /// Returns false, and changes nothing, if that would drop a held address that names this peer.
+    pub fn try_set_held_range(&self, range: AddressRange) -> bool {
+        self.update_state(|state| state.try_set_held_range(range))
+    }
+
+    /// Returns and clears the addresses at which the store has lost records.
+    pub fn take_damaged_ranges(&self) -> Vec<AddressRange> {
+        std::mem::take(&mut self.lock_state().damaged_ranges).list_ranges()
+    }
+
+    /// Reports the held ranges that have no quorum.
+    pub fn watch_missing_quorums(&self) -> watch::Receiver<Vec<AddressRange>> {
+        self.ranges_without_quorum.subscribe()
+    }
+}

@@ -1,0 +1,199 @@
+//! Finds the ranges without a quorum, and decides which lineages are dormant.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lumen_core::ranges::{RangeSet, split_at_boundaries};
+use lumen_core::{AddressRange, ChunkState, Problem};
+use lumen_quorum::{Branch, History, HistoryMap, Lineage, Rule, Tally};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::{VoterView, Voting};
+use crate::holder_selection::compute_saturation_margin;
+
+/// Coalesces bursts of changes.
+const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
+/// The interval of the probes of unchanged doubtful ranges doubles between these limits.
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(2);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long an unfinished recovery is not made dormant.
+const RECOVERY_DURATION: Duration = Duration::from_secs(20);
+const MAX_LISTED_MACHINE_COUNT: usize = 8;
+
+/// A range in which no write is saved, and no absence is confirmed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct MissingQuorum {
+    /// The addresses.
+    pub range: AddressRange,
+    /// The machines of the voters that gave no vote. Empty if no reachable holder knows the voters.
+    pub missing_machines: Vec<String>,
+}
+
+impl Voting {
+    /// Asks the voters of `tally` for ballots without work. Returns false if it ran out of time.
+    pub async fn probe_voters(self: &Arc<Self>, tally: &mut Tally, duration: Duration) -> bool {
+        let ask = |peer: Arc<_>, ranges, known| async move {
+            Some(self.probe_peer(&peer, ranges, 0, known).await?.ballot)
+        };
+        let duration = duration + 2 * compute_saturation_margin(&self.network);
+        timeout(duration, self.collect_votes(tally, ask))
+            .await
+            .is_ok()
+    }
+
+    /// Says which machines the slice waits for.
+    pub fn find_problem(&self) -> Option<Problem> {
+        let missing_quorums = self.missing_quorums.lock();
+        let machine_ids = missing_quorums.iter().flat_map(|it| &it.missing_machines);
+        let machine_ids = BTreeSet::from_iter(machine_ids);
+        let listed = machine_ids.iter().take(MAX_LISTED_MACHINE_COUNT);
+        let names = Vec::from_iter(listed.map(|machine_id| format!("{machine_id:?}"))).join(", ");
+        let cause = match machine_ids.len() {
+            0 => "no reachable holder knows its voters".to_owned(),
+            1 => format!("its voter on machine {names} is missing"),
+            count @ ..=MAX_LISTED_MACHINE_COUNT => {
+                format!("its voters on {count} machines ({names}) are missing")
+            }
+            count => format!("its voters on {count} machines ({names} and others) are missing"),
+        };
+        let message = format!(
+            "Part of this slice has no quorum, because {cause}. New records there stay pending, and a \
+            missing record is reported as unavailable. Those peers only need to come back. Only if they \
+            are gone for good, run `lumen recover`."
+        );
+        (!missing_quorums.is_empty()).then(|| Problem::new("possible_loss", message))
+    }
+
+    fn publish_missing_quorums(&self, missing_quorums: Vec<MissingQuorum>) {
+        let ranges = RangeSet::from_iter(missing_quorums.iter().map(|it| it.range)).list_ranges();
+        *self.missing_quorums.lock() = missing_quorums;
+        (self.ranges_without_quorum).send_if_modified(|it| std::mem::replace(it, ranges) != *it);
+    }
+}
+
+impl MissingQuorum {
+    /// The undecided ranges of `tally`.
+    pub(crate) fn list_from_tally(tally: &Tally) -> Vec<Self> {
+        let missing_votes = tally.list_missing_votes();
+        let describe_range = |range: AddressRange| {
+            let voters = missing_votes
+                .iter()
+                .filter(|(_, part)| part.overlaps(range));
+            let machine_ids = BTreeSet::from_iter(voters.map(|it| it.0.machine_id.to_string()));
+            Self {
+                range,
+                missing_machines: machine_ids.into_iter().collect(),
+            }
+        };
+        let ranges = tally.list_undecided_ranges().into_iter();
+        ranges.map(describe_range).collect()
+    }
+}
+
+/// What a probe should settle.
+#[derive(Default, PartialEq)]
+struct Doubts {
+    /// Where the view suggests no quorum, or a catch-up has found none.
+    ranges: RangeSet,
+    /// All active and reachable dormant lineages, where those disagree.
+    competing_histories: HistoryMap,
+}
+
+fn find_doubts(voting: &Voting, view: &VoterView) -> Doubts {
+    let mut doubts = Doubts::default();
+    let (parts, held_range) =
+        voting.read_state(|it| (it.ledger().list_parts(it.held_range()), it.held_range()));
+    for (range, active, dormant) in parts {
+        if !view.suggests_quorum(&active) {
+            doubts.ranges.insert(range);
+        }
+        let returned =
+            dormant.select_lineages(|it| view.suggests_branch_quorum(&dormant.branches()[it]));
+        let installed = BTreeSet::from_iter(active.branches().values().map(|it| &it.installed));
+        if installed.len() > 1 || !returned.is_empty() {
+            (doubts.competing_histories).insert(range, active.merge_with(&returned));
+        }
+    }
+    let chunks = view.records[&voting.own_id].slice.chunks().iter();
+    for chunk in chunks.filter(|chunk| chunk.state == ChunkState::Partial) {
+        (chunk.range.intersect(held_range)).for_each(|part| doubts.ranges.insert(part));
+    }
+    doubts
+}
+
+pub(super) async fn run_monitor_loop(voting: Arc<Voting>) {
+    let mut changes = voting.watch_changes();
+    let mut neighborhood_changes = voting.membership.watch_neighborhood();
+    let (mut probed_doubts, mut retry_delay) = (Doubts::default(), MIN_RETRY_DELAY);
+    let mut retry_at = Instant::now();
+    loop {
+        sleep(UPDATE_INTERVAL + compute_saturation_margin(&voting.network)).await;
+        changes.mark_unchanged();
+        neighborhood_changes.mark_unchanged();
+        let view = VoterView::from_membership(&voting.membership);
+        let doubts = view.map_or_else(Doubts::default, |view| find_doubts(&voting, &view));
+        if doubts == Doubts::default() {
+            voting.publish_missing_quorums(Vec::new());
+            // The own chunk states change without a change of the neighborhood.
+            (retry_delay, retry_at) = (MIN_RETRY_DELAY, Instant::now() + 2 * MIN_RETRY_DELAY);
+        } else if doubts != probed_doubts || Instant::now() >= retry_at {
+            settle_lineages(&voting, &doubts.competing_histories).await;
+            let mut tally = voting.create_tally(Rule::Probe, &doubts.ranges.list_ranges());
+            voting.probe_voters(&mut tally, PROBE_TIMEOUT).await;
+            voting.publish_missing_quorums(MissingQuorum::list_from_tally(&tally));
+            retry_at = Instant::now() + retry_delay;
+            retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
+        }
+        probed_doubts = doubts;
+        tokio::select! {
+            biased;
+            _ = changes.changed() => {}
+            _ = neighborhood_changes.changed() => {}
+            () = sleep_until(retry_at.min(Instant::now() + 2 * MIN_RETRY_DELAY)) => {}
+        }
+    }
+}
+
+/// Probes each lineage of `histories`. One with a quorum becomes active. One without becomes dormant
+/// if another has a quorum, and either of the two began with a recovery.
+async fn settle_lineages(voting: &Arc<Voting>, histories: &HistoryMap) {
+    if histories.is_empty() {
+        return;
+    }
+    let mut tally = Tally::new(Rule::Probe, &histories.list_ranges(), histories.clone());
+    tally.add_histories(histories);
+    let has_asked_all = voting.probe_voters(&mut tally, PROBE_TIMEOUT).await;
+    let Some(view) = VoterView::from_membership(&voting.membership) else {
+        return;
+    };
+    let accepted_at = voting.lock_state().recovery_accepted_at;
+    let is_recovering = accepted_at.is_some_and(|time| time.elapsed() < RECOVERY_DURATION);
+    let is_gone = |branch: &Branch| match branch.installed {
+        Some(_) => has_asked_all || !view.suggests_branch_quorum(branch),
+        None => !is_recovering,
+    };
+    let undecided_parts = tally.list_undecided_parts();
+    voting.update_state(|state| {
+        for (range, history) in tally.histories().iter() {
+            for part in split_at_boundaries(range, undecided_parts.iter().copied()) {
+                let has_quorum =
+                    |it: &Lineage| tally.has_lineage_quorum(part.start(), *it, |_| true);
+                let live: History = history.select_lineages(has_quorum);
+                for (lineage, branch) in history.branches() {
+                    let mut live_lineages = live.branches().keys();
+                    if live.branches().contains_key(lineage) {
+                        state.set_dormant(part, *lineage, false);
+                    } else if is_gone(branch)
+                        && live_lineages.any(|other| other.is_recovery || lineage.is_recovery)
+                    {
+                        state.set_dormant(part, *lineage, true);
+                    }
+                }
+            }
+        }
+    });
+}

@@ -1,0 +1,144 @@
+//! The file `voters.state`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lumen_core::AddressRange;
+use lumen_net::Network;
+use lumen_quorum::{Configuration, History, HistoryMap, Ledger, Lineage, Voter, VoterState};
+use lumen_store::{StateFiles, Store, StoreError};
+use parking_lot::Mutex;
+use rand::RngExt;
+use tokio::time::sleep;
+
+use super::{State, Voting};
+use crate::Environment;
+use crate::membership::Membership;
+
+const STATE_FILE: &str = "voters";
+const FORMAT_VERSION: u16 = 1;
+const RETRY_DELAY: Duration = Duration::from_secs(4);
+
+/// `None` if the file is missing or damaged. A read error may be transient, so it is returned.
+pub(crate) async fn read_ledger(environment: &Environment) -> Result<Option<Ledger>, StoreError> {
+    let read_file = |files: StateFiles| files.read_value(STATE_FILE, FORMAT_VERSION);
+    match environment.run_state_file_job(read_file).await {
+        Err(error @ StoreError::DamagedStateFile { .. }) => {
+            tracing::warn!(%error, "this peer votes again once it has caught up");
+            Ok(None)
+        }
+        result => result,
+    }
+}
+
+async fn write_ledger(environment: &Environment, ledger: Ledger) -> Result<(), StoreError> {
+    let write_file =
+        move |files: StateFiles| files.write_value(STATE_FILE, FORMAT_VERSION, &ledger);
+    environment.run_state_file_job(write_file).await
+}
+
+impl Voting {
+    /// Continues `stored_ledger`, unless it describes another store or peer.
+    pub async fn load(
+        environment: Arc<Environment>,
+        network: Arc<Network>,
+        membership: Arc<Membership>,
+        store: Arc<Store>,
+        stored_ledger: Option<Ledger>,
+    ) -> Result<Arc<Self>, StoreError> {
+        let own_record = membership.get_own_record();
+        let own_id = own_record.peer_id();
+        let ledger = match stored_ledger {
+            Some(ledger) if ledger.peer_id() == own_id && !store.is_new() => ledger,
+            outdated_ledger => {
+                let ledger = Ledger::new(own_id, environment.with_rng(|rng| rng.random()));
+                // The next start could not tell that the store was lost.
+                if outdated_ledger.is_some() {
+                    write_ledger(&environment, ledger.clone()).await?;
+                }
+                ledger
+            }
+        };
+        let state = State {
+            voter: VoterState::new(ledger, own_record.incarnation),
+            damaged_ranges: Default::default(),
+            damage_count: 0,
+            recovery_accepted_at: None,
+        };
+        Ok(Arc::new(Self {
+            own_id,
+            environment,
+            network,
+            membership,
+            store,
+            state: Mutex::new(state),
+            cached_histories: Mutex::default(),
+            changes: Default::default(),
+            persistence_lock: Arc::default(),
+            missing_quorums: Mutex::default(),
+            ranges_without_quorum: Default::default(),
+        }))
+    }
+
+    /// Durably makes this peer the sole voter of the whole ring.
+    pub async fn found_network(self: &Arc<Self>) -> Result<(), StoreError> {
+        let founder = self.read_state(|state| Voter {
+            peer_id: self.own_id,
+            machine_id: self.membership.get_own_record().machine_id.clone(),
+            store_id: state.ledger().store_id(),
+            incarnation: state.incarnation(),
+        });
+        let configuration = Configuration::new(1, vec![founder]);
+        let history = History::from_installed(Lineage::FOUNDING, configuration);
+        self.merge_histories(&HistoryMap::from_iter([(AddressRange::FULL, history)]));
+        self.persist_state().await
+    }
+
+    /// Makes the current ledger durable. This must precede every deletion of replicas.
+    pub async fn persist_state(self: &Arc<Self>) -> Result<(), StoreError> {
+        if self.acknowledge_stored_damage() {
+            return Ok(());
+        }
+        let write_guard = self.persistence_lock.clone().lock_owned().await;
+        if self.acknowledge_stored_damage() {
+            return Ok(());
+        }
+        // The job holds the lock, because it also runs if the caller is canceled.
+        let voting = self.clone();
+        let write_file = move |files: StateFiles| {
+            let _write_guard = write_guard;
+            let (ledger, damage_count) = {
+                let state = voting.lock_state();
+                (state.voter.ledger().clone(), state.damage_count)
+            };
+            files.write_value(STATE_FILE, FORMAT_VERSION, &ledger)?;
+            voting.lock_state().voter.mark_as_stored(ledger);
+            voting.store.acknowledge_damage(damage_count);
+            Ok(())
+        };
+        self.environment.run_state_file_job(write_file).await
+    }
+
+    /// Returns whether the ledger is durable. Until then, the store reports its damage at each start.
+    fn acknowledge_stored_damage(&self) -> bool {
+        let state = self.lock_state();
+        let is_stored = state.voter.is_stored();
+        if is_stored && state.damage_count > 0 {
+            self.store.acknowledge_damage(state.damage_count);
+        }
+        is_stored
+    }
+}
+
+pub(super) async fn run_persistence_loop(voting: Arc<Voting>) {
+    let mut changes = voting.watch_changes();
+    loop {
+        if let Err(error) = voting.persist_state().await {
+            tracing::warn!(%error, "the voter state was not stored");
+            while voting.persist_state().await.is_err() {
+                sleep(RETRY_DELAY).await;
+            }
+        }
+        let _ = changes.changed().await;
+    }
+}

@@ -1,0 +1,128 @@
+//! The requests of the `Voting` service.
+
+use std::sync::Arc;
+
+use lumen_core::AddressRange;
+use lumen_net::{NetError, Service};
+use lumen_quorum::{Epoch, HistoryMap, KnownHistories, ProbeReply};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::Voting;
+use crate::holder_selection::compute_saturation_margin;
+use crate::membership::PeerRecord;
+use crate::services::REQUEST_TIMEOUT;
+
+/// Enough for the histories of about 10,000 ranges.
+pub const MAX_REQUEST_BYTES: usize = 1 << 20;
+/// The most ranges of a [`Request::Probe`].
+pub const MAX_PROBE_RANGE_COUNT: usize = 256;
+const EXPECTED_RESPONSE_BYTES: usize = 1200;
+
+/// A request of the `Voting` service. The receiver stores any change of its ledger before it responds.
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// Asks for the stamps, and reserves `epoch`. Answered with an `Option<ProbeReply>`, which is
+    /// `None` if the ledger cannot be stored.
+    Probe {
+        /// The addresses in question.
+        ranges: Vec<AddressRange>,
+        /// 0 reserves nothing.
+        epoch: Epoch,
+        /// The histories that the reply can omit.
+        known: KnownHistories,
+    },
+    /// Answered with whether the histories are merged and stored.
+    Merge(HistoryMap),
+    /// Like `Merge`, for the proposals of a recovery. It is refused after a probe with a greater epoch.
+    AcceptRecovery(HistoryMap),
+    /// Makes the receiver recover the parts of the range that have no quorum. Answered with a
+    /// `RecoveryProgress`; the sender repeats the request until that is final.
+    Recover(AddressRange),
+    /// Answered with the last holders that a release without voters has stored for the range.
+    LastHolders(AddressRange),
+}
+
+impl Voting {
+    /// Sends `request` to another peer.
+    pub(crate) async fn send_request<Response: DeserializeOwned>(
+        &self,
+        peer: &PeerRecord,
+        request: &Request,
+    ) -> Result<Response, NetError> {
+        let timeout = REQUEST_TIMEOUT + compute_saturation_margin(&self.network);
+        let (address, bytes) = (&peer.address, EXPECTED_RESPONSE_BYTES);
+        let network = &self.network;
+        let response =
+            network.send_short_request(address, Service::Voting, request, bytes, timeout);
+        Box::pin(response).await.inspect_err(|error| {
+            tracing::debug!(peer_id = ?peer.peer_id(), %error, "a voting request failed");
+        })
+    }
+
+    /// Sends a [`Request::Probe`] to `peer`, which may be this peer.
+    pub(crate) async fn probe_peer(
+        self: &Arc<Self>,
+        peer: &PeerRecord,
+        mut ranges: Vec<AddressRange>,
+        epoch: Epoch,
+        known: KnownHistories,
+    ) -> Option<ProbeReply> {
+        if peer.peer_id() == self.own_id {
+            return self.answer_probe(&ranges, epoch, &known).await;
+        }
+        ranges.truncate(MAX_PROBE_RANGE_COUNT);
+        let request = Request::Probe {
+            ranges,
+            epoch,
+            known,
+        };
+        self.send_request(peer, &request).await.ok()?
+    }
+
+    /// Sends a [`Request::Merge`] with the parts of `histories` that concern `peer`, which may be this peer.
+    pub(crate) async fn send_history_map(
+        self: &Arc<Self>,
+        peer: &PeerRecord,
+        histories: &HistoryMap,
+    ) -> Result<(), NetError> {
+        let (peer_id, slice_range) = (peer.peer_id(), peer.slice.range());
+        let relevant = histories.iter().filter(|(range, history)| {
+            let mut voters = history.iter_configurations().flat_map(|it| it.voters());
+            range.overlaps(slice_range) || voters.any(|voter| voter.peer_id == peer_id)
+        });
+        let relevant = relevant.map(|(range, it)| (range, it.clone())).collect();
+        let is_stored = match peer_id == self.own_id {
+            true => self.answer_merge(histories).await,
+            false => self.send_request(peer, &Request::Merge(relevant)).await?,
+        };
+        is_stored.then_some(()).ok_or(NetError::Closed)
+    }
+
+    pub(crate) async fn answer_probe(
+        self: &Arc<Self>,
+        ranges: &[AddressRange],
+        epoch: Epoch,
+        known: &KnownHistories,
+    ) -> Option<ProbeReply> {
+        let ranges = &ranges[..ranges.len().min(MAX_PROBE_RANGE_COUNT)];
+        let mut reply = self.lock_state().voter.answer_probe(ranges, epoch, known);
+        if epoch > 0 {
+            self.persist_state().await.ok()?;
+        }
+        self.withhold_votes_of_failed_disk(&mut reply.ballot);
+        Some(reply)
+    }
+
+    pub(crate) async fn answer_merge(self: &Arc<Self>, histories: &HistoryMap) -> bool {
+        self.merge_histories(histories);
+        self.persist_state().await.is_ok()
+    }
+
+    pub(crate) async fn accept_recovery(self: &Arc<Self>, proposals: &HistoryMap) -> bool {
+        self.lock_state().recovery_accepted_at = Some(Instant::now());
+        self.update_state(|state| state.accept_recovery(proposals))
+            && self.persist_state().await.is_ok()
+    }
+}

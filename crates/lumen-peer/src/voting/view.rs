@@ -1,0 +1,43 @@
+//! What membership suggests about voters. It decides when to act, and never an answer.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use lumen_core::PeerId;
+use lumen_quorum::{Branch, History};
+
+use crate::membership::{Membership, Neighborhood, PeerRecord};
+
+/// The online neighbors and this peer.
+pub(crate) struct VoterView {
+    pub neighborhood: Arc<Neighborhood>,
+    pub records: BTreeMap<PeerId, Arc<PeerRecord>>,
+}
+
+impl VoterView {
+    /// `None` while the neighborhood is unknown.
+    pub fn from_membership(membership: &Membership) -> Option<Self> {
+        let neighborhood = membership.get_neighborhood();
+        let records = (neighborhood.neighbors.iter().cloned()).chain([membership.get_own_record()]);
+        let records = records.map(|record| (record.peer_id(), record)).collect();
+        (neighborhood.is_known).then_some(Self {
+            neighborhood,
+            records,
+        })
+    }
+
+    /// Whether the online voters would be a quorum of each configuration of `branch`.
+    pub fn suggests_branch_quorum(&self, branch: &Branch) -> bool {
+        branch.installed.is_some()
+            && branch.iter_configurations().all(|configuration| {
+                configuration
+                    .has_quorum(|it| self.records.get(&it.peer_id).map(|it| it.incarnation))
+            })
+    }
+
+    /// Like [`Self::suggests_branch_quorum`], for all lineages.
+    pub fn suggests_quorum(&self, history: &History) -> bool {
+        !history.is_empty()
+            && (history.branches().values()).all(|it| self.suggests_branch_quorum(it))
+    }
+}

@@ -1,0 +1,190 @@
+//! What a peer stores about voters.
+
+use lumen_core::ranges::{RangeSet, split_at_boundaries};
+use lumen_core::{AddressRange, PeerId, RingMap};
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, History, HistoryMap, Lineage, StoreId};
+
+/// An epoch for each address that only rises. The default is 0.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct EpochMap(RingMap<Epoch>);
+
+impl EpochMap {
+    /// Divides all of `range` into parts with one epoch each.
+    pub fn iter_parts(&self, range: AddressRange) -> impl Iterator<Item = (AddressRange, Epoch)> {
+        let parts = self.0.iter_range(range).map(|(part, epoch)| (part, *epoch));
+        parts.chain(self.0.iter_gaps(range).map(|gap| (gap, 0)))
+    }
+
+    pub fn get_max_epoch(&self, range: AddressRange) -> Epoch {
+        self.iter_parts(range).map(|it| it.1).max().unwrap_or(0)
+    }
+
+    pub fn raise_epoch(&mut self, range: AddressRange, epoch: Epoch) {
+        for (part, _) in Vec::from_iter(self.iter_parts(range).filter(|it| it.1 < epoch)) {
+            self.0.insert(part, epoch);
+        }
+    }
+}
+
+/// The durable state of a voter. The store ID is stored with the rest, so that it ends with it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ledger {
+    peer_id: PeerId,
+    store_id: StoreId,
+    pub(crate) histories: HistoryMap,
+    /// The lineages that are left out of stamps, because they have no quorum while another has one.
+    pub(crate) dormant_histories: HistoryMap,
+    /// The store gives no vote in a configuration up to this epoch. It is never forgotten.
+    pub(crate) vote_floors: EpochMap,
+    /// The greatest epoch that a proposer has announced.
+    pub(crate) reserved_epochs: EpochMap,
+}
+
+impl Ledger {
+    /// The ledger of a store that has never voted.
+    pub fn new(peer_id: PeerId, store_id: StoreId) -> Self {
+        Self {
+            peer_id,
+            store_id,
+            histories: HistoryMap::default(),
+            dormant_histories: HistoryMap::default(),
+            vote_floors: EpochMap::default(),
+            reserved_epochs: EpochMap::default(),
+        }
+    }
+
+    /// The peer that the ledger belongs to.
+    pub fn peer_id(&self) -> PeerId {
+        self.peer_id
+    }
+
+    /// The ID of the store that the ledger describes.
+    pub fn store_id(&self) -> StoreId {
+        self.store_id
+    }
+
+    /// The histories without their dormant lineages.
+    pub fn histories(&self) -> &HistoryMap {
+        &self.histories
+    }
+
+    /// The dormant lineages.
+    pub fn dormant_histories(&self) -> &HistoryMap {
+        &self.dormant_histories
+    }
+
+    /// Whether this peer is the only voter of the whole ring.
+    pub fn is_sole_voter(&self) -> bool {
+        self.histories
+            .iter_parts(AddressRange::FULL)
+            .all(|(_, history)| {
+                let mut voters = history.iter_configurations().flat_map(|it| it.voters());
+                !history.is_empty() && voters.all(|voter| voter.peer_id == self.peer_id)
+            })
+    }
+
+    /// The addresses at which the store can vote, and whose records it must therefore keep.
+    pub fn list_named_ranges(&self) -> Vec<AddressRange> {
+        let parts = self.histories.iter();
+        let parts = parts.flat_map(|(range, history)| self.iter_named_parts(range, history));
+        RangeSet::from_iter(parts).list_ranges()
+    }
+
+    pub(crate) fn iter_named_parts(
+        &self,
+        range: AddressRange,
+        history: &History,
+    ) -> impl Iterator<Item = AddressRange> {
+        (self.vote_floors.iter_parts(range)).filter_map(|(part, vote_floor)| {
+            (history.iter_configurations())
+                .any(|it| it.admits_store(self.peer_id, self.store_id, vote_floor))
+                .then_some(part)
+        })
+    }
+
+    /// Whether `history` names this store, but a loss has ended its vote somewhere in `range`.
+    pub fn has_lost_vote(&self, range: AddressRange, history: &History) -> bool {
+        let vote_floor = self.vote_floors.get_max_epoch(range);
+        history.iter_installed().any(|installed| {
+            let admits_floor = |floor| installed.admits_store(self.peer_id, self.store_id, floor);
+            admits_floor(0) && !admits_floor(vote_floor)
+        })
+    }
+
+    /// Divides `range` into parts with one active and one dormant history each.
+    pub fn list_parts(&self, range: AddressRange) -> Vec<(AddressRange, History, History)> {
+        let maps = [&self.histories, &self.dormant_histories];
+        let boundaries = maps.iter().flat_map(|map| map.iter_parts(range));
+        let parts = split_at_boundaries(range, boundaries.map(|it| it.0));
+        let add_histories = |part: AddressRange| {
+            let [active, dormant] = maps.map(|map| map.get(part.start()).clone());
+            (part, active, dormant)
+        };
+        parts.into_iter().map(add_histories).collect()
+    }
+
+    /// Merges `history` into `range`. A dormant lineage stays dormant. Returns whether anything changed.
+    pub(crate) fn merge_history(&mut self, range: AddressRange, history: &History) -> bool {
+        let mut has_changed = false;
+        for (part, _, dormant) in self.list_parts(range) {
+            let is_dormant = |lineage: &Lineage| dormant.branches().contains_key(lineage);
+            let addition = history.select_lineages(is_dormant);
+            has_changed |= self.dormant_histories.merge_history(part, &addition);
+            let active = history.select_lineages(|lineage| !is_dormant(lineage));
+            if self.histories.merge_history(part, &active) {
+                self.coalesce_vote_floors(part);
+                has_changed = true;
+            }
+        }
+        has_changed
+    }
+
+    /// Gives each part its greatest floor if that costs no vote, which undoes the fragmentation by
+    /// losses of single records.
+    fn coalesce_vote_floors(&mut self, range: AddressRange) {
+        for (part, active, dormant) in self.list_parts(range) {
+            let configurations =
+                (active.iter_configurations()).chain(dormant.iter_configurations());
+            let min_epoch = configurations.map(|it| it.epoch()).min().unwrap_or(0);
+            let max_floor = self.vote_floors.get_max_epoch(part);
+            if max_floor < min_epoch {
+                self.vote_floors.raise_epoch(part, max_floor);
+            }
+        }
+    }
+
+    /// Makes `lineage` dormant or active in `range`.
+    pub(crate) fn set_dormant(&mut self, range: AddressRange, lineage: Lineage, is_dormant: bool) {
+        for (part, active, dormant) in self.list_parts(range) {
+            let (source, destination) = match is_dormant {
+                true => (&mut self.histories, &mut self.dormant_histories),
+                false => (&mut self.dormant_histories, &mut self.histories),
+            };
+            let history = if is_dormant { active } else { dormant };
+            source.insert(part, history.select_lineages(|it| *it != lineage));
+            destination.merge_history(part, &history.select_lineages(|it| *it == lineage));
+        }
+    }
+
+    /// Ends the store's votes in `range` for every configuration that it knows.
+    pub(crate) fn record_loss(&mut self, range: AddressRange) {
+        for (part, active, dormant) in self.list_parts(range) {
+            let epoch = active.get_max_epoch().max(dormant.get_max_epoch());
+            self.vote_floors.raise_epoch(part, epoch);
+        }
+    }
+
+    /// Forgets the histories in `range`, where none names the store. The floor keeps it from voting
+    /// under an earlier history that a stale requester sends.
+    pub(crate) fn forget_range(&mut self, range: AddressRange) {
+        for (part, active, dormant) in self.list_parts(range) {
+            let epochs = active.iter_installed().map(|it| it.epoch());
+            (self.vote_floors).raise_epoch(part, epochs.fold(dormant.get_max_epoch(), Epoch::max));
+        }
+        self.histories.insert(range, History::default());
+        self.dormant_histories.insert(range, History::default());
+        self.reserved_epochs.0.remove(range);
+    }
+}

@@ -1,0 +1,84 @@
+//! Which peers should be the voters of an address. No answer depends on this choice.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use lumen_core::{PeerId, Timestamp};
+
+use crate::MAX_VOTER_COUNT;
+
+/// Unfit and offline voters stay while fewer voters than this would remain.
+const MIN_VOTER_COUNT: usize = 4;
+
+/// How well a peer can vote for an address, from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fitness {
+    /// It has room and the address in its target range, and is complete there.
+    Ready,
+    /// Like `Ready`, but it is catching up or suspected. It can stay a voter, and cannot become one.
+    Pending,
+    /// It is shutting down, or has just gone offline. It is replaced, but not just dropped.
+    Stopping,
+    /// It holds the address, which is outside its target range.
+    Surplus,
+    /// It is full or leaving, or its disk has failed.
+    Unfit,
+    /// It has been offline for a while.
+    Offline,
+}
+
+/// A voter, or a peer that could become one.
+#[derive(Clone, Debug)]
+pub struct Candidate {
+    /// The peer.
+    pub peer_id: PeerId,
+    /// The peer's machine.
+    pub machine_id: Arc<str>,
+    /// Whether it is a voter now.
+    pub is_voter: bool,
+    /// Whether it has the address, and is `complete` there.
+    pub is_complete: bool,
+    /// How well it can vote.
+    pub fitness: Fitness,
+    /// When its process started.
+    pub started_at: Timestamp,
+    /// Whether it is reachable without NAT traversal.
+    pub is_public: bool,
+}
+
+/// Chooses the next voters. Those that qualify stay, and the longest uptime fills a vacancy.
+///
+/// `candidates` has every current voter. The result has at most one peer per machine, and never exactly
+/// 2 peers, which would tolerate no failure and be twice as likely to have one.
+pub fn choose_voters(candidates: &[Candidate]) -> Vec<&Candidate> {
+    let get_rank = |candidate: &Candidate| match (candidate.is_voter, candidate.fitness) {
+        (true, Fitness::Ready | Fitness::Pending) => Some(0),
+        (false, Fitness::Ready) => Some(1),
+        (true, Fitness::Surplus) => Some(2),
+        (true, Fitness::Stopping) => Some(3),
+        (true, Fitness::Unfit) => Some(4),
+        (false, Fitness::Surplus | Fitness::Unfit) if candidate.is_complete => Some(5),
+        (true, Fitness::Offline) => Some(6),
+        (false, _) => None,
+    };
+    let mut ranked = Vec::from_iter(candidates.iter().filter(|it| get_rank(it).is_some()));
+    // Uptimes within the same quarter of an hour count as equal.
+    let get_start = |candidate: &Candidate| candidate.started_at.0.div_euclid(900_000_000);
+    ranked.sort_by_key(|it| (get_rank(it), get_start(it), !it.is_public, it.peer_id));
+    let mut machine_ids = BTreeSet::new();
+    ranked.retain(|candidate| machine_ids.insert(&candidate.machine_id));
+
+    // A surplus voter stays until its successor has caught up.
+    let lasting_machine_ids = BTreeSet::from_iter(candidates.iter().filter_map(|candidate| {
+        let is_lasting = candidate.fitness <= Fitness::Pending
+            || candidate.is_voter && candidate.fitness == Fitness::Stopping;
+        is_lasting.then_some(&candidate.machine_id)
+    }));
+    let usable_count = ranked.iter().filter(|it| get_rank(it) <= Some(3)).count();
+    let voter_count = usable_count.min(lasting_machine_ids.len());
+    ranked.truncate(voter_count.clamp(MIN_VOTER_COUNT, MAX_VOTER_COUNT));
+    if ranked.len() == 2 {
+        ranked.truncate(1);
+    }
+    ranked
+}

@@ -1,0 +1,210 @@
+//! One process's votes: its ledger, the part of it that is durable, and the range that it holds.
+
+use std::collections::BTreeSet;
+
+use lumen_core::ranges::{RangeSet, subtract_ranges};
+use lumen_core::{AddressRange, RingMap};
+
+use crate::ballot::Vote;
+use crate::encoding::{HistoryList, MAX_EPOCH};
+use crate::ledger::EpochMap;
+use crate::{Ballot, Epoch, HistoryMap, Incarnation, KnownHistories, Ledger, Lineage, ProbeReply};
+
+/// The state of a voter before a piece of work.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct OpenBallot {
+    ranges: Vec<AddressRange>,
+    held_range: AddressRange,
+    stamps: HistoryMap,
+}
+
+/// The voter's side of the protocol.
+///
+/// The driver stores [`Self::ledger`] after each change, and then calls [`Self::mark_as_stored`].
+/// Stamps show only what is stored. It deletes no record inside [`Self::held_range`], and none outside
+/// it before the ledger is stored.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct VoterState {
+    incarnation: Incarnation,
+    ledger: Ledger,
+    stored_ledger: Ledger,
+    held_range: AddressRange,
+    loss_count: u64,
+    /// The `loss_count` after the latest loss or withdrawal at each address.
+    latest_losses: EpochMap,
+}
+
+impl VoterState {
+    /// Starts a process with the stored `ledger`. It holds nothing until [`Self::try_set_held_range`].
+    pub fn new(ledger: Ledger, incarnation: Incarnation) -> Self {
+        Self {
+            incarnation,
+            stored_ledger: ledger.clone(),
+            ledger,
+            held_range: AddressRange::EMPTY,
+            loss_count: 0,
+            latest_losses: EpochMap::default(),
+        }
+    }
+
+    /// The current ledger, which may not be stored yet.
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// The incarnation of this process.
+    pub fn incarnation(&self) -> Incarnation {
+        self.incarnation
+    }
+
+    /// The addresses at which this peer votes.
+    pub fn held_range(&self) -> AddressRange {
+        self.held_range
+    }
+
+    /// Whether the current ledger is durable.
+    pub fn is_stored(&self) -> bool {
+        self.ledger == self.stored_ledger
+    }
+
+    /// Declares `ledger`, an earlier value of [`Self::ledger`], durable. Calls are in the order of the values.
+    pub fn mark_as_stored(&mut self, ledger: Ledger) {
+        self.stored_ledger = ledger;
+    }
+
+    /// Merges `histories` inside the held range, and outside it where they name this store.
+    /// Returns whether the ledger has changed.
+    pub fn merge_histories(&mut self, histories: &HistoryMap) -> bool {
+        let mut has_changed = false;
+        for (range, history) in histories.iter() {
+            let ledger = &self.ledger;
+            let known = ledger.histories.iter_parts(range);
+            let known = known.filter(|it| !it.1.is_empty()).map(|it| it.0);
+            let kept = (range.intersect(self.held_range).chain(known))
+                .chain(ledger.iter_named_parts(range, history));
+            for part in RangeSet::from_iter(kept).iter() {
+                has_changed |= self.ledger.merge_history(part, history);
+            }
+        }
+        has_changed
+    }
+
+    /// Changes the held range, and forgets the histories outside it that do not name this store.
+    /// Returns false, and changes nothing, if `range` omits a held address at which the store is named.
+    pub fn try_set_held_range(&mut self, range: AddressRange) -> bool {
+        let named_ranges = self.ledger.list_named_ranges();
+        let withdrawn_ranges = Vec::from_iter(self.held_range.subtract(range));
+        let is_named = |part: &AddressRange| named_ranges.iter().any(|it| it.overlaps(*part));
+        if withdrawn_ranges.iter().any(is_named) {
+            return false;
+        }
+        self.held_range = range;
+        (withdrawn_ranges.into_iter()).for_each(|part| self.count_loss(part));
+        for part in subtract_ranges(vec![range.complement()], named_ranges) {
+            self.ledger.forget_range(part);
+        }
+        true
+    }
+
+    /// Reports that the store has lost records in `range`. Call it before closing any ballot whose
+    /// work can have missed them. If the process ends before the ledger is stored, the next reports it again.
+    pub fn record_loss(&mut self, range: AddressRange) {
+        self.ledger.record_loss(range);
+        self.count_loss(range);
+    }
+
+    fn count_loss(&mut self, range: AddressRange) {
+        self.loss_count += 1;
+        self.latest_losses.raise_epoch(range, self.loss_count);
+    }
+
+    pub(crate) fn loss_count(&self) -> u64 {
+        self.loss_count
+    }
+
+    /// Whether `range` is held, and has had no loss or withdrawal since `loss_count` was read.
+    pub(crate) fn is_intact_since(&self, range: AddressRange, loss_count: u64) -> bool {
+        self.held_range.contains_range(range)
+            && self.latest_losses.get_max_epoch(range) <= loss_count
+    }
+
+    /// Makes `lineage` dormant or active in `range`.
+    pub fn set_dormant(&mut self, range: AddressRange, lineage: Lineage, is_dormant: bool) {
+        self.ledger.set_dormant(range, lineage, is_dormant);
+    }
+
+    /// Call this before the work on `ranges`: a look-up, an index snapshot, or the storing of records.
+    pub fn open_ballot(&self, ranges: &[AddressRange]) -> OpenBallot {
+        OpenBallot {
+            ranges: ranges.to_vec(),
+            held_range: self.held_range,
+            stamps: self.stored_ledger.histories.clip_to_ranges(ranges),
+        }
+    }
+
+    /// Call this after the work is durable. The ballot has a vote where the history has not changed.
+    pub fn close_ballot(&self, open: &OpenBallot, known: &KnownHistories) -> Ballot {
+        let (mut votes, mut stamps) = (RingMap::default(), BTreeSet::new());
+        let histories = &self.stored_ledger.histories;
+        for (range, stamp) in open.ranges.iter().flat_map(|it| histories.iter_parts(*it)) {
+            let create_vote = |vote_floor| Vote {
+                stamp: stamp.digest(),
+                vote_floor,
+            };
+            if !stamp.is_empty() {
+                votes.insert(range, create_vote(None));
+                stamps.extend((!known.0.contains(&stamp.digest())).then_some(stamp));
+            }
+            let voted_parts = (open.stamps.iter_parts(range))
+                .filter(|(_, earlier_stamp)| *earlier_stamp == stamp)
+                .flat_map(|(part, _)| part.intersect(open.held_range))
+                .flat_map(|part| part.intersect(self.held_range))
+                .flat_map(|part| self.ledger.vote_floors.iter_parts(part));
+            for (part, vote_floor) in voted_parts {
+                votes.insert(part, create_vote(Some(vote_floor)));
+            }
+        }
+        let votes = votes.iter_range(AddressRange::FULL);
+        Ballot {
+            store_id: self.ledger.store_id(),
+            incarnation: self.incarnation,
+            votes: votes.map(|(range, vote)| (range, *vote)).collect(),
+            histories: HistoryList(stamps.into_iter().cloned().collect()),
+        }
+    }
+
+    /// Answers a probe, which reserves `epoch` in `ranges`. Send the reply once the ledger is stored.
+    pub fn answer_probe(
+        &mut self,
+        ranges: &[AddressRange],
+        epoch: Epoch,
+        known: &KnownHistories,
+    ) -> ProbeReply {
+        let mut used_epoch = 0;
+        for &range in ranges {
+            let ledger = &mut self.ledger;
+            let parts = ledger.list_parts(range).into_iter();
+            used_epoch = parts
+                .flat_map(|(_, active, dormant)| [active.get_max_epoch(), dormant.get_max_epoch()])
+                .chain([ledger.vote_floors.get_max_epoch(range)])
+                .chain([ledger.reserved_epochs.get_max_epoch(range)])
+                .fold(used_epoch, Epoch::max);
+            (ledger.reserved_epochs).raise_epoch(range, epoch.min(MAX_EPOCH));
+        }
+        ProbeReply {
+            ballot: self.close_ballot(&self.open_ballot(ranges), known),
+            used_epoch,
+        }
+    }
+
+    /// Merges the proposals of a recovery, unless a later probe has reserved a greater epoch.
+    pub fn accept_recovery(&mut self, proposals: &HistoryMap) -> bool {
+        let is_accepted = proposals.iter().all(|(range, history)| {
+            self.ledger.reserved_epochs.get_max_epoch(range) <= history.get_max_epoch()
+        });
+        if is_accepted {
+            self.merge_histories(proposals);
+        }
+        is_accepted
+    }
+}
