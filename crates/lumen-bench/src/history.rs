@@ -14,7 +14,7 @@ use crate::check::Partition;
 use crate::plan::Plan;
 
 /// The name includes the format version.
-const HISTORY_FILE: &str = "history-v1";
+const HISTORY_FILE: &str = "history-v2";
 
 /// The first bytes of a peer ID. Replica IDs are the largest part of a summary.
 pub type PeerIdPrefix = [u8; 6];
@@ -110,7 +110,7 @@ pub enum Entry {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum WriteResponse {
     Saved(Vec<PeerIdPrefix>),
-    Pending,
+    Pending(Vec<PeerIdPrefix>),
     Refused(String),
     Overloaded,
     Failed,

@@ -17,7 +17,7 @@ use crate::history::{Entry, History};
 use crate::plan::{Plan, RecordGenerator};
 
 /// The name includes the format version.
-pub const SUMMARY_FILE: &str = "summary-v1";
+pub const SUMMARY_FILE: &str = "summary-v2";
 const COMPRESSION_LEVEL: i32 = 15;
 
 #[derive(clap::Args)]

@@ -4,9 +4,7 @@ use std::sync::{Arc, Weak};
 
 use lumen_core::{AddressRange, ChunkState, PeerId, Slice, Timestamp};
 use lumen_peer::Peer;
-use lumen_peer::membership::Neighborhood;
 use lumen_store::Store;
-use tokio::sync::watch;
 
 use crate::checker::Observation;
 
@@ -14,7 +12,6 @@ use crate::checker::Observation;
 pub(crate) struct CatchUpTracker {
     peer_id: PeerId,
     store: Weak<Store>,
-    neighborhood: watch::Receiver<Arc<Neighborhood>>,
     /// The start of the process, until it has a slice.
     started_at: Option<Timestamp>,
     slice: Slice,
@@ -27,7 +24,6 @@ impl CatchUpTracker {
         Self {
             peer_id,
             store: Arc::downgrade(peer.store()),
-            neighborhood: peer.watch_neighborhood(),
             started_at: Some(started_at),
             slice: Slice::default(),
             pending_ranges: Vec::new(),
@@ -40,7 +36,7 @@ impl CatchUpTracker {
             return Vec::new();
         };
         let previous_slice = std::mem::replace(&mut self.slice, slice.clone());
-        // After a resume or an isolation, a complete range catches up again.
+        // After a resume or the loss of its quorum, a complete range catches up again.
         for previous_chunk in previous_slice.chunks() {
             for chunk in slice.chunks() {
                 if previous_chunk.state == ChunkState::Complete
@@ -69,13 +65,6 @@ impl CatchUpTracker {
                         peer_id: self.peer_id,
                         started_at,
                         range,
-                        neighbor_ids: self
-                            .neighborhood
-                            .borrow()
-                            .neighbors
-                            .iter()
-                            .map(|peer| peer.peer_id())
-                            .collect(),
                         stored_ids: index.iter_range(range).map(|entry| entry.id).collect(),
                     });
                 }

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use clap::Parser;
 use lumen_sim::START_TIME;
-use lumen_sim::checker::{MissCounts, Report, check_history, read_history, write_history};
+use lumen_sim::checker::{FailureRate, Report, check_history, read_history, write_history};
 use lumen_sim::scenario::{Fault, Scenario};
 use rayon::iter::{ParallelBridge, ParallelIterator};
 
@@ -19,7 +19,8 @@ use rayon::iter::{ParallelBridge, ParallelIterator};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const PROGRESS_SEED_COUNT: usize = 100;
-const MAX_PRINTED_VIOLATION_COUNT: usize = 3;
+/// For each property.
+const MAX_PRINTED_VIOLATION_COUNT: usize = 2;
 /// A passing seed that converges more slowly than this is printed.
 const CONVERGENCE_TARGET: Duration = Duration::from_secs(180);
 
@@ -156,7 +157,10 @@ fn run_scenario(scenario: Scenario) -> Option<(Scenario, Report)> {
             "seed {seed} has {} violations: {scenario:?}",
             report.violations.len()
         );
-        for violation in report.violations.iter().take(MAX_PRINTED_VIOLATION_COUNT) {
+        let mut violations = Vec::from_iter(&report.violations);
+        violations.sort_by_key(|violation| violation.property);
+        let groups = violations.chunk_by(|first, second| first.property == second.property);
+        for violation in groups.flat_map(|group| group.iter().take(MAX_PRINTED_VIOLATION_COUNT)) {
             let time = violation.time.saturating_duration_since(START_TIME);
             text += &format!(
                 "\n  {:?} at {time:.3?}: {}",
@@ -171,12 +175,8 @@ fn run_scenario(scenario: Scenario) -> Option<(Scenario, Report)> {
             "slow: {seed} converged in {time:.0?}: {:?}",
             scenario.faults
         );
-    } else if report.late_write_count > 0 {
-        let late_count = report.late_write_count;
-        println!(
-            "late: {seed} had {late_count} late writes: {:?}",
-            scenario.faults
-        );
+    } else if report.has_recovery {
+        println!("recovered: {seed}: {:?}", scenario.faults);
     }
     Some((scenario, report))
 }
@@ -214,27 +214,22 @@ fn run_campaign(seeds: Vec<Range<u64>>, selection: &FaultSelection, fail_fast: b
         start.elapsed()
     );
     print_statistics(&runs);
-    let churn_misses = MissCounts {
-        miss_count: runs
-            .iter()
-            .map(|(_, report)| report.churn_misses.miss_count)
-            .sum(),
-        unavailable_count: runs
-            .iter()
-            .map(|(_, report)| report.churn_misses.unavailable_count)
-            .sum(),
+    let check_rate = |name: &str, get_rate: fn(&Report) -> FailureRate| {
+        let rate: FailureRate = runs.iter().map(|(_, report)| get_rate(report)).sum();
+        println!(
+            "{name} under churn alone: {} of {}{}",
+            rate.failure_count,
+            rate.request_count,
+            match rate.exceeds_bound() {
+                true => ", which violates the bound of 0.1%",
+                false => "",
+            }
+        );
+        !rate.exceeds_bound()
     };
-    println!(
-        "misses under churn alone: {}, of which {} unavailable{}",
-        churn_misses.miss_count,
-        churn_misses.unavailable_count,
-        if churn_misses.exceeds_bound() {
-            ", which violates the bound of 0.1%"
-        } else {
-            ""
-        }
-    );
-    passed_count == results.len() && !churn_misses.exceeds_bound()
+    check_rate("unavailable misses", |report| report.churn_misses)
+        & check_rate("unsaved writes", |report| report.churn_writes)
+        & (passed_count == results.len())
 }
 
 fn print_statistics(runs: &[&(Scenario, Report)]) {
@@ -273,30 +268,25 @@ fn print_statistics(runs: &[&(Scenario, Report)]) {
             .sum::<u64>()
     };
     println!(
-        "writes: {} saved; {} savable, of which {} late; {} exempt for an unreachable ring; {} deletions inspected",
+        "writes: {} saved; {} replicable, of which {} were not; {} deletions and {} catch-ups inspected",
         sum_counts(|report| report.saved_record_count),
-        sum_counts(|report| report.savable_write_count),
-        sum_counts(|report| report.late_write_count),
-        sum_counts(|report| report.isolated_write_count),
+        sum_counts(|report| report.replicable_write_count),
+        sum_counts(|report| report.underreplicated_write_count),
         sum_counts(|report| report.deletion_count),
-    );
-    println!(
-        "catch-ups outside partitions: {}, of which {} lacked an earlier record",
         sum_counts(|report| report.catch_up_count),
-        sum_counts(|report| report.incomplete_catch_up_count),
     );
     println!(
         "listing pages: {}, of which {} named an uncovered range; {} departures; {} runs with `lumen recover`",
         sum_counts(|report| report.listing_count),
         sum_counts(|report| report.uncovered_listing_count),
         sum_counts(|report| report.leave_count),
-        sum_counts(|report| report.has_accepted_loss.into()),
+        sum_counts(|report| report.has_recovery.into()),
     );
     println!(
-        "reads: {} found, {} unavailable, {} not_found, of which {} under the exception of P3",
+        "reads: {} found, {} unavailable, {} not_found; {} runs with a miss outside the fault model",
         sum_counts(|report| report.found_read_count),
         sum_counts(|report| report.unavailable_read_count),
         sum_counts(|report| report.not_found_read_count),
-        sum_counts(|report| report.excused_read_count),
+        sum_counts(|report| (report.unjudged_miss_count > 0).into()),
     );
 }

@@ -49,10 +49,17 @@ pub struct ExternalFaults {
     /// The machines whose disks were destroyed at the end of their histories
     #[arg(long = "destroyed", value_name = "MACHINES", default_value = "")]
     pub destroyed_machines: MachineSet,
-    /// The Unix time from which the only fault was churn of at most 20% per hour, with every machine
-    /// back. It adds the bounds on `unavailable`
+    /// The Unix time from which the only faults were churn and the loss of 5% of the machines, with
+    /// every other machine back. It adds the bounds on `unavailable` and `pending`
     #[arg(long = "faults-ended", value_name = "TIME")]
     pub faults_end_time: Option<f64>,
+    /// The machines were saturated, so those bounds start after 180 s instead of 60 s
+    #[arg(long = "saturated", requires = "faults_end_time")]
+    pub is_saturated: bool,
+    /// The largest difference between the machines' system clocks. A request may miss a record that
+    /// was saved this much earlier
+    #[arg(long, value_name = "MILLISECONDS", default_value_t = 0)]
+    pub clock_error_ms: u64,
 }
 
 impl ExternalFaults {

@@ -1,10 +1,9 @@
 //! Catch-up times, convergence times and coverage, from slices and disk inspections.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use lumen_core::{AddressRange, ChunkState, RING_LENGTH, Slice, Timestamp};
-use lumen_sim::checker::{Observation, Property, Violation};
+use lumen_sim::checker::{Observation, Property, SATURATED_RECOVERY_DEADLINE, Violation};
 use serde::Serialize;
 
 use super::ExternalFaults;
@@ -12,9 +11,6 @@ use super::requests::Durations;
 use super::run::{PeerHistory, Run};
 use crate::history::{Entry, truncate_peer_id};
 use crate::summary::Inspection;
-
-/// P3 lets `unavailable`, which an incomplete range causes, last this long after the faults.
-const RECOVERY_DEADLINE: Duration = Duration::from_secs(180);
 
 /// The starts of peers after the start of the load and outside partitions.
 #[derive(Default, Serialize)]
@@ -69,11 +65,11 @@ pub(super) fn count_final_states(run: &Run) -> FinalStates {
     states
 }
 
-/// Finds the peers that were online and never `complete` in the last `RECOVERY_DEADLINE` of a run
+/// Finds the peers that were online and never `complete` in the last `SATURATED_RECOVERY_DEADLINE` of a run
 /// whose convergence phase is at least that long.
 pub(super) fn find_incomplete_peers(run: &Run) -> impl Iterator<Item = Violation> {
     let end = run.plan.get_end();
-    let start = end.saturating_sub(RECOVERY_DEADLINE);
+    let start = end.saturating_sub(SATURATED_RECOVERY_DEADLINE);
     let is_complete =
         |slice: &Slice| slice.get_lowest_state(slice.range()) == Some(ChunkState::Complete);
     let peers = run.peers.values().filter(move |peer| {
@@ -85,7 +81,7 @@ pub(super) fn find_incomplete_peers(run: &Run) -> impl Iterator<Item = Violation
         property: Property::Availability,
         time: end,
         message: format!(
-            "peer {:?} of machine {} was never complete in the last {RECOVERY_DEADLINE:?}",
+            "peer {:?} of machine {} was never complete in the last {SATURATED_RECOVERY_DEADLINE:?}",
             peer.peer_id, peer.machine_index
         ),
     })

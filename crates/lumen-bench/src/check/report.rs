@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use lumen_core::Timestamp;
-use lumen_sim::checker::{self, JudgedPeers, Observation, Property, Violation};
+use lumen_sim::checker::{self, FailureRate, JudgedPeers, Observation, Property, Violation};
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -29,9 +29,11 @@ pub(super) struct Report {
     machine_count: u32,
     peer_count: usize,
     saved_record_count: u64,
-    savable_write_count: u64,
-    late_write_count: u64,
-    excused_read_count: u64,
+    replicable_write_count: u64,
+    underreplicated_write_count: u64,
+    unjudged_miss_count: u64,
+    churn_misses: FailureRate,
+    churn_writes: FailureRate,
     agreeing_round_count: usize,
     max_agreeing_round_bytes: u64,
     listings: Outcomes,
@@ -157,9 +159,12 @@ impl Report {
             machine_count: run.plan.machine_count,
             peer_count: run.peers.len(),
             saved_record_count: iter_values(|report| report.saved_record_count).sum(),
-            savable_write_count: iter_values(|report| report.savable_write_count).sum(),
-            late_write_count: iter_values(|report| report.late_write_count).sum(),
-            excused_read_count: iter_values(|report| report.excused_read_count).sum(),
+            replicable_write_count: iter_values(|report| report.replicable_write_count).sum(),
+            underreplicated_write_count: iter_values(|report| report.underreplicated_write_count)
+                .sum(),
+            unjudged_miss_count: iter_values(|report| report.unjudged_miss_count).sum(),
+            churn_misses: shard_reports.iter().map(|report| report.churn_misses).sum(),
+            churn_writes: shard_reports.iter().map(|report| report.churn_writes).sum(),
             agreeing_round_count,
             max_agreeing_round_bytes: iter_values(|report| report.max_agreeing_round_bytes)
                 .fold(0, u64::max),
@@ -183,13 +188,20 @@ impl Report {
         );
         self.periods.iter().for_each(print_period);
         println!(
-            "\n{} machines, {} peer identities, {} saved records; {} of {} savable writes late; {} reads excused",
+            "\n{} machines, {} peer identities, {} saved records; {} of {} replicable writes not on 4 machines; {} misses outside the fault model",
             self.machine_count,
             self.peer_count,
             self.saved_record_count,
-            self.late_write_count,
-            self.savable_write_count,
-            self.excused_read_count
+            self.underreplicated_write_count,
+            self.replicable_write_count,
+            self.unjudged_miss_count
+        );
+        println!(
+            "Under churn alone: {} of {} writes not saved; {} of {} misses unavailable",
+            self.churn_writes.failure_count,
+            self.churn_writes.request_count,
+            self.churn_misses.failure_count,
+            self.churn_misses.request_count
         );
         println!(
             "Initial peers complete, from the first start: {}",
@@ -329,9 +341,8 @@ fn print_activity(title: &str, activity: &Activity) {
         activity.found_reads, activity.not_found_reads, activity.unavailable_read_count
     );
     println!(
-        "  {} reads of saved records ({} over 10 minutes old): {} not_found, {} unavailable",
+        "  {} reads of saved records: {} not_found, {} unavailable",
         activity.saved_record_read_count,
-        activity.old_record_read_count,
         activity.saved_record_not_found_count,
         activity.saved_record_unavailable_count
     );

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use lumen_core::Timestamp;
-use lumen_sim::checker::CONVERGENCE_DEADLINE;
 use serde::{Serialize, Serializer};
 use serde_json::json;
 
@@ -80,8 +79,6 @@ pub(super) struct Activity {
     pub saved_record_read_count: usize,
     pub saved_record_not_found_count: usize,
     pub saved_record_unavailable_count: usize,
-    /// Reads of a record that was saved over 10 minutes before they started.
-    pub old_record_read_count: usize,
     pub usage: Usage,
     pub sync_usage: SyncUsage,
 }
@@ -111,7 +108,7 @@ impl Activity {
             }
             Entry::Write { response, .. } => match response {
                 WriteResponse::Saved(_) => self.saved_writes.add_interval(start..time),
-                WriteResponse::Pending => self.pending_write_count += 1,
+                WriteResponse::Pending(_) => self.pending_write_count += 1,
                 WriteResponse::Refused(_) => self.refused_write_count += 1,
                 WriteResponse::Overloaded => self.overloaded_write_count += 1,
                 WriteResponse::Failed => self.failed_write_count += 1,
@@ -149,8 +146,6 @@ impl Activity {
             self.saved_record_not_found_count += usize::from(*response == ReadResponse::NotFound);
             self.saved_record_unavailable_count +=
                 usize::from(*response == ReadResponse::Unavailable);
-            self.old_record_read_count +=
-                usize::from(save_time.saturating_add(CONVERGENCE_DEADLINE) < interval.start);
         }
         match response {
             ReadResponse::NotFound => self.not_found_reads.add_interval(interval),

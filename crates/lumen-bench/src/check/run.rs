@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use lumen_core::{Address, AddressRange, IdPrefix, PeerId, Slice, Timestamp};
@@ -27,6 +28,8 @@ pub(super) struct Run {
     pub written_flags: Vec<bool>,
     /// The end of the load or the last heal, whichever is later.
     pub convergence_start: Timestamp,
+    /// The largest difference between the machines' system clocks.
+    pub clock_error: Duration,
 }
 
 pub(super) struct PeerHistory {
@@ -132,6 +135,7 @@ impl Run {
             .map(|partition| partition.interval.end);
         let mut run = Self {
             convergence_start: heal_times.fold(plan.get_load_end(), Timestamp::max),
+            clock_error: Duration::from_millis(faults.clock_error_ms),
             save_times: vec![Timestamp::MAX; table.ranks.len()],
             written_flags: vec![false; table.ranks.len()],
             peers: BTreeMap::new(),
@@ -157,7 +161,11 @@ impl Run {
         run.add_global_event(run.convergence_start, Observation::LoadEnded);
         run.add_global_event(run.plan.get_end(), Observation::RunTruncated);
         if let Some(seconds) = faults.faults_end_time {
-            run.add_global_event(convert_unix_seconds(seconds), Observation::FaultsEnded);
+            let is_saturated = faults.is_saturated;
+            run.add_global_event(
+                convert_unix_seconds(seconds),
+                Observation::FaultsEnded { is_saturated },
+            );
         }
         for summary in summaries {
             let is_destroyed = faults.destroyed_machines.0.contains(&summary.machine_index);

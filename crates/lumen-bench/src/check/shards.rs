@@ -125,7 +125,14 @@ struct Shard<'a> {
 }
 
 impl Shard<'_> {
-    fn add_event(&mut self, time: Timestamp, observation: Observation) {
+    fn add_event(&mut self, time: Timestamp, mut observation: Observation) {
+        // The checker compares these times with those of saves on other machines.
+        if let Observation::Read { started_at, .. }
+        | Observation::Listing { started_at, .. }
+        | Observation::CaughtUp { started_at, .. } = &mut observation
+        {
+            *started_at = started_at.saturating_sub(self.run.clock_error);
+        }
         self.events.push(Event { time, observation });
     }
 
@@ -141,15 +148,13 @@ impl Shard<'_> {
                 self.named_peers.insert(peer_id);
                 let outcome = match response {
                     WriteResponse::Saved(prefixes) => {
-                        let replica_ids: Vec<_> = prefixes
-                            .iter()
-                            .map(|prefix| self.expand_prefix(prefix))
-                            .collect();
-                        self.named_peers.extend(&replica_ids);
+                        let replica_ids = self.name_replicas(prefixes);
                         self.add_save_inspection(time, record_index, peer_id, &replica_ids);
                         WriteOutcome::Saved(replica_ids)
                     }
-                    WriteResponse::Pending => WriteOutcome::Pending,
+                    WriteResponse::Pending(prefixes) => {
+                        WriteOutcome::Pending(self.name_replicas(prefixes))
+                    }
                     WriteResponse::Refused(code) => WriteOutcome::Refused(code.clone()),
                     WriteResponse::Overloaded | WriteResponse::Failed => WriteOutcome::Failed,
                 };
@@ -268,12 +273,14 @@ impl Shard<'_> {
         observation
     }
 
-    /// A prefix that no history has becomes an unknown peer, which counts as no machine.
-    fn expand_prefix(&self, prefix: &PeerIdPrefix) -> PeerId {
-        self.run
-            .peers
-            .get(prefix)
-            .map_or(PeerId([0; 32]), |peer| peer.peer_id)
+    /// Expands `prefixes`, and adds their peers to the shard. A prefix that no history has becomes
+    /// an unknown peer, which counts as no machine.
+    fn name_replicas(&mut self, prefixes: &[PeerIdPrefix]) -> Vec<PeerId> {
+        let expand_prefix =
+            |prefix| (self.run.peers.get(prefix)).map_or(PeerId([0; 32]), |peer| peer.peer_id);
+        let replica_ids = Vec::from_iter(prefixes.iter().map(expand_prefix));
+        self.named_peers.extend(&replica_ids);
+        replica_ids
     }
 
     /// A real disk shows what was fsynced only after a power loss. So an acknowledgement counts as
@@ -350,7 +357,6 @@ impl Shard<'_> {
                 peer_id: peer.peer_id,
                 started_at: interval.start,
                 range,
-                neighbor_ids: Vec::new(),
                 stored_ids,
             };
             self.add_event(inspection.time, observation);

@@ -186,11 +186,14 @@ impl IdealNetwork {
 }
 
 fn build_report(summaries: Vec<Summary>) -> Report {
-    let faults = ExternalFaults::default();
-    let run = Run::merge(summaries, &faults).unwrap();
+    build_report_with_faults(summaries, &ExternalFaults::default())
+}
+
+fn build_report_with_faults(summaries: Vec<Summary>, faults: &ExternalFaults) -> Report {
+    let run = Run::merge(summaries, faults).unwrap();
     let reports = check_shards(&run, |_, _| Ok(())).unwrap();
     assert!(reports.len() > 1, "the run must have several shards");
-    Report::new(&run, &faults, &reports)
+    Report::new(&run, faults, &reports)
 }
 
 fn list_violated_properties(report: &Report) -> Vec<Property> {
@@ -348,6 +351,27 @@ fn wrong_bytes_and_denial_of_an_old_record_violate_integrity() {
             );
         }
         assert_eq!(network.find_violated_properties(), [Property::Integrity]);
+    }
+}
+
+#[test]
+fn denial_just_after_a_save_is_wrong_only_beyond_the_clock_error() {
+    for (clock_error_ms, expected) in [(0, vec![Property::Integrity]), (100, vec![])] {
+        let mut network = IdealNetwork::new();
+        let saved_at = network.plan.get_submission_time(RECORD_INDEX);
+        let entry = Entry::Read {
+            peer_id: get_peer_id(7),
+            record_index: RECORD_INDEX,
+            latency_us: 1,
+            response: ReadResponse::NotFound,
+        };
+        network.add_entry(7, saved_at.saturating_add(Duration::from_millis(50)), entry);
+        let faults = ExternalFaults {
+            clock_error_ms,
+            ..ExternalFaults::default()
+        };
+        let report = build_report_with_faults(network.build_summaries(), &faults);
+        assert_eq!(list_violated_properties(&report), expected);
     }
 }
 

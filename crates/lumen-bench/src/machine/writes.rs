@@ -94,17 +94,18 @@ pub(super) async fn query_unresolved_writes(machine: &Machine) -> anyhow::Result
                 continue;
             };
             let response = convert_result(result.as_ref());
-            if response != WriteResponse::Pending {
-                machine.record_entry(Entry::Write {
-                    peer_id,
-                    record_index,
-                    is_query: true,
-                    response,
-                })?;
-            } else if get_true_time() < machine.arguments.plan.get_load_end() {
+            if matches!(response, WriteResponse::Pending(_))
+                && get_true_time() < machine.arguments.plan.get_load_end()
+            {
                 // Under load, a peer with a backlog gets one query per interval.
                 clients.remove(&peer_id);
             }
+            machine.record_entry(Entry::Write {
+                peer_id,
+                record_index,
+                is_query: true,
+                response,
+            })?;
         }
     }
 }
@@ -117,11 +118,12 @@ pub(super) fn track_unresolved_write(unresolved_writes: &mut BTreeMap<u64, PeerI
         response,
     } = entry
     {
-        if *is_query {
-            unresolved_writes.remove(record_index);
-        } else if matches!(response, WriteResponse::Pending | WriteResponse::Failed) {
-            unresolved_writes.insert(*record_index, *peer_id);
-        }
+        match response {
+            WriteResponse::Pending(_) => unresolved_writes.insert(*record_index, *peer_id),
+            _ if *is_query => unresolved_writes.remove(record_index),
+            WriteResponse::Failed => unresolved_writes.insert(*record_index, *peer_id),
+            _ => None,
+        };
     }
 }
 
@@ -135,14 +137,10 @@ fn convert_result(result: Option<&WriteResult>) -> WriteResponse {
     else {
         return WriteResponse::Failed;
     };
+    let replica_ids = (replicas.iter()).map(|replica| truncate_peer_id(replica.peer_id));
     match status {
-        WriteStatus::Saved => WriteResponse::Saved(
-            replicas
-                .iter()
-                .map(|replica| truncate_peer_id(replica.peer_id))
-                .collect(),
-        ),
-        WriteStatus::Pending => WriteResponse::Pending,
+        WriteStatus::Saved => WriteResponse::Saved(replica_ids.collect()),
+        WriteStatus::Pending => WriteResponse::Pending(replica_ids.collect()),
         WriteStatus::Refused | WriteStatus::Lost => {
             WriteResponse::Refused(error.clone().map(|error| error.code).unwrap_or_default())
         }

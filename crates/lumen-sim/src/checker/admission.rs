@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lumen_core::{MAX_FUTURE_OFFSET, RecordId, Timestamp};
 
-use super::timeline::{Interval, PeerTimeline, Timeline};
+use super::timeline::{Interval, PeerTimeline, RING_MERGE_TIME, Timeline};
 use super::{Observation, Property, Report, WriteOutcome};
 
 /// A clock further off than this is an outlier, which the median of a connected peer ignores.
@@ -34,7 +34,7 @@ pub(super) fn get_timestamp_limit_bounds(
         .count();
     let are_outliers_ignored = outlier_count > 0
         && peer.is_online_throughout(recent)
-        && !timeline.is_partitioned_during(recent)
+        && !timeline.is_partitioned_during(recent.extend_backward(RING_MERGE_TIME))
         && timeline.has_introducer(peer, recent)
         && timeline.count_machines(|_, other| {
             other.is_online_throughout(recent) && !peer.is_disconnected_from(other, interval)
@@ -89,7 +89,7 @@ pub(super) fn check_write_outcomes(timeline: &Timeline, report: &mut Report) {
             {
                 continue;
             }
-            (Ok(timestamp), WriteOutcome::Saved(_) | WriteOutcome::Pending)
+            (Ok(timestamp), WriteOutcome::Saved(_) | WriteOutcome::Pending(_))
                 if *timestamp <= bounds.end =>
             {
                 continue;

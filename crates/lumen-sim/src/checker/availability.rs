@@ -1,25 +1,29 @@
-//! Writes that can be saved are saved, so that refusing all work does not pass the other predicates.
+//! A1: a write reaches 4 machines with or without a quorum, so that refusing all work does not pass.
 
 use std::collections::BTreeSet;
 
-use lumen_core::{Address, ChunkState, PeerId, RecordId, Timestamp};
+use lumen_core::{PeerId, RecordId, Timestamp};
 
 use super::admission::get_timestamp_limit_bounds;
+use super::recovery::RECOVERY_DEADLINE;
 use super::timeline::{Interval, PeerTimeline, Timeline, count_distinct_machines};
 use super::{Observation, Property, REQUIRED_MACHINE_COUNT, ReadOutcome, Report, WriteOutcome};
 
-const MIN_SAVED_PERCENT: u64 = 99;
+/// The share of the replicable writes that admission control may refuse.
+const MAX_FAILED_PERCENT: u64 = 1;
 
 /// A write of a valid record that every peer must accept.
-struct AdmissibleWrite<'a> {
-    id: RecordId,
-    author_id: PeerId,
+pub(super) struct AdmissibleWrite<'a> {
+    pub id: RecordId,
+    pub author_id: PeerId,
     author: &'a PeerTimeline<'a>,
-    interval: Interval,
-    outcome: &'a WriteOutcome,
+    pub interval: Interval,
+    pub outcome: &'a WriteOutcome,
 }
 
-fn get_admissible_writes<'a>(timeline: &'a Timeline) -> impl Iterator<Item = AdmissibleWrite<'a>> {
+pub(super) fn get_admissible_writes<'a>(
+    timeline: &'a Timeline,
+) -> impl Iterator<Item = AdmissibleWrite<'a>> {
     timeline.events.iter().filter_map(|event| {
         let Observation::Write {
             peer_id,
@@ -54,60 +58,86 @@ fn get_admissible_writes<'a>(timeline: &'a Timeline) -> impl Iterator<Item = Adm
     })
 }
 
-/// At least 99% of the savable writes are saved within their timeout.
-pub(super) fn check_timely_saves(timeline: &Timeline, report: &mut Report) {
-    let mut first_late_write = None;
-    let departures =
-        Vec::from_iter(
-            timeline
-                .events
-                .iter()
-                .filter_map(|event| match &event.observation {
-                    Observation::Left { peer_id, .. } => Some((*peer_id, event.time)),
-                    _ => None,
-                }),
-        );
+/// A write whose author reaches 3 other machines with room lists them within its timeout.
+pub(super) fn check_replication(timeline: &Timeline, report: &mut Report) {
+    let mut failed_writes = Vec::new();
     for write in get_admissible_writes(timeline) {
-        // Between a successful `leave` and its exit, a peer must store no further write.
-        let is_fenced = *write.outcome == WriteOutcome::Failed
-            && departures.iter().any(|&(peer_id, left_at)| {
-                peer_id == write.author_id
-                    && left_at <= write.interval.end
-                    && (write.author)
-                        .is_online_throughout(Interval::new(left_at, write.interval.end))
-            });
-        let mut is_judged =
-            !is_fenced && is_savable(timeline, write.author, write.id.address(), write.interval);
-        if is_judged
-            && (write.author.isolation_times.iter())
-                .any(|time| write.interval.overlaps(Interval::from_instant(*time)))
-        {
-            report.isolated_write_count += 1;
-            is_judged = false;
-        }
+        let is_judged =
+            is_author_usable(timeline, &write) && are_replicas_reachable(timeline, &write);
         report.add_case(Property::Availability, write.author_id, is_judged);
-        if is_judged {
-            report.savable_write_count += 1;
-            if !matches!(write.outcome, WriteOutcome::Saved(_)) {
-                report.late_write_count += 1;
-                first_late_write.get_or_insert(write);
+        report.replicable_write_count += u64::from(is_judged);
+        match write.outcome {
+            _ if !is_judged => {}
+            WriteOutcome::Saved(_) => {}
+            WriteOutcome::Pending(replica_ids) => {
+                let peer_ids = replica_ids.iter().chain([&write.author_id]);
+                let machine_count =
+                    count_distinct_machines(peer_ids.filter_map(|id| timeline.peers.get(id)));
+                if machine_count < REQUIRED_MACHINE_COUNT {
+                    report.underreplicated_write_count += 1;
+                    let message = format!(
+                        "pending record {:?} of peer {:?} is on {machine_count} machines, although 3 others have room",
+                        write.id, write.author_id
+                    );
+                    report.add_violation(Property::Availability, write.interval.end, message);
+                }
             }
+            _ => failed_writes.push(write),
         }
     }
-    let (savable_count, late_count) = (report.savable_write_count, report.late_write_count);
-    if let Some(write) = first_late_write
-        && 100 * (savable_count - late_count) < MIN_SAVED_PERCENT * savable_count
-    {
+    let (write_count, failed_count) = (report.replicable_write_count, failed_writes.len() as u64);
+    report.underreplicated_write_count += failed_count;
+    if 100 * failed_count > MAX_FAILED_PERCENT * write_count {
+        let write = &failed_writes[0];
         let message = format!(
-            "{late_count} of {savable_count} savable writes were not saved in time, such as {:?} on {} ({:?})",
+            "{failed_count} of {write_count} replicable writes failed, such as {:?} on {} ({:?})",
             write.id, write.author.machine, write.outcome
         );
         report.add_violation(Property::Availability, write.interval.end, message);
     }
 }
 
-/// Whether `author` has ever had a slice, or its tickets lead to such a peer through peers that are
-/// online throughout `interval`. Otherwise it has no address that could reach a holder.
+/// Whether the peer is online with a working disk and link throughout `interval`.
+fn is_usable(peer: &PeerTimeline, interval: Interval) -> bool {
+    peer.is_healthy_throughout(interval)
+        && (peer.slow_link.get_values(interval)).all(|is_slow| !is_slow)
+}
+
+/// Whether the author works, has not left, and has an address that leads to the network.
+pub(super) fn is_author_usable(timeline: &Timeline, write: &AdmissibleWrite) -> bool {
+    let (author, interval) = (write.author, write.interval);
+    // Between a successful `leave` and its exit, a peer must store no further write.
+    let is_fenced = *write.outcome == WriteOutcome::Failed
+        && author.departure_times.iter().any(|left_at| {
+            *left_at <= interval.end
+                && author.is_online_throughout(Interval::new(*left_at, interval.end))
+        });
+    let is_isolated = (author.isolation_times.iter())
+        .any(|time| interval.overlaps(Interval::from_instant(*time)));
+    is_usable(author, interval)
+        && !is_fenced
+        && !is_isolated
+        && timeline.has_public_member(author, interval)
+        && can_join(timeline, author, interval)
+}
+
+/// Whether members on 3 other machines work, on the author's side of each recent partition.
+fn are_replicas_reachable(timeline: &Timeline, write: &AdmissibleWrite) -> bool {
+    let (author, interval) = (write.author, write.interval);
+    let recent = interval.extend_backward(RECOVERY_DEADLINE);
+    let mut machines = BTreeSet::from([author.machine]);
+    timeline.peers.values().any(|peer| {
+        is_usable(peer, interval)
+            && (peer.slices.get_values(interval)).all(|slice| !slice.range().is_empty())
+            && !timeline.are_separated(author, peer, recent)
+            && !author.is_disconnected_from(peer, interval)
+            && machines.insert(peer.machine)
+            && machines.len() >= REQUIRED_MACHINE_COUNT
+    })
+}
+
+/// Whether `author` has ever had a slice, or its tickets lead to such a peer through peers that it can
+/// reach throughout `interval`. Otherwise it has no address that could reach a holder.
 fn can_join(timeline: &Timeline, author: &PeerTimeline, interval: Interval) -> bool {
     let past = Interval::new(Timestamp::MIN, interval.end);
     let (mut unvisited, mut seen_ids) = (vec![author], BTreeSet::new());
@@ -123,47 +153,22 @@ fn can_join(timeline: &Timeline, author: &PeerTimeline, interval: Interval) -> b
         }
         let new_ids = contact_ids.into_iter().filter(|id| seen_ids.insert(**id));
         let contacts = new_ids.map(|id| timeline.get_peer(id));
-        for contact in contacts.filter(|contact| contact.is_online_throughout(interval)) {
-            unvisited.push(contact);
-        }
+        unvisited.extend(contacts.filter(|contact| {
+            let recent = interval.extend_backward(RECOVERY_DEADLINE);
+            contact.is_online_throughout(interval)
+                && !timeline.are_separated(author, contact, recent)
+        }));
     }
     false
 }
 
-/// Whether, throughout `interval`, there is no partition, a public peer is online, the author can join, and it and
-/// acknowledging holders on 3 other machines are online with working disks and links.
-fn is_savable(
-    timeline: &Timeline,
-    author: &PeerTimeline,
-    address: Address,
-    interval: Interval,
-) -> bool {
-    let is_usable = |peer: &PeerTimeline| {
-        peer.is_healthy_throughout(interval)
-            && (peer.slow_link.get_values(interval)).all(|is_slow| !is_slow)
-    };
-    let is_usable_holder = |peer: &PeerTimeline| {
-        peer.get_states(address, interval)
-            .all(|state| state >= Some(ChunkState::Partial))
-            && peer.machine != author.machine
-            && is_usable(peer)
-    };
-    let holders = timeline.iter_possible_holders(address);
-    is_usable(author)
-        && !timeline.is_partitioned_during(interval)
-        && timeline.has_public_member(author, interval)
-        && can_join(timeline, author, interval)
-        && 1 + count_distinct_machines(holders.filter(|peer| is_usable_holder(peer)))
-            >= REQUIRED_MACHINE_COUNT
-}
-
 /// Every pending write is saved by the end, if its author ends online with an intact disk.
-pub(super) fn check_pending_writes(timeline: &Timeline, report: &mut Report) {
+pub(super) fn check_final_writes(timeline: &Timeline, report: &mut Report) {
     let Some(load_ended_at) = timeline.load_ended_at else {
         return;
     };
     for write in get_admissible_writes(timeline) {
-        if *write.outcome == WriteOutcome::Pending
+        if matches!(write.outcome, WriteOutcome::Pending(_))
             && timeline.records[&write.id].save.is_none()
             && write
                 .author

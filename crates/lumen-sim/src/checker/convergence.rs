@@ -6,7 +6,7 @@ use std::time::Duration;
 use lumen_core::{Address, ChunkState, PeerId, RecordId, Timestamp};
 
 use super::timeline::{
-    Interval, PeerTimeline, RING_MERGE_TIME, Timeline, count_distinct_machines, iter_items_in_range,
+    Interval, PeerTimeline, Timeline, count_distinct_machines, iter_items_in_range,
 };
 use super::{CONVERGENCE_DEADLINE, Inventory, Property, REQUIRED_MACHINE_COUNT, Report};
 
@@ -20,13 +20,12 @@ pub(super) fn check_convergence(timeline: &Timeline, report: &mut Report) {
     let Some(load_ended_at) = timeline.load_ended_at else {
         return;
     };
-    report.has_final_heal = timeline.is_partitioned_during(Interval::from_instant(
-        load_ended_at.saturating_add(RING_MERGE_TIME - Duration::from_secs(1)),
-    ));
+    report.has_final_heal =
+        timeline.is_partitioned_during(Interval::from_end(load_ended_at, Duration::from_secs(1)));
     let deadline = load_ended_at.saturating_add(CONVERGENCE_DEADLINE);
     let obtainable_records: Vec<_> = timeline
         .get_saved_records()
-        .filter(|(id, ..)| is_copy_online(timeline, id))
+        .filter(|(id, _, save)| is_copy_online(timeline, id, &save.author_id))
         .map(|(id, _, save)| (*id, save.time))
         .collect();
     for (peer_id, peer) in &timeline.peers {
@@ -120,7 +119,7 @@ fn describe_stall(peer: &PeerTimeline, interval: Interval) -> Option<String> {
     if (peer.slices.get_values(interval)).all(|slice| slice.range().is_empty()) {
         return Some("still has no slice".into());
     }
-    let address = find_address_always_syncing(peer, interval)?;
+    let address = peer.find_address_always_in(ChunkState::Syncing, interval)?;
     Some(format!("is still syncing address {address:08x}"))
 }
 
@@ -146,20 +145,14 @@ fn find_missing_records(
         .collect()
 }
 
-fn find_address_always_syncing(peer: &PeerTimeline, interval: Interval) -> Option<Address> {
-    let chunks = peer
-        .slices
-        .get_values(interval)
-        .flat_map(|slice| slice.chunks());
-    chunks.map(|chunk| chunk.range.start()).find(|address| {
-        peer.get_states(*address, interval)
-            .all(|state| state == Some(ChunkState::Syncing))
+/// Whether the record ends online in a slice or pending handoff. Outside its slice, an author sends
+/// no record that is saved.
+fn is_copy_online(timeline: &Timeline, id: &RecordId, author_id: &PeerId) -> bool {
+    timeline.get_final_copies(id).iter().any(|peer_id| {
+        let peer = timeline.get_peer(peer_id);
+        peer.is_online_at_end()
+            && (peer_id != author_id || get_final_state(peer, id.address()).is_some())
     })
-}
-
-fn is_copy_online(timeline: &Timeline, id: &RecordId) -> bool {
-    let mut final_copies = timeline.get_final_copies(id).iter();
-    final_copies.any(|peer_id| timeline.get_peer(peer_id).is_online_at_end())
 }
 
 fn get_final_state(peer: &PeerTimeline, address: Address) -> Option<ChunkState> {

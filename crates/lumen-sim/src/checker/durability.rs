@@ -108,6 +108,28 @@ pub(super) fn check_inspections(timeline: &Timeline, report: &mut Report) {
     }
 }
 
+/// A1: the record of a pending write that lists 3 replicas is fsynced on 4 machines.
+pub(super) fn check_pending_inspections(timeline: &Timeline, report: &mut Report) {
+    for event in &timeline.events {
+        if let Observation::PendingWriteInspected {
+            id,
+            durable_peer_ids,
+        } = &event.observation
+            && let Some(record) = timeline.records.get(id)
+            && let interval = Interval::new(record.submitted_at, event.time)
+            && let machine_count = timeline.count_machines(|peer_id, peer| {
+                durable_peer_ids.contains(peer_id) || peer.has_lost_data_during(interval)
+            })
+            && machine_count < REQUIRED_MACHINE_COUNT
+        {
+            let message = format!(
+                "pending record {id:?} lists 3 replicas, but is on {machine_count} machines"
+            );
+            report.add_violation(Property::Durability, event.time, message);
+        }
+    }
+}
+
 /// A replica may lack the record only if the address has left its slice since the submission; the
 /// inspection of that deletion then applies.
 fn find_invalid_acknowledgement(

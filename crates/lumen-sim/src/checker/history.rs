@@ -22,7 +22,7 @@ pub struct Event {
 
 /// An observation. Record the start of a fault before injecting it, and its end after removing it.
 ///
-/// Stored histories identify a variant by its index, so new variants go last.
+/// The histories of `lumen-bench` identify a variant by its index, so new variants go last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[expect(missing_docs, reason = "each variant's comment describes its fields")]
@@ -49,10 +49,6 @@ pub enum Observation {
     Partitioned { machines: BTreeSet<MachineName> },
     /// Every partition ended.
     Healed,
-    /// For the first time since the heal, the peer lists a neighbor beyond each former partition.
-    /// Optional: with `RingsChanged`, it ends the exception of P3 before the rings' 2 minutes to
-    /// merge are over.
-    Reconnected { peer_id: PeerId },
     /// The clock of `machine` is now true time plus `offset_us`. The default is 0.
     ClockSet {
         machine: MachineName,
@@ -103,13 +99,11 @@ pub enum Observation {
         durable_peer_ids: Vec<PeerId>,
     },
     /// `range` became `complete` with `stored_ids` in it. The peer's process started, or the range
-    /// joined its slice or ceased to be complete, at `started_at`. During and soon after a partition, only the peer's
-    /// `neighbor_ids` count as reachable. Optional.
+    /// joined its slice or ceased to be complete, at `started_at`. Optional.
     CaughtUp {
         peer_id: PeerId,
         started_at: Timestamp,
         range: AddressRange,
-        neighbor_ids: Vec<PeerId>,
         stored_ids: BTreeSet<IdPrefix>,
     },
     /// The content of the peer's disk. Required after `LoadEnded` for every surviving disk, online
@@ -118,9 +112,6 @@ pub enum Observation {
         peer_id: PeerId,
         inventory: Inventory,
     },
-    /// The connected components of the online peers after a heal. Two peers are adjacent if either
-    /// lists the other as a neighbor. Optional.
-    RingsChanged { rings: Vec<BTreeSet<PeerId>> },
     /// The peer started with tickets that list `contact_ids`. Optional: without it, the peer counts
     /// as able to join.
     TicketUsed {
@@ -163,11 +154,24 @@ pub enum Observation {
     },
     /// The peer's link or rate limit started or ceased to be so slow that writes may time out.
     LinkImpaired { peer_id: PeerId, is_impaired: bool },
-    /// The only fault from now on is churn of 20% per hour, and every machine that other faults
-    /// took has returned with its disk, or an operator has accepted its loss. Optional: without it, `unavailable` has no bound.
-    FaultsEnded,
-    /// An operator ran `lumen recover` at the peer, which accepts the loss of absent machines.
-    LossAccepted { peer_id: PeerId },
+    /// Until the next `FaultsResumed`, the only faults are churn and the loss of 5% of the machines.
+    /// Every machine that other faults took has returned with its disk, or `lumen recover` has run.
+    /// Optional: without it, A2 and A3 are not judged.
+    FaultsEnded { is_saturated: bool },
+    /// Other faults may occur again.
+    FaultsResumed,
+    /// A `lumen recover` for the whole ring, which started at the peer at `started_at`, has ended.
+    Recovered {
+        peer_id: PeerId,
+        started_at: Timestamp,
+        error: Option<String>,
+    },
+    /// When a write of the record `id` was reported as pending with 3 replicas, these peers had it
+    /// fsynced. The search may stop at 4 machines. Optional.
+    PendingWriteInspected {
+        id: RecordId,
+        durable_peer_ids: Vec<PeerId>,
+    },
     /// Peers on `machine` can now be contacted only through a public peer, or again directly.
     /// Optional: machines are public by default.
     NatChanged {
@@ -206,8 +210,8 @@ pub struct ListingScope {
 pub enum WriteOutcome {
     /// Saved, with the acknowledging peers.
     Saved(Vec<PeerId>),
-    /// In the author's outbox.
-    Pending,
+    /// In the author's outbox, with the peers that have stored it so far.
+    Pending(Vec<PeerId>),
     /// Refused, with the error code.
     Refused(String),
     /// An error for the whole request, no response, or a query for an unknown write.

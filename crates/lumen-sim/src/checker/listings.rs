@@ -3,8 +3,7 @@
 
 use lumen_core::RecordId;
 
-use super::absence::{Verdict, judge_absence};
-use super::catch_up::is_record_obtainable;
+use super::absence::{Verdict, judge_misses};
 use super::timeline::{Interval, RecordTimeline, Timeline};
 use super::{ListingScope, Observation, Property, Report};
 
@@ -22,27 +21,22 @@ pub(super) fn check_listings(timeline: &Timeline, report: &mut Report) {
         };
         report.listing_count += 1;
         report.uncovered_listing_count += u64::from(!uncovered_ranges.is_empty());
-        report.add_case(Property::Listing, *peer_id, uncovered_ranges.is_empty());
+        let omitted_ids = (timeline.get_saved_records())
+            .filter(|(id, record, _)| {
+                is_in_scope(scope, id, record)
+                    && ids.binary_search(id).is_err()
+                    && !(uncovered_ranges.iter()).any(|range| range.contains(id.address()))
+            })
+            .map(|(id, ..)| id);
         let interval = Interval::new(*started_at, event.time);
-        let peer = timeline.get_peer(peer_id);
-        let describe_omission =
-            |id: &RecordId| match judge_absence(timeline, *peer_id, interval, id) {
-                Verdict::Wrong(reason) => Some(format!("omits record {id:?}, {reason}")),
-                // Unlike a read, a listing includes a record that was saved a moment earlier.
-                Verdict::Correct => (!timeline.is_partitioned_during(interval)
-                    && timeline.has_introducer(peer, Interval::from_instant(interval.start))
-                    && is_record_obtainable(timeline, peer, id, interval, |_| true))
-                .then(|| format!("omits record {id:?}, although its replicas are reachable")),
-                Verdict::Destroyed | Verdict::Exempt => None,
-            };
-        let mut omitted_ids = timeline.get_saved_records().filter(|(id, record, save)| {
-            save.time < *started_at
-                && is_in_scope(scope, id, record)
-                && ids.binary_search(id).is_err()
-                && !(uncovered_ranges.iter()).any(|range| range.contains(id.address()))
+        let miss = judge_misses(timeline, omitted_ids, interval, report);
+        let is_judged =
+            uncovered_ranges.is_empty() && !matches!(miss, Some((Verdict::OutsideFaultModel, _)));
+        report.add_case(Property::Listing, *peer_id, is_judged);
+        let description = describe_invalid_ids(timeline, scope, ids).or(match miss {
+            Some((Verdict::Wrong, id)) => Some(format!("omits saved record {id:?}")),
+            _ => None,
         });
-        let description = describe_invalid_ids(timeline, scope, ids)
-            .or_else(|| omitted_ids.find_map(|(id, ..)| describe_omission(id)));
         if let Some(description) = description {
             let message = format!("a listing through peer {peer_id:?} {description}");
             report.add_violation(Property::Listing, event.time, message);

@@ -1,9 +1,9 @@
 //! Checks the history of a simulated or real run against every promise.
 //!
 //! The checker recomputes hashes and signatures, takes machines, clocks and faults from the test,
-//! and takes stored records from disk inspections. Slices are the only input that peers report:
-//! a slice states what its peer must hold, and the slices together must cover the ring. Reported
-//! reconnections and indexes can only make a verdict stricter.
+//! and takes stored records from disk inspections. Slices and indexes are the only inputs that peers
+//! report: a slice states what its peer must hold, and the slices together must cover the ring.
+//! It knows nothing of voters, and imports no rule from the peer.
 
 mod absence;
 mod admission;
@@ -15,11 +15,10 @@ mod history;
 mod inventory;
 mod judged_peers;
 mod leave;
-mod lineage;
 mod listings;
 mod reads;
+mod recovery;
 mod timeline;
-mod unavailability;
 mod withdrawal;
 
 use std::time::Duration;
@@ -31,13 +30,12 @@ pub use history::{
 pub use inventory::{DiskInspector, Inventory};
 pub use judged_peers::{JudgedPeers, PeerCounts};
 use lumen_core::{PeerId, Timestamp};
+pub use recovery::{FailureRate, RECOVERY_DEADLINE, SATURATED_RECOVERY_DEADLINE};
 use serde::Serialize;
 use timeline::Timeline;
 pub(crate) use timeline::{CONTACT_SAMPLING_INTERVAL, INDEX_SAMPLING_INTERVAL, RING_MERGE_TIME};
-pub use unavailability::MissCounts;
-pub(crate) use unavailability::{MIN_PERSISTENCE_TIME, RECOVERY_DEADLINE};
 
-/// The time within which peers converge, and the age from which a read may not miss a record.
+/// The time within which peers converge.
 pub const CONVERGENCE_DEADLINE: Duration = Duration::from_secs(600);
 /// The machines that hold a saved record, and the fewest that must cover each address.
 pub const REQUIRED_MACHINE_COUNT: usize = 4;
@@ -50,15 +48,15 @@ pub enum Property {
     Durability,
     /// P2: every online peer gets every saved record of its slice within 10 minutes.
     Convergence,
-    /// P3: no forged record is accepted or returned, and no old record is reported as absent.
+    /// P3: no forged record is accepted or returned, and no saved record is reported as absent.
     Integrity,
     /// P4: exactly the records over 5 minutes in the future are refused.
     Admission,
     /// P5: a round between peers that agree costs under 16,000 bytes.
     RoundCost,
-    /// A range becomes `complete` only with every earlier saved record whose replicas are reachable.
+    /// P3: a range becomes `complete` only with every earlier saved record.
     CatchUp,
-    /// At least 99% of the savable writes are saved, `unavailable` is rare and ends, and no peer fails by itself.
+    /// A1 to A4: `pending` and `unavailable` are rare and end, and no peer fails by itself.
     Availability,
     /// Every address ends with holders on at least 4 machines.
     Coverage,
@@ -94,36 +92,34 @@ pub struct Report {
     pub has_final_heal: bool,
     /// Records reported as saved.
     pub saved_record_count: u64,
-    /// Writes whose author and 3 holders were healthy and connected throughout.
-    pub savable_write_count: u64,
-    /// Those of them that were not saved within their timeout.
-    pub late_write_count: u64,
-    /// Writes that would count as savable without [`Observation::RingUnreachable`].
-    pub isolated_write_count: u64,
+    /// Writes whose author reached 3 other machines with room.
+    pub replicable_write_count: u64,
+    /// Those of them that failed, or listed fewer replicas at their timeout.
+    pub underreplicated_write_count: u64,
     /// Reads that returned a record.
     pub found_read_count: u64,
     /// Reads that confirmed an absence.
     pub not_found_read_count: u64,
     /// Reads without either result.
     pub unavailable_read_count: u64,
-    /// Old records reported as absent under the exception for partitions.
-    pub excused_read_count: u64,
+    /// Misses of saved records after `lumen recover` gave them up, or too many disks were reverted.
+    pub unjudged_miss_count: u64,
     /// The misses under churn alone.
-    pub churn_misses: MissCounts,
+    pub churn_misses: FailureRate,
+    /// The writes under churn alone.
+    pub churn_writes: FailureRate,
     /// Responses to listings.
     pub listing_count: u64,
     /// Those of them that named an uncovered range.
     pub uncovered_listing_count: u64,
-    /// Whether an operator accepted the loss of machines.
-    pub has_accepted_loss: bool,
+    /// Whether an operator ran `lumen recover`.
+    pub has_recovery: bool,
     /// Successful calls of `leave`.
     pub leave_count: u64,
     /// Inspected deletions of saved records.
     pub deletion_count: u64,
-    /// Inspections of a range at the moment when it became `complete`, outside partitions.
+    /// Inspections of a range at the moment when it became `complete`.
     pub catch_up_count: u64,
-    /// Those of them that lacked an earlier saved record, whether or not it was obtainable.
-    pub incomplete_catch_up_count: u64,
     /// The cost of the most expensive round that moved no record.
     pub max_agreeing_round_bytes: u64,
 }
@@ -147,13 +143,14 @@ pub fn check_history(events: &[Event]) -> Report {
     let timeline = Timeline::from_events(events);
     let mut report = Report {
         saved_record_count: timeline.get_saved_records().count() as u64,
-        has_accepted_loss: !timeline.acceptance_times.is_empty(),
+        has_recovery: !timeline.recoveries.is_empty(),
         ..Report::default()
     };
     let predicates = [
         check_completeness,
         durability::check_acknowledgements,
         durability::check_inspections,
+        durability::check_pending_inspections,
         durability::check_survival,
         withdrawal::check_confirmations,
         withdrawal::check_withdrawals,
@@ -164,15 +161,18 @@ pub fn check_history(events: &[Event]) -> Report {
         reads::check_reads,
         listings::check_listings,
         leave::check_departures,
-        unavailability::check_rate,
-        unavailability::check_recovery,
         admission::check_write_outcomes,
         admission::check_stored_records,
         check_round_costs,
-        availability::check_timely_saves,
-        availability::check_pending_writes,
+        availability::check_replication,
+        availability::check_final_writes,
         availability::check_final_reads,
         availability::check_peer_failures,
+        recovery::check_misses,
+        recovery::check_writes,
+        recovery::check_pending_writes,
+        recovery::check_partial_chunks,
+        recovery::check_recoveries,
     ];
     for predicate in predicates {
         predicate(&timeline, &mut report);

@@ -1,9 +1,9 @@
-//! P3: a read returns the exact record, and confirms no absence of a record saved 10 minutes ago.
+//! P3: a read returns the exact record, and denies no record that was saved before it started.
 
 use bytes::Bytes;
 use lumen_core::{RecordId, VerifiedRecord};
 
-use super::absence::{Verdict, judge_absence};
+use super::absence::{Verdict, judge_miss};
 use super::timeline::{Interval, Timeline};
 use super::{Observation, Property, ReadOutcome, Report};
 
@@ -33,17 +33,12 @@ pub(super) fn check_reads(timeline: &Timeline, report: &mut Report) {
             ReadOutcome::NotFound => {
                 report.not_found_read_count += 1;
                 let interval = Interval::new(*started_at, event.time);
-                match judge_absence(timeline, *peer_id, interval, id) {
+                match judge_miss(timeline, id, interval, report) {
                     Verdict::Correct => {}
-                    Verdict::Destroyed => is_judged = false,
-                    Verdict::Exempt => {
-                        is_judged = false;
-                        report.excused_read_count += 1;
-                    }
-                    Verdict::Wrong(reason) => {
-                        let message = format!(
-                            "peer {peer_id:?} reported not_found for record {id:?}, {reason}"
-                        );
+                    Verdict::OutsideFaultModel => is_judged = false,
+                    Verdict::Wrong => {
+                        let message =
+                            format!("peer {peer_id:?} reported not_found for saved record {id:?}");
                         report.add_violation(Property::Integrity, event.time, message);
                     }
                 }

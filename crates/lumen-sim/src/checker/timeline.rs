@@ -9,9 +9,10 @@ use lumen_core::{
     VerifiedRecord,
 };
 
+use super::recovery::{RECOVERY_DEADLINE, SATURATED_RECOVERY_DEADLINE};
 use super::{Event, Inventory, MachineName, Observation, WriteOutcome};
 
-/// Two rings merge within this time after a heal. Until then, the partition still has effects.
+/// Two rings merge within this time after one has got an address of the other.
 pub(crate) const RING_MERGE_TIME: Duration = Duration::from_secs(120);
 
 /// How much later than a change of a slice or an index its sample may be.
@@ -21,9 +22,6 @@ pub(super) const MAX_SAMPLING_DELAY: Duration = Duration::from_secs(2);
 pub(crate) const INDEX_SAMPLING_INTERVAL: Duration = Duration::from_secs(1);
 /// The time between two samples of the addresses that peers know.
 pub(crate) const CONTACT_SAMPLING_INTERVAL: Duration = Duration::from_secs(5);
-
-/// A peer that returns with a younger image catches up from holders that have kept running.
-pub(super) const MAX_RECENT_IMAGE_AGE: Duration = Duration::from_secs(120);
 
 /// How long peers behind NAT take to register with a public peer that has become a member.
 const REGISTRATION_TIME: Duration = Duration::from_secs(15);
@@ -111,7 +109,8 @@ pub(super) struct PeerTimeline<'a> {
     data_loss_times: Vec<Timestamp>,
     /// When no surviving address led to a ring.
     pub isolation_times: Vec<Timestamp>,
-    pub reconnection_times: Vec<Timestamp>,
+    /// When `leave` succeeded.
+    pub departure_times: Vec<Timestamp>,
     pub inventories: Vec<(Timestamp, &'a Inventory)>,
 }
 
@@ -133,11 +132,20 @@ impl PeerTimeline<'_> {
             .map(|(time, _)| *time)
     }
 
-    /// When the peer last came online, up to `end`; [`Timestamp::MIN`] if it never did.
-    pub fn find_start_time(&self, end: Timestamp) -> Timestamp {
-        (self.online.0.iter())
-            .rfind(|(time, is_online)| *is_online && *time <= end)
-            .map_or(Timestamp::MIN, |(time, _)| *time)
+    /// When the whole slice first became complete after `start`; [`Timestamp::MAX`] if it never did.
+    pub fn find_completion_time(&self, start: Timestamp) -> Timestamp {
+        (self.slices.0.iter())
+            .find(|(time, slice)| {
+                *time > start && slice.get_lowest_state(slice.range()) == Some(ChunkState::Complete)
+            })
+            .map_or(Timestamp::MAX, |(time, _)| *time)
+    }
+
+    /// An address that has `state` throughout `interval`.
+    pub fn find_address_always_in(&self, state: ChunkState, interval: Interval) -> Option<Address> {
+        let chunks = (self.slices.get_values(interval)).flat_map(|slice| slice.chunks());
+        (chunks.map(|chunk| chunk.range.start()))
+            .find(|address| (self.get_states(*address, interval)).all(|it| it == Some(state)))
     }
 
     pub fn is_online_at_end(&self) -> bool {
@@ -231,16 +239,12 @@ pub(super) fn iter_items_in_range<T>(
 }
 
 pub(super) struct Partition<'a> {
-    /// From the start until the rings have had time to merge.
+    /// From the start until the heal.
     pub interval: Interval,
     machines: &'a BTreeSet<MachineName>,
 }
 
 impl Partition<'_> {
-    pub fn has_healed_by(&self, time: Timestamp) -> bool {
-        self.interval.end <= time.saturating_add(RING_MERGE_TIME)
-    }
-
     pub fn separates(&self, first: &PeerTimeline, second: &PeerTimeline) -> bool {
         self.machines.contains(first.machine) != self.machines.contains(second.machine)
     }
@@ -278,17 +282,17 @@ pub(super) struct Timeline<'a> {
     pub records: BTreeMap<RecordId, RecordTimeline<'a>>,
     pub clock_offsets: BTreeMap<&'a str, Series<i64>>,
     pub load_ended_at: Option<Timestamp>,
-    pub faults_ended_at: Option<Timestamp>,
+    /// While the only fault is churn, the deadline of A3.
+    recovery_deadlines: Series<Option<Duration>>,
     /// The intervals that restored disks have forgotten.
     pub rollbacks: Vec<(PeerId, Interval)>,
-    /// When operators accepted the loss of machines.
-    pub acceptance_times: Vec<Timestamp>,
+    /// Where and when `lumen recover` ran.
+    pub recoveries: Vec<(PeerId, Interval)>,
     pub is_truncated: bool,
     /// When each record was in which peer's index.
     indexed_copies: BTreeMap<IdPrefix, Vec<(PeerId, Interval)>>,
     /// Whether each machine is behind NAT.
     nat_states: BTreeMap<&'a str, Series<bool>>,
-    rings: Series<&'a [BTreeSet<PeerId>]>,
     partitions: Vec<Partition<'a>>,
     unknown_peer: PeerTimeline<'a>,
     /// The peers whose slice ever overlapped each address bucket.
@@ -386,7 +390,7 @@ impl<'a> Timeline<'a> {
             .map(|(peer_id, _)| peer_id)
     }
 
-    /// Whether a partition, or the merge after it, separates the two peers during `interval`.
+    /// Whether a partition separates the two peers during `interval`.
     pub fn are_separated(
         &self,
         first: &PeerTimeline,
@@ -416,31 +420,16 @@ impl<'a> Timeline<'a> {
         self.nat_states.is_empty() || self.peers.values().any(is_introducer)
     }
 
-    /// Whether the two peers have an introducer, or have been online together since they had one.
-    pub fn can_connect(
-        &self,
-        first: &PeerTimeline,
-        second: &PeerTimeline,
-        interval: Interval,
-    ) -> bool {
-        let past = Interval::new(Timestamp::MIN, interval.end);
-        let mut stop_times = self
-            .peers
-            .values()
-            .flat_map(|peer| peer.iter_offline_times(past));
-        self.has_introducer(first, interval)
-            || stop_times.any(|time| {
-                let before = Interval::from_instant(time.saturating_sub(Duration::from_millis(1)));
-                let since = Interval::new(before.start.min(interval.start), interval.end)
-                    .extend_backward(REGISTRATION_TIME);
-                first.is_online_throughout(since)
-                    && second.is_online_throughout(since)
-                    && !self.are_separated(first, second, since)
-                    && self.has_introducer(first, before)
-            })
+    /// The deadline of A3, if it has passed by the start of `interval` and no fault has resumed.
+    pub fn find_recovery_deadline(&self, interval: Interval) -> Option<Duration> {
+        let deadline = (*self.recovery_deadlines.get_values(interval).next()?)?;
+        (self.recovery_deadlines)
+            .get_values(interval.extend_backward(deadline))
+            .all(Option::is_some)
+            .then_some(deadline)
     }
 
-    /// Whether one partition, without its merge, separates the two peers throughout `interval`.
+    /// Whether one partition separates the two peers throughout `interval`.
     pub fn are_separated_throughout(
         &self,
         first: &PeerTimeline,
@@ -450,7 +439,7 @@ impl<'a> Timeline<'a> {
         self.get_partitions(interval).any(|partition| {
             partition.separates(first, second)
                 && partition.interval.start <= interval.start
-                && !partition.has_healed_by(interval.end)
+                && interval.end < partition.interval.end
         })
     }
 
@@ -472,41 +461,6 @@ impl<'a> Timeline<'a> {
         self.partitions
             .iter()
             .filter(move |partition| partition.interval.overlaps(interval))
-    }
-
-    /// Every sampled ring to which the peer belonged during `interval`.
-    pub fn get_rings(
-        &self,
-        peer_id: PeerId,
-        interval: Interval,
-    ) -> impl Iterator<Item = &BTreeSet<PeerId>> {
-        (self.rings.get_values(interval))
-            .filter_map(move |rings| rings.iter().find(|ring| ring.contains(&peer_id)))
-    }
-
-    /// Whether a member of the ring of `peer` during `interval` has returned from an old image, or has
-    /// since shared a ring with a peer that has.
-    pub fn has_old_image_in_ring(&self, peer: &PeerTimeline, interval: Interval) -> bool {
-        let list_members = |id, interval| {
-            BTreeSet::from_iter(self.get_rings(id, interval).flatten().copied().chain([id]))
-        };
-        let member_ids = (peer.id).map_or_else(BTreeSet::new, |id| list_members(id, interval));
-        self.iter_old_images(interval.end)
-            .any(|(restored_id, rollback)| {
-                let since_rollback = Interval::new(rollback.end, interval.end);
-                !list_members(*restored_id, since_rollback).is_disjoint(&member_ids)
-            })
-    }
-
-    pub fn has_old_image_before(&self, time: Timestamp) -> bool {
-        self.iter_old_images(time).next().is_some()
-    }
-
-    fn iter_old_images(&self, end: Timestamp) -> impl Iterator<Item = &(PeerId, Interval)> {
-        self.rollbacks.iter().filter(move |(_, rollback)| {
-            rollback.end <= end
-                && rollback.end.saturating_duration_since(rollback.start) > MAX_RECENT_IMAGE_AGE
-        })
     }
 
     pub fn is_partitioned_during(&self, interval: Interval) -> bool {
@@ -543,6 +497,9 @@ impl<'a> Timeline<'a> {
                 .set_value(time, contact_ids),
             Observation::RingUnreachable { peer_id } => {
                 self.get_peer_mut(peer_id).isolation_times.push(time)
+            }
+            Observation::Left { peer_id, .. } => {
+                self.get_peer_mut(peer_id).departure_times.push(time)
             }
             Observation::PeerOffline { peer_id } => {
                 self.get_peer_mut(peer_id).online.set_value(time, false)
@@ -592,20 +549,23 @@ impl<'a> Timeline<'a> {
             }),
             Observation::Healed => {
                 for Partition { interval, .. } in &mut self.partitions {
-                    interval.end = interval.end.min(time.saturating_add(RING_MERGE_TIME));
+                    interval.end = interval.end.min(time);
                 }
             }
-            Observation::Reconnected { peer_id } => {
-                self.get_peer_mut(peer_id).reconnection_times.push(time)
-            }
-            Observation::RingsChanged { rings } => self.rings.set_value(time, rings),
             Observation::ClockSet { machine, offset_us } => self
                 .clock_offsets
                 .entry(machine)
                 .or_default()
                 .set_value(time, *offset_us),
             Observation::LoadEnded => self.load_ended_at = Some(time),
-            Observation::FaultsEnded => self.faults_ended_at = self.faults_ended_at.or(Some(time)),
+            Observation::FaultsEnded { is_saturated } => {
+                let deadline = match is_saturated {
+                    true => SATURATED_RECOVERY_DEADLINE,
+                    false => RECOVERY_DEADLINE,
+                };
+                self.recovery_deadlines.set_value(time, Some(deadline));
+            }
+            Observation::FaultsResumed => self.recovery_deadlines.set_value(time, None),
             Observation::DiskRestored {
                 peer_id,
                 image_time,
@@ -624,7 +584,11 @@ impl<'a> Timeline<'a> {
                     (peer.unreachable_ids).set_value(time, entry.map(|(_, ids)| ids));
                 }
             }
-            Observation::LossAccepted { .. } => self.acceptance_times.push(time),
+            Observation::Recovered {
+                peer_id,
+                started_at,
+                ..
+            } => (self.recoveries).push((*peer_id, Interval::new(*started_at, time))),
             Observation::RunTruncated => self.is_truncated = true,
             Observation::Write {
                 peer_id,
@@ -657,10 +621,10 @@ impl<'a> Timeline<'a> {
             Observation::PeerFailed { .. }
             | Observation::Read { .. }
             | Observation::Listing { .. }
-            | Observation::Left { .. }
             | Observation::Round { .. }
             | Observation::CaughtUp { .. }
             | Observation::SaveInspected { .. }
+            | Observation::PendingWriteInspected { .. }
             | Observation::DeletionInspected { .. } => {}
         }
     }

@@ -4,10 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lumen_core::ranges::iter_complete_ranges;
-use lumen_core::{Address, ChunkState, PeerId, Timestamp};
+use lumen_core::{Address, ChunkState, Timestamp};
 
-use super::timeline::{Interval, MAX_SAMPLING_DELAY, PeerTimeline, Timeline};
-use super::{Observation, Property, Report};
+use super::absence::is_revert_bound_exceeded;
+use super::timeline::{
+    Interval, MAX_SAMPLING_DELAY, PeerTimeline, Timeline, count_distinct_machines,
+};
+use super::{Observation, Property, REQUIRED_MACHINE_COUNT, Report};
 
 /// For this long, a peer may still count on a holder that has failed.
 const MAX_VIEW_AGE: Duration = Duration::from_secs(60);
@@ -26,8 +29,7 @@ fn was_complete(peer: &PeerTimeline, address: Address, interval: Interval) -> bo
         .any(|state| state == Some(ChunkState::Complete))
 }
 
-/// A holder was complete between a replica's withdrawal and its deletion. The other three may never
-/// have reported that, if their sources lagged.
+/// Holders on 4 other machines were complete between a replica's withdrawal and its deletion.
 pub(super) fn check_confirmations(timeline: &Timeline, report: &mut Report) {
     for event in &timeline.events {
         let Observation::DeletionInspected { peer_id, id, .. } = &event.observation else {
@@ -36,43 +38,26 @@ pub(super) fn check_confirmations(timeline: &Timeline, report: &mut Report) {
         let (peer, address) = (timeline.get_peer(peer_id), id.address());
         let sampling_interval = Interval::from_end(event.time, MAX_SAMPLING_DELAY);
         if peer.has_lost_data_during(Interval::new(Timestamp::MIN, event.time))
-            || timeline
-                .acceptance_times
-                .first()
-                .is_some_and(|time| *time <= event.time)
             || !peer.is_online_throughout(sampling_interval)
         {
             continue;
         }
         let withdrawn_at = peer.find_withdrawal_time(address, sampling_interval.start);
         let interval = Interval::new(withdrawn_at, event.time);
-        if !(timeline.iter_possible_holders(address))
-            .any(|other| other.machine != peer.machine && was_complete(other, address, interval))
-        {
-            let message =
-                format!("peer {peer_id:?} deleted record {id:?} without a complete holder");
+        let holders = (timeline.iter_possible_holders(address)).filter(|other| {
+            other.machine != peer.machine && was_complete(other, address, interval)
+        });
+        let machine_count = count_distinct_machines(holders);
+        if machine_count < REQUIRED_MACHINE_COUNT {
+            let message = format!(
+                "peer {peer_id:?} deleted record {id:?} with complete holders on {machine_count} other machines"
+            );
             report.add_violation(Property::Durability, event.time, message);
         }
     }
 }
 
-/// Whether the peer runs alone on an image from before any other peer. It then equals a founder that
-/// never had a neighbor, whose empty store may withdraw.
-fn is_lone_first_image(timeline: &Timeline, peer_id: &PeerId, time: Timestamp) -> bool {
-    let is_alone = |interval| {
-        (timeline.peers.iter()).all(|(id, peer)| id == peer_id || !peer.is_online_during(interval))
-    };
-    (timeline.rollbacks.iter())
-        .rfind(|(id, rollback)| id == peer_id && rollback.end <= time)
-        .is_some_and(|(_, rollback)| {
-            is_alone(Interval::new(
-                Timestamp::MIN,
-                Timestamp(rollback.start.0 - 1),
-            )) && is_alone(Interval::new(Timestamp(rollback.end.0 + 1), time))
-        })
-}
-
-/// The complete holders of an address do not all withdraw it, unless a fault has misled them.
+/// The complete holders of an address do not all withdraw it.
 pub(super) fn check_withdrawals(timeline: &Timeline, report: &mut Report) {
     let mut slices = BTreeMap::new();
     for event in &timeline.events {
@@ -99,9 +84,8 @@ pub(super) fn check_withdrawals(timeline: &Timeline, report: &mut Report) {
             && timeline
                 .get_peer(peer_id)
                 .is_online_throughout(Interval::from_end(event.time, MAX_SAMPLING_DELAY))
-            && !timeline.is_partitioned_during(interval)
             && let Some(address) = addresses.find(have_all_withdrawn)
-            && !is_lone_first_image(timeline, peer_id, event.time)
+            && !is_revert_bound_exceeded(timeline, address, event.time)
         {
             let message =
                 format!("peer {peer_id:?} withdrew {address:08x} as its last complete holder");

@@ -299,12 +299,6 @@ impl SimulatedNetwork {
         streams.unwrap_or_default().into_values().collect()
     }
 
-    /// One side's machines for each partition in force.
-    pub(crate) fn list_partitions(&self) -> Vec<BTreeSet<MachineIndex>> {
-        let partitions = &self.read_state().partitions;
-        Vec::from_iter(partitions.iter().map(|(machines, _)| machines.clone()))
-    }
-
     /// Whether packets from `source` reach `destination`.
     pub fn is_path_open(&self, source: MachineIndex, destination: MachineIndex) -> bool {
         let state = self.read_state();

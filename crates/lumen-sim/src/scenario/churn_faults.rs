@@ -7,7 +7,7 @@ use tokio::time::sleep;
 
 use super::cluster::Cluster;
 use super::workload;
-use crate::checker::REQUIRED_MACHINE_COUNT;
+use crate::checker::{RECOVERY_DEADLINE, REQUIRED_MACHINE_COUNT};
 use crate::{Direction, SimulatedPeer};
 
 /// Peers are gone for good only while this many machines remain.
@@ -50,6 +50,17 @@ pub(super) async fn destroy_founder(cluster: &Cluster<'_>) {
         .await;
 }
 
+/// The checker bounds failed requests from [`RECOVERY_DEADLINE`] on, so the loss comes later.
+pub(super) async fn destroy_few_machines(cluster: &Cluster<'_>) {
+    sleep(RECOVERY_DEADLINE).await;
+    cluster.sleep_randomly(1.0..60.0).await;
+    let machines = cluster.get_online_machines();
+    let machine_count = (machines.len() / 20).max(1);
+    let machines = cluster.choose_items(machines, machine_count);
+    let new_peers = (machines.into_iter()).flat_map(|machine| cluster.replace_machine(machine));
+    (cluster.start_peers(&Vec::from_iter(new_peers), 1.0..30.0)).await;
+}
+
 pub(super) async fn run_slow_churn(cluster: &Cluster<'_>) {
     run_churn(cluster, 0.2).await;
 }
@@ -66,6 +77,9 @@ async fn run_churn(cluster: &Cluster<'_>, hourly_fraction: f64) {
     loop {
         sleep(mean_interval.mul_f64(-cluster.draw_number(f64::EPSILON..1.0).ln())).await;
         let peer = cluster.choose_online_peer().await;
+        if cluster.recovering_peer_index.get() == Some(peer.index()) {
+            continue;
+        }
         if cluster.draw_bool(0.5) {
             peer.shut_down().await;
         }

@@ -1,6 +1,6 @@
 //! The state of a running scenario, and the recorded actions from which faults are composed.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
@@ -39,6 +39,10 @@ pub(super) struct Cluster<'a> {
     pub stale_machines: RefCell<Vec<MachineIndex>>,
     /// The founder with its image from before its first neighbor.
     pub founder_image: RefCell<Option<(SimulatedPeer, DiskImage)>>,
+    /// The peer at which `lumen recover` runs. Churn does not stop it.
+    pub recovering_peer_index: Cell<Option<usize>>,
+    /// Whether the machines have too little capacity for the load.
+    pub is_saturated: bool,
     /// The indexes of the peers with a slow link or a rate limit, with their normal link.
     slow_links: RefCell<BTreeMap<usize, LinkProfile>>,
     /// The indexes of the peers that never start again.
@@ -57,6 +61,8 @@ impl<'a> Cluster<'a> {
             contact_graph: RefCell::default(),
             stale_machines: RefCell::default(),
             founder_image: RefCell::default(),
+            recovering_peer_index: Cell::default(),
+            is_saturated: false,
             slow_links: RefCell::default(),
             retired_peers: RefCell::default(),
             impaired_peers: RefCell::default(),
@@ -364,6 +370,13 @@ impl<'a> Cluster<'a> {
         }
     }
 
+    /// Starts the deadline of A3, after which A2 holds.
+    pub fn record_end_of_faults(&self) {
+        (self.simulation).record_observation(Observation::FaultsEnded {
+            is_saturated: self.is_saturated,
+        });
+    }
+
     /// Whether every machine is online with its own disk, other than those of peers that have left.
     pub fn have_all_machines_returned(&self) -> bool {
         let lost_ids = self
@@ -374,13 +387,10 @@ impl<'a> Cluster<'a> {
                 }
                 _ => None,
             });
-        // Beyond a partition, a departure looks like the loss of a machine.
-        let was_partitioned = (self.simulation)
-            .has_observation(|observation| matches!(observation, Observation::Partitioned { .. }));
         let departed_ids = self
             .simulation
             .collect_observations(|observation| match observation {
-                Observation::Left { peer_id, .. } if !was_partitioned => Some(*peer_id),
+                Observation::Left { peer_id, .. } => Some(*peer_id),
                 _ => None,
             });
         let peers = self.simulation.get_peers();

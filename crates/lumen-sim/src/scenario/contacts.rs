@@ -132,7 +132,7 @@ pub(super) async fn sample_contacts_periodically(cluster: &Cluster<'_>) {
 }
 
 /// The connected components of the online peers, which are adjacent if either lists the other.
-pub(super) fn find_rings(cluster: &Cluster<'_>) -> Vec<Vec<SimulatedPeer>> {
+fn find_rings(cluster: &Cluster<'_>) -> Vec<Vec<SimulatedPeer>> {
     let peers = cluster.simulation.get_online_peers();
     let edges = BTreeSet::from_iter(peers.iter().flat_map(|peer| {
         (peer.peer().get_neighbors().into_iter()).map(|neighbor| (peer.index(), neighbor.peer_id()))
@@ -142,7 +142,7 @@ pub(super) fn find_rings(cluster: &Cluster<'_>) -> Vec<Vec<SimulatedPeer>> {
     })
 }
 
-pub(super) fn collect_peer_ids(peers: &[SimulatedPeer]) -> BTreeSet<PeerId> {
+fn collect_peer_ids(peers: &[SimulatedPeer]) -> BTreeSet<PeerId> {
     peers.iter().map(SimulatedPeer::peer_id).collect()
 }
 

@@ -5,40 +5,33 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use lumen_core::{AddressRange, ChunkState, PeerId, RecordId};
 use lumen_peer::PeerStatus;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::cluster::Cluster;
-use super::{Fault, contacts, final_heal, listings, round_probes, workload};
+use super::{Fault, contacts, recovery, round_probes, workload};
+use crate::SimulatedPeer;
 use crate::checker::{CONVERGENCE_DEADLINE, Observation, REQUIRED_MACHINE_COUNT};
-use crate::{MachineIndex, SimulatedPeer};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const FINAL_READ_COUNT: usize = 20;
-/// Lets the peers notice the last lost machines, and list their problems.
-const OPERATOR_DELAY: Duration = Duration::from_secs(60);
-const LOSS_PROBLEM_CODES: [&str; 2] = ["possible_loss", "partition_suspected"];
 
 type OnlinePeers = Vec<(SimulatedPeer, PeerStatus)>;
 
 pub(super) async fn run_convergence_phase(cluster: &Cluster<'_>) {
-    let partitions = cluster.simulation.network().list_partitions();
     cluster.remove_faults().await;
     contacts::reconnect_groups(cluster).await;
     tokio::select! {
         biased;
-        () = inspect_until_converged(cluster, &partitions) => {}
+        () = inspect_until_converged(cluster) => {}
         () = contacts::reconnect_groups_after_departures(cluster) => {}
     }
 }
 
-/// `partitions` have just healed.
-pub(super) async fn inspect_until_converged(
-    cluster: &Cluster<'_>,
-    partitions: &[BTreeSet<MachineIndex>],
-) {
+/// Follows the removal of all faults.
+pub(super) async fn inspect_until_converged(cluster: &Cluster<'_>) {
     // The checker counts a peer as online throughout only if it started before `LoadEnded`.
     sleep(Duration::from_millis(1)).await;
     cluster
@@ -49,19 +42,31 @@ pub(super) async fn inspect_until_converged(
     } else {
         Fault::SlowChurn
     };
-    let is_recovery_judged =
-        churn == Fault::SlowChurn && cluster.scenario.peer_count <= super::MAX_PEER_COUNT;
-    let have_all_returned = cluster.have_all_machines_returned();
-    if is_recovery_judged && have_all_returned {
-        (cluster.simulation).record_observation(Observation::FaultsEnded);
-    }
-    let (load_ended_at, mut missing_counts) = (Instant::now(), BTreeMap::new());
-    let result = tokio::select! {
+    let mut missing_counts = BTreeMap::new();
+    let convergence = wait_for_convergence(cluster, &mut missing_counts);
+    tokio::select! {
         biased;
-        result = timeout(CONVERGENCE_DEADLINE, wait_until_settled(cluster, &mut missing_counts)) => result,
+        _ = join(convergence, recovery::restore_availability(cluster)) => {}
         () = churn.inject(cluster) => unreachable!("churn does not end"),
-        () = final_heal::observe_heal(cluster, partitions) => unreachable!("observe_heal does not return"),
-    };
+    }
+    send_final_requests(cluster).await;
+    // Peers, ranges and saves that came after the end of the load have later deadlines.
+    let _ = timeout(
+        CONVERGENCE_DEADLINE,
+        wait_until_settled(cluster, &mut missing_counts),
+    )
+    .await;
+    workload::query_unresolved_writes(cluster, true).await;
+    inspect_all_disks(cluster);
+}
+
+/// Inspects every disk at the deadline of P2, unless the peers settle earlier.
+async fn wait_for_convergence(cluster: &Cluster<'_>, missing_counts: &mut BTreeMap<PeerId, usize>) {
+    let result = timeout(
+        CONVERGENCE_DEADLINE,
+        wait_until_settled(cluster, missing_counts),
+    )
+    .await;
     if result.is_err() {
         for peer in cluster.simulation.get_online_peers() {
             let PeerStatus {
@@ -82,44 +87,14 @@ pub(super) async fn inspect_until_converged(
         }
         inspect_all_disks(cluster);
     }
-    send_final_requests(cluster).await;
-    if is_recovery_judged && have_all_returned {
-        listings::probe_recovery(cluster, load_ended_at).await;
-    } else if is_recovery_judged && listings::find_unavailable_address(cluster).await.is_some() {
-        sleep_until(load_ended_at + OPERATOR_DELAY).await;
-        accept_lost_machines(cluster).await;
-        listings::probe_recovery(cluster, Instant::now()).await;
-    }
-    // Peers, ranges and saves that came after the end of the load have later deadlines.
-    let _ = timeout(
-        CONVERGENCE_DEADLINE,
-        wait_until_settled(cluster, &mut missing_counts),
-    )
-    .await;
-    inspect_all_disks(cluster);
 }
 
-/// Runs `lumen recover` at each peer whose status asks for it. That ends the faults.
-async fn accept_lost_machines(cluster: &Cluster<'_>) {
-    for peer in cluster.simulation.get_online_peers() {
-        let PeerStatus {
-            peer_id, problems, ..
-        } = peer.peer().get_status();
-        if (problems.iter()).any(|problem| LOSS_PROBLEM_CODES.contains(&problem.code.as_str())) {
-            (cluster.simulation).record_observation(Observation::LossAccepted { peer_id });
-            peer.call_peer(async |peer| peer.accept_missing_holders().await)
-                .await;
-        }
-    }
-    (cluster.simulation).record_observation(Observation::FaultsEnded);
-}
-
-/// Waits until no write is pending, the ring is covered, and every online peer has reconciled its
-/// slice and has its records. `missing_counts` has, for each inspected peer, how many saved records
+/// Waits until no write is pending, the ring is covered, and every online peer is complete
+/// and has its records. `missing_counts` has, for each inspected peer, how many saved records
 /// it lacked then. A peer is inspected again when it lacks fewer.
 async fn wait_until_settled(cluster: &Cluster<'_>, missing_counts: &mut BTreeMap<PeerId, usize>) {
     loop {
-        let pending_count = workload::query_unresolved_writes(cluster).await;
+        let pending_count = workload::query_unresolved_writes(cluster, false).await;
         let add_status = |peer: SimulatedPeer| (peer.clone(), peer.peer().get_status());
         let peers: OnlinePeers = cluster
             .simulation
@@ -143,9 +118,7 @@ async fn wait_until_settled(cluster: &Cluster<'_>, missing_counts: &mut BTreeMap
                 is_settled = false;
                 continue;
             }
-            // A copy at the author waits for its audit.
-            is_settled &= !(missing_writes.iter())
-                .any(|(id, _)| iter_online_copies(cluster, *id).next().is_some());
+            is_settled &= status.state == ChunkState::Complete;
             if inspected_count.is_some_and(|count| count <= missing_writes.len()) {
                 continue;
             }

@@ -2,18 +2,32 @@
 
 use std::time::Duration;
 
+use lumen_core::ChunkState;
+use tokio::sync::Mutex;
+use tokio::time::sleep;
+
 use super::cluster::Cluster;
 use super::workload::write_large_records;
 use crate::SimulatedPeer;
 use crate::checker::Observation;
 
+/// The fault model allows one reverted disk at a time, which counts until its peer is complete.
 pub(super) async fn restore_old_disks(cluster: &Cluster<'_>) {
+    let revert_lock = Mutex::new(());
     let restore_disk = async |peer: SimulatedPeer| {
         let image = peer.take_image();
         cluster.sleep_randomly(10.0..90.0).await;
+        let _guard = revert_lock.lock().await;
         if peer.is_online() {
             cluster.restore_image(&peer, image);
-            cluster.start_peers(&[peer], 0.1..30.0).await;
+            (cluster.start_peers(std::slice::from_ref(&peer), 0.1..30.0)).await;
+            let is_complete =
+                || peer.is_online() && peer.peer().get_status().state == ChunkState::Complete;
+            (cluster
+                .simulation
+                .try_wait_until(Duration::MAX, is_complete))
+            .await;
+            sleep(Duration::from_millis(1)).await;
         }
     };
     cluster.repeat_on_random_peers(3, restore_disk).await;
@@ -27,7 +41,6 @@ pub(super) async fn erase_disks(cluster: &Cluster<'_>) {
     cluster.repeat_on_random_peers(1, erase_disk).await;
 }
 
-/// The write comes after the audits that follow a start, so only its recheck can restore it.
 pub(super) async fn erase_replicas(cluster: &Cluster<'_>) {
     cluster.sleep_randomly(90.0..150.0).await;
     let author = cluster.choose_online_peer().await;

@@ -78,7 +78,7 @@ define_faults! {
     WrongClocks => clock_faults::set_wrong_clocks,
     /// Clocks step by 4 minutes, an hour or a day during rounds.
     ClockSteps => clock_faults::step_clocks,
-    /// Peers return with an earlier image of their disk.
+    /// One peer at a time returns with an earlier image of its disk.
     OldDisk => disk_faults::restore_old_disks,
     /// Peers return with an empty disk.
     EmptyDisk => disk_faults::erase_disks,
@@ -98,11 +98,12 @@ define_faults! {
     SlowLink => capacity_faults::limit_links,
     /// Every quota but one fills up, and then 2 holders stop.
     FullQuotas => capacity_faults::fill_quotas,
-    /// The whole network stops twice, for up to 10 days. Up to 2 machines return with an old image.
+    /// The whole network stops twice, for up to 10 days. One machine may return with an old image.
     LongOutage => outage_faults::stop_network_twice,
     /// After an outage of up to 10 days, former holders return long before the last ones.
     StaggeredOutage => outage_faults::stagger_outage,
-    /// After such an outage, the first peers to return have an old image of their disk.
+    /// After such an outage, the first peers to return have an old image of their disk. Two thirds
+    /// of the runs leave the fault model.
     OutageWithOldImages => outage_faults::restore_images_after_outage,
     /// Peers with a slow disk begin to leave, and give up while they delete their replicas.
     CanceledDeparture => departure_faults::cancel_departures,
@@ -112,8 +113,11 @@ define_faults! {
     PartitionedDeparture => departure_faults::leave_in_new_partition,
     /// All 3 replicas of a write are erased at its acknowledgement, so only its author has it.
     ReplicaLoss => disk_faults::erase_replicas,
-    /// After an outage, all peers but an author return with an image from before its saves.
+    /// After an outage, all peers but an author return with an image from before its saves. This
+    /// leaves the fault model.
     NetworkRollback => outage_faults::roll_back_network,
+    /// 5% of the machines are destroyed at once.
+    MachineLoss => churn_faults::destroy_few_machines,
 }
 
 impl Fault {
@@ -134,6 +138,11 @@ impl Fault {
         )
     }
 
+    /// Whether A2 holds throughout the fault, if it is the only one.
+    pub(super) fn is_churn(self) -> bool {
+        matches!(self, Self::SlowChurn | Self::FastChurn | Self::MachineLoss)
+    }
+
     /// The length of a fault phase whose first fault is this one.
     pub(super) fn draw_duration(self, rng: &mut impl Rng) -> Duration {
         Duration::from_secs(match self {
@@ -144,6 +153,7 @@ impl Fault {
             },
             Self::SlowChurn => 20 * 60,
             Self::FastChurn => 10 * 60,
+            Self::MachineLoss => 4 * 60,
             Self::SlowLink | Self::ReplicaLoss => rng.random_range(200..=400),
             Self::NetworkRollback => outage_faults::ROLLBACK_DURATION.as_secs(),
             Self::FullQuotas => capacity_faults::FULL_QUOTAS_DURATION.as_secs(),

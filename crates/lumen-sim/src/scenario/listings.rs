@@ -4,15 +4,15 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use futures::future::join_all;
-use lumen_core::{Address, AddressRange, IdPrefix, RecordId};
+use lumen_core::{AddressRange, IdPrefix, RecordId};
 use lumen_peer::reads::ListQuery;
 use lumen_query::FilterOptions;
 use rand::RngExt;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::cluster::Cluster;
 use super::workload::{draw_author, read_record};
-use crate::checker::{ListingScope, MIN_PERSISTENCE_TIME, Observation, RECOVERY_DEADLINE};
+use crate::checker::{ListingScope, Observation, RECOVERY_DEADLINE};
 use crate::{SimulatedPeer, UNFILTERED_QUERY};
 
 /// It has the page size of `lumen export`.
@@ -23,7 +23,6 @@ const EXPORT_QUERY: ListQuery = {
 };
 const PROBED_RECORD_COUNT: usize = 30;
 const ABSENT_RECORD_COUNT: usize = 20;
-const RECOVERY_POLL_INTERVAL: Duration = Duration::from_secs(10);
 const CHURN_MISS_INTERVAL: Duration = Duration::from_secs(1);
 /// The number of values of the payload field `c`.
 const CATEGORY_COUNT: u8 = 3;
@@ -181,10 +180,9 @@ pub(super) async fn probe_records(cluster: &Cluster<'_>, ids: &[RecordId]) {
     });
 }
 
-/// Reads a record that was never written, at `address`. Returns whether the result is definite.
-async fn read_absent_record(cluster: &Cluster<'_>, address: Address) -> bool {
-    let mut id = RecordId(cluster.simulation.with_rng(|rng| rng.random()));
-    id.0[..4].copy_from_slice(&address.to_be_bytes());
+/// Reads a record that was never written. Returns whether the result is definite.
+async fn read_absent_record(cluster: &Cluster<'_>) -> bool {
+    let id = RecordId(cluster.simulation.with_rng(|rng| rng.random()));
     (read_record(cluster, &cluster.choose_online_peer().await, id).await).is_some()
 }
 
@@ -192,53 +190,15 @@ async fn read_absent_record(cluster: &Cluster<'_>, address: Address) -> bool {
 pub(super) async fn read_absent_records(cluster: &Cluster<'_>) {
     sleep(RECOVERY_DEADLINE).await;
     loop {
-        let address = cluster.draw_number(0..=Address::MAX);
-        tokio::join!(
-            read_absent_record(cluster, address),
-            sleep(CHURN_MISS_INTERVAL)
-        );
+        tokio::join!(read_absent_record(cluster), sleep(CHURN_MISS_INTERVAL));
     }
 }
 
-/// Looks for an address that is unavailable although the lost machines returned at `returned_at`.
-/// Reads it until it is available and looks again, or until it has failed twice after the deadline.
-pub(super) async fn probe_recovery(cluster: &Cluster<'_>, returned_at: Instant) {
-    let deadline = returned_at + RECOVERY_DEADLINE;
-    while let Some(address) = find_unavailable_address(cluster).await {
-        loop {
-            sleep(RECOVERY_POLL_INTERVAL).await;
-            let started_at = Instant::now();
-            if read_absent_record(cluster, address).await {
-                break;
-            }
-            if started_at >= deadline {
-                sleep(MIN_PERSISTENCE_TIME).await;
-                read_absent_record(cluster, address).await;
-                return;
-            }
-        }
-        if Instant::now() >= deadline {
-            // Reads succeed, but the listing may stay uncovered.
-            if find_unavailable_address(cluster).await.is_some() {
-                sleep(MIN_PERSISTENCE_TIME).await;
-                find_unavailable_address(cluster).await;
-            }
-            return;
-        }
-    }
-}
-
-/// Exports the archive, and reads absent records at random addresses.
-pub(super) async fn find_unavailable_address(cluster: &Cluster<'_>) -> Option<Address> {
+/// Exports the archive, and reads absent records at random addresses. Returns whether every answer
+/// is definite.
+pub(super) async fn are_answers_definite(cluster: &Cluster<'_>) -> bool {
     let peer = cluster.choose_online_peer().await;
-    let reads = (0..ABSENT_RECORD_COUNT).map(async |_| {
-        let address = cluster.draw_number(0..=Address::MAX);
-        (!read_absent_record(cluster, address).await).then_some(address)
-    });
-    let (addresses, uncovered_ranges) =
-        tokio::join!(join_all(reads), export_records(cluster, &peer));
-    let uncovered_addresses = uncovered_ranges.into_iter().map(AddressRange::start);
-    cluster.choose_item(&Vec::from_iter(
-        addresses.into_iter().flatten().chain(uncovered_addresses),
-    ))
+    let reads = (0..ABSENT_RECORD_COUNT).map(|_| read_absent_record(cluster));
+    let (results, uncovered_ranges) = tokio::join!(join_all(reads), export_records(cluster, &peer));
+    uncovered_ranges.is_empty() && !results.contains(&false)
 }

@@ -13,9 +13,9 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::cluster::Cluster;
 use super::load_test_metrics::{Latencies, Metrics};
-use super::load_test_summary::{print_missed_reads, print_unsaved_writes};
+use super::load_test_summary::print_unsaved_writes;
 use super::{FOUNDING_PEER_COUNT, Fault, Scenario, convergence, workload};
-use crate::checker::{CONVERGENCE_DEADLINE, Report, check_history};
+use crate::checker::{CONVERGENCE_DEADLINE, Observation, Report, check_history};
 use crate::runtime::run_sharded_simulation;
 use crate::{Direction, LinkProfile, SimulatedPeer, Simulation, run_simulation};
 
@@ -107,9 +107,11 @@ impl LoadTest {
             ..Scenario::from_seed(self.seed)
         };
         let record_history = async |simulation: Simulation| {
+            let mut cluster = Cluster::new(&simulation, &scenario);
+            cluster.is_saturated = self.capacity.is_some();
             let run = LoadRun {
                 options: self,
-                cluster: Cluster::new(&simulation, &scenario),
+                cluster,
                 metrics: Metrics::new(&simulation, scenario.machine_count),
             };
             tokio::select! {
@@ -125,7 +127,6 @@ impl LoadTest {
             jobs => run_sharded_simulation(self.seed, jobs.into(), record_history),
         };
         print_unsaved_writes(&history);
-        print_missed_reads(&history);
         let report = check_history(&history);
         let mut summary = report.clone();
         summary.violations.truncate(MAX_PRINTED_VIOLATION_COUNT);
@@ -162,6 +163,7 @@ impl LoadRun<'_> {
         }
         let peers = &self.form_network().await;
         metrics.finish_phase("formation");
+        cluster.record_end_of_faults();
         for phase in ["settling", "idle"] {
             sleep(Duration::from_secs(options.idle_seconds) / 2).await;
             metrics.finish_phase(phase);
@@ -177,7 +179,7 @@ impl LoadRun<'_> {
             cluster.simulation.get_elapsed_time()
         );
         cluster.remove_faults().await;
-        convergence::inspect_until_converged(cluster, &[]).await;
+        convergence::inspect_until_converged(cluster).await;
         metrics.finish_phase("convergence");
     }
 
@@ -225,13 +227,20 @@ impl LoadRun<'_> {
             let inject_fault = async {
                 match phase {
                     Phase::Load => self.restart_peers(peers, duration).await,
-                    Phase::Step(_) => {}
+                    // A2 does not hold beyond the network's capacity.
+                    Phase::Step(factor) if factor > 1.0 => {
+                        (cluster.simulation).record_observation(Observation::FaultsResumed);
+                    }
+                    Phase::Step(_) => cluster.record_end_of_faults(),
                     Phase::Failure => (0..machine_count)
                         .rev()
                         .step_by(20)
                         .for_each(|machine| cluster.simulation.cut_power(machine)),
-                    Phase::Partition => cluster
-                        .partition_machines(&Vec::from_iter(0..machine_count / 2), Direction::Both),
+                    Phase::Partition => {
+                        (cluster.simulation).record_observation(Observation::FaultsResumed);
+                        let machines = Vec::from_iter(0..machine_count / 2);
+                        cluster.partition_machines(&machines, Direction::Both);
+                    }
                     Phase::Healed => cluster.heal_partitions(),
                 }
             };

@@ -9,7 +9,6 @@ mod convergence;
 mod departure_faults;
 mod disk_faults;
 mod fault;
-mod final_heal;
 mod listings;
 mod load_test;
 mod load_test_metrics;
@@ -18,6 +17,7 @@ mod network_faults;
 mod observer;
 mod outage_faults;
 mod process_faults;
+mod recovery;
 mod round_probes;
 mod workload;
 
@@ -35,7 +35,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tokio::time::{sleep, timeout};
 
-use crate::checker::{CONVERGENCE_DEADLINE, Event, Observation};
+use crate::checker::{CONVERGENCE_DEADLINE, Event};
 use crate::{SimulatedPeer, Simulation, run_simulation};
 
 const MIN_PEER_COUNT: usize = 20;
@@ -43,7 +43,7 @@ const MAX_PEER_COUNT: usize = 200;
 /// The shape of the Pareto distribution of peer counts.
 const PEER_COUNT_SHAPE: f64 = 2.5;
 const MIN_MACHINE_COUNT: usize = 10;
-/// The peers that hold the archive while it ages beyond the 10 minutes of P3.
+/// The peers that hold the archive while it ages for 10 minutes.
 const FOUNDING_PEER_COUNT: usize = 5;
 const GROWTH_DURATION: Duration = Duration::from_secs(10);
 const MAX_OTHER_PHASES_DURATION: Duration = Duration::from_hours(1);
@@ -210,8 +210,8 @@ impl Scenario {
         tracing::info!("fault phase");
         let faults = join_all(self.faults.iter().map(|fault| fault.inject(cluster)));
         let sample_misses = async {
-            if self.faults == [Fault::SlowChurn] {
-                (cluster.simulation).record_observation(Observation::FaultsEnded);
+            if matches!(self.faults[..], [fault] if fault.is_churn()) {
+                cluster.record_end_of_faults();
                 listings::read_absent_records(cluster).await;
             }
         };

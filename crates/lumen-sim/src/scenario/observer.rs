@@ -101,6 +101,17 @@ impl<'a> Observer<'a> {
             });
     }
 
+    /// Records the copies of a record whose write is pending with 3 replicas.
+    pub fn inspect_pending_write(&self, id: RecordId, stores: &mut DurableStores) {
+        if self.is_tracking_indexes {
+            let durable_peer_ids = self.find_durable_copies(id, stores);
+            (self.simulation).record_observation(Observation::PendingWriteInspected {
+                id,
+                durable_peer_ids,
+            });
+        }
+    }
+
     /// Records the copies of what `peer` still has, just after its `leave` has succeeded.
     pub fn inspect_departure(&self, peer: &SimulatedPeer, started_at: Timestamp) {
         self.sample_peers();

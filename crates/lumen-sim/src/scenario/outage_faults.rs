@@ -17,7 +17,7 @@ use crate::{DiskImage, MachineIndex, SimulatedPeer};
 
 /// The machines that keep running while others are absent: enough to save writes without 2 of them.
 const MIN_RUNNING_MACHINE_COUNT: usize = 6;
-/// Lets the peers that joined in the growth phase store each other as holders.
+/// Lets the peers that joined in the growth phase become voters.
 const SETTLING_TIME: Duration = Duration::from_secs(90);
 const MAX_OUTAGE_HOURS: f64 = 10.0 * 24.0;
 /// The time for which each group of returning peers runs before the next one starts.
@@ -26,9 +26,8 @@ const STAGE_DURATION: Duration = Duration::from_secs(200);
 pub(super) const MIN_OUTAGE_FAULT_DURATION: Duration = Duration::from_mins(11);
 /// The time for all stages of [`roll_back_network`].
 pub(super) const ROLLBACK_DURATION: Duration = Duration::from_mins(23);
-/// The time after which an author's checkpoint has passed a save.
-const CHECKPOINT_DELAY: Duration = Duration::from_mins(17);
-/// Most of these saves are no sample of the audit.
+/// The time that the images of [`roll_back_network`] forget.
+const FORGOTTEN_DURATION: Duration = Duration::from_mins(17);
 const FORGOTTEN_SAVE_COUNT: usize = 60;
 /// All peers share the monotonic clock, so it advances by this much for a machine that sleeps on.
 const MAX_MONOTONIC_DRIFT: Duration = Duration::from_secs(12);
@@ -123,6 +122,7 @@ pub(super) async fn stagger_outage(cluster: &Cluster<'_>) {
 }
 
 /// A third of the runs restore only the founder, to the image from before its first neighbor.
+/// Another third restore one machine, which is within the fault model.
 pub(super) async fn restore_images_after_outage(cluster: &Cluster<'_>) {
     sleep(SETTLING_TIME).await;
     // That image has no contacts, so at a new address no newer store could ever find it.
@@ -133,6 +133,7 @@ pub(super) async fn restore_images_after_outage(cluster: &Cluster<'_>) {
         .filter(|_| can_be_found && cluster.draw_bool(1.0 / 3.0))
     {
         Some(image) => vec![image],
+        None if cluster.draw_bool(0.5) => take_images(&choose_machine_peers(cluster, 1)),
         None => take_images(&choose_machine_fraction(cluster)),
     };
     let former_peers = Vec::from_iter(images.iter().map(|(peer, _)| peer.clone()));
@@ -143,8 +144,7 @@ fn take_images(peers: &[SimulatedPeer]) -> Vec<(SimulatedPeer, DiskImage)> {
     Vec::from_iter(peers.iter().map(|peer| (peer.clone(), peer.take_image())))
 }
 
-/// The author is suspended or stopped during the outage. Outside its slice, only its audit can
-/// restore its saves.
+/// The author is suspended or stopped during the outage.
 pub(super) async fn roll_back_network(cluster: &Cluster<'_>) {
     sleep(SETTLING_TIME).await;
     let author = cluster.choose_online_peer().await;
@@ -156,7 +156,7 @@ pub(super) async fn roll_back_network(cluster: &Cluster<'_>) {
     let images = take_images(&list_others());
     let (ids, ()) = tokio::join!(
         write_large_records(cluster, &author, FORGOTTEN_SAVE_COUNT, 100),
-        sleep(CHECKPOINT_DELAY)
+        sleep(FORGOTTEN_DURATION)
     );
     let mut peers = list_others();
     match cluster.draw_bool(0.5) {
@@ -173,10 +173,10 @@ pub(super) async fn roll_back_network(cluster: &Cluster<'_>) {
 }
 
 /// The whole network stops for a long time, twice. In between it saves records, and the second time
-/// a few peers return with an image from before the first.
+/// one machine may return with an image from before the first.
 pub(super) async fn stop_network_twice(cluster: &Cluster<'_>) {
     sleep(SETTLING_TIME).await;
-    let mut images = take_images(&choose_machine_peers(cluster, cluster.draw_number(0..=2)));
+    let mut images = take_images(&choose_machine_peers(cluster, cluster.draw_number(0..=1)));
     let mut ids = write_random_batch(cluster).await;
     for is_last_outage in [false, true] {
         let peers = cluster.simulation.get_online_peers();

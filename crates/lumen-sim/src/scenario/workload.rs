@@ -19,7 +19,7 @@ use super::cluster::Cluster;
 use super::contacts::record_unreachable_ring;
 use super::listings::{add_category, export_records, list_random_records};
 use super::observer::DurableStores;
-use crate::checker::{Observation, ReadOutcome, WriteOutcome};
+use crate::checker::{Observation, REQUIRED_MACHINE_COUNT, ReadOutcome, WriteOutcome};
 use crate::{MachineIndex, SimulatedPeer, Simulation, WRITE_TIMEOUT};
 
 pub(super) const ARCHIVE_RECORD_COUNT: usize = 100;
@@ -202,7 +202,11 @@ pub(super) async fn read_record(
 }
 
 /// Asks the online authors about their unresolved writes. Returns how many are still pending.
-pub(super) async fn query_unresolved_writes(cluster: &Cluster<'_>) -> usize {
+/// To keep the history short, it gets those only if `records_pending_writes`.
+pub(super) async fn query_unresolved_writes(
+    cluster: &Cluster<'_>,
+    records_pending_writes: bool,
+) -> usize {
     let mut pending_count = 0;
     let unresolved_writes = cluster.client_state.borrow().unresolved_writes.clone();
     let query_write = async |(id, peer_id)| {
@@ -219,15 +223,18 @@ pub(super) async fn query_unresolved_writes(cluster: &Cluster<'_>) -> usize {
             continue;
         };
         let outcome = convert_write_result(result.as_ref());
-        if outcome == WriteOutcome::Pending {
+        if matches!(outcome, WriteOutcome::Pending(_)) {
             pending_count += 1;
+            if !records_pending_writes {
+                continue;
+            }
+        } else if (cluster.client_state.borrow_mut().unresolved_writes)
+            .remove(&id)
+            .is_none()
+        {
+            // A concurrent query has resolved it.
             continue;
         }
-        cluster
-            .client_state
-            .borrow_mut()
-            .unresolved_writes
-            .remove(&id);
         if let WriteOutcome::Saved(replica_ids) = &outcome {
             register_save(
                 cluster,
@@ -325,7 +332,9 @@ async fn write_with_retries(
                 replica_ids,
                 &mut stores,
             )),
-            WriteOutcome::Pending | WriteOutcome::Failed if is_admissible(&record, started_at) => {
+            WriteOutcome::Pending(_) | WriteOutcome::Failed
+                if is_admissible(&record, started_at) =>
+            {
                 cluster
                     .client_state
                     .borrow_mut()
@@ -333,6 +342,10 @@ async fn write_with_retries(
                     .insert(id, peer_id);
             }
             _ => {}
+        }
+        if matches!(&outcome, WriteOutcome::Pending(ids) if ids.len() >= REQUIRED_MACHINE_COUNT - 1)
+        {
+            cluster.observer.inspect_pending_write(id, &mut stores);
         }
         cluster.simulation.record_observation(Observation::Write {
             peer_id,
@@ -373,11 +386,10 @@ fn convert_write_result(result: Option<&WriteResult>) -> WriteOutcome {
     else {
         return WriteOutcome::Failed;
     };
+    let replica_ids = replicas.iter().map(|replica| replica.peer_id).collect();
     match status {
-        WriteStatus::Saved => {
-            WriteOutcome::Saved(replicas.iter().map(|replica| replica.peer_id).collect())
-        }
-        WriteStatus::Pending => WriteOutcome::Pending,
+        WriteStatus::Saved => WriteOutcome::Saved(replica_ids),
+        WriteStatus::Pending => WriteOutcome::Pending(replica_ids),
         WriteStatus::Lost => WriteOutcome::Failed,
         WriteStatus::Refused(error) => WriteOutcome::Refused(error.code().into()),
     }

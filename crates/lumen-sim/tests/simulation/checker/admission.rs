@@ -13,7 +13,7 @@ fn timestamp_limit_is_exact_without_clock_offsets() {
         .add_write(admissible.bytes(), refusal.clone())
         .assert_violations(&[Property::Admission, Property::Availability]);
     History::new()
-        .add_write(future.bytes(), WriteOutcome::Pending)
+        .add_write(future.bytes(), WriteOutcome::Pending(Vec::new()))
         .assert_violations(&[Property::Admission]);
     let history = History::new().add_write(future.bytes(), refusal);
     history.assert_violations(&[]);
@@ -46,7 +46,7 @@ fn accepted_forgery_fails() {
     let mut forged = create_record(1).bytes().to_vec();
     forged[45] ^= 1;
     History::new()
-        .add_write(&forged, WriteOutcome::Pending)
+        .add_write(&forged, WriteOutcome::Pending(Vec::new()))
         .assert_violations(&[Property::Integrity]);
 }
 

@@ -1,9 +1,11 @@
-//! Late writes, pending writes and unavailable records.
+//! A1, and requests that still fail at the end.
 
 use lumen_core::Timestamp;
 use lumen_sim::checker::{Observation, Property, ReadOutcome, WriteOutcome, check_history};
 
-use super::history::{History, LOAD_END_SECONDS, SAVE_SECONDS, create_record, get_peer_id};
+use super::history::{
+    History, LOAD_END_SECONDS, SAVE_SECONDS, create_pending_outcome, create_record, get_peer_id,
+};
 
 #[test]
 fn unavailable_record_fails_after_convergence() {
@@ -13,9 +15,41 @@ fn unavailable_record_fails_after_convergence() {
 }
 
 #[test]
-fn write_is_savable_only_if_its_author_can_join() {
+fn pending_write_lists_3_replicas_if_its_side_of_a_partition_has_them() {
+    let is_write_wrong = |side_machine_count, replica_indexes: &[u8]| {
+        let outcome = create_pending_outcome(replica_indexes);
+        // The author stops, so the write need not be saved by the end.
+        (History::new().add_partition(900, side_machine_count))
+            .add_write(create_record(1).bytes(), outcome)
+            .stop_peers(2000, &[0])
+            .has_violation(Property::Availability)
+    };
+    assert!(!is_write_wrong(4, &[1, 2, 3]));
+    assert!(is_write_wrong(4, &[1, 2]));
+    assert!(is_write_wrong(4, &[1, 2, 2]));
+    assert!(!is_write_wrong(3, &[1, 2]));
+}
+
+#[test]
+fn over_1_percent_of_the_replicable_writes_may_not_fail() {
+    let is_failure_wrong = |saved_count| {
+        let outcome = WriteOutcome::Saved([1, 2, 3].map(get_peer_id).into());
+        let record = History::new().record;
+        (1..saved_count)
+            .fold(History::new(), |history, _| {
+                history.add_write(record.bytes(), outcome.clone())
+            })
+            .add_write(create_record(1).bytes(), WriteOutcome::Failed)
+            .has_violation(Property::Availability)
+    };
+    assert!(is_failure_wrong(98));
+    assert!(!is_failure_wrong(99));
+}
+
+#[test]
+fn write_is_replicable_only_if_its_author_can_join() {
     // Peers 10 and 11 have no slice. Peer 10 has a ticket of 11, and 11 has one of 0.
-    let count_late_writes = |author_index, offline_index| {
+    let count_underreplicated_writes = |author_index, offline_index| {
         let mut history = History::new();
         for (index, contact_index) in [(10, 11), (11, 0), (1, 0)] {
             let (peer_id, contact_ids) = (get_peer_id(index), vec![get_peer_id(contact_index)]);
@@ -34,19 +68,19 @@ fn write_is_savable_only_if_its_author_can_join() {
             peer_id: get_peer_id(author_index),
             started_at: Timestamp(SAVE_SECONDS * 1_000_000),
             record: create_record(1).bytes().to_vec(),
-            outcome: WriteOutcome::Pending,
+            outcome: create_pending_outcome(&[]),
         };
         let peer_id = get_peer_id(offline_index);
         let history = history
             .add_event(1, Observation::PeerOffline { peer_id })
             .add_event(SAVE_SECONDS + 30, write);
-        check_history(&history.events).late_write_count
+        check_history(&history.events).underreplicated_write_count
     };
-    assert_eq!(count_late_writes(10, 9), 1);
-    assert_eq!(count_late_writes(10, 11), 0);
-    assert_eq!(count_late_writes(10, 0), 0);
+    assert_eq!(count_underreplicated_writes(10, 9), 1);
+    assert_eq!(count_underreplicated_writes(10, 11), 0);
+    assert_eq!(count_underreplicated_writes(10, 0), 0);
     // A peer that has joined does not depend on its ticket.
-    assert_eq!(count_late_writes(1, 0), 1);
+    assert_eq!(count_underreplicated_writes(1, 0), 1);
 }
 
 #[test]
@@ -54,7 +88,7 @@ fn write_that_stays_pending_after_a_partition_fails() {
     let record = create_record(1);
     let history = History::new()
         .add_partition(900, 1)
-        .add_write(record.bytes(), WriteOutcome::Pending);
+        .add_write(record.bytes(), create_pending_outcome(&[]));
     history.assert_violations(&[Property::Availability]);
     let outcome = WriteOutcome::Saved([1, 2, 3].map(get_peer_id).into());
     history
@@ -72,12 +106,12 @@ fn write_that_stays_pending_after_a_partition_fails() {
 
 #[test]
 fn unreachable_ring_excuses_only_the_delay_of_a_concurrent_write_of_that_peer() {
-    for (index, seconds, expected_late_count) in [(0, 30, 0), (0, -1, 1), (0, 31, 1), (1, 30, 1)] {
+    for (index, seconds, expected_count) in [(0, 30, 0), (0, -1, 1), (0, 31, 1), (1, 30, 1)] {
         let write = Observation::Write {
             peer_id: get_peer_id(0),
             started_at: Timestamp(SAVE_SECONDS * 1_000_000),
             record: create_record(1).bytes().to_vec(),
-            outcome: WriteOutcome::Pending,
+            outcome: create_pending_outcome(&[]),
         };
         let peer_id = get_peer_id(index);
         let history = History::new()
@@ -87,16 +121,15 @@ fn unreachable_ring_excuses_only_the_delay_of_a_concurrent_write_of_that_peer() 
             )
             .add_event(SAVE_SECONDS + 30, write);
         let report = check_history(&history.events);
-        assert_eq!(report.late_write_count, expected_late_count);
-        assert_eq!(report.isolated_write_count, 1 - expected_late_count);
+        assert_eq!(report.underreplicated_write_count, expected_count);
         // The write stays pending until the end.
         history.assert_violations(&[Property::Availability]);
     }
 }
 
 #[test]
-fn write_is_savable_only_while_a_public_peer_is_online() {
-    let count_late_writes = |offline_index| {
+fn write_is_replicable_only_while_a_public_peer_is_online() {
+    let count_underreplicated_writes = |offline_index| {
         let mut history = History::new().stop_peers(500, &[offline_index]);
         for machine in (0..9).map(|index: u8| index.to_string()) {
             let is_behind_nat = true;
@@ -108,16 +141,16 @@ fn write_is_savable_only_while_a_public_peer_is_online() {
                 },
             );
         }
-        let history = history.add_write(create_record(1).bytes(), WriteOutcome::Pending);
-        check_history(&history.events).late_write_count
+        let history = history.add_write(create_record(1).bytes(), create_pending_outcome(&[]));
+        check_history(&history.events).underreplicated_write_count
     };
-    assert_eq!(count_late_writes(8), 1);
-    assert_eq!(count_late_writes(9), 0);
+    assert_eq!(count_underreplicated_writes(8), 1);
+    assert_eq!(count_underreplicated_writes(9), 0);
 }
 
 #[test]
-fn failed_write_is_late_unless_its_author_has_left_and_not_restarted() {
-    let count_late_writes = |left_index, is_restarted, outcome| {
+fn failed_write_counts_unless_its_author_has_left_and_not_restarted() {
+    let count_underreplicated_writes = |left_index, is_restarted, outcome| {
         let peer_id = get_peer_id(left_index);
         let (started_at, copies) = (Timestamp(0), Vec::new());
         let mut history = History::new().add_event(
@@ -140,10 +173,23 @@ fn failed_write_is_late_unless_its_author_has_left_and_not_restarted() {
             record: create_record(1).bytes().to_vec(),
             outcome,
         };
-        check_history(&history.add_event(SAVE_SECONDS + 1, write).events).late_write_count
+        check_history(&history.add_event(SAVE_SECONDS + 1, write).events)
+            .underreplicated_write_count
     };
-    assert_eq!(count_late_writes(1, false, WriteOutcome::Failed), 0);
-    assert_eq!(count_late_writes(1, false, WriteOutcome::Pending), 1);
-    assert_eq!(count_late_writes(1, true, WriteOutcome::Failed), 1);
-    assert_eq!(count_late_writes(2, false, WriteOutcome::Failed), 1);
+    assert_eq!(
+        count_underreplicated_writes(1, false, WriteOutcome::Failed),
+        0
+    );
+    assert_eq!(
+        count_underreplicated_writes(1, false, create_pending_outcome(&[])),
+        1
+    );
+    assert_eq!(
+        count_underreplicated_writes(1, true, WriteOutcome::Failed),
+        1
+    );
+    assert_eq!(
+        count_underreplicated_writes(2, false, WriteOutcome::Failed),
+        1
+    );
 }

@@ -4,7 +4,7 @@ use lumen_core::{AddressRange, ChunkState};
 use lumen_sim::checker::{Observation, Property};
 
 use super::history::{
-    History, LOAD_END_SECONDS, SAVE_SECONDS, create_record, get_peer_id, get_time,
+    History, LOAD_END_SECONDS, PEER_COUNT, SAVE_SECONDS, create_record, get_peer_id,
 };
 
 #[test]
@@ -90,22 +90,32 @@ fn last_complete_holder_may_not_withdraw() {
 #[test]
 fn only_a_lone_first_image_may_withdraw_as_the_last_holder() {
     let is_withdrawal_wrong = |image_seconds| {
-        let (peer_id, image_time) = (get_peer_id(0), get_time(image_seconds));
         History::new()
             .stop_peers(1500, &[0, 1, 2, 3, 4, 5, 6, 7, 8, 9])
-            .add_event(
-                1501,
-                Observation::DiskRestored {
-                    peer_id,
-                    image_time,
-                },
-            )
+            .restore_disk(1501, 0, image_seconds)
             .start_peers(1600, &[0])
             .add_slice(2000, 0, AddressRange::EMPTY, ChunkState::Syncing)
             .add_slice(2100, 0, AddressRange::FULL, ChunkState::Complete)
             .start_peers(2100, &[1, 2, 3, 4, 5, 6, 7, 8, 9])
             .has_violation(Property::Coverage)
     };
-    assert!(!is_withdrawal_wrong(0));
+    assert!(!is_withdrawal_wrong(-1));
     assert!(is_withdrawal_wrong(10));
+}
+
+#[test]
+fn record_is_not_due_if_only_its_author_has_it_outside_its_slice() {
+    let is_absence_wrong = |copy_index: u8| {
+        let history = History::new();
+        let range = AddressRange::new(history.record.id().address(), 1).complement();
+        let others = (0..PEER_COUNT).filter(|index| *index != copy_index);
+        others
+            .fold(history, |history, index| {
+                history.add_inventory(600, index, &[])
+            })
+            .add_slice(2000, copy_index, range, ChunkState::Complete)
+            .has_violation(Property::Convergence)
+    };
+    assert!(!is_absence_wrong(0));
+    assert!(is_absence_wrong(1));
 }

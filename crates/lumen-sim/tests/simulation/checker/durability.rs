@@ -27,6 +27,10 @@ fn three_fsynced_copies_fail_unless_the_fourth_disk_was_lost() {
         Vec::from([0, 1, 2].map(get_peer_id)),
     );
     let inspections = [
+        Observation::PendingWriteInspected {
+            id,
+            durable_peer_ids: durable_peer_ids.clone(),
+        },
         Observation::SaveInspected {
             id,
             durable_peer_ids: durable_peer_ids.clone(),
@@ -110,7 +114,7 @@ fn record_must_survive_the_loss_of_two_machines_after_all_replicas_handed_it_off
 }
 
 #[test]
-fn deletion_needs_a_complete_holder() {
+fn deletion_needs_4_complete_holders() {
     let is_deletion_wrong = |complete_count| {
         let mut history = History::new();
         for index in complete_count..PEER_COUNT {
@@ -136,8 +140,8 @@ fn deletion_needs_a_complete_holder() {
             .add_event(SAVE_SECONDS + 10, deletion)
             .has_violation(Property::Durability)
     };
-    assert!(is_deletion_wrong(0));
-    assert!(!is_deletion_wrong(1));
+    assert!(is_deletion_wrong(3));
+    assert!(!is_deletion_wrong(4));
 }
 
 #[test]

@@ -26,6 +26,10 @@ pub fn create_record(seconds: i64) -> VerifiedRecord {
     .unwrap()
 }
 
+pub fn create_pending_outcome(replica_indexes: &[u8]) -> WriteOutcome {
+    WriteOutcome::Pending(replica_indexes.iter().copied().map(get_peer_id).collect())
+}
+
 /// Ten complete peers on their own machines. Peer 0 saved `record` at peers 1 to 3, and all have it.
 pub struct History {
     pub events: Vec<Event>,
@@ -152,13 +156,24 @@ impl History {
         )
     }
 
-    /// The peers in `indexes` form one ring, and the others a second.
-    pub fn add_rings(self, seconds: i64, indexes: &[u8]) -> Self {
-        let (first, second) = (0..PEER_COUNT)
-            .map(get_peer_id)
-            .partition(|peer_id| indexes.contains(&peer_id.0[0]));
-        let rings = vec![first, second];
-        self.add_event(seconds, Observation::RingsChanged { rings })
+    /// The peer's disk is replaced by its image from `image_seconds`.
+    pub fn restore_disk(self, seconds: i64, index: u8, image_seconds: i64) -> Self {
+        let (peer_id, image_time) = (get_peer_id(index), get_time(image_seconds));
+        let restore = Observation::DiskRestored {
+            peer_id,
+            image_time,
+        };
+        (self.add_event(seconds, Observation::DiskLost { peer_id })).add_event(seconds, restore)
+    }
+
+    /// Peer 8 runs `lumen recover` for the 10 seconds up to `seconds`.
+    pub fn add_recovery(self, seconds: i64, error: Option<&str>) -> Self {
+        let recovery = Observation::Recovered {
+            peer_id: get_peer_id(8),
+            started_at: get_time(seconds - 10),
+            error: error.map(String::from),
+        };
+        self.add_event(seconds, recovery)
     }
 
     /// No address leads from the peers in `ring` to those in `indexes`.

@@ -50,29 +50,6 @@ fn listing_has_each_earlier_record_or_names_its_range() {
 }
 
 #[test]
-fn only_a_recent_record_may_be_omitted_while_one_replica_is_reachable() {
-    let list = |age_seconds| {
-        (History::new().stop_peers(SAVE_SECONDS + 1, &[0, 1, 2])).add_listing(
-            age_seconds,
-            &WHOLE_RING,
-            &[],
-            &[],
-        )
-    };
-    list(599).assert_violations(&[]);
-    list(601).assert_violations(&[Property::Listing]);
-}
-
-#[test]
-fn listing_shares_the_exception_of_reads() {
-    let list = |machine_count| {
-        (History::new().add_partition(900, machine_count)).add_listing(900, &WHOLE_RING, &[], &[])
-    };
-    list(4).assert_violations(&[]);
-    list(5).assert_violations(&[Property::Listing]);
-}
-
-#[test]
 fn listing_has_exactly_the_records_in_its_scope() {
     let record = History::new().record;
     let (id, timestamp) = (record.id(), record.timestamp());

@@ -1,5 +1,6 @@
 //! Each predicate of the checker, on a small history with one change.
 
+mod absence;
 mod admission;
 mod availability;
 mod catch_up;
@@ -8,10 +9,8 @@ mod durability;
 mod history;
 mod leave;
 mod listings;
-mod outage_witnesses;
-mod outages;
 mod reads;
-mod unavailability;
+mod recovery;
 
 use lumen_sim::checker::{Observation, Property, check_history, read_history, write_history};
 

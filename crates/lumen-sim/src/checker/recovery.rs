@@ -1,0 +1,235 @@
+//! A2 to A4: `unavailable`, `partial` and `pending` end soon after the faults, are rare under churn,
+//! and need an operator only after a loss for good.
+
+use std::time::Duration;
+
+use lumen_core::{AddressRange, ChunkState, PeerId, Timestamp};
+use serde::Serialize;
+
+use super::availability::{get_admissible_writes, is_author_usable};
+use super::timeline::{Interval, Timeline};
+use super::{Observation, Property, ReadOutcome, Report, WriteOutcome};
+
+/// A3: answers are normal within this time after a heal or a return.
+pub const RECOVERY_DEADLINE: Duration = Duration::from_secs(60);
+/// The same on saturated machines.
+pub const SATURATED_RECOVERY_DEADLINE: Duration = Duration::from_secs(180);
+const REQUESTS_PER_FAILURE: u64 = 1000;
+/// A smaller sample counts as this many requests, because it cannot resolve the rate.
+const MIN_SAMPLE_REQUEST_COUNT: u64 = 3000;
+
+/// Requests of one kind under churn alone.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct FailureRate {
+    /// All of them.
+    pub request_count: u64,
+    /// Those that were not saved, or `unavailable`.
+    pub failure_count: u64,
+}
+
+impl FailureRate {
+    /// Whether over 0.1% of the requests, and over 3, have failed.
+    pub fn exceeds_bound(self) -> bool {
+        self.failure_count * REQUESTS_PER_FAILURE > self.request_count.max(MIN_SAMPLE_REQUEST_COUNT)
+    }
+}
+
+impl std::iter::Sum for FailureRate {
+    fn sum<I: Iterator<Item = Self>>(rates: I) -> Self {
+        rates.fold(Self::default(), |sum, rate| Self {
+            request_count: sum.request_count + rate.request_count,
+            failure_count: sum.failure_count + rate.failure_count,
+        })
+    }
+}
+
+/// A request under churn alone, after the deadline of the last fault.
+struct Request {
+    peer_id: PeerId,
+    interval: Interval,
+    /// Where it was not saved, `unavailable` or uncovered.
+    failed_ranges: Vec<AddressRange>,
+}
+
+/// A2 and A3 for reads and listings.
+pub(super) fn check_misses(timeline: &Timeline, report: &mut Report) {
+    let (mut misses, mut listings) = (Vec::new(), Vec::new());
+    for event in &timeline.events {
+        let (requests, peer_id, started_at, failed_ranges) = match &event.observation {
+            Observation::Read {
+                peer_id,
+                started_at,
+                id,
+                outcome: outcome @ (ReadOutcome::NotFound | ReadOutcome::Unavailable),
+            } => {
+                let range = AddressRange::new(id.address(), 1);
+                let failed_range = (*outcome == ReadOutcome::Unavailable).then_some(range);
+                let failed_ranges = Vec::from_iter(failed_range);
+                (&mut misses, peer_id, started_at, failed_ranges)
+            }
+            Observation::Listing {
+                peer_id,
+                started_at,
+                uncovered_ranges,
+                ..
+            } => (&mut listings, peer_id, started_at, uncovered_ranges.clone()),
+            _ => continue,
+        };
+        let interval = Interval::new(*started_at, event.time);
+        if timeline.find_recovery_deadline(interval).is_some()
+            && timeline.get_peer(peer_id).is_online_throughout(interval)
+        {
+            requests.push(Request {
+                peer_id: *peer_id,
+                interval,
+                failed_ranges,
+            });
+        }
+    }
+    report.churn_misses = check_requests(timeline, "misses are unavailable", &misses, report);
+    check_requests(timeline, "listings are uncovered", &listings, report);
+}
+
+/// A2 and A3 for new writes.
+pub(super) fn check_writes(timeline: &Timeline, report: &mut Report) {
+    let writes = get_admissible_writes(timeline)
+        .filter(|write| timeline.find_recovery_deadline(write.interval).is_some())
+        .filter(|write| is_author_usable(timeline, write))
+        .map(|write| Request {
+            peer_id: write.author_id,
+            interval: write.interval,
+            failed_ranges: match write.outcome {
+                WriteOutcome::Saved(_) => Vec::new(),
+                _ => vec![AddressRange::new(write.id.address(), 1)],
+            },
+        });
+    let writes = Vec::from_iter(writes);
+    report.churn_writes = check_requests(timeline, "writes are not saved", &writes, report);
+}
+
+/// A failure violates A3 unless churn has just affected it. The others are subject to A2's rate.
+fn check_requests(
+    timeline: &Timeline,
+    description: &str,
+    requests: &[Request],
+    report: &mut Report,
+) -> FailureRate {
+    let failures = Vec::from_iter(
+        (requests.iter())
+            .flat_map(|request| (request.failed_ranges.first()).map(|range| (request, *range))),
+    );
+    let rate = FailureRate {
+        request_count: requests.len() as u64,
+        failure_count: failures.len() as u64,
+    };
+    let unexplained_failure = (failures.iter()).find_map(|(request, _)| {
+        (request.failed_ranges.iter())
+            .find(|range| is_stable(timeline, &request.peer_id, **range, request.interval))
+            .map(|range| (*request, *range, "without churn"))
+    });
+    let excessive_failure = (failures.first())
+        .filter(|_| rate.exceeds_bound())
+        .map(|(request, range)| (*request, *range, "under churn alone"));
+    if let Some((request, range, condition)) = unexplained_failure.or(excessive_failure) {
+        let message = format!(
+            "{} of {} {description} after the faults, such as {range:?} through peer {:?} {condition}",
+            rate.failure_count, rate.request_count, request.peer_id
+        );
+        report.add_violation(Property::Availability, request.interval.end, message);
+    }
+    rate
+}
+
+/// Whether, from one deadline before `interval` until its end, the only fault is churn, the peer is
+/// online, and no holder in `range` goes offline.
+fn is_stable(
+    timeline: &Timeline,
+    peer_id: &PeerId,
+    range: AddressRange,
+    interval: Interval,
+) -> bool {
+    (timeline.find_recovery_deadline(interval)).is_some_and(|deadline| {
+        let interval = interval.extend_backward(deadline);
+        timeline.get_peer(peer_id).is_online_throughout(interval)
+            && !timeline.peers.values().any(|peer| {
+                peer.iter_offline_times(interval).next().is_some()
+                    && (peer.slices.get_values(interval)).any(|it| it.range().overlaps(range))
+            })
+    })
+}
+
+/// A3: an earlier write is no longer pending.
+pub(super) fn check_pending_writes(timeline: &Timeline, report: &mut Report) {
+    for event in &timeline.events {
+        if let Observation::WriteQueried {
+            peer_id,
+            id,
+            outcome: WriteOutcome::Pending(_),
+        } = &event.observation
+            && let instant = Interval::from_instant(event.time)
+            && is_stable(
+                timeline,
+                peer_id,
+                AddressRange::new(id.address(), 1),
+                instant,
+            )
+            && let Some(record) = timeline.records.get(id)
+            && let Some(deadline) = timeline.find_recovery_deadline(instant)
+            && record.submitted_at.saturating_add(deadline) <= event.time
+        {
+            let message = format!(
+                "record {id:?} is pending at peer {peer_id:?} over {deadline:?} after the faults"
+            );
+            return report.add_violation(Property::Availability, event.time, message);
+        }
+    }
+}
+
+/// A3: at the last inspection of a peer, no chunk has been `partial` since before the deadline.
+pub(super) fn check_partial_chunks(timeline: &Timeline, report: &mut Report) {
+    for (peer_id, peer) in &timeline.peers {
+        let Some(&(time, _)) = peer.inventories.last() else {
+            continue;
+        };
+        let instant = Interval::from_instant(time);
+        if let Some(deadline) = timeline.find_recovery_deadline(instant)
+            && let interval = instant.extend_backward(deadline)
+            && let Some(address) = peer.find_address_always_in(ChunkState::Partial, interval)
+            && is_stable(timeline, peer_id, AddressRange::new(address, 1), instant)
+        {
+            let message = format!(
+                "peer {peer_id:?} is partial at {address:08x} over {deadline:?} after the faults"
+            );
+            return report.add_violation(Property::Availability, time, message);
+        }
+    }
+}
+
+/// A4: `lumen recover` runs at most once, succeeds, and follows a loss for good.
+pub(super) fn check_recoveries(timeline: &Timeline, report: &mut Report) {
+    let mut is_first = true;
+    for event in &timeline.events {
+        let Observation::Recovered {
+            peer_id,
+            started_at,
+            error,
+        } = &event.observation
+        else {
+            continue;
+        };
+        let past = Interval::new(Timestamp::MIN, *started_at);
+        let has_loss = timeline.peers.values().any(|peer| {
+            let instant = Interval::from_instant(*started_at);
+            peer.is_online_during(past)
+                && (!peer.is_online_during(instant) || peer.has_lost_data_during(past))
+        });
+        let description = match error {
+            _ if !std::mem::take(&mut is_first) => "was needed a second time".into(),
+            _ if !has_loss => "was needed without a loss for good".into(),
+            Some(error) => format!("failed: {error}"),
+            None => continue,
+        };
+        let message = format!("`lumen recover` at peer {peer_id:?} {description}");
+        report.add_violation(Property::Availability, event.time, message);
+    }
+}

@@ -1,0 +1,78 @@
+//! The clients and the operator after the last fault: they probe A3, and follow A4 after a loss.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::cluster::Cluster;
+use super::{listings, workload};
+use crate::checker::{Observation, RECOVERY_DEADLINE, SATURATED_RECOVERY_DEADLINE};
+
+const PROBE_INTERVAL: Duration = Duration::from_secs(10);
+/// Churn can make a probe inconclusive, so this many more follow the deadline.
+const LATE_PROBE_COUNT: u32 = 12;
+
+/// Returns once answers are normal, or have not been for long after the deadline of A3.
+/// If they are not normal at the deadline after a loss for good, it runs `lumen recover` once.
+pub(super) async fn restore_availability(cluster: &Cluster<'_>) {
+    let deadline = match cluster.is_saturated {
+        true => SATURATED_RECOVERY_DEADLINE,
+        false => RECOVERY_DEADLINE,
+    };
+    if !cluster.have_all_machines_returned() {
+        (cluster.simulation).record_observation(Observation::FaultsResumed);
+        if !probe_until_normal(cluster, deadline, 0).await {
+            recover_ring(cluster).await;
+        }
+    }
+    cluster.record_end_of_faults();
+    probe_until_normal(cluster, deadline, LATE_PROBE_COUNT).await;
+}
+
+/// Probes until no write is pending and no answer is `unavailable`. Gives up after a probe just
+/// beyond `timeout`, and `late_probe_count` more.
+async fn probe_until_normal(
+    cluster: &Cluster<'_>,
+    timeout: Duration,
+    late_probe_count: u32,
+) -> bool {
+    let deadline = Instant::now() + timeout + Duration::from_millis(1);
+    let probe = async |is_late| {
+        let pending_count = workload::query_unresolved_writes(cluster, is_late).await;
+        listings::are_answers_definite(cluster).await && pending_count == 0
+    };
+    let probe_early = async {
+        while !probe(false).await {
+            sleep(PROBE_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = probe_early => return true,
+        () = sleep_until(deadline) => {}
+    }
+    for _ in 0..=late_probe_count {
+        if probe(true).await {
+            return true;
+        }
+        sleep(PROBE_INTERVAL).await;
+    }
+    false
+}
+
+/// Runs `lumen recover` at one random peer.
+async fn recover_ring(cluster: &Cluster<'_>) {
+    let peer = cluster.choose_online_peer().await;
+    let (peer_id, started_at) = (peer.peer_id(), cluster.simulation.get_true_time());
+    cluster.recovering_peer_index.set(Some(peer.index()));
+    for peer in cluster.simulation.get_online_peers() {
+        peer.call_peer(async |peer| peer.accept_missing_holders().await)
+            .await;
+    }
+    cluster.recovering_peer_index.set(None);
+    (cluster.simulation).record_observation(Observation::Recovered {
+        peer_id,
+        started_at,
+        error: None,
+    });
+}
