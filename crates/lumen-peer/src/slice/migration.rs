@@ -126,3 +126,72 @@ fn convert_state(
         last_holders,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use lumen_core::{RING_LENGTH, SecretKey};
+    use lumen_store::OsFileSystem;
+
+    use super::*;
+
+    fn open_files(relative_path: &str) -> StateFiles {
+        let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join(relative_path);
+        StateFiles::new(OsFileSystem::open_without_lock(&directory).unwrap())
+    }
+
+    #[test]
+    fn released_data_directories_keep_their_slices_and_last_holders() {
+        for (name, version, holder_count, recorded_at) in [
+            ("release-0.1.0", 2, 5, 1_799_387_173_340_939),
+            ("release-0.1.0-import-formats", 2, 1, 1_799_432_807_132_130),
+            ("release-0.2.0", 3, 5, 1_799_455_132_297_558),
+            ("unreleased", 4, 7, 1_799_522_611_143_458),
+        ] {
+            let files = open_files(&format!("../lumen/tests/data/{name}"));
+            let seed = files.read_value("peer-key", 1).unwrap().unwrap();
+            let own_id = SecretKey::from_bytes(seed).peer_id();
+            let state = read_earlier_version(&files, version, own_id)
+                .unwrap()
+                .unwrap();
+            let lengths = (state.sizing.length, state.sizing.stored_length);
+            assert_eq!(lengths, (RING_LENGTH, RING_LENGTH), "{name}");
+            assert_eq!(state.is_lone_founder, holder_count == 1, "{name}");
+            let (range, holders) = state
+                .last_holders
+                .iter_range(AddressRange::FULL)
+                .next()
+                .unwrap();
+            assert_eq!(
+                (range, holders.recorded_at),
+                (AddressRange::FULL, Timestamp(recorded_at))
+            );
+            assert_eq!(holders.peer_ids.len(), holder_count, "{name}");
+            assert!(holders.peer_ids.contains(&own_id), "{name}");
+        }
+    }
+
+    /// The types of version 4 wrote this file, with a value in every field. The first quarter of the
+    /// ring has an open claim, the second has `partial` holders, and the last eighth has no holder.
+    #[test]
+    fn only_nonempty_holder_sets_without_open_claims_are_kept() {
+        let files = open_files("tests/data/open-claims");
+        let state = read_earlier_version(&files, 4, PeerId([1; 32]))
+            .unwrap()
+            .unwrap();
+        let create_holders = |bytes: &[u8]| LastHolders {
+            recorded_at: Timestamp(200),
+            peer_ids: bytes.iter().map(|byte| PeerId([*byte; 32])).collect(),
+        };
+        let expected = RingMap::from_iter([
+            (AddressRange::new(2 << 30, 1 << 30), create_holders(&[1, 2])),
+            (AddressRange::new(3 << 30, 1 << 29), create_holders(&[2])),
+        ]);
+        assert_eq!(state.last_holders, expected);
+        assert_eq!(
+            (state.sizing.length, state.sizing.bytes_per_address),
+            (1000, 2.5)
+        );
+    }
+}

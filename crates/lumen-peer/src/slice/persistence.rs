@@ -51,12 +51,17 @@ pub(crate) struct PersistedState {
 impl PersistedState {
     /// A damaged file gives the state of a new peer. A read error may be transient, so it is returned.
     pub async fn load(environment: &Environment, own_id: PeerId) -> Result<Self, StoreError> {
+        let file_system = environment.file_system.clone();
         let read_file = move |files: StateFiles| match files.read_value(STATE_FILE, FORMAT_VERSION)
         {
             Err(StoreError::UnsupportedVersion {
                 version: version @ 2..=4,
                 ..
-            }) => read_earlier_version(&files, version, own_id),
+            }) => {
+                // Nothing reads this file of version 4, so a failure only leaves it in place.
+                let _ = file_system.remove_file("handoffs.state");
+                read_earlier_version(&files, version, own_id)
+            }
             result => result,
         };
         let state = match environment.run_state_file_job(read_file).await {
