@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use lumen_core::{AddressRange, ChunkState, IdPrefix};
+use lumen_core::{AddressRange, ChunkState, IdPrefix, RingMap};
 use lumen_net::Priority;
+use lumen_quorum::{Lineage, Rule};
 use lumen_store::{Origin, Store};
 use lumen_sync::{IndexEntry, RegionIndex};
 use tokio::time::{Instant, timeout};
@@ -63,6 +64,14 @@ pub(super) async fn run_delivery_job(repair: &Repair, job: Job) -> Progress {
         return progress;
     };
     let range = AddressRange::new(first_address, u64::from(last_address - first_address) + 1);
+    let mut lineages = RingMap::default();
+    if job.task == Task::Audit {
+        lineages = fetch_lineages(repair, range).await;
+        if is_audited(repair, range, &lineages) {
+            progress.offered_count = 1;
+            return progress;
+        }
+    }
     let (min_state, required_count) = match job.task {
         Task::Handoff => (ChunkState::Complete, HANDOFF_MACHINE_COUNT),
         // Gossip spreads a record from one holder.
@@ -78,8 +87,28 @@ pub(super) async fn run_delivery_job(repair: &Repair, job: Job) -> Progress {
         progress.has_failed = true;
     } else if job.task == Task::Handoff {
         progress.has_repaired |= finish_handoff(repair, &confirmations, version).await;
+    } else if !progress.has_failed {
+        let audited_lineages = &mut repair.state.lock().audited_lineages;
+        for (part, lineages) in lineages.iter_range(range) {
+            audited_lineages.insert(part, lineages.clone());
+        }
     }
     progress
+}
+
+/// The lineages of the addresses of `range` whose voter history is known.
+async fn fetch_lineages(repair: &Repair, range: AddressRange) -> RingMap<Vec<Lineage>> {
+    repair.voting.refresh_histories(&[range]).await;
+    let tally = repair.voting.create_tally(Rule::Probe, &[range]);
+    let histories = tally.histories().iter();
+    (histories.map(|(part, it)| (part, it.branches().keys().copied().collect()))).collect()
+}
+
+/// The voters of a lineage keep every saved record. Only a recovery, which starts another, can abandon one.
+fn is_audited(repair: &Repair, range: AddressRange, lineages: &RingMap<Vec<Lineage>>) -> bool {
+    let audited_lineages = &repair.state.lock().audited_lineages;
+    lineages.iter_gaps(range).next().is_none()
+        && (lineages.iter_range(range)).eq(audited_lineages.iter_range(range))
 }
 
 fn get_epoch_time(slice: &SliceManager) -> EpochTime {

@@ -8,7 +8,7 @@ use lumen_net::Task as Spawned;
 use tokio::time::{Instant, sleep_until};
 
 use super::queue::{Job, MAX_INTERVAL, Task};
-use super::{Repair, delivery, gossip};
+use super::{Repair, State, delivery, gossip};
 
 struct Driver {
     repair: Arc<Repair>,
@@ -49,10 +49,15 @@ impl Driver {
     fn update_jobs(&mut self, slice_range: AddressRange) -> Option<Instant> {
         let repair = &self.repair;
         let (now, epoch) = (Instant::now(), repair.membership.get_neighborhood().epoch);
-        let queue = &mut repair.state.lock().queue;
+        let State {
+            queue,
+            audited_lineages,
+            ..
+        } = &mut *repair.state.lock();
         queue.handle_slice(now, slice_range);
         if self.epoch.replace(epoch) != Some(epoch) {
             queue.handle_reconnection(now);
+            *audited_lineages = Default::default();
         }
         while let Some(job) = queue.poll_job(now) {
             let spawned = repair.executor().spawn_task(run_job(repair.clone(), job));

@@ -13,7 +13,8 @@ mod queue;
 use std::sync::{Arc, Weak};
 
 pub use leave::LeaveProgress;
-use lumen_core::Problem;
+use lumen_core::{Problem, RingMap};
+use lumen_quorum::Lineage;
 use parking_lot::Mutex;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
@@ -66,6 +67,8 @@ deref_to_services!(Repair);
 
 struct State {
     queue: RepairQueue,
+    /// The lineages under which the holders have confirmed the own saves in this membership epoch.
+    audited_lineages: RingMap<Vec<Lineage>>,
     /// Alive while the peer is leaving.
     departure: Weak<Departure>,
 }
@@ -80,6 +83,7 @@ impl Repair {
         let random_offset = services.environment.with_rng(|rng| rng.random());
         let state = State {
             queue: RepairQueue::new(Instant::now(), random_offset),
+            audited_lineages: RingMap::default(),
             departure: Weak::new(),
         };
         let repair = Arc::new(Self {

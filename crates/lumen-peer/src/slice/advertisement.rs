@@ -33,11 +33,12 @@ impl SliceManager {
     }
 
     fn advertise_slice(&self, state: &SliceState, slice: Slice) {
-        let _target_range = match state.is_leaving || state.is_stopping || state.has_disk_failed {
+        let target_range = match state.is_leaving || state.is_stopping || state.has_disk_failed {
             true => AddressRange::EMPTY,
             false => state.target_range,
         };
         (self.membership).advertise_slice(slice, state.max_slice_length);
+        self.membership.advertise_target_range(target_range);
     }
 }
 

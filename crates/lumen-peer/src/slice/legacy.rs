@@ -7,35 +7,6 @@ use tokio::sync::watch;
 
 use super::{SliceManager, SliceVersion};
 
-pub(crate) struct VotingStub(
-    std::sync::Arc<lumen_store::Store>,
-    watch::Sender<()>,
-    watch::Sender<Vec<AddressRange>>,
-);
-impl VotingStub {
-    pub fn new(store: std::sync::Arc<lumen_store::Store>) -> Self {
-        Self(store, Default::default(), Default::default())
-    }
-    pub fn list_named_ranges(&self) -> Vec<AddressRange> {
-        Vec::new()
-    }
-    pub fn watch_changes(&self) -> watch::Receiver<()> {
-        self.1.subscribe()
-    }
-    pub fn watch_missing_quorums(&self) -> watch::Receiver<Vec<AddressRange>> {
-        self.2.subscribe()
-    }
-    pub fn try_set_held_range(&self, _: AddressRange) -> bool {
-        true
-    }
-    pub async fn persist_state(&self) -> Result<(), lumen_store::StoreError> {
-        Ok(())
-    }
-    pub fn take_damaged_ranges(&self) -> Vec<AddressRange> {
-        self.0.take_damaged_ranges()
-    }
-}
-
 pub(crate) struct JudgmentPacer;
 impl JudgmentPacer {
     pub fn defer_judgments(&self, _: std::time::Duration) {}

@@ -59,7 +59,6 @@ pub(crate) struct SliceState {
 /// Owns the slice. Every method first applies a new epoch and store damage, so no result is stale.
 pub(crate) struct SliceManager {
     services: Arc<Services>,
-    pub(super) voting: super::legacy::VotingStub,
     pub judgment_pacer: super::legacy::JudgmentPacer,
     state: Mutex<SliceState>,
     slice: watch::Sender<Slice>,
@@ -98,7 +97,6 @@ impl SliceManager {
             catch_up_ranges: Vec::new(),
         };
         let manager = Self {
-            voting: super::legacy::VotingStub::new(services.store.clone()),
             judgment_pacer: super::legacy::JudgmentPacer,
             services,
             state: Mutex::new(state),

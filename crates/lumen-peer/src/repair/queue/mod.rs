@@ -38,7 +38,7 @@ pub(super) enum Task {
     Gossip,
     /// Delivers and deletes the replicas outside the slice.
     Handoff,
-    /// Verifies that a holder has each save.
+    /// Verifies that a holder has each save, after a start, a resume or a recovery.
     Audit,
 }
 
