@@ -60,17 +60,15 @@ struct Arrival {
 pub(crate) struct Arrivals(Mutex<VecDeque<Arrival>>);
 
 impl Arrivals {
-    /// The arrivals within `max_age` that may still be in flight to other holders. A record is listed
+    /// The arrivals that may still be in flight to other holders. A record is listed
     /// before it is indexed, so call this after taking the index snapshot.
-    pub fn get_recent_arrivals(&self, max_age: Duration, wall_time: Timestamp) -> Vec<IdPrefix> {
+    pub fn get_recent_arrivals(&self, wall_time: Timestamp) -> Vec<IdPrefix> {
         let mut arrivals = self.0.lock();
         let now = Instant::now();
         remove_expired_arrivals(&mut arrivals, now);
-        let min_wall_time = wall_time.saturating_sub(max_age.min(MAX_ARRIVAL_AGE));
+        let min_wall_time = wall_time.saturating_sub(MAX_ARRIVAL_AGE);
         (arrivals.iter())
-            .filter(|arrival| {
-                now - arrival.arrived_at <= max_age && arrival.wall_time >= min_wall_time
-            })
+            .filter(|arrival| arrival.wall_time >= min_wall_time)
             .map(|arrival| arrival.id)
             .collect()
     }
@@ -156,7 +154,7 @@ impl Ingest {
         verified: Vec<Result<VerifiedRecord, RecordError>>,
         source: IngestSource,
     ) -> Result<Vec<Result<IngestedRecord, RecordError>>, StoreError> {
-        // A round is already bounded by the other side's timestamp limit, and catch-up must not wait.
+        // A round is already bounded by the initiator's or both timestamp limits, and catch-up must not wait.
         if source != IngestSource::Sync {
             self.wait_for_first_neighborhood().await;
         }
@@ -253,21 +251,17 @@ mod tests {
             recent.add_arrivals(vec![create_id(number)], WALL_TIME);
             tokio::time::advance(Duration::from_secs(seconds)).await;
         }
-        let arrivals = recent.get_recent_arrivals(Duration::MAX, WALL_TIME);
+        let arrivals = recent.get_recent_arrivals(WALL_TIME);
         assert_eq!(arrivals, [create_id(1), create_id(2)]);
-        let arrivals = recent.get_recent_arrivals(Duration::from_secs(2), WALL_TIME);
-        assert_eq!(arrivals, [create_id(2)]);
     }
 
     #[tokio::test(start_paused = true)]
     async fn arrivals_age_while_the_monotonic_clock_is_stopped() {
         let recent = Arrivals::default();
         recent.add_arrivals(vec![create_id(0)], WALL_TIME);
-        for (suspend_seconds, max_age_seconds, expected_count) in [(1, 1, 1), (2, 1, 0), (4, 60, 0)]
-        {
+        for (suspend_seconds, expected_count) in [(1, 1), (3, 1), (4, 0)] {
             let wall_time = WALL_TIME.saturating_add(Duration::from_secs(suspend_seconds));
-            let arrivals =
-                recent.get_recent_arrivals(Duration::from_secs(max_age_seconds), wall_time);
+            let arrivals = recent.get_recent_arrivals(wall_time);
             assert_eq!(arrivals.len(), expected_count);
         }
     }
@@ -277,7 +271,7 @@ mod tests {
         let recent = Arrivals::default();
         recent.add_arrivals((0..MAX_ARRIVAL_COUNT).map(create_id).collect(), WALL_TIME);
         recent.add_arrivals(vec![create_id(MAX_ARRIVAL_COUNT)], WALL_TIME);
-        let proposed = recent.get_recent_arrivals(Duration::MAX, WALL_TIME);
+        let proposed = recent.get_recent_arrivals(WALL_TIME);
         assert_eq!(proposed.len(), MAX_ARRIVAL_COUNT);
         assert_eq!(proposed[0], create_id(1));
     }

@@ -1,25 +1,17 @@
 //! The frames of a sync stream.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use lumen_completeness::{Announcement, Claim, Lineage, LogExtent, PartialHistory};
-use lumen_core::{AddressRange, Chunk, IdPrefix, PeerId, Timestamp};
+use lumen_core::{AddressRange, Chunk, IdPrefix, Timestamp};
+use lumen_quorum::{Ballot, KnownHistories};
 use serde::{Deserialize, Serialize};
-
-pub use super::known_holders::KnownHolders;
 
 /// The size limit of a [`Request`].
 pub const MAX_REQUEST_BYTES: usize = 16 << 10;
 
 /// The fewest bytes that a [`Frame::Progress`] stands for.
 pub const MIN_PROGRESS_BYTES: u64 = 1000;
-
-/// The limit of [`Request::open_lineages`].
-pub(super) const MAX_OPEN_LINEAGE_COUNT: usize = 8;
-/// The limit of [`Request::missing_partial_holders`].
-pub(super) const MAX_PARTIAL_HOLDER_SET_COUNT: usize = 2;
 
 /// The initiator's first frame.
 #[derive(Serialize, Deserialize)]
@@ -36,31 +28,17 @@ pub struct Request {
     pub message: Bytes,
     /// Whether a side has so little room that every kind of round uses offers.
     pub is_low_on_space: bool,
-    /// The holders that the response need not list. Only in a cross-check.
-    pub known_holders: KnownHolders,
-    /// The initiator's claim clock.
-    #[serde(default)]
-    pub claim_time: Option<Timestamp>,
-    /// The lineages that keep the initiator from becoming complete. Only in a cross-check.
-    #[serde(default)]
-    pub open_lineages: Vec<(AddressRange, Lineage)>,
-    /// Whether no deletion, departure or save depends on this handoff, so that the responder need not
-    /// read the offered records.
-    #[serde(default)]
-    pub is_audit: bool,
-    /// Whether the initiator's release has the claim clock. If not, the response dates its claims by
-    /// network time. `claim_time` does not show this, because it is also `None` in a new store.
-    #[serde(default)]
-    pub supports_claim_clock: bool,
-    /// Whether the initiator knows [`Frame::Progress`].
-    #[serde(default)]
-    pub supports_progress: bool,
-    /// The missing `partial` holders that keep the initiator from becoming complete. Only in a cross-check.
-    #[serde(default)]
-    pub missing_partial_holders: Vec<(AddressRange, PartialHistory)>,
-    /// The extent of the initiator's log.
-    #[serde(default)]
-    pub log_extent: Option<LogExtent>,
+    /// Only in a [`Purpose::Collect`] or [`Purpose::Spread`].
+    pub ballot_request: Option<BallotRequest>,
+}
+
+/// The parameters of a round that counts as a vote. It compares every timestamp and every arrival.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct BallotRequest {
+    /// The histories that the ballot need not contain.
+    pub known_histories: KnownHistories,
+    /// The initiator's timestamp limit. A later record is not sent, and its address gets no vote.
+    pub timestamp_limit: Timestamp,
 }
 
 /// Why the initiator runs the round.
@@ -70,27 +48,14 @@ pub enum Purpose {
     Full,
     /// Like `Full`, but without offers, and only with a responder that is complete in the range.
     CatchUp,
-    /// Fetches what catch-up's sources lacked, leaving out arrivals up to `max_arrival_age`.
-    /// The initiator sends no records, because the responder may be catching up itself.
-    CrossCheck {
-        /// The time since the initiator's catch-up began.
-        max_arrival_age: Duration,
-    },
+    /// Only the responder sends records. Its ballot votes that the initiator now has all of them.
+    Collect,
+    /// Only the initiator sends records. The responder's ballot votes that it now has all of them.
+    Spread,
     /// Leaves out recent arrivals.
     Gossip,
     /// Offers records without reconciliation.
     Handoff,
-}
-
-impl Purpose {
-    /// The age up to which arrivals may be left out; `None` if the round leaves nothing out.
-    pub fn get_max_arrival_age(self) -> Option<Duration> {
-        match self {
-            Self::Gossip => Some(Duration::MAX),
-            Self::CrossCheck { max_arrival_age } => Some(max_arrival_age),
-            Self::Full | Self::CatchUp | Self::Handoff => None,
-        }
-    }
 }
 
 impl Request {
@@ -108,33 +73,14 @@ pub type Response = Result<Acceptance, Refusal>;
 pub struct Acceptance {
     /// The responder's states in the range, from before its snapshot until now.
     pub chunks: Vec<Chunk>,
-    /// What the responder knows of the past of the range. Only in a catch-up and a cross-check.
-    pub claims: Vec<(AddressRange, Claim)>,
-    /// For the first claims, the index of each holder in [`Request::known_holders`], or 255 for the
-    /// next one that the claim lists.
-    pub holder_indices: Vec<Vec<u8>>,
     /// The reply to [`Request::message`]. In a handoff it is empty, or the [`Selection`] of a probe.
     pub message: Bytes,
     /// Replaces [`Request::is_low_on_space`] for the rest of the round.
     pub is_low_on_space: bool,
-    /// The responder's claim clock.
-    #[serde(default)]
-    pub claim_time: Option<Timestamp>,
     /// The machine that confirms the records of a handoff. Only in a handoff.
-    #[serde(default)]
     pub machine_id: Option<Arc<str>>,
-    /// Whether both sides know [`Frame::Progress`].
-    #[serde(default)]
-    pub supports_progress: bool,
-    /// The handoffs in the range that the responder knows of, with their senders. Only in a cross-check.
-    #[serde(default)]
-    pub announcements: Vec<(PeerId, Announcement)>,
-    /// The extent of the responder's log.
-    #[serde(default)]
-    pub log_extent: Option<LogExtent>,
-    /// The extents that can expose the initiator or a returned holder as an old image. Only in a cross-check.
-    #[serde(default)]
-    pub forwarded_extents: Vec<(PeerId, LogExtent)>,
+    /// Answers [`Request::ballot_request`], for the responder's snapshot.
+    pub ballot: Option<Ballot>,
 }
 
 /// Why a responder declines a round.
@@ -218,10 +164,14 @@ pub struct Batch {
 }
 
 /// Sent once everything before the other side's `EndOfRecords` is durable.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Summary {
     /// The final digest; `None` in a handoff.
     pub digest: Option<[u8; 16]>,
+    /// Where a record was not transferred although the digests are equal. Only in a round with a ballot.
+    pub unconfirmed_ranges: Vec<AddressRange>,
+    /// The responder's ballot in a [`Purpose::Spread`], from before its snapshot until now.
+    pub ballot: Option<Ballot>,
     /// The sender's states in the range, from before its snapshot until now.
     pub chunks: Vec<Chunk>,
 }

@@ -3,48 +3,43 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lumen_completeness::{Claim, Duties, Event};
-use lumen_core::{AddressRange, Chunk, ChunkState, IdPrefix, Timestamp};
+use lumen_core::{AddressRange, IdPrefix};
 use lumen_net::{
     MAX_FRAME_BYTES, NetError, Service, Stream, Traffic, TrafficMeter, TransferProgress,
     decode_message, encode_message,
 };
+use lumen_quorum::Ballot;
 use lumen_sync::{IndexEntry, RegionIndex, Round, RoundInput, RoundOptions};
 use rand::RngExt;
-use rand::seq::IteratorRandom;
 
 use super::frame::{
-    Acceptance, Frame, KnownHolders, MAX_OPEN_LINEAGE_COUNT, MAX_PARTIAL_HOLDER_SET_COUNT, Purpose,
-    Request, Response, Selection,
+    Acceptance, BallotRequest, Frame, Purpose, Request, Response, Selection, Summary,
 };
 use super::monitor::RoundMonitor;
-use super::session::{Entries, Role, Session, create_offer, create_round_input, is_low_on_space};
+use super::session::{
+    Entries, Role, Session, SessionEnd, create_offer, create_round_input, is_low_on_space,
+};
 use super::timing::Activity;
 use super::{RoundOutcome, SyncError, SyncReport};
 use crate::membership::PeerRecord;
 use crate::replication::Replication;
 use crate::services::REQUEST_TIMEOUT;
-use lumen_core::ranges::{MAX_CHUNK_COUNT, clip_chunks, merge_ranges};
+use lumen_core::ranges::{clip_chunks, merge_ranges, subtract_ranges};
 
 /// This many records of the usual size fit a short stream, and one sketch finds them.
-const MAX_SHORT_ROUND_COUNT_DIFFERENCE: usize = 48;
+pub(super) const MAX_SHORT_ROUND_COUNT_DIFFERENCE: usize = 48;
 const EXPECTED_PROBE_RESPONSE_BYTES: usize = 600;
 /// The offer of this many records fits in a request.
 pub(crate) const MAX_PROBE_RECORD_COUNT: usize = 768;
 
-/// The chunks, the claims, the time bound, the declined IDs and the machine ID of a [`RoundOutcome`].
-type RemoteState = (
-    Vec<Chunk>,
-    Vec<(AddressRange, Claim)>,
-    Timestamp,
-    Vec<IdPrefix>,
-    Option<Arc<str>>,
-);
-
 /// What a probe has shown.
-enum Comparison {
-    Equal(RoundOutcome),
-    Different { count_difference: usize },
+pub(super) enum Comparison {
+    Equal(Box<RoundOutcome>),
+    Different {
+        count_difference: usize,
+        /// A lower bound of the records that this side lacks.
+        missing_count: usize,
+    },
 }
 
 /// The parameters of a round that this peer starts.
@@ -53,16 +48,12 @@ pub(super) struct Initiator<'a> {
     pub peer: &'a PeerRecord,
     pub range: AddressRange,
     pub purpose: Purpose,
-    /// See [`Request::is_audit`].
-    pub is_audit: bool,
-    /// Records up to this time are compared also beyond the own timestamp limit. Receiving one of those
-    /// fails the round.
-    pub time_bound: Option<Timestamp>,
+    pub ballot_request: Option<&'a BallotRequest>,
     pub monitor: &'a Arc<RoundMonitor>,
 }
 
 impl Initiator<'_> {
-    /// Runs the round until it ends or its deadline passes. Changes no chunk state.
+    /// Runs the round until it ends or its deadline passes.
     pub async fn run_round(
         &self,
         handoff_snapshot: Option<&RegionIndex>,
@@ -80,9 +71,11 @@ impl Initiator<'_> {
             let count_difference = match self.send_datagram_probe(&meter).await? {
                 Comparison::Equal(outcome) => {
                     let report = self.create_report(&meter, 1);
-                    return Ok(RoundOutcome { report, ..outcome });
+                    return Ok(RoundOutcome { report, ..*outcome });
                 }
-                Comparison::Different { count_difference } => count_difference,
+                Comparison::Different {
+                    count_difference, ..
+                } => count_difference,
             };
             if count_difference <= MAX_SHORT_ROUND_COUNT_DIFFERENCE
                 && let Some(outcome) = self.run_in_datagrams(&meter).await?
@@ -114,13 +107,20 @@ impl Initiator<'_> {
         }
     }
 
-    /// Compares the root digests in one short request, the own without `omitted_ids`. `None` if they differ.
+    /// Compares the root digests in one short request, the own without `omitted_ids`.
     pub async fn probe_agreement(
         &self,
         omitted_ids: Vec<IdPrefix>,
-    ) -> Result<Option<RoundOutcome>, SyncError> {
-        let result = Box::pin(self.send_probe(omitted_ids)).await.transpose();
-        result.map(|result| self.record_result(result)).transpose()
+    ) -> Result<Comparison, SyncError> {
+        let probe = async {
+            let (round, request) = self.create_probe(omitted_ids).await;
+            let response = self.send_short_request(&request).await?;
+            self.evaluate_probe(round, &request, response).await
+        };
+        match Box::pin(probe).await {
+            result @ Ok(Comparison::Different { .. }) => result,
+            result => self.record_result(result),
+        }
     }
 
     /// Offers the `entries` of a handoff in one short request. `None` if the remote peer requests one.
@@ -138,12 +138,8 @@ impl Initiator<'_> {
             let declined_entries = selection.declined.select_items(entries);
             let is_final = selection.requested.select_items(entries).next().is_none();
             Ok(is_final.then(|| RoundOutcome {
-                report: self.create_report(&TrafficMeter::default(), 1),
-                remote_chunks: clip_chunks(&acceptance.chunks, &[self.range]),
-                remote_claims: Vec::new(),
-                time_bound: Timestamp::MAX,
                 declined_ids: declined_entries.map(|entry| entry.id).collect(),
-                remote_machine_id: acceptance.machine_id.clone(),
+                ..self.create_outcome(acceptance, &[self.range])
             }))
         };
         let result = probe.await.transpose();
@@ -158,20 +154,6 @@ impl Initiator<'_> {
             ..self.create_request(false, message)
         };
         (round, request)
-    }
-
-    async fn send_probe(
-        &self,
-        omitted_ids: Vec<IdPrefix>,
-    ) -> Result<Option<RoundOutcome>, SyncError> {
-        let (round, request) = self.create_probe(omitted_ids).await;
-        let response = self.send_short_request(&request).await?;
-        Ok(
-            match self.evaluate_probe(round, &request, response).await? {
-                Comparison::Equal(outcome) => Some(outcome),
-                Comparison::Different { .. } => None,
-            },
-        )
     }
 
     async fn send_datagram_probe(&self, meter: &TrafficMeter) -> Result<Comparison, SyncError> {
@@ -193,6 +175,7 @@ impl Initiator<'_> {
             // The responder has stopped repeating its response.
             Err(NetError::Unreachable(_)) => Ok(Comparison::Different {
                 count_difference: 0,
+                missing_count: 0,
             }),
             response => self.evaluate_probe(round, &request, response?).await,
         }
@@ -237,49 +220,43 @@ impl Initiator<'_> {
         request: &Request,
         response: Response,
     ) -> Result<Comparison, SyncError> {
-        let acceptance = self.receive_acceptance(request, response?)?;
+        let acceptance = response?;
         let session = self.create_session(request, Some(round));
-        session.handle_message(acceptance.message).await?;
-        let create_outcome = |round: &Round| RoundOutcome {
-            report: self.create_report(&TrafficMeter::default(), 1),
-            remote_chunks: clip_chunks(&acceptance.chunks, round.covered_ranges()),
-            remote_claims: self.clip_claims(&acceptance.claims, round.covered_ranges()),
-            time_bound: round.time_bound(),
-            declined_ids: Vec::new(),
-            remote_machine_id: None,
-        };
+        session.handle_message(acceptance.message.clone()).await?;
         let compare_sets = |round: &Round| match round.is_agreed() {
-            true => Comparison::Equal(create_outcome(round)),
+            true => Comparison::Equal(
+                self.create_outcome(acceptance, round.covered_ranges())
+                    .into(),
+            ),
             false => Comparison::Different {
                 count_difference: round.count_difference(),
+                missing_count: round.min_missing_count(),
             },
         };
         session.with_round(compare_sets).await
     }
 
-    /// The parts of `claims` that a round of `covered_ranges` vouches for. The responder of a check
-    /// omits only ranges in which it has no record to give.
-    fn clip_claims(
+    /// The outcome of a round of `covered_ranges` that ends with `acceptance`.
+    fn create_outcome(
         &self,
-        claims: &[(AddressRange, Claim)],
+        acceptance: Acceptance,
         covered_ranges: &[AddressRange],
-    ) -> Vec<(AddressRange, Claim)> {
-        let ranges = match self.purpose {
-            Purpose::CrossCheck { .. } => std::slice::from_ref(&self.range),
-            _ => covered_ranges,
+    ) -> RoundOutcome {
+        let restrict_votes = |mut ballot: Ballot| {
+            let all_ranges = vec![AddressRange::FULL];
+            ballot.withhold_votes(subtract_ranges(all_ranges, covered_ranges.iter().copied()));
+            ballot
         };
-        let mut clipped = Vec::new();
-        for (claimed, claim) in claims.iter().take(MAX_CHUNK_COUNT) {
-            let parts = ranges.iter().flat_map(|range| range.intersect(*claimed));
-            clipped.extend(parts.map(|part| (part, claim.clone())));
+        RoundOutcome {
+            report: self.create_report(&TrafficMeter::default(), 1),
+            remote_chunks: clip_chunks(&acceptance.chunks, covered_ranges),
+            declined_ids: Vec::new(),
+            remote_machine_id: acceptance.machine_id,
+            ballot: acceptance.ballot.map(restrict_votes),
         }
-        clipped
     }
 
-    fn record_result(
-        &self,
-        result: Result<RoundOutcome, SyncError>,
-    ) -> Result<RoundOutcome, SyncError> {
+    pub fn record_result<T>(&self, result: Result<T, SyncError>) -> Result<T, SyncError> {
         self.replication.status.lock().count_round(result.is_err());
         if let Err(error) = &result {
             let peer_id = self.peer.peer_id();
@@ -334,14 +311,9 @@ impl Initiator<'_> {
                 .reconcile_range(&mut stream, true, &mut round_trips)
                 .await;
         }
-        let (remote_chunks, remote_claims, time_bound, declined_ids, remote_machine_id) = result?;
         Ok(RoundOutcome {
             report: self.create_report(&meter, round_trips),
-            remote_chunks,
-            remote_claims,
-            time_bound,
-            declined_ids,
-            remote_machine_id,
+            ..result?
         })
     }
 
@@ -373,19 +345,15 @@ impl Initiator<'_> {
         &self,
         initiate: impl FnOnce(RoundInput, RoundOptions) -> (Round, Vec<u8>) + Send + 'static,
     ) -> (Round, Bytes) {
-        let mut input = create_round_input(self.replication, self.range, self.purpose);
-        input.timestamp_limit =
-            (input.timestamp_limit).max(self.time_bound.unwrap_or(Timestamp::MIN));
-        // A peer has few records outside its slice. Letting it offer them all costs less than
-        // discovering the many that it lacks.
-        if matches!(self.purpose, Purpose::CrossCheck { .. })
-            && !self.peer.slice.range().overlaps(self.range)
-        {
-            input.index = RegionIndex::default();
-        }
+        let input = create_round_input(
+            self.replication,
+            self.range,
+            self.purpose,
+            self.ballot_request,
+        );
         let options = RoundOptions {
             salt: self.replication.environment.with_rng(|rng| rng.random()),
-            excludes_recent_arrivals: self.purpose.get_max_arrival_age().is_some(),
+            excludes_recent_arrivals: self.purpose == Purpose::Gossip,
         };
         let (round, message) = self
             .replication
@@ -404,82 +372,8 @@ impl Initiator<'_> {
             range: self.range,
             message,
             is_low_on_space: is_low_on_space(self.replication),
-            known_holders: self.list_known_holders(),
-            claim_time: self.replication.slice.get_claim_time(),
-            open_lineages: self.sample_duties(|it| &it.open_lineages, MAX_OPEN_LINEAGE_COUNT),
-            missing_partial_holders: self.sample_duties(
-                |it| &it.missing_partial_holders,
-                MAX_PARTIAL_HOLDER_SET_COUNT,
-            ),
-            log_extent: self.replication.slice.get_log_extent(),
-            is_audit: self.is_audit,
-            supports_claim_clock: true,
-            supports_progress: true,
+            ballot_request: self.ballot_request.cloned(),
         }
-    }
-
-    /// Checks repeat while a range is blocked, so a random sample delivers all of the selected entries.
-    fn sample_duties<T: Clone>(
-        &self,
-        select_entries: impl Fn(&Duties) -> &Vec<(AddressRange, T)>,
-        max_count: usize,
-    ) -> Vec<(AddressRange, T)> {
-        if !matches!(self.purpose, Purpose::CrossCheck { .. }) {
-            return Vec::new();
-        }
-        let slice = &self.replication.slice;
-        let entries = select_entries(slice.lock_state().completeness.duties()).clone();
-        let entries = (entries.into_iter()).filter(|(range, _)| range.overlaps(self.range));
-        (slice.environment).with_rng(|rng| entries.sample(rng, max_count))
-    }
-
-    /// Restores the holders that `acceptance` omits, and applies its claim clock.
-    fn receive_acceptance(
-        &self,
-        request: &Request,
-        mut acceptance: Acceptance,
-    ) -> Result<Acceptance, SyncError> {
-        (request.known_holders)
-            .restore_holders(&mut acceptance.claims, &acceptance.holder_indices)?;
-        (self.replication.slice)
-            .inherit_announcements(std::mem::take(&mut acceptance.announcements));
-        if let Some(extent) = acceptance.log_extent {
-            let slice = &self.replication.slice;
-            slice.handle_event(Event::LogExtentRead(self.peer.peer_id(), extent));
-            slice.handle_event(Event::LogExtentsInherited(std::mem::take(
-                &mut acceptance.forwarded_extents,
-            )));
-        }
-        // A complete peer without a claim clock dates its claims by network time, which a check has awaited.
-        let uses_network_time = matches!(self.purpose, Purpose::CrossCheck { .. })
-            && acceptance
-                .chunks
-                .iter()
-                .any(|it| it.state == ChunkState::Complete);
-        let network_time =
-            uses_network_time.then(|| self.replication.membership.get_network_time());
-        if let Some(time) = acceptance.claim_time.or(network_time) {
-            self.replication
-                .slice
-                .handle_event(Event::ClaimTimeReceived(time));
-        }
-        Ok(acceptance)
-    }
-
-    /// Empty unless the response is expected to have a holder set.
-    fn list_known_holders(&self) -> KnownHolders {
-        let slice = &self.replication.slice;
-        if !matches!(self.purpose, Purpose::CrossCheck { .. })
-            || self.peer.slice.get_lowest_state(self.range) == Some(ChunkState::Complete)
-        {
-            return KnownHolders::default();
-        }
-        let (now, version) = (
-            slice.get_monotonic_time(),
-            slice.get_version().sequence_number,
-        );
-        let claims = (slice.lock_state().completeness).list_claims_since(now, self.range, version);
-        KnownHolders::from_claims(&claims)
     }
 
     /// `round` is `None` in a handoff, in which this side accepts no records.
@@ -506,91 +400,91 @@ impl Initiator<'_> {
         stream.sender.send_message(&request).await?;
         let response: Response = stream.receiver.receive_message(MAX_FRAME_BYTES).await?;
         self.monitor.stop_waiting();
-        let acceptance = self.receive_acceptance(&request, response?)?;
+        let acceptance = response?;
         request.is_low_on_space = acceptance.is_low_on_space;
-        request.supports_progress = acceptance.supports_progress;
         Ok((request, acceptance))
     }
 
-    /// Returns the remote chunks and the time bound within which both sides hold the same records.
+    /// The outcome lacks its report.
     async fn reconcile_range(
         &self,
         stream: &mut Stream,
         is_fallback: bool,
         round_trips: &mut u32,
-    ) -> Result<RemoteState, SyncError> {
+    ) -> Result<RoundOutcome, SyncError> {
         let initiate = if is_fallback {
             Round::initiate_fallback
         } else {
             Round::initiate
         };
         let (round, message) = self.initiate_round(initiate).await;
-        let (request, acceptance) = self.send_request(stream, is_fallback, message).await?;
+        let (request, mut acceptance) = self.send_request(stream, is_fallback, message).await?;
         *round_trips += 1;
         let session = self.create_session(&request, Some(round));
-        let mut step = session.handle_message(acceptance.message).await?;
-        let (is_agreed, covered_ranges, time_bound) = session
-            .with_round(|round| {
-                (
-                    round.is_agreed(),
-                    round.covered_ranges().to_vec(),
-                    round.time_bound(),
-                )
-            })
+        let mut step = session.handle_message(acceptance.message.clone()).await?;
+        let (is_agreed, covered_ranges) = session
+            .with_round(|round| (round.is_agreed(), round.covered_ranges().to_vec()))
             .await?;
-        let (chunks, declined_ids) = if is_agreed {
+        if is_agreed {
             if let Some(message) = step.message.take() {
-                stream
-                    .sender
-                    .send_message(&Frame::Reconciliation(message.into()))
-                    .await?;
+                let frame = Frame::Reconciliation(message.into());
+                stream.sender.send_message(&frame).await?;
             }
-            (acceptance.chunks, Vec::new())
-        } else {
-            session.queue_step(step).await?;
-            let end = session
-                .exchange_frames(stream, &mut std::iter::empty(), None)
-                .await?;
-            *round_trips += end.round_trips;
-            if let Some(error) = end.own.decline_cause {
-                return Err(error);
-            }
-            if end.own.summary.digest != end.remote_summary.digest {
-                return Err(SyncError::DigestMismatch);
-            }
-            (end.remote_summary.chunks, end.own.declined_ids)
-        };
-        Ok((
-            clip_chunks(&chunks, &covered_ranges),
-            self.clip_claims(&acceptance.claims, &covered_ranges),
-            time_bound,
-            declined_ids,
-            None,
-        ))
+            return Ok(self.create_outcome(acceptance, &covered_ranges));
+        }
+        session.queue_step(step).await?;
+        let SessionEnd {
+            own,
+            remote_summary,
+            round_trips: later_round_trips,
+        } = session
+            .exchange_frames(stream, &mut std::iter::empty(), Summary::default)
+            .await?;
+        *round_trips += later_round_trips;
+        if let Some(error) = own.decline_cause.filter(|_| self.ballot_request.is_none()) {
+            return Err(error);
+        }
+        if own.summary.digest != remote_summary.digest {
+            return Err(SyncError::DigestMismatch);
+        }
+        acceptance.chunks = remote_summary.chunks;
+        if self.purpose == Purpose::Spread {
+            acceptance.ballot = remote_summary.ballot;
+        }
+        if let Some(ballot) = &mut acceptance.ballot {
+            ballot.withhold_votes(own.summary.unconfirmed_ranges);
+            ballot.withhold_votes(remote_summary.unconfirmed_ranges);
+        }
+        Ok(RoundOutcome {
+            declined_ids: own.declined_ids,
+            ..self.create_outcome(acceptance, &covered_ranges)
+        })
     }
 
-    /// Returns the remote chunks within which the remote peer holds every record of `snapshot`.
+    /// The remote peer then holds every record of `snapshot` within the outcome's chunks.
     async fn hand_off_snapshot(
         &self,
         stream: &mut Stream,
         snapshot: &RegionIndex,
         round_trips: &mut u32,
-    ) -> Result<RemoteState, SyncError> {
-        let (request, acceptance) = self.send_request(stream, false, Bytes::new()).await?;
+    ) -> Result<RoundOutcome, SyncError> {
+        let (request, mut acceptance) = self.send_request(stream, false, Bytes::new()).await?;
         let accepted_chunks = clip_chunks(&acceptance.chunks, &[self.range]);
         let ranges = merge_ranges(accepted_chunks.iter().map(|chunk| chunk.range));
         let session = self.create_session(&request, None);
         let end = session
-            .exchange_frames(stream, &mut *iter_ranges(snapshot, &ranges), None)
+            .exchange_frames(
+                stream,
+                &mut *iter_ranges(snapshot, &ranges),
+                Summary::default,
+            )
             .await?;
         *round_trips += 1 + end.round_trips;
-        Ok((
-            clip_chunks(&end.remote_summary.chunks, &ranges),
-            Vec::new(),
-            Timestamp::MAX,
-            end.own.declined_ids,
-            acceptance.machine_id,
-        ))
+        acceptance.chunks = end.remote_summary.chunks;
+        Ok(RoundOutcome {
+            declined_ids: end.own.declined_ids,
+            ..self.create_outcome(acceptance, &ranges)
+        })
     }
 }
 

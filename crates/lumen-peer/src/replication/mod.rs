@@ -1,13 +1,12 @@
 //! Sync rounds over the network, and catch-up.
 //!
 //! `initiator` and `responder` open a round, and `session` runs the rest of it for both roles.
-//! `catch_up` decides which of its rounds to run. docs/protocol/sync-stream.md describes the frames
-//! and that schedule.
+//! `voting_rounds` runs those that count as votes, and `catch_up` decides which rounds an incomplete
+//! range needs. docs/protocol/sync-stream.md describes the frames and that schedule.
 
 mod catch_up;
 pub mod frame;
 mod initiator;
-mod known_holders;
 mod monitor;
 mod responder;
 mod rounds;
@@ -15,6 +14,7 @@ mod running_rounds;
 mod session;
 mod statistics;
 mod timing;
+mod voting_rounds;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -22,9 +22,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use frame::Refusal;
 pub(crate) use initiator::MAX_PROBE_RECORD_COUNT;
-use lumen_completeness::{Claim, Event, MergeLevel, Round};
 use lumen_core::{AddressRange, Chunk, ChunkState, IdPrefix, PeerId, RecordError, Timestamp};
 use lumen_net::NetError;
+use lumen_quorum::Ballot;
 use lumen_store::StoreError;
 use lumen_sync::{RegionIndex, RoundError};
 use parking_lot::Mutex;
@@ -32,11 +32,12 @@ pub(crate) use responder::handle_stream;
 pub(crate) use rounds::{BackgroundRoundResult, run_background_round, run_round, sync_with_peer};
 use serde::{Deserialize, Serialize};
 pub use statistics::{RegionProgress, ReplicationStatus, SegmentProgress};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
+pub(crate) use voting_rounds::{run_collect_round, run_spread_round};
 
 use crate::ingest::Ingest;
 use crate::services::{Services, deref_to_services};
-use crate::slice::{SliceManager, SliceVersion};
+use crate::slice::SliceManager;
 
 /// Why a round failed. The records that it had received stay stored.
 #[derive(Debug, thiserror::Error)]
@@ -104,14 +105,12 @@ pub(crate) struct RoundOutcome {
     /// its snapshot until after its last fsync (its `SliceManager::get_chunks_since`). A range that
     /// it withdrew meanwhile is absent.
     pub remote_chunks: Vec<Chunk>,
-    /// The remote peer's claims in the ranges reconciled.
-    pub remote_claims: Vec<(AddressRange, Claim)>,
-    /// Records with later timestamps were not compared.
-    pub time_bound: Timestamp,
     /// The records that the remote peer declined, and so still lacks.
     pub declined_ids: Vec<IdPrefix>,
     /// The machine that the remote peer named in a handoff.
     pub remote_machine_id: Option<Arc<str>>,
+    /// In a round that counts as a vote; without votes where a record was not compared or transferred.
+    pub ballot: Option<Ballot>,
 }
 
 /// What a round does.
@@ -121,14 +120,10 @@ pub(crate) enum RoundKind {
     Gossip,
     /// Repairs both ways and leaves nothing out.
     Full,
-    /// Fetches what `Full` would, and sends no record. It gives up on a backlog that arrives slowly.
-    Download,
     /// Sends what the remote peer lacks of this snapshot, and downloads nothing. On success it
     /// durably holds every record of the snapshot within `RoundOutcome::remote_chunks`, except
     /// the `RoundOutcome::declined_ids`.
     Handoff(RegionIndex),
-    /// Like `Handoff`, but the remote peer may count a copy whose damage it has not found yet.
-    Audit(RegionIndex),
 }
 
 /// The state that all rounds of one peer share.
@@ -142,9 +137,9 @@ pub(crate) struct Replication {
     resources: session::SharedResources,
     served_rounds: responder::ServedRounds,
     running_rounds: running_rounds::RunningRounds,
-    /// The remote peers of the background rounds that have outlasted their callers, each with whether
-    /// the round is a [`RoundKind::Download`].
-    detached_rounds: Mutex<BTreeSet<(PeerId, bool)>>,
+    /// The remote peers of the background rounds that have outlasted their callers.
+    detached_rounds: Mutex<BTreeSet<PeerId>>,
+    large_collect_permits: Semaphore,
     is_catching_up: AtomicBool,
     repair_signal: Notify,
 }
@@ -164,6 +159,7 @@ impl Replication {
             served_rounds: Default::default(),
             running_rounds: Default::default(),
             detached_rounds: Mutex::default(),
+            large_collect_permits: Semaphore::new(voting_rounds::MAX_LARGE_COLLECT_COUNT),
             is_catching_up: AtomicBool::default(),
             repair_signal: Notify::new(),
         }
@@ -175,27 +171,6 @@ impl Replication {
 
     pub fn get_region_progress(&self, slice_range: AddressRange, now: Timestamp) -> RegionProgress {
         self.region_counts.lock().get_progress(slice_range, now)
-    }
-
-    /// Tells the slice state of a successful round that this peer initiated after `version`.
-    fn report_round(
-        &self,
-        version: SliceVersion,
-        level: Option<MergeLevel>,
-        outcome: &RoundOutcome,
-    ) {
-        // A slow clock on either side excludes the latest timestamps from the comparison.
-        let age = self.slice.get_monotonic_time() - version.time;
-        let start_time = self.membership.get_network_time().saturating_sub(age);
-        let lag = start_time.saturating_duration_since(outcome.time_bound);
-        self.slice.handle_event(Event::RoundFinished(Round {
-            peer_id: outcome.report.peer_id,
-            version: version.sequence_number,
-            started_at: version.time.saturating_sub(lag),
-            remote_chunks: outcome.remote_chunks.clone(),
-            remote_claims: outcome.remote_claims.clone(),
-            level,
-        }));
     }
 
     /// Waits until a gossip round, in either role, has received a record since the previous call.
@@ -213,8 +188,7 @@ impl Replication {
     }
 }
 
-/// Starts catch-up, which reconciles every chunk below `Complete` with holders that advertise it
-/// as complete.
+/// Starts catch-up, which makes every chunk `Complete`.
 pub(crate) fn start_tasks(replication: &Arc<Replication>) {
     replication
         .executor()

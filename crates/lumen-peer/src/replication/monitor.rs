@@ -253,12 +253,6 @@ impl RoundMonitor {
         }
     }
 
-    /// Whether the round is expected to fetch more records than it has received or sent so far.
-    pub fn has_download_backlog(&self) -> bool {
-        let progress = self.get_progress();
-        progress.missing_count > Some(progress.records_received.max(progress.records_sent))
-    }
-
     /// Returns once the round has been stalled for `timeout`.
     pub async fn wait_for_stall(&self, timeout: Duration) {
         loop {

@@ -3,15 +3,14 @@
 use std::sync::Arc;
 
 use futures::future::OptionFuture;
-use lumen_completeness::Event;
-use lumen_core::{ChunkState, PeerId, Timestamp};
+use lumen_core::ranges::clip_chunks;
+use lumen_core::{ChunkState, PeerId};
 use lumen_net::{FairQuota, NetError, Stream, TransferProgress, decode_message, encode_message};
 use lumen_sync::Round;
 
 use super::SyncError;
 use super::frame::{
-    Acceptance, MAX_OPEN_LINEAGE_COUNT, MAX_PARTIAL_HOLDER_SET_COUNT, MAX_REQUEST_BYTES, Purpose,
-    Refusal, Request, Response,
+    Acceptance, BallotRequest, MAX_REQUEST_BYTES, Purpose, Refusal, Request, Response, Summary,
 };
 use super::monitor::RoundMonitor;
 use super::running_rounds::RoundRegistration;
@@ -35,9 +34,6 @@ pub(crate) async fn handle_stream(
     stream.receiver.set_progress(&progress);
     let request = stream.receive_request(MAX_REQUEST_BYTES);
     let request: Request = progress.run_until_stall(REQUEST_TIMEOUT, request).await??;
-    if let Some(extent) = request.log_extent {
-        (replication.slice).handle_event(Event::LogExtentReceived(stream.remote_id, extent));
-    }
     let permit = check_request(replication, stream.remote_id, &request).and_then(|()| {
         replication
             .served_rounds
@@ -83,7 +79,7 @@ fn check_request(
     }
     let slice = replication.slice.get_slice();
     let is_ready = match request.purpose {
-        Purpose::Full | Purpose::Handoff | Purpose::CrossCheck { .. } => true,
+        Purpose::Full | Purpose::Handoff | Purpose::Collect | Purpose::Spread => true,
         Purpose::CatchUp => slice.get_lowest_state(request.range) == Some(ChunkState::Complete),
         Purpose::Gossip => slice
             .chunks()
@@ -100,102 +96,58 @@ async fn serve_round(
     mut request: Request,
     monitor: &Arc<RoundMonitor>,
 ) -> Result<(), SyncError> {
-    if let Some(time) = request.claim_time {
-        replication
-            .slice
-            .handle_event(Event::ClaimTimeReceived(time));
-    }
-    if (1..=MAX_OPEN_LINEAGE_COUNT).contains(&request.open_lineages.len()) {
-        let lineages = std::mem::take(&mut request.open_lineages);
-        replication
-            .slice
-            .handle_event(Event::OpenLineagesReceived(lineages));
-    }
-    let histories = std::mem::take(&mut request.missing_partial_holders).into_iter();
-    for (range, history) in histories.take(MAX_PARTIAL_HOLDER_SET_COUNT) {
-        (replication.slice).handle_event(Event::MissingHoldersReceived(range, history));
-    }
-    // A handoff that ends after the snapshot has delivered records that the round omits.
-    let announcements = match request.purpose {
-        Purpose::CrossCheck { .. } => replication.slice.list_announcements(request.range),
-        _ => Vec::new(),
-    };
     let version = replication.slice.get_version();
     let slice_range = replication.slice.get_slice().range();
     request.is_low_on_space |= is_low_on_space(replication);
     let is_handoff = request.purpose == Purpose::Handoff;
+    let ranges = Vec::from_iter(request.range.intersect(slice_range));
+    let voting = &replication.voting;
+    let ballot_request = request.ballot_request.as_ref();
+    let open_ballot = || ballot_request.map(|it| (voting.open_ballot(&[request.range]), it));
+    let close_ballot =
+        |(open, request): (_, &BallotRequest)| voting.close_ballot(open, &request.known_histories);
+    let snapshot_ballot = open_ballot();
+    let spread_ballot = (request.purpose == Purpose::Spread)
+        .then(open_ballot)
+        .flatten();
     let round = (!is_handoff).then(|| {
-        let is_check = matches!(request.purpose, Purpose::CrossCheck { .. });
-        let compared_range = is_check.then(|| replication.slice.find_compared_range(request.range));
-        let mut input = create_round_input(replication, slice_range, request.purpose);
-        // This side only sends in a cross-check, so the initiator alone bounds the round. After a
-        // restart, the own slice can be empty and network time can be a slow own clock.
-        if let Some(range) = compared_range {
-            input.range = range;
-            input.timestamp_limit = Timestamp::MAX;
-        }
-        Round::respond(input)
+        Round::respond(create_round_input(
+            replication,
+            slice_range,
+            request.purpose,
+            ballot_request,
+        ))
     });
-    let ranges = request.range.intersect(slice_range).collect();
+    // A later change of a history does not concern the records of this snapshot.
+    let snapshot_ballot = snapshot_ballot.map(close_ballot);
+    let get_chunks = || clip_chunks(&replication.slice.get_chunks_since(version), &ranges);
     let session = Session::new(
         replication,
         Role::Responder,
         &request,
-        ranges,
+        ranges.clone(),
         round,
         monitor,
     );
     let mut message = None;
     if !is_handoff {
-        let mut step = session.handle_message(request.message).await?;
+        let mut step = session.handle_message(request.message.clone()).await?;
         message = step.message.take();
         if !request.is_probe {
             session.queue_step(step).await?;
         }
     } else if request.is_probe {
         let offer = decode_message(&request.message)?;
-        let selection = answer_probe(replication, &offer, request.is_audit).await;
+        let selection = answer_probe(replication, &offer).await;
         message = Some(encode_message(&selection)?);
     }
-    let forwarded_extents = match request.purpose {
-        Purpose::CrossCheck { .. } => (replication.slice.lock_state().completeness)
-            .list_forwarded_extents(version.time, stream.remote_id, request.range),
-        _ => Vec::new(),
-    };
-    let log_extent = replication.slice.get_log_extent();
-    let claim_time = replication.slice.get_claim_time();
-    let mut acceptance = Acceptance {
-        announcements,
-        holder_indices: Vec::new(),
-        machine_id: is_handoff.then(|| replication.config.machine_id.clone()),
-        chunks: session.get_chunks_since(version),
-        claims: match request.purpose {
-            Purpose::CatchUp | Purpose::CrossCheck { .. } => {
-                // A peer with a failed disk advertises at most `partial`, so the initiator would
-                // discard a claim that it is complete.
-                let claim_version = match replication.store.has_disk_failed() {
-                    true => lumen_completeness::Version::default(),
-                    false => version.sequence_number,
-                };
-                (replication.slice.lock_state().completeness).list_claims_since(
-                    replication.slice.get_monotonic_time(),
-                    request.range,
-                    claim_version,
-                )
-            }
-            _ => Vec::new(),
-        },
+    let acceptance = Acceptance {
+        chunks: get_chunks(),
         message: message.unwrap_or_default().into(),
         is_low_on_space: request.is_low_on_space,
-        claim_time,
-        supports_progress: request.supports_progress,
-        log_extent,
-        forwarded_extents,
+        machine_id: is_handoff.then(|| replication.config.machine_id.clone()),
+        ballot: snapshot_ballot,
     };
-    if !request.supports_claim_clock {
-        (acceptance.claims.iter_mut()).for_each(|(_, claim)| claim.convert_to_network_time());
-    }
-    acceptance.holder_indices = request.known_holders.remove_holders(&mut acceptance.claims);
     stream
         .sender
         .send_message(&Response::Ok(acceptance))
@@ -203,8 +155,13 @@ async fn serve_round(
     if request.is_probe || session.is_agreed().await {
         return Ok(());
     }
+    let start_summary = || Summary {
+        chunks: get_chunks(),
+        ballot: spread_ballot.map(close_ballot),
+        ..Summary::default()
+    };
     let result = session
-        .exchange_frames(stream, &mut std::iter::empty(), Some(version))
+        .exchange_frames(stream, &mut std::iter::empty(), start_summary)
         .await;
     // An initiator that finds the root digests equal says so and closes the stream.
     if session.is_agreed().await {

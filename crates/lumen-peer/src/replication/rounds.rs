@@ -1,9 +1,8 @@
-//! Starts the rounds outside catch-up, and reports their outcomes to the slice manager.
+//! Starts the rounds of gossip, handoffs and `lumen sync`.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_completeness::MergeLevel;
 use lumen_core::{AddressRange, PeerId};
 use lumen_net::Priority;
 use rand::seq::IteratorRandom;
@@ -17,7 +16,7 @@ use crate::membership::PeerRecord;
 use crate::replication::Replication;
 use crate::services::REQUEST_TIMEOUT;
 
-/// A background round is canceled after [`REQUEST_TIMEOUT`] without a frame, plus this many queuing delays.
+/// A remote peer is silent after [`REQUEST_TIMEOUT`] without a frame, plus this many queuing delays.
 const STALL_QUEUING_DELAY_FACTOR: u32 = 8;
 /// A longer wait for a background round would delay the other ranges and holders.
 const MAX_BACKGROUND_ROUND_WAIT: Duration = Duration::from_secs(30);
@@ -32,7 +31,7 @@ pub(crate) enum BackgroundRoundResult {
 }
 
 /// Reconciles the part of `range` that `peer` covers, with the salted fallback if needed. A probe
-/// comes first, so that agreement and small differences need no connection. Reports success to the slice state.
+/// comes first, so that agreement and small differences need no connection.
 pub(crate) async fn run_round(
     replication: &Arc<Replication>,
     peer: &PeerRecord,
@@ -50,22 +49,15 @@ pub(crate) async fn run_background_round(
     kind: RoundKind,
 ) -> BackgroundRoundResult {
     let peer_id = peer.peer_id();
-    let round_key = (peer_id, matches!(kind, RoundKind::Download));
-    let is_redundant = match kind {
-        RoundKind::Gossip | RoundKind::Full => {
-            replication.running_rounds.is_redundant(peer_id, range)
-        }
-        RoundKind::Download => replication.running_rounds.has_download_backlog(range),
-        RoundKind::Handoff(_) | RoundKind::Audit(_) => false,
-    };
-    if is_redundant || replication.detached_rounds.lock().contains(&round_key) {
+    let is_redundant = !matches!(kind, RoundKind::Handoff(_))
+        && replication.running_rounds.is_redundant(peer_id, range);
+    if is_redundant || replication.detached_rounds.lock().contains(&peer_id) {
         return BackgroundRoundResult::Postponed;
     }
     let load = replication.network.load();
     let _permit = load.acquire_permit(Priority::Maintenance).await;
     let monitor = RoundMonitor::new();
-    let stall_timeout =
-        REQUEST_TIMEOUT + STALL_QUEUING_DELAY_FACTOR * replication.network.get_queuing_delay();
+    let stall_timeout = compute_silence_timeout(replication);
     let mut round = Box::pin({
         let (replication, peer, monitor) = (replication.clone(), peer.clone(), monitor.clone());
         async move { run_monitored_round(&replication, &peer, range, kind, &monitor).await }
@@ -86,23 +78,17 @@ pub(crate) async fn run_background_round(
         }
         () = sleep(MAX_BACKGROUND_ROUND_WAIT) => {}
     }
-    replication.detached_rounds.lock().insert(round_key);
+    replication.detached_rounds.lock().insert(peer_id);
     let task_replication = replication.clone();
     replication.executor().spawn_detached(async move {
         drop(round.await);
-        task_replication.detached_rounds.lock().remove(&round_key);
+        task_replication.detached_rounds.lock().remove(&peer_id);
     });
     BackgroundRoundResult::Postponed
 }
 
-/// Returns once the round is slow and still has records to fetch.
-async fn wait_for_slow_download(monitor: &RoundMonitor) {
-    loop {
-        sleep(MAX_BACKGROUND_ROUND_WAIT).await;
-        if monitor.has_download_backlog() {
-            return;
-        }
-    }
+pub(super) fn compute_silence_timeout(replication: &Replication) -> Duration {
+    REQUEST_TIMEOUT + STALL_QUEUING_DELAY_FACTOR * replication.network.get_queuing_delay()
 }
 
 /// Lists the round among the running ones, which can replace it if it is gossip.
@@ -113,17 +99,9 @@ async fn run_monitored_round(
     kind: RoundKind,
     monitor: &Arc<RoundMonitor>,
 ) -> Result<RoundOutcome, SyncError> {
-    let round = run_and_report_round(replication, peer, range, &kind, monitor);
-    if matches!(kind, RoundKind::Handoff(_) | RoundKind::Audit(_)) {
+    let round = probe_and_run_round(replication, peer, range, &kind, monitor);
+    if matches!(kind, RoundKind::Handoff(_)) {
         return round.await;
-    }
-    if matches!(kind, RoundKind::Download) {
-        // Its offers have no window, so a slow source would keep other rounds from fetching the records.
-        return tokio::select! {
-            biased;
-            result = round => result,
-            () = wait_for_slow_download(monitor) => Err(Refusal::Busy.into()),
-        };
     }
     let registration = (replication.running_rounds).register_round(peer.peer_id(), range, monitor);
     tokio::select! {
@@ -135,33 +113,24 @@ async fn run_monitored_round(
     }
 }
 
-async fn run_and_report_round(
+async fn probe_and_run_round(
     replication: &Arc<Replication>,
     peer: &PeerRecord,
     range: AddressRange,
     kind: &RoundKind,
     monitor: &Arc<RoundMonitor>,
 ) -> Result<RoundOutcome, SyncError> {
-    let version = replication.slice.get_version();
     let (purpose, handoff_snapshot) = match kind {
         RoundKind::Gossip => (Purpose::Gossip, None),
         RoundKind::Full => (Purpose::Full, None),
-        RoundKind::Download => {
-            replication.membership.wait_for_network_time().await;
-            let max_arrival_age = Duration::ZERO;
-            (Purpose::CrossCheck { max_arrival_age }, None)
-        }
-        RoundKind::Handoff(snapshot) | RoundKind::Audit(snapshot) => {
-            (Purpose::Handoff, Some(snapshot))
-        }
+        RoundKind::Handoff(snapshot) => (Purpose::Handoff, Some(snapshot)),
     };
     let initiator = Initiator {
         replication,
         peer,
         range,
         purpose,
-        is_audit: matches!(kind, RoundKind::Audit(_)),
-        time_bound: None,
+        ballot_request: None,
         monitor,
     };
     let has_path = replication.network.has_datagram_path(&peer.address);
@@ -174,20 +143,10 @@ async fn run_and_report_round(
         }
         _ => None,
     };
-    let mut outcome = match probed_outcome {
-        Some(outcome) => outcome,
-        None => initiator.run_round(handoff_snapshot).await?,
-    };
-    if matches!(kind, RoundKind::Download) {
-        // Claims are evidence only in the rounds of catch-up, which have their own time bound.
-        outcome.remote_claims.clear();
-        replication.report_round(version, Some(MergeLevel::Downloaded), &outcome);
-    } else if handoff_snapshot.is_none() || outcome.declined_ids.is_empty() {
-        // A handoff proves only that the remote peer has this peer's records.
-        let level = handoff_snapshot.map_or(MergeLevel::Reconciled, |_| MergeLevel::Uploaded);
-        replication.report_round(version, Some(level), &outcome);
+    match probed_outcome {
+        Some(outcome) => Ok(outcome),
+        None => initiator.run_round(handoff_snapshot).await,
     }
-    Ok(outcome)
 }
 
 /// Runs a `Full` round over the slice with `peer_id`, or else a random overlapping neighbor.

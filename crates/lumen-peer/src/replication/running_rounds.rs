@@ -69,13 +69,6 @@ impl RunningRounds {
             || downloads().count() >= MAX_DOWNLOAD_COUNT
                 && overlapping().any(|entry| entry.monitor.get_duration() < REPLACEMENT_INTERVAL)
     }
-
-    /// Whether a round in `range` is fetching a backlog. Unlike in [`Self::is_redundant`], an upload
-    /// does not count, although its discovery can receive [`MIN_DOWNLOAD_BYTES`].
-    pub fn has_download_backlog(&self, range: AddressRange) -> bool {
-        (self.0.lock().iter())
-            .any(|entry| entry.range.overlaps(range) && entry.monitor.has_download_backlog())
-    }
 }
 
 impl RoundRegistration<'_> {

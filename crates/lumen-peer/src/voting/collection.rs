@@ -48,6 +48,16 @@ impl Voting {
         tally: &mut Tally,
         ask: impl Fn(Arc<PeerRecord>, Vec<AddressRange>, KnownHistories) -> Work + Sync,
     ) -> bool {
+        self.collect_votes_with_progress(tally, ask, |_| {}).await
+    }
+
+    /// Like [`Self::collect_votes`], and calls `report_progress` whenever further addresses are decided.
+    pub async fn collect_votes_with_progress<Work: Future<Output = Option<Ballot>> + Send>(
+        self: &Arc<Self>,
+        tally: &mut Tally,
+        ask: impl Fn(Arc<PeerRecord>, Vec<AddressRange>, KnownHistories) -> Work + Sync,
+        report_progress: impl Fn(&Tally),
+    ) -> bool {
         let mut running = FuturesUnordered::<BoxFuture<Event>>::new();
         let mut running_ids = BTreeSet::new();
         let mut request_counts = BTreeMap::<PeerId, u32>::new();
@@ -76,6 +86,7 @@ impl Voting {
                 event = running.next() => event,
                 () = &mut fallback_timer, if !has_fallback_started => None,
             };
+            let undecided_ranges = tally.list_undecided_ranges();
             match event {
                 None if has_fallback_started => return false,
                 None => {
@@ -118,6 +129,9 @@ impl Voting {
             if (all_holder_ids.take_if(|ids| ids.iter().all(|id| tally.has_ballot(*id)))).is_some()
             {
                 tally.accept_founder();
+            }
+            if tally.list_undecided_ranges() != undecided_ranges {
+                report_progress(tally);
             }
         }
         true

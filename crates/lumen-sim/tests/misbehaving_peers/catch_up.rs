@@ -5,7 +5,6 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lumen_completeness::WRITE_QUORUM;
 use lumen_core::{AddressRange, ChunkState, IdPrefix, Slice, Timestamp, VerifiedRecord};
 use lumen_net::{MAX_FRAME_BYTES, NetError, Service, Stream, encode_batch};
 use lumen_peer::replication::frame::{Batch, Frame, Purpose, Request};
@@ -160,7 +159,7 @@ fn check_catch_up(behavior: Behavior, mock_count: usize, max_duration_seconds: u
         peers[5].start().await;
         let joiner = simulation.add_peer(simulation.allocate_machine()).await;
         let expected_state = match mock_count {
-            ..WRITE_QUORUM => ChunkState::Complete,
+            ..3 => ChunkState::Complete,
             _ => ChunkState::Partial,
         };
         let have_states = || {
@@ -183,7 +182,7 @@ fn check_catch_up(behavior: Behavior, mock_count: usize, max_duration_seconds: u
         sleep(Duration::from_secs(10)).await;
         assert!(have_states());
 
-        for (_, membership) in mocks.iter().skip(WRITE_QUORUM - 1) {
+        for (_, membership) in mocks.iter().skip(3 - 1) {
             membership.advertise_slice(Slice::default(), 0);
         }
         assert!(simulation.wait_until_complete().await < timeout);

@@ -27,15 +27,9 @@ pub async fn accept_round(
 ) -> Result<(), NetError> {
     let step = Round::respond(input).handle_message(&request.message);
     let acceptance = Acceptance {
-        supports_progress: false,
-        announcements: Vec::new(),
-        claims: Vec::new(),
         is_low_on_space: false,
-        holder_indices: Vec::new(),
         machine_id: None,
-        log_extent: None,
-        forwarded_extents: Vec::new(),
-        claim_time: None,
+        ballot: None,
         chunks: create_complete_slice().chunks().to_vec(),
         message: step.unwrap_or_default().message.unwrap_or_default().into(),
     };
@@ -61,15 +55,8 @@ pub async fn start_round(
         purpose,
         is_fallback: false,
         is_probe: false,
-        is_audit: false,
-        supports_claim_clock: true,
-        supports_progress: false,
         is_low_on_space: false,
-        known_holders: Default::default(),
-        claim_time: None,
-        open_lineages: Vec::new(),
-        log_extent: None,
-        missing_partial_holders: Vec::new(),
+        ballot_request: None,
         range,
         message: message.into(),
     };

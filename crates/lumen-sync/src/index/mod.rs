@@ -158,6 +158,18 @@ impl RegionIndex {
             .copied()
     }
 
+    /// Iterates over the entries of `range` with timestamps after `time`, without a scan of the others.
+    pub fn iter_later_entries(
+        &self,
+        range: AddressRange,
+        time: Timestamp,
+    ) -> impl Iterator<Item = &IndexEntry> {
+        (range.iter_intervals())
+            .flat_map(move |interval| self.iter_leaves(interval, move |_, latest| latest > time))
+            .flat_map(|(leaf, indexes)| &leaf[indexes])
+            .filter(move |entry| { entry.timestamp } > time)
+    }
+
     /// The salted digest of the IDs in `range` with timestamps up to `time_bound`, inclusive.
     /// Equal digests prove equal sets. It needs no scan.
     pub fn compute_digest(

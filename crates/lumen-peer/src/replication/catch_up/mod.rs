@@ -1,10 +1,10 @@
-//! Catch-up: runs the rounds that `lumen_completeness` needs to call a range complete.
+//! Catch-up: makes the ranges of the slice `complete`.
 //!
-//! A pass has two phases. `transfer` fetches each address from one complete source. That source can
-//! lack a write that was saved on 3 other holders moments ago, and after an outage there is none, so
-//! `checks` then compares the result with the other holders.
+//! An attempt has two phases. `transfer` fetches each address from one complete source. That source can
+//! lack a saved record, and after an outage there is none, so a `check` then collects from a quorum of
+//! the voters. Checks run as separate tasks, so that a range without a quorum delays no other.
 
-mod checks;
+mod check;
 mod forecast;
 mod sources;
 mod transfer;
@@ -14,130 +14,173 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::OptionFuture;
-use lumen_completeness::{Duties, MergeLevel};
-use lumen_core::ChunkState;
+use futures::stream::FuturesUnordered;
+use lumen_core::ranges::subtract_ranges;
+use lumen_core::{AddressRange, ChunkState, MAX_RECORD_BYTES};
+use lumen_net::Task;
 use lumen_store::StoreError;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use self::checks::Checks;
+use self::check::Check;
 use self::sources::{Backoff, Sources};
 use crate::replication::Replication;
 use crate::replication::timing::Activity;
 
 /// How often running rounds are checked for slow and stalled sources.
 const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(25);
-/// How long a pass waits for a withdrawal. A merge settles and uploads in about 10 s.
-const MAX_WITHDRAWAL_WAIT: Duration = Duration::from_secs(30);
+/// With the timeouts of two attempts, it is under the 60 s in which a heal must take effect.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(20);
+/// A change of the neighborhood, the slice or a voter history divides the retry delay by this.
+const CHANGE_DELAY_DIVISOR: u32 = 8;
+/// How long a full store starts no attempt after it has declined a record.
+const FULL_STORE_RETRY_DELAY: Duration = Duration::from_secs(90);
+
+struct CatchUp {
+    replication: Arc<Replication>,
+    sources: Sources,
+    /// Each returns its ranges.
+    checks: FuturesUnordered<Task<Vec<AddressRange>>>,
+    /// The ranges of `checks`.
+    checked_ranges: Vec<AddressRange>,
+    /// The ranges whose latest check has failed, until `retry`.
+    delayed_ranges: Vec<AddressRange>,
+    retry: Option<Retry>,
+    backoff: Backoff,
+}
+
+#[derive(Clone, Copy)]
+struct Retry {
+    time: Instant,
+    /// Replaces `time` after a change.
+    min_time: Instant,
+}
 
 pub(super) async fn run_catch_up_loop(replication: Arc<Replication>) {
-    let (mut sources, mut checks) = (Sources::new(replication.clone()), Checks::default());
-    let mut store_backoff = Backoff::default();
     let mut duty_changes = replication.slice.watch_duties();
+    let mut neighborhood_changes = replication.membership.watch_neighborhood();
+    let mut history_changes = replication.voting.watch_changes();
+    let mut catch_up = CatchUp {
+        sources: Sources::new(replication.clone()),
+        replication,
+        checks: FuturesUnordered::new(),
+        checked_ranges: Vec::new(),
+        delayed_ranges: Vec::new(),
+        retry: None,
+        backoff: Backoff::default(),
+    };
+    let mut store_backoff = Backoff::default();
     loop {
-        let _ = timeout(MAX_WITHDRAWAL_WAIT, wait_for_withdrawal(&replication)).await;
-        if must_yield_to_withdrawal(&replication) {
-            let mut saturated_at = Instant::now();
-            while saturated_at.elapsed() < MAX_WITHDRAWAL_WAIT
-                && has_surplus_after_merge(&replication)
-            {
-                sleep(MAX_WITHDRAWAL_WAIT / 10).await;
-                if replication.network.is_saturated() {
-                    saturated_at = Instant::now();
-                }
-            }
+        if let Err(error) = catch_up.start_attempt().await {
+            tracing::warn!(%error, "catch-up cannot store records");
+            sleep(2 * store_backoff.record_failure()).await;
+            continue;
         }
-        duty_changes.mark_unchanged();
-        let result = run_pass(&replication, &mut sources, &mut checks).await;
-        replication.is_catching_up.store(false, Ordering::Relaxed);
-        match result {
-            Ok(has_transferred) => {
-                if replication.slice.get_duties() == Duties::default() {
-                    store_backoff = Backoff::default();
-                }
-                if has_transferred || must_yield_to_withdrawal(&replication) {
-                    continue;
-                }
-                let retry_time = checks.get_retry_time(&replication.slice.get_duties());
-                tokio::select! {
-                    biased;
-                    () = sources.wait_for_change() => {}
-                    Ok(()) = duty_changes.changed() => {}
-                    // The pass may have yielded under an overload that has ended since.
-                    () = sleep(MAX_WITHDRAWAL_WAIT), if has_merged(&replication) => {}
-                    Some(()) = OptionFuture::from(retry_time.map(sleep_until)) => {}
-                }
+        if catch_up.replication.slice.list_catch_up_ranges().is_empty() {
+            (store_backoff, catch_up.backoff) = Default::default();
+        }
+        let retry_time = catch_up.retry.map(|retry| retry.time);
+        tokio::select! {
+            biased;
+            Some(ranges) = catch_up.checks.next() => catch_up.finish_attempt(ranges),
+            Some(()) = OptionFuture::from(retry_time.map(sleep_until)) => {
+                (catch_up.delayed_ranges, catch_up.retry) = Default::default();
             }
-            Err(error) => {
-                tracing::warn!(%error, "catch-up cannot store records");
-                sleep(2 * store_backoff.record_failure()).await;
-            }
+            Ok(()) = duty_changes.changed() => catch_up.advance_retry(),
+            Ok(()) = history_changes.changed(), if retry_time.is_some() => catch_up.advance_retry(),
+            Ok(()) = neighborhood_changes.changed(), if retry_time.is_some() => catch_up.advance_retry(),
+            else => return,
         }
     }
 }
 
-/// After a merge, waits until the slice has shrunk to its length in the merged ring. A `syncing`
-/// chunk acknowledges no writes, so it does not wait.
-async fn wait_for_withdrawal(replication: &Replication) {
-    loop {
+/// The ranges that need an attempt, without `excluded_ranges`.
+fn list_due_ranges(
+    replication: &Replication,
+    excluded_ranges: &[AddressRange],
+) -> Vec<AddressRange> {
+    subtract_ranges(
+        replication.slice.list_catch_up_ranges(),
+        excluded_ranges.iter().copied(),
+    )
+}
+
+impl CatchUp {
+    /// Transfers the due ranges, and starts their check.
+    async fn start_attempt(&mut self) -> Result<(), StoreError> {
+        let replication = &self.replication;
+        let excluded_ranges = [&self.checked_ranges[..], &self.delayed_ranges].concat();
+        let ranges = list_due_ranges(replication, &excluded_ranges);
+        if ranges.is_empty() {
+            return Ok(());
+        }
         let slice = replication.slice.get_slice();
-        let may_shrink = replication.membership.get_neighborhood().is_merging
-            || replication.slice.get_retained_range() != slice.range();
-        if !may_shrink || slice.get_lowest_state(slice.range()) != Some(ChunkState::Partial) {
+        if (ranges.iter()).any(|it| slice.get_lowest_state(*it) == Some(ChunkState::Syncing)) {
+            self.backoff = Backoff::default();
+        }
+        // Every round would only find the same records that do not fit.
+        if replication.store.get_bulk_room_bytes() < MAX_RECORD_BYTES as u64
+            && replication.slice.has_room_shortage(FULL_STORE_RETRY_DELAY)
+        {
+            return Err(StoreError::Full);
+        }
+        let refresh = async {
+            replication.voting.refresh_histories(&ranges).await;
+            std::future::pending().await
+        };
+        let transfer = transfer::transfer_ranges(replication, &mut self.sources, &excluded_ranges);
+        let result = tokio::select! {
+            biased;
+            result = replication.activity_times.run_activity(Activity::Dialing, transfer) => result,
+            never = refresh => never,
+        };
+        replication.is_catching_up.store(false, Ordering::Relaxed);
+        let check = Check {
+            replication: replication.clone(),
+            units: result?,
+            version: replication.slice.get_version(),
+            ranges: list_due_ranges(replication, &excluded_ranges),
+        };
+        self.checked_ranges.extend(&check.ranges);
+        self.checks
+            .push(replication.executor().spawn_task(async move {
+                let times = &check.replication.activity_times;
+                times
+                    .run_activity(Activity::Checks, check.run_check())
+                    .await;
+                check.ranges
+            }));
+        Ok(())
+    }
+
+    /// Delays the next attempt for what remains of `ranges`. A quorum does not suffice after a reset.
+    fn finish_attempt(&mut self, ranges: Vec<AddressRange>) {
+        self.checked_ranges.retain(|range| !ranges.contains(range));
+        let other_ranges = list_due_ranges(&self.replication, &ranges);
+        let remaining_ranges = list_due_ranges(&self.replication, &other_ranges);
+        if remaining_ranges.is_empty() {
             return;
         }
-        sleep(MAX_WITHDRAWAL_WAIT / 100).await;
+        self.delayed_ranges.extend(remaining_ranges);
+        let delay = self.backoff.record_failure().min(MAX_RETRY_DELAY);
+        self.backoff.retry_at = None;
+        let min_delay = (self.replication.network.get_overload_delay()).unwrap_or_default();
+        let now = Instant::now();
+        let retry = Retry {
+            time: now + delay.max(min_delay),
+            min_time: now + (delay / CHANGE_DELAY_DIVISOR).max(min_delay),
+        };
+        self.retry = self
+            .retry
+            .into_iter()
+            .chain([retry])
+            .min_by_key(|it| it.time);
     }
-}
 
-/// Whether no further round may start. After a merge of many groups, each address has dozens of
-/// holders, and rounds with all of them would starve the uploads that let the slices shrink.
-fn must_yield_to_withdrawal(replication: &Replication) -> bool {
-    replication.network.get_overload_delay().is_some() && has_surplus_after_merge(replication)
-}
-
-fn has_surplus_after_merge(replication: &Replication) -> bool {
-    has_merged(replication)
-        && replication.slice.get_retained_range() != replication.slice.get_slice().range()
-}
-
-fn has_merged(replication: &Replication) -> bool {
-    !(replication.membership.get_neighborhood().merged_rings).is_empty()
-}
-
-/// Runs the rounds that are possible now. Returns whether a transfer succeeded.
-async fn run_pass(
-    replication: &Arc<Replication>,
-    sources: &mut Sources,
-    checks: &mut Checks,
-) -> Result<bool, StoreError> {
-    let slice = &replication.slice;
-    let version = slice.get_version();
-    let times = &replication.activity_times;
-    let transfer = transfer::transfer_ranges(replication, sources);
-    let units = times.run_activity(Activity::Dialing, transfer).await?;
-    let transfer_duration = slice.get_monotonic_time() - version.time;
-    for unit in &units {
-        replication.report_round(unit.version, Some(MergeLevel::Reconciled), &unit.outcome);
+    fn advance_retry(&mut self) {
+        if let Some(retry) = &mut self.retry {
+            retry.time = retry.min_time;
+        }
     }
-    slice.judgment_pacer.wait_for_judgment().await;
-    // A round may not count, as after a reset. Without a delay it would repeat at once.
-    let transfers = slice.get_duties().transfers;
-    for unit in
-        (units.iter()).filter(|unit| transfers.iter().any(|range| range.overlaps(unit.range)))
-    {
-        sources.record_failure(unit.source.peer_id());
-    }
-    let checks = checks.run_pass(replication, &units, version);
-    times.run_activity(Activity::Checks, checks).await?;
-    if !units.is_empty() {
-        let duration = slice.get_monotonic_time() - version.time;
-        tracing::debug!(
-            unit_count = units.len(),
-            ?transfer_duration,
-            ?duration,
-            "catch-up pass finished"
-        );
-    }
-    Ok(!units.is_empty())
 }

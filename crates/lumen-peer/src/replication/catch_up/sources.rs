@@ -7,7 +7,6 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
-use lumen_completeness::Event;
 use lumen_core::{AddressRange, PeerId, Slice};
 use lumen_net::{NetError, Network, Reachability, Service, Task};
 use rand::seq::SliceRandom;
@@ -105,22 +104,13 @@ pub(super) struct Backoff {
 impl Backoff {
     /// Returns the delay. Concurrent rounds that fail together count once.
     pub fn record_failure(&mut self) -> Duration {
-        let delay = MAX_RETRY_DELAY.min(self.scale_duration(MIN_RETRY_DELAY));
+        let factor = 1 << self.failure_count.min(MAX_DOUBLING_COUNT);
+        let delay = MAX_RETRY_DELAY.min(MIN_RETRY_DELAY * factor);
         if !self.is_running() {
             self.retry_at = Some(Instant::now() + delay);
             self.failure_count += 1;
         }
         delay
-    }
-
-    /// Doubles `duration` for each failure.
-    pub fn scale_duration(&self, duration: Duration) -> Duration {
-        duration * (1 << self.failure_count.min(MAX_DOUBLING_COUNT))
-    }
-
-    /// Whether there were several failures, and the delay ended less than [`MAX_RETRY_DELAY`] ago, if at all.
-    pub fn has_recent_retry(&self) -> bool {
-        self.failure_count > 1 && (self.retry_at).is_some_and(|it| it.elapsed() < MAX_RETRY_DELAY)
     }
 
     pub fn is_running(&self) -> bool {
@@ -261,11 +251,7 @@ impl Sources {
     }
 
     pub fn record_failure(&mut self, peer_id: PeerId) {
-        let backoff = &mut self.source_states.entry(peer_id).or_default().backoff;
-        backoff.record_failure();
-        if backoff.failure_count > 1 {
-            (self.replication.slice).handle_event(Event::TransferFailed(peer_id));
-        }
+        (self.source_states.entry(peer_id).or_default().backoff).record_failure();
     }
 
     pub fn record_preemption(&mut self, peer_id: PeerId) {

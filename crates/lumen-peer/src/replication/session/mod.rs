@@ -9,6 +9,7 @@ mod offers;
 mod receiver;
 mod send_queue;
 mod sender;
+mod unconfirmed;
 mod verification;
 
 use std::convert::Infallible;
@@ -18,7 +19,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join3;
-use lumen_core::{AddressRange, Chunk, IdPrefix, Timestamp};
+use lumen_core::{AddressRange, IdPrefix, Timestamp};
 use lumen_net::Stream;
 use lumen_sync::{IndexEntry, Round, RoundInput, RoundStep};
 use parking_lot::Mutex;
@@ -29,12 +30,11 @@ use tokio::time::sleep;
 pub(super) use self::offers::answer_probe;
 pub(super) use self::send_queue::create_offer;
 use self::send_queue::{MAX_UNANSWERED_OFFERS, SendQueue};
+use self::unconfirmed::UnconfirmedAddresses;
 use super::SyncError;
-use super::frame::{MIN_PROGRESS_BYTES, Offer, Purpose, Request, Summary};
+use super::frame::{BallotRequest, MIN_PROGRESS_BYTES, Offer, Purpose, Request, Summary};
 use super::monitor::RoundMonitor;
 use crate::replication::Replication;
-use crate::slice::SliceVersion;
-use lumen_core::ranges::clip_chunks;
 
 /// The uncompressed size of the batches that all rounds together verify and append at once.
 const MAX_INGEST_BYTES: usize = 8 << 20;
@@ -81,21 +81,30 @@ pub(super) fn create_round_input(
     replication: &Replication,
     range: AddressRange,
     purpose: Purpose,
+    ballot_request: Option<&BallotRequest>,
 ) -> RoundInput {
-    let index = replication.store.get_index();
-    let wall_time = replication.environment.clock.get_time();
-    let recent_arrivals = purpose.get_max_arrival_age().map(|max_age| {
-        replication
-            .ingest
-            .arrivals
-            .get_recent_arrivals(max_age, wall_time)
-    });
-    RoundInput {
-        index,
+    let mut input = RoundInput {
+        index: replication.store.get_index(),
         range,
         timestamp_limit: replication.membership.get_timestamp_limit(),
-        recent_arrivals: recent_arrivals.unwrap_or_default(),
+        recent_arrivals: Vec::new(),
+    };
+    if let Some(request) = ballot_request {
+        // An own pending write beyond both limits was signed under a wrong clock, and cannot be saved yet.
+        let limit = input.timestamp_limit.max(request.timestamp_limit);
+        let future_ids = input
+            .index
+            .iter_later_entries(range, limit)
+            .map(|entry| entry.id);
+        let pending_ids =
+            Vec::from_iter(future_ids.filter(|id| replication.store.is_write_pending(id)));
+        input.index.remove_batch(&pending_ids);
+        input.timestamp_limit = Timestamp::MAX;
+    } else if purpose == Purpose::Gossip {
+        let wall_time = replication.environment.clock.get_time();
+        input.recent_arrivals = replication.ingest.arrivals.get_recent_arrivals(wall_time);
     }
+    input
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -109,6 +118,8 @@ pub(super) enum Role {
 enum Withheld {
     /// Those in the outbox, which the write path is sending.
     PendingWrites,
+    /// Those with later timestamps, which the other side would refuse.
+    After(Timestamp),
     All,
 }
 
@@ -116,8 +127,8 @@ enum Withheld {
 pub(super) struct Session {
     replication: Arc<Replication>,
     purpose: Purpose,
-    is_audit: bool,
-    supports_progress: bool,
+    /// `Some` in a round that counts as a vote, where the failure of one record costs only its address.
+    unconfirmed: Option<Mutex<UnconfirmedAddresses>>,
     withheld: Option<Withheld>,
     /// Records and offers outside these ranges are refused.
     ranges: Vec<AddressRange>,
@@ -152,7 +163,7 @@ pub(super) struct OwnResult {
 impl Session {
     /// Extends the deadline by the time that the verification of `offer` can take.
     fn allow_verification(&self, offer: &Offer) {
-        if self.purpose == Purpose::Handoff && !self.is_audit {
+        if self.purpose == Purpose::Handoff {
             self.monitor.add_verification_time(offer.len());
         }
     }
@@ -168,12 +179,15 @@ impl Session {
         Arc::new(Self {
             replication: replication.clone(),
             purpose: request.purpose,
-            is_audit: request.is_audit,
-            supports_progress: request.supports_progress,
-            withheld: match request.purpose {
-                Purpose::Gossip if !request.is_fallback => Some(Withheld::PendingWrites),
-                Purpose::CrossCheck { .. } if role == Role::Initiator => Some(Withheld::All),
-                _ => None,
+            unconfirmed: request.ballot_request.as_ref().map(|_| Mutex::default()),
+            withheld: match (request.purpose, role) {
+                (Purpose::Gossip, _) if !request.is_fallback => Some(Withheld::PendingWrites),
+                (Purpose::Collect, Role::Initiator) | (Purpose::Spread, Role::Responder) => {
+                    Some(Withheld::All)
+                }
+                _ => {
+                    (request.ballot_request.as_ref()).map(|it| Withheld::After(it.timestamp_limit))
+                }
             },
             ranges,
             send_queue: Mutex::new(SendQueue::new(request, round.is_none())),
@@ -188,24 +202,24 @@ impl Session {
     }
 
     /// Exchanges frames until both sides have sent their records and their summaries. `entries` are
-    /// offered in addition to what reconciliation finds. The responder passes its `version`, from
-    /// which its summary reports chunk states.
+    /// offered in addition to what reconciliation finds. `start_summary` runs once the received
+    /// records are durable, and provides the fields that only a responder sets.
     pub async fn exchange_frames(
         self: &Arc<Self>,
         stream: &mut Stream,
         entries: &mut Entries<'_>,
-        version: Option<SliceVersion>,
+        start_summary: impl FnOnce() -> Summary,
     ) -> Result<SessionEnd, SyncError> {
         let (offer_sender, offer_receiver) = mpsc::channel(MAX_UNANSWERED_OFFERS);
         let exchange = try_join3(
-            self.create_summary(offer_receiver, version),
+            self.create_summary(offer_receiver, start_summary),
             receiver::receive_frames(self, &mut stream.receiver, offer_sender),
             sender::send_frames(self, &mut stream.sender, entries),
         );
         let (own, (remote_summary, round_trips), ()) = tokio::select! {
             biased;
             result = exchange => result?,
-            never = self.report_progress(), if self.supports_progress => match never {},
+            never = self.report_progress() => match never {},
         };
         Ok(SessionEnd {
             own,
@@ -231,11 +245,11 @@ impl Session {
     async fn create_summary(
         &self,
         offers: mpsc::Receiver<Offer>,
-        version: Option<SliceVersion>,
+        start_summary: impl FnOnce() -> Summary,
     ) -> Result<OwnResult, SyncError> {
         let decline_cause = offers::answer_offers(self, offers).await;
         self.check_ingest()?;
-        if self.send_queue.lock().uses_offers() {
+        if self.send_queue.lock().uses_offers() || self.unconfirmed.is_some() {
             self.records_ended.notified().await;
         }
         let declined_entries = self.send_queue.lock().take_declined_entries();
@@ -245,9 +259,9 @@ impl Session {
         }
         let summary = Summary {
             digest: self.with_round(Round::compute_final_digest).await.ok(),
-            chunks: version
-                .map(|version| self.get_chunks_since(version))
-                .unwrap_or_default(),
+            unconfirmed_ranges: (self.unconfirmed.as_ref())
+                .map_or_else(Vec::new, |it| it.lock().list_ranges()),
+            ..start_summary()
         };
         self.update_send_queue(|queue| queue.add_summary(summary.clone()));
         Ok(OwnResult {
@@ -304,14 +318,49 @@ impl Session {
     ) -> Result<Vec<IndexEntry>, SyncError> {
         let mut round = self.get_round()?.clone().lock_owned().await;
         let store = self.replication.store.clone();
-        let job = move || {
-            let (pending, others): (Vec<_>, _) = entries
-                .into_iter()
-                .partition(|entry| withheld == Withheld::All || store.is_write_pending(&entry.id));
-            round.withhold_records(&pending);
-            others
+        let is_withheld = move |entry: &IndexEntry| match withheld {
+            Withheld::PendingWrites => store.is_write_pending(&entry.id),
+            Withheld::After(limit) => limit < { entry.timestamp },
+            Withheld::All => true,
         };
-        Ok(self.replication.executor().run_compute_job(job).await)
+        let job = move || {
+            let (unsent, others): (Vec<_>, _) = entries.into_iter().partition(is_withheld);
+            round.withhold_records(&unsent);
+            (unsent, others)
+        };
+        let (unsent, others) = self.replication.executor().run_compute_job(job).await;
+        if let Withheld::After(_) = withheld {
+            self.add_unconfirmed_records(unsent.iter().map(|entry| entry.id));
+        }
+        Ok(others)
+    }
+
+    /// Withholds the votes at the addresses of `ids`. Returns false in a round without a ballot.
+    fn add_unconfirmed_records(&self, ids: impl IntoIterator<Item = IdPrefix>) -> bool {
+        let Some(unconfirmed) = &self.unconfirmed else {
+            return false;
+        };
+        let mut unconfirmed = unconfirmed.lock();
+        ids.into_iter()
+            .for_each(|id| unconfirmed.add_address(id.address()));
+        true
+    }
+
+    /// Handles records that the remote digest includes and that this side has failed to store. A round
+    /// with a ballot withholds their votes and continues, and any other fails with `error`.
+    async fn skip_unstored_records(
+        &self,
+        ids: Vec<IdPrefix>,
+        error: SyncError,
+    ) -> Result<(), SyncError> {
+        if !self.add_unconfirmed_records(ids.iter().copied()) {
+            return Err(error);
+        }
+        tracing::debug!(record_count = ids.len(), %error, "withholding votes");
+        // Such a round covers every timestamp.
+        let records = ids.into_iter().map(|id| (id, Timestamp::MIN));
+        self.add_stored_records(records.collect()).await;
+        Ok(())
     }
 
     pub async fn with_round<T>(&self, read: impl FnOnce(&Round) -> T) -> Result<T, SyncError> {
@@ -320,13 +369,6 @@ impl Session {
 
     pub async fn is_agreed(&self) -> bool {
         self.with_round(Round::is_agreed).await.unwrap_or(false)
-    }
-
-    pub fn get_chunks_since(&self, version: SliceVersion) -> Vec<Chunk> {
-        clip_chunks(
-            &self.replication.slice.get_chunks_since(version),
-            &self.ranges,
-        )
     }
 
     fn get_round(&self) -> Result<&Arc<AsyncMutex<Round>>, SyncError> {

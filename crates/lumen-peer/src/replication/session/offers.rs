@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use lumen_core::{AddressRange, IdPrefix};
@@ -19,8 +19,6 @@ use crate::replication::{Replication, SyncError};
 
 /// Past this number, records are requested without a claim and can arrive twice.
 const MAX_CLAIM_COUNT: usize = 1 << 16;
-/// Pruning visits every claim, so it runs at most once per this many offered IDs.
-const PRUNING_INTERVAL_ID_COUNT: usize = MAX_CLAIM_COUNT / 8;
 /// Half of the time for which the sender of a probe waits.
 const PROBE_VERIFICATION_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -29,7 +27,19 @@ const PROBE_VERIFICATION_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) struct Claims {
     owners: watch::Sender<BTreeMap<IdPrefix, u64>>,
     next_owner: AtomicU64,
-    id_count_since_pruning: AtomicUsize,
+}
+
+impl Claims {
+    /// Releases the claims of records whose ingest has ended.
+    pub fn release_ids(&self, ids: &[IdPrefix]) {
+        self.owners.send_if_modified(|owners| {
+            let claim_count = owners.len();
+            for id in ids {
+                owners.remove(id);
+            }
+            owners.len() != claim_count
+        });
+    }
 }
 
 /// Releases one session's claims when dropped.
@@ -46,7 +56,7 @@ impl<'a> ClaimOwner<'a> {
         }
     }
 
-    /// Claims `ids`, and returns those that another session has claimed.
+    /// Claims `ids`, and returns those that another session has claimed or has just stored.
     fn claim_ids(
         &self,
         ids: &BTreeSet<IdPrefix>,
@@ -54,14 +64,8 @@ impl<'a> ClaimOwner<'a> {
     ) -> BTreeSet<IdPrefix> {
         let mut foreign_ids = BTreeSet::new();
         self.claims.owners.send_if_modified(|owners| {
-            let counter = &self.claims.id_count_since_pruning;
-            let id_count = counter.fetch_add(ids.len(), Ordering::Relaxed);
-            if owners.len() + ids.len() > MAX_CLAIM_COUNT && id_count >= PRUNING_INTERVAL_ID_COUNT {
-                counter.store(0, Ordering::Relaxed);
-                owners.retain(|id, _| !is_stored(id));
-            }
             for id in ids {
-                if owners.contains_key(id) {
+                if owners.contains_key(id) || is_stored(id) {
                     foreign_ids.insert(*id);
                 } else if owners.len() < MAX_CLAIM_COUNT {
                     owners.insert(*id, self.number);
@@ -176,20 +180,13 @@ fn create_selection(
 }
 
 /// The offered records of which the disk returns no intact copy. The answer to a handoff confirms
-/// the others, and its sender may then delete them. A store without disk errors answers an audit
-/// from its index.
-async fn find_unverified_ids(
-    replication: &Replication,
-    offers: &[Offer],
-    is_audit: bool,
-) -> BTreeSet<IdPrefix> {
+/// the others, and its sender may then delete them.
+async fn find_unverified_ids(replication: &Replication, offers: &[Offer]) -> BTreeSet<IdPrefix> {
     let store = &replication.store;
     let ids = offers.iter().flatten().map(|(id, _)| *id);
     let (indexed_ids, mut unverified_ids): (Vec<_>, _) =
         ids.partition(|id| store.contains_record(id));
-    let is_index_sufficient =
-        is_audit && !store.has_disk_failed() && store.get_statistics().unreadable_bytes == 0;
-    if !is_index_sufficient && !indexed_ids.is_empty() {
+    if !indexed_ids.is_empty() {
         let queue = &replication.resources.verification_queue;
         let intact_ids = queue
             .find_intact_records(replication, indexed_ids.clone())
@@ -208,8 +205,7 @@ async fn receive_offers(
     if session.purpose == Purpose::Handoff {
         let mut offers = Vec::new();
         receiver.recv_many(&mut offers, MAX_UNANSWERED_OFFERS).await;
-        let missing_ids =
-            find_unverified_ids(&session.replication, &offers, session.is_audit).await;
+        let missing_ids = find_unverified_ids(&session.replication, &offers).await;
         let add_missing_ids = |offer| (&collect_ids(&offer) & &missing_ids, offer);
         return offers.into_iter().map(add_missing_ids).collect();
     }
@@ -225,11 +221,10 @@ async fn receive_offers(
 pub(in crate::replication) async fn answer_probe(
     replication: &Replication,
     offer: &Offer,
-    is_audit: bool,
 ) -> Selection {
     let verification = timeout(
         PROBE_VERIFICATION_TIMEOUT,
-        find_unverified_ids(replication, std::slice::from_ref(offer), is_audit),
+        find_unverified_ids(replication, std::slice::from_ref(offer)),
     );
     let Ok(mut missing_ids) = verification.await else {
         // A requested record makes the sender repeat the offer in a round, which waits longer.
@@ -276,8 +271,9 @@ pub(super) async fn answer_offers(
         }
         let replication = &session.replication;
         let accepted_range = match session.purpose {
-            Purpose::Handoff => replication.slice.get_slice().range(),
-            _ => replication.slice.get_retained_range(),
+            // A recovery collects outside the slice, and a new voter's slice may have yet to grow.
+            Purpose::Collect | Purpose::Spread => AddressRange::FULL,
+            _ => replication.slice.get_slice().range(),
         };
         let declined = decline_records(replication, &offer, accepted_range, &mut missing_ids);
         for (id, _) in declined.select_items(&offer) {
@@ -287,6 +283,7 @@ pub(super) async fn answer_offers(
                 SyncError::RangeWithdrawn
             });
         }
+        session.add_unconfirmed_records(declined.select_items(&offer).map(|(id, _)| id));
         // Work units are disjoint, so the room that the others have reserved is also needed.
         let addresses = Vec::from_iter(declined.select_items(&offer).map(|(id, _)| id.address()));
         if session.purpose == Purpose::CatchUp
@@ -323,7 +320,12 @@ pub(super) async fn answer_offers(
         remove_stored_ids(session, &mut deferred_ids).await;
     }
     // The salted fallback has no offers, so every such round would fetch the same records.
-    decline_cause.or((!deferred_ids.is_empty()).then_some(SyncError::RecordDeferred))
+    if deferred_ids.is_empty() {
+        return decline_cause;
+    }
+    let skip =
+        session.skip_unstored_records(Vec::from_iter(deferred_ids), SyncError::RecordDeferred);
+    decline_cause.or(skip.await.err())
 }
 
 /// Moves the IDs that the store holds from `ids` into the session's final digest.

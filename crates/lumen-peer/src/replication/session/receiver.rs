@@ -1,5 +1,6 @@
 //! Reads a session's frames, while earlier batches are decoded, verified and appended.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -158,13 +159,29 @@ async fn ingest_batch(
     let verified = times
         .run_activity(Activity::Verification, verification)
         .await?;
+    let ids = Vec::from_iter(verified.iter().flatten().map(|record| record.id().prefix()));
+    let forgery = verified
+        .iter()
+        .find_map(|result| result.as_ref().err().cloned());
     let append = (replication.ingest).accept_records(verified, IngestSource::Sync);
-    let results = times.run_activity(Activity::Fsync, append).await?;
-    count_records(session, &results.iter().flatten().collect::<Vec<_>>());
-    let stored = results
-        .into_iter()
-        .map(|result| result.map(|ingested| get_key(&ingested)))
-        .collect::<Result<_, _>>()?;
+    let result = times.run_activity(Activity::Fsync, append).await;
+    session.resources().claims.release_ids(&ids);
+    let (results, store_error) = match result {
+        Ok(results) => (results, None),
+        Err(error) => (Vec::new(), Some(SyncError::from(error))),
+    };
+    let ingested = Vec::from_iter(results.iter().flatten());
+    count_records(session, &ingested);
+    let stored = Vec::from_iter(ingested.into_iter().map(get_key));
+    forgery.map_or(Ok(()), Err)?;
+    let refusal = results.into_iter().find_map(Result::err);
+    if let Some(error) = store_error.or(refusal.map(SyncError::from)) {
+        let stored_ids = BTreeSet::from_iter(stored.iter().map(|(id, _)| id));
+        let unstored_ids = ids.into_iter().filter(|id| !stored_ids.contains(id));
+        session
+            .skip_unstored_records(unstored_ids.collect(), error)
+            .await?;
+    }
     // The records are freed, and the digest queues behind the verification of other batches.
     drop(permit.split(permit.num_permits() - MIN_RESERVED_BYTES as usize));
     session.add_stored_records(stored).await;

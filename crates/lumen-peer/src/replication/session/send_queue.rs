@@ -51,7 +51,7 @@ impl SendQueue {
     pub fn new(request: &Request, is_discovery_finished: bool) -> Self {
         Self {
             uses_offers: request.uses_offers(),
-            offer_window: matches!(request.purpose, Purpose::Gossip | Purpose::Full)
+            offer_window: (!matches!(request.purpose, Purpose::CatchUp | Purpose::Handoff))
                 .then(OfferWindow::default),
             is_discovery_finished,
             ..Self::default()

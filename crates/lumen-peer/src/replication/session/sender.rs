@@ -1,5 +1,6 @@
 //! Writes a session's frames, while the next batches are read and compressed.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::StreamExt;
@@ -8,8 +9,7 @@ use lumen_core::PublicKey;
 use lumen_net::{AuthorEncoder, FrameSender, encode_contents};
 use lumen_sync::IndexEntry;
 
-use super::{Entries, Session};
-use crate::replication::Replication;
+use super::{Entries, Session, Withheld};
 use crate::replication::SyncError;
 use crate::replication::frame::{Batch, Frame};
 
@@ -17,7 +17,7 @@ use crate::replication::frame::{Batch, Frame};
 const MAX_PREPARED_BATCHES: usize = 2;
 
 pub(super) async fn send_frames(
-    session: &Session,
+    session: &Arc<Session>,
     sender: &mut FrameSender,
     entries: &mut Entries<'_>,
 ) -> Result<(), SyncError> {
@@ -34,7 +34,7 @@ pub(super) async fn send_frames(
                 && let Some((batch_entries, remaining_count)) = queue.take_batch()
             {
                 batches.push_back(replication.executor().spawn_task(prepare_batch(
-                    replication.clone(),
+                    session.clone(),
                     batch_entries,
                     remaining_count,
                 )));
@@ -48,6 +48,9 @@ pub(super) async fn send_frames(
                 () = session.send_queue_changed.notified() => continue,
                 Some(prepared) = batches.next() => {
                     let (authors, mut batch) = prepared?;
+                    if batch.record_count == 0 {
+                        continue;
+                    }
                     let mut encoded_records = author_encoder.encode_authors(&authors);
                     encoded_records.extend_from_slice(&batch.encoded_records);
                     batch.encoded_records = encoded_records.into();
@@ -70,18 +73,27 @@ pub(super) async fn send_frames(
 
 /// Returns the authors, and a batch whose `encoded_records` lack their column.
 async fn prepare_batch(
-    replication: Arc<Replication>,
+    session: Arc<Session>,
     entries: Vec<IndexEntry>,
     remaining_count: u32,
 ) -> Result<(Vec<PublicKey>, Batch), SyncError> {
+    let replication = &session.replication;
     let _permit = replication.resources.encode_jobs.acquire().await;
-    let record_count = entries.len();
-    let records = replication
-        .run_store_job(move |store| store.read_records(&entries))
-        .await?;
-    if records.len() != record_count {
+    let ids = Vec::from_iter(entries.iter().map(|entry| entry.id));
+    let read = replication.run_store_job(move |store| store.read_available_records(ids));
+    let records = match read.await {
+        Err(_) if session.unconfirmed.is_some() => Vec::new(),
+        result => result?,
+    };
+    let record_count = records.len();
+    if record_count != entries.len() {
         replication.slice.apply_store_damage();
-        return Err(SyncError::RecordMissing);
+        let read_ids = BTreeSet::from_iter(records.iter().map(|record| record.id().prefix()));
+        let unread = Vec::from_iter(entries.into_iter().filter(|it| !read_ids.contains(&it.id)));
+        if !session.add_unconfirmed_records(unread.iter().map(|entry| entry.id)) {
+            return Err(SyncError::RecordMissing);
+        }
+        session.withhold_records(unread, Withheld::All).await?;
     }
     let encode = move || {
         let batch = Batch {

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep};
 use super::forecast::DifferenceSample;
 use super::sources::{Source, Sources};
 use super::work_units::UnitBoundaries;
-use super::{PROGRESS_CHECK_INTERVAL, must_yield_to_withdrawal};
+use super::{PROGRESS_CHECK_INTERVAL, list_due_ranges};
 use crate::membership::PeerRecord;
 use crate::replication::Replication;
 use crate::replication::frame::Purpose;
@@ -27,14 +27,11 @@ use crate::replication::initiator::Initiator;
 use crate::replication::monitor::RoundMonitor;
 use crate::replication::statistics::estimate_remaining_records;
 use crate::replication::{RoundOutcome, SyncError};
-use crate::slice::SliceVersion;
 use lumen_core::ranges::{get_incomplete_ranges, iter_complete_ranges, subtract_ranges};
 
 /// A unit whose round with a complete source succeeded.
 pub(super) struct FinishedUnit {
     pub range: AddressRange,
-    /// The slice version from before the round.
-    pub version: SliceVersion,
     pub source: Arc<PeerRecord>,
     /// Own records that `source` lacked, and that the other holders therefore probably lack.
     pub uploaded_ids: Vec<IdPrefix>,
@@ -43,7 +40,6 @@ pub(super) struct FinishedUnit {
 
 struct RunningUnit {
     range: AddressRange,
-    version: SliceVersion,
     source: Arc<PeerRecord>,
     monitor: Arc<RoundMonitor>,
     abort_handle: AbortHandle,
@@ -69,6 +65,7 @@ type RoundResult = Result<Result<RoundOutcome, SyncError>, Aborted>;
 struct Transfer<'a> {
     replication: &'a Arc<Replication>,
     sources: &'a mut Sources,
+    excluded_ranges: &'a [AddressRange],
     started_at: Instant,
     boundaries: UnitBoundaries,
     running: Vec<RunningUnit>,
@@ -86,14 +83,16 @@ struct Transfer<'a> {
     throttled_until: Instant,
 }
 
-/// Runs rounds until every incomplete range is reconciled or has no usable source.
+/// Runs rounds until every incomplete range outside `excluded_ranges` is reconciled or has no usable source.
 pub(super) async fn transfer_ranges(
     replication: &Arc<Replication>,
     sources: &mut Sources,
+    excluded_ranges: &[AddressRange],
 ) -> Result<Vec<FinishedUnit>, StoreError> {
     let mut transfer = Transfer {
         replication,
         sources,
+        excluded_ranges,
         started_at: Instant::now(),
         boundaries: UnitBoundaries::default(),
         running: Vec::new(),
@@ -118,10 +117,7 @@ impl Transfer<'_> {
         loop {
             let slice = self.replication.slice.get_slice();
             // The slice can change between the two reads, and its length sets the size of a unit.
-            let transfers = match must_yield_to_withdrawal(self.replication) {
-                true => Vec::new(),
-                false => self.replication.slice.get_duties().transfers,
-            };
+            let transfers = list_due_ranges(self.replication, self.excluded_ranges);
             let incomplete = Vec::from_iter(
                 (transfers.into_iter()).flat_map(|range| range.intersect(slice.range())),
             );
@@ -183,7 +179,6 @@ impl Transfer<'_> {
         tracing::trace!(?range, peer_id = ?peer.peer_id(), source.hop_count, "starting a work unit");
         self.running.push(RunningUnit {
             range,
-            version: replication.slice.get_version(),
             source: peer.clone(),
             monitor: monitor.clone(),
             abort_handle,
@@ -197,8 +192,7 @@ impl Transfer<'_> {
                     peer: &peer,
                     range,
                     purpose: Purpose::CatchUp,
-                    is_audit: false,
-                    time_bound: None,
+                    ballot_request: None,
                     monitor: &monitor,
                 };
                 let result = Abortable::new(initiator.run_round(None), registration).await;
@@ -236,7 +230,6 @@ impl Transfer<'_> {
                 tracing::trace!(?range, report = ?outcome.report, "finished a work unit");
                 self.finished.push(FinishedUnit {
                     range,
-                    version: unit.version,
                     source: unit.source,
                     uploaded_ids: unit.monitor.take_uploaded_ids(),
                     outcome,

@@ -1,0 +1,47 @@
+//! The addresses at which a round gives no vote. No I/O.
+
+use std::collections::BTreeSet;
+
+use lumen_core::ranges::merge_ranges;
+use lumen_core::{Address, AddressRange};
+
+/// Bounds the ranges in a summary, and the fragments of a ballot.
+const MAX_SEGMENT_COUNT: usize = 32;
+
+/// A superset of the added addresses: the shortest aligned segments of which few enough are needed.
+#[derive(Default)]
+pub(super) struct UnconfirmedAddresses {
+    /// A segment has 2 to this power addresses.
+    level: u32,
+    segment_indices: BTreeSet<Address>,
+}
+
+impl UnconfirmedAddresses {
+    pub fn add_address(&mut self, address: Address) {
+        self.segment_indices.insert(address >> self.level);
+        while self.segment_indices.len() > MAX_SEGMENT_COUNT {
+            self.level += 1;
+            self.segment_indices = self.segment_indices.iter().map(|it| it / 2).collect();
+        }
+    }
+
+    pub fn list_ranges(&self) -> Vec<AddressRange> {
+        let create_range = |index| AddressRange::new(index << self.level, 1 << self.level);
+        merge_ranges(self.segment_indices.iter().map(create_range))
+    }
+}
+
+#[test]
+fn ranges_are_exact_for_few_addresses_and_cover_many() {
+    let addresses = Vec::from_iter((1..=1000u32).map(|it| it.wrapping_mul(0x9e37_79b9) >> 4));
+    let mut unconfirmed = UnconfirmedAddresses::default();
+    for (index, address) in addresses.iter().enumerate() {
+        unconfirmed.add_address(*address);
+        let ranges = unconfirmed.list_ranges();
+        let length: u64 = ranges.iter().map(|range| range.length()).sum();
+        assert!(index >= MAX_SEGMENT_COUNT || length == index as u64 + 1);
+        assert!(ranges.len() <= MAX_SEGMENT_COUNT && length <= 1 << 28);
+        let is_covered = |address| ranges.iter().any(|range| range.contains(address));
+        assert!(addresses[..=index].iter().copied().all(is_covered));
+    }
+}

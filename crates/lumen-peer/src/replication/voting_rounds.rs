@@ -1,0 +1,152 @@
+//! The rounds that count as votes.
+//!
+//! They leave out no timestamp and no recent arrival, so no clock decides what they prove. They work
+//! in every chunk state, and also with this peer's own record.
+
+use std::sync::Arc;
+
+use lumen_core::{AddressRange, IdPrefix};
+use lumen_net::NetError;
+use lumen_quorum::{Ballot, KnownHistories};
+
+use super::frame::{BallotRequest, Purpose};
+use super::initiator::{Comparison, Initiator, MAX_SHORT_ROUND_COUNT_DIFFERENCE};
+use super::monitor::RoundMonitor;
+use super::rounds::compute_silence_timeout;
+use super::{Replication, RoundOutcome, SyncError};
+use crate::membership::PeerRecord;
+
+/// The concurrent collects that do not fit a short stream. Every voter would otherwise offer the same
+/// missing records at once.
+pub(super) const MAX_LARGE_COLLECT_COUNT: usize = 4;
+
+/// Where the ballot has a vote, this store durably has every record that `peer` had when it opened
+/// the ballot.
+pub(crate) async fn run_collect_round(
+    replication: &Arc<Replication>,
+    peer: &PeerRecord,
+    range: AddressRange,
+    known_histories: KnownHistories,
+) -> Result<Ballot, SyncError> {
+    let round = VotingRound {
+        replication,
+        peer,
+        range,
+        purpose: Purpose::Collect,
+        omitted_ids: Vec::new(),
+    };
+    round.request_ballot(known_histories).await
+}
+
+/// Where the ballot has a vote, `peer` durably has every record that this store had at the call.
+pub(crate) async fn run_spread_round(
+    replication: &Arc<Replication>,
+    peer: &PeerRecord,
+    range: AddressRange,
+    known_histories: KnownHistories,
+) -> Result<Ballot, SyncError> {
+    let round = VotingRound {
+        replication,
+        peer,
+        range,
+        purpose: Purpose::Spread,
+        omitted_ids: Vec::new(),
+    };
+    round.request_ballot(known_histories).await
+}
+
+pub(super) struct VotingRound<'a> {
+    pub replication: &'a Arc<Replication>,
+    pub peer: &'a PeerRecord,
+    pub range: AddressRange,
+    pub purpose: Purpose,
+    /// Own records that `peer` probably lacks, and that the probe of a collect thus leaves out.
+    pub omitted_ids: Vec<IdPrefix>,
+}
+
+impl VotingRound<'_> {
+    pub async fn request_ballot(
+        &self,
+        known_histories: KnownHistories,
+    ) -> Result<Ballot, SyncError> {
+        let (voting, membership) = (&self.replication.voting, &self.replication.membership);
+        if self.peer.peer_id() == self.replication.identity.peer_key.peer_id() {
+            return Ok(voting.close_ballot(voting.open_ballot(&[self.range]), &known_histories));
+        }
+        membership.wait_for_network_time().await;
+        let request = BallotRequest {
+            known_histories,
+            timestamp_limit: membership.get_timestamp_limit(),
+        };
+        let outcome = Box::pin(self.probe_and_reconcile(&request)).await?;
+        (outcome.ballot).ok_or_else(|| SyncError::from_violation("the round has no ballot"))
+    }
+
+    /// `peer` is dialed only for a large difference.
+    async fn probe_and_reconcile(
+        &self,
+        request: &BallotRequest,
+    ) -> Result<RoundOutcome, SyncError> {
+        let permits = &self.replication.large_collect_permits;
+        let mut permit = None;
+        loop {
+            // A round's deadline counts from the creation of its monitor.
+            let monitor = RoundMonitor::new();
+            let initiator = Initiator {
+                replication: self.replication,
+                peer: self.peer,
+                range: self.range,
+                purpose: self.purpose,
+                ballot_request: Some(request),
+                monitor: &monitor,
+            };
+            let (count_difference, missing_count) =
+                match initiator.probe_agreement(self.omitted_ids.clone()).await? {
+                    Comparison::Equal(outcome) => return Ok(*outcome),
+                    Comparison::Different {
+                        count_difference,
+                        missing_count,
+                    } => (count_difference, missing_count),
+                };
+            let mut is_large_download = missing_count > MAX_SHORT_ROUND_COUNT_DIFFERENCE;
+            if count_difference <= MAX_SHORT_ROUND_COUNT_DIFFERENCE
+                && self
+                    .replication
+                    .network
+                    .has_datagram_path(&self.peer.address)
+            {
+                match run_until_silence(&initiator, initiator.run_short_round()).await? {
+                    Some(outcome) => return Ok(outcome),
+                    None => is_large_download = true,
+                }
+            }
+            if is_large_download && self.purpose == Purpose::Collect && permit.is_none() {
+                permit = permits.try_acquire().ok();
+                if permit.is_none() {
+                    // The rounds that run meanwhile usually fetch the difference.
+                    permit = permits.acquire().await.ok();
+                    continue;
+                }
+            }
+            return run_until_silence(&initiator, initiator.run_round(None)).await;
+        }
+    }
+}
+
+async fn run_until_silence<T>(
+    initiator: &Initiator<'_>,
+    round: impl Future<Output = Result<T, SyncError>>,
+) -> Result<T, SyncError> {
+    let network = &initiator.replication.network;
+    let silence_timeout = compute_silence_timeout(initiator.replication);
+    tokio::select! {
+        biased;
+        result = Box::pin(round) => return result,
+        () = initiator.monitor.wait_for_remote_stall(silence_timeout) => {}
+    }
+    // A change of the own address can silence all connections at once.
+    if !network.is_saturated() {
+        network.close_stalled_connections(&initiator.peer.peer_id(), silence_timeout);
+    }
+    initiator.record_result(Err(NetError::Timeout.into()))
+}
