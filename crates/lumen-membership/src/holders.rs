@@ -2,9 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
-use lumen_core::{Address, AddressRange, ChunkState, PeerId};
+use lumen_core::{Address, AddressRange, PeerId};
 use lumen_net::NetError;
 use tokio::time::{Instant, timeout};
 
@@ -20,12 +19,6 @@ const MAX_CACHED_RECORDS: usize = 12_000;
 /// Look-ups share one search if their addresses lie in the same cell of about this fraction of the
 /// known range, which the range of a reply usually covers.
 const CELLS_PER_KNOWN_RANGE: u64 = 8;
-/// Two of the longest gossip cycles, in each of which a holder compares its whole slice with others.
-const SETTLING_DURATION: Duration = Duration::from_secs(100);
-
-/// The positions of the neighbors that are complete at an address and have been online for
-/// 100 s, each with whether it is suspected. Their old records are on other holders.
-pub type SettledHolders = BTreeMap<Address, bool>;
 
 /// The result of a look-up.
 #[derive(Clone, Debug)]
@@ -184,21 +177,6 @@ impl Membership {
         let holders = Holders::from_records(range, records.iter());
         self.cache.lock().insert_result(holders.clone());
         Ok(holders)
-    }
-
-    /// The settled holders of `address` in the view.
-    pub fn list_settled_holders(&self, address: Address) -> SettledHolders {
-        self.update_state(|state| {
-            (state.view.iter_online())
-                .filter(|member| {
-                    member.slice_range.contains(address)
-                        && member.signed.record.slice.get_state_at(address)
-                            == Some(ChunkState::Complete)
-                        && state.now - member.came_online_at >= SETTLING_DURATION
-                })
-                .map(|member| (member.position, member.has_failed()))
-                .collect()
-        })
     }
 
     /// Finds the record of an online peer, within 8 s.

@@ -43,7 +43,7 @@ use std::time::Duration;
 pub use environment::{Clock, Environment};
 pub use extent::MAX_REQUIRED_PEERS;
 use futures::future::join_all;
-pub use holders::{Freshness, Holders, SettledHolders};
+pub use holders::{Freshness, Holders};
 use lumen_core::{AddressRange, PeerId, SecretKey, Slice, Timestamp};
 use lumen_net::{NetError, Network, NetworkSecret, Service, Stream, Task, Ticket};
 use lumen_store::StoreError;

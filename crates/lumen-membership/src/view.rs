@@ -61,8 +61,6 @@ pub(super) struct Member {
     pub established_at: Instant,
     /// When the peer last went from online to offline in this view.
     pub went_offline_at: Option<Instant>,
-    /// When the peer last came online in this view.
-    pub came_online_at: Instant,
     /// The longest [`View::queuing_delay`] while the peer has been suspected.
     max_queuing_delay: Duration,
 }
@@ -86,7 +84,6 @@ impl Member {
             uptime,
             established_at,
             went_offline_at: None,
-            came_online_at: clock.read_at,
             max_queuing_delay: Duration::ZERO,
         }
     }
@@ -254,9 +251,6 @@ impl View {
         };
         let mut member = Member::new(entry.signed, now + until_established, clock, uptime);
         member.went_offline_at = previous.and_then(|member| member.went_offline_at);
-        if let Some(previous) = previous.filter(|member| member.is_online()) {
-            member.came_online_at = previous.came_online_at;
-        }
         // A suspected entry never brings a peer online. Otherwise two views whose timeouts expire
         // at different times could revive a dead peer in each other indefinitely.
         if !member.is_relevant_to(self.known_range) {

@@ -310,7 +310,6 @@ impl Peer {
         status.received_record_count = self.ingest.get_received_record_count();
         status.lost_write_count = self.writes.losses.get_reported_count(&status.store);
         (status.problems).extend(writes::describe_lost_writes(status.lost_write_count));
-        status.problems.extend(self.reads.find_problem());
         status
     }
 

@@ -29,21 +29,12 @@ pub fn create_direct_request(body: Bytes, needs_acknowledgement: bool) -> Reques
     create_store_request(1000, targets)
 }
 
-/// A conclusive response to a scan, which covers the IDs up to `last_id`.
+/// A response to a scan without a vote, which covers the IDs up to `last_id`.
 pub fn create_scan_response(last_id: IdPrefix, batch: Option<Bytes>) -> ScanResponse {
     let page = ScanPage {
         last_id,
         candidates: None,
-        timestamp_limit: None,
-        answer: lumen_completeness::Answer {
-            verdict: lumen_completeness::Verdict::Confirmed {
-                recorded_machine_count: 1,
-            },
-            lineages: Vec::new(),
-            referral: None,
-            lost_machine_count: 0,
-            reconciled_positions: Default::default(),
-        },
+        ballot: Default::default(),
     };
     ScanOutcome::Page(page, batch)
 }

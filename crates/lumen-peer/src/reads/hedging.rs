@@ -125,7 +125,7 @@ async fn ask_in_order<'a, T, F: Future<Output = Option<T>>>(
                 let mut next = group
                     .run_until_stall(get_delay(holder), requests.next())
                     .await;
-                if next.is_err() && group.has_open_report() {
+                if next.is_err() && group.progress.has_response() {
                     next = group
                         .run_until_stall(TRANSFER_HEDGE_DELAY, requests.next())
                         .await;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use lumen_core::{Address, AddressRange, IdPrefix};
 use lumen_net::MAX_BATCH_BYTES;
+use lumen_quorum::KnownHistories;
 use tokio::time::Instant;
 
 use super::Reads;
@@ -58,20 +59,21 @@ pub(crate) async fn list_records(
             max_record_count,
             target_bytes: MAX_BATCH_BYTES,
             known_ids: &query.known_ids,
+            ballot_range: AddressRange::FULL,
+            known_histories: &KnownHistories::default(),
         };
-        let (mut scan, is_proven) = run_step(reads, step_query).await;
+        let (mut scan, undecided_ranges) = run_step(reads, step_query).await;
         // The author tags of a few other records are equal.
         (scan.records).retain(|record| query.author.is_none_or(|author| record.author() == author));
         if scan.records.len() > max_record_count {
             scan.last_id = scan.records[max_record_count - 1].id().prefix();
             scan.records.truncate(max_record_count);
         }
-        if !is_proven {
-            append_range(
-                &mut page.uncovered_ranges,
-                first_id.address(),
-                scan.last_id.address(),
-            );
+        for range in undecided_ranges {
+            let last_address = range.end().wrapping_sub(1).min(scan.last_id.address());
+            if range.start() <= last_address {
+                append_range(&mut page.uncovered_ranges, range.start(), last_address);
+            }
         }
         page_bytes += scan
             .records

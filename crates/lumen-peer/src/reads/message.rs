@@ -5,16 +5,15 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use lumen_completeness::Answer;
-use lumen_core::{IdPrefix, PublicKey, Record, RecordId, Timestamp};
+use lumen_core::{AddressRange, IdPrefix, PublicKey, Record, RecordId, Timestamp};
 use lumen_net::MAX_BATCH_BYTES;
 use lumen_query::Filter;
+use lumen_quorum::{Ballot, KnownHistories};
 use lumen_store::compute_author_tag;
 use lumen_sync::IndexEntry;
 use serde::{Deserialize, Serialize};
 
 use super::id_summary::{IdSummary, MAX_SUMMARY_BYTES};
-use crate::membership::SettledHolders;
 
 /// A summary, and the longest filter with the other fields.
 pub(super) const MAX_REQUEST_BYTES: usize = MAX_SUMMARY_BYTES + (16 << 10);
@@ -22,30 +21,25 @@ pub(super) const MAX_REQUEST_BYTES: usize = MAX_SUMMARY_BYTES + (16 << 10);
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 /// With this `target_bytes`, a holder sends records of any size.
 pub(super) const LARGE_TARGET_BYTES: usize = 64 << 10;
-/// The most IDs of a [`SaveList`].
-pub(super) const MAX_SAVE_COUNT: usize = 1 << 14;
 /// A larger record takes one more round trip.
 const EXPECTED_RECORD_BYTES: usize = 1500;
-/// The response to a probe, with a few lineages in its answer.
+/// The response to a probe, if the reader knows the histories of its ballot.
 const EXPECTED_PROBE_BYTES: usize = 300;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Request {
     /// Answered by a [`GetResponse`].
-    Get(RecordId),
+    Get(RecordId, KnownHistories),
     /// Answered by a [`ScanResponse`].
     Scan(Box<ScanRequest>),
     /// Answered by the `Slice` that the holder's status shows, in which a lagging range is `partial`.
     ReportedSlice,
-    /// Answered by a [`SaveList`].
-    ListSaves(Box<SaveRequest>),
 }
 
 impl Request {
     pub fn get_max_response_bytes(&self) -> usize {
         match self {
             Self::Scan(request) if !request.is_probe() => MAX_BATCH_BYTES * 9 / 8,
-            Self::ListSaves(_) => (MAX_SAVE_COUNT + 4) * size_of::<IdPrefix>(),
             _ => lumen_core::MAX_RECORD_BYTES + 16,
         }
     }
@@ -53,8 +47,8 @@ impl Request {
     /// The usual size of a response that needs no stream.
     pub fn get_short_response_bytes(&self) -> Option<usize> {
         match self {
-            Self::Get(_) => Some(EXPECTED_RECORD_BYTES),
-            Self::ReportedSlice | Self::ListSaves(_) => Some(EXPECTED_PROBE_BYTES),
+            Self::Get(..) => Some(EXPECTED_RECORD_BYTES),
+            Self::ReportedSlice => Some(EXPECTED_PROBE_BYTES),
             Self::Scan(request) => request.is_probe().then_some(EXPECTED_PROBE_BYTES),
         }
     }
@@ -63,14 +57,7 @@ impl Request {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum GetResponse {
     Found(Bytes),
-    Absent(Absence),
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Absence {
-    pub answer: Answer,
-    /// Empty unless `answer` confirms the absence.
-    pub settled_holders: SettledHolders,
+    Absent(Ballot),
 }
 
 /// The part of a query that an index decides. The entries in it are a store's **candidates**.
@@ -122,8 +109,10 @@ pub struct ScanRequest {
     /// The IDs in `scope` that the holder need not read.
     pub known_ids: IdSummary,
     /// The size of the records at which the page ends, if below 1 MiB. The last one may exceed it.
-    #[serde(default)]
     pub target_bytes: Option<usize>,
+    /// The range of the page's ballot. The reader uses it only up to the page's `last_id`.
+    pub ballot_range: AddressRange,
+    pub known_histories: KnownHistories,
 }
 
 impl ScanRequest {
@@ -131,23 +120,6 @@ impl ScanRequest {
     pub(super) fn is_probe(&self) -> bool {
         self.known_ids.get_cell_count() == Some(0)
     }
-}
-
-/// Asks a peer for the IDs of its own saves among the candidates that match `filter`.
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct SaveRequest {
-    pub scope: ScanScope,
-    pub filter: Option<Filter>,
-    /// The digests of sets of IDs that the reader has. An empty list stands for any of them.
-    pub known_digests: Vec<[u8; 32]>,
-}
-
-/// Answers a [`SaveRequest`].
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct SaveList {
-    /// The list covers the IDs from `first_id` to this one, inclusive. `None` if the store failed.
-    pub last_id: Option<IdPrefix>,
-    pub ids: Vec<IdPrefix>,
 }
 
 /// Answers a [`ScanRequest`]. Its records are a batch, or `None` if there are none.
@@ -168,13 +140,10 @@ pub enum ScanOutcome<Records> {
 pub struct ScanPage {
     /// The scan covered the IDs from `first_id` to this one, inclusive.
     pub last_id: IdPrefix,
-    /// Whether the holder has every saved record of the requested range.
-    pub answer: Answer,
+    /// The holder's votes. It has none at a candidate that it could not read.
+    pub ballot: Ballot,
     /// With a filter: the candidates up to `last_id`, which no other holder then needs to read.
     pub candidates: Option<IdSummary>,
-    /// The latest timestamp that the holder accepts.
-    #[serde(default)]
-    pub timestamp_limit: Option<Timestamp>,
 }
 
 /// The holder could not decode the sketch of the known IDs, and has read nothing.

@@ -140,6 +140,8 @@ pub(crate) async fn scan_intact_copies(
         max_record_count: MAX_GROUP_ENTRY_COUNT,
         known_ids: IdSummary::List(Vec::new()),
         target_bytes: None,
+        ballot_range: lumen_core::AddressRange::new(0, 0),
+        known_histories: Default::default(),
     }));
     let response = services.network.send_short_request::<_, ScanResponse>(
         &holder.address,
@@ -162,7 +164,7 @@ pub(crate) async fn has_intact_copy(
     holder: &PeerRecord,
     record: &Record,
 ) -> bool {
-    let request = Request::Get(record.id());
+    let request = Request::Get(record.id(), Default::default());
     let response = services.network.send_short_request(
         &holder.address,
         Service::Read,

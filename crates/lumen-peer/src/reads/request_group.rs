@@ -1,10 +1,9 @@
-//! The requests of one read or one listing step: their progress, and what holders have reported.
+//! The requests of one read or one listing step, and their progress.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::time::Duration;
 
-use lumen_completeness::Tally;
 use lumen_core::PeerId;
 use lumen_net::{NetError, Service, TransferProgress};
 use parking_lot::Mutex;
@@ -33,9 +32,6 @@ pub(super) struct RequestGroup<'a> {
     stream_lock: tokio::sync::Mutex<()>,
     /// The holders whose responses do not wait for `stream_lock`.
     trial_ids: Mutex<BTreeSet<PeerId>>,
-    /// The requests since each holder's last whole response, failed and canceled ones included.
-    unanswered_requests: Mutex<BTreeMap<PeerId, Vec<TransferProgress>>>,
-    reporting_ids: Mutex<BTreeSet<PeerId>>,
 }
 
 impl<'a> RequestGroup<'a> {
@@ -47,8 +43,6 @@ impl<'a> RequestGroup<'a> {
             large_record_found: Notify::new(),
             stream_lock: Default::default(),
             trial_ids: Default::default(),
-            unanswered_requests: Default::default(),
-            reporting_ids: Default::default(),
         }
     }
 
@@ -61,35 +55,6 @@ impl<'a> RequestGroup<'a> {
     /// Lets `peer_id` transfer its response while another holder does.
     pub fn add_trial_holder(&self, peer_id: PeerId) {
         self.trial_ids.lock().insert(peer_id);
-    }
-
-    /// Notes that `peer_id` has a record that the reader has not obtained.
-    pub fn add_report(&self, peer_id: PeerId) {
-        self.reporting_ids.lock().insert(peer_id);
-    }
-
-    /// Notes that `peer_id` has delivered the records that it reported.
-    pub fn remove_report(&self, peer_id: PeerId) {
-        self.reporting_ids.lock().remove(&peer_id);
-    }
-
-    /// Whether a holder has reported records, or begun a response, and has not delivered. Such a
-    /// holder is not silent, so no proof may omit it.
-    pub fn has_open_report(&self) -> bool {
-        !self.reporting_ids.lock().is_empty()
-            || (self.unanswered_requests.lock().values().flatten())
-                .any(TransferProgress::has_response)
-    }
-
-    /// Whether the proof of `tally` needs a holder that is known to be alive: one with an open report,
-    /// or one that is still working on its request and may have the last replica of a write.
-    pub fn awaits_live_holder(&self, tally: &Tally) -> bool {
-        let is_working = |(peer_id, _)| {
-            (self.unanswered_requests.lock().get(&peer_id))
-                .is_some_and(|requests| requests.iter().any(TransferProgress::is_acknowledged))
-        };
-        self.has_open_report()
-            || (tally.may_omit_last_replicas() && tally.iter_silent_holders().any(is_working))
     }
 
     /// Runs `future`, and fails once all requests have been silent for `timeout`.
@@ -135,20 +100,11 @@ impl<'a> RequestGroup<'a> {
         request: Request,
     ) -> Option<Response> {
         let (peer_id, progress) = (peer.peer_id(), self.progress.create_child());
-        (self.unanswered_requests.lock().entry(peer_id).or_default()).push(progress.clone());
         let started_at = Instant::now();
         let result = self.exchange_messages(peer, &request, &progress).await;
         if result.is_ok() {
             let byte_count = progress.get_totals().byte_count;
             (self.reads.trial_limiter).record_transfer(byte_count, started_at.elapsed());
-        }
-        if matches!(
-            result,
-            Ok(_) | Err(NetError::Protocol(_) | NetError::Unsupported)
-        ) {
-            // The holder's other requests may still run.
-            (self.unanswered_requests.lock().entry(peer_id).or_default())
-                .retain(|progress| !progress.has_response());
         }
         result
             .inspect_err(|error| report_failure(self.reads, peer_id, error))

@@ -7,15 +7,13 @@ use std::time::Duration;
 use lumen_core::{Address, AddressRange, IdPrefix, Record, Timestamp};
 use lumen_net::MAX_BATCH_BYTES;
 use lumen_query::Filter;
-use lumen_store::{Origin, Store, StoreError};
+use lumen_store::{Store, StoreError};
 use lumen_sync::{IndexEntry, RegionIndex};
 use tokio::time::Instant;
 
 use super::Reads;
-use super::id_summary::{IdSummary, compute_digest};
-use super::message::{
-    MAX_SAVE_COUNT, Mismatch, SaveList, SaveRequest, ScanOutcome, ScanPage, ScanRequest, ScanScope,
-};
+use super::id_summary::IdSummary;
+use super::message::{Mismatch, ScanOutcome, ScanPage, ScanRequest, ScanScope};
 
 /// The most index entries that one scan visits.
 const MAX_VISITED_ENTRY_COUNT: usize = 1 << 17;
@@ -49,21 +47,22 @@ pub(super) async fn scan_local_records(
     reads: &Reads,
     request: ScanRequest,
 ) -> Option<ScanOutcome<Vec<Record>>> {
-    let range = get_address_range(&request.scope);
-    let timestamp_limit = reads.membership.get_timestamp_limit();
+    let open_ballot = reads.voting.open_ballot(&[request.ballot_range]);
+    let known_histories = request.known_histories.clone();
     let selector = CandidateSelector {
         store: reads.store.clone(),
-        kind: CandidateKind::All { timestamp_limit },
+        timestamp_limit: reads.membership.get_timestamp_limit(),
     };
-    let scanning = run_scan(reads, request, selector);
-    let (result, answer) = reads.slice.answer_look_up(range, scanning).await;
+    let result = run_scan(reads, request, selector).await;
+    let mut ballot = reads.voting.close_ballot(open_ballot, &known_histories);
     match result {
         Ok(Ok((scan, candidates))) => {
+            let missing_ids = scan.missing_ids.iter();
+            ballot.withhold_votes(missing_ids.map(|id| AddressRange::new(id.address(), 1)));
             let page = ScanPage {
                 last_id: scan.last_id,
-                answer,
+                ballot,
                 candidates,
-                timestamp_limit: Some(timestamp_limit),
             };
             Some(ScanOutcome::Page(page, scan.records))
         }
@@ -73,38 +72,6 @@ pub(super) async fn scan_local_records(
             None
         }
     }
-}
-
-/// Reads records only to evaluate a filter.
-pub(super) async fn list_local_saves(reads: &Reads, request: SaveRequest) -> SaveList {
-    let scope = request.scope;
-    let selector = CandidateSelector {
-        store: reads.store.clone(),
-        kind: CandidateKind::OwnSaves,
-    };
-    let (last_id, mut ids) = if request.filter.is_none() {
-        let index = reads.store.get_index();
-        let list_ids = move || selector.list_candidates(&index, scope, MAX_SAVE_COUNT);
-        run_index_job(reads, list_ids).await
-    } else {
-        let scan_request = ScanRequest {
-            scope,
-            filter: request.filter,
-            max_record_count: MAX_SAVE_COUNT,
-            known_ids: IdSummary::List(Vec::new()),
-            target_bytes: None,
-        };
-        let Ok(Ok((scan, _))) = run_scan(reads, scan_request, selector).await else {
-            return SaveList::default();
-        };
-        let ids = scan.records.iter().map(|record| record.id().prefix());
-        (scan.last_id, ids.collect())
-    };
-    if request.known_digests.contains(&compute_digest(&ids)) {
-        ids.clear();
-    }
-    let last_id = Some(last_id);
-    SaveList { last_id, ids }
 }
 
 /// Runs a job that reads only the index, so it waits for no disk.
@@ -157,40 +124,24 @@ fn iter_entries(index: &RegionIndex, scope: ScanScope) -> impl Iterator<Item = I
 /// Decides which index entries are candidates.
 struct CandidateSelector {
     store: Arc<Store>,
-    kind: CandidateKind,
-}
-
-enum CandidateKind {
-    /// A pending write from the future is no candidate: it is not saved, and no reader accepts it.
-    All {
-        timestamp_limit: Timestamp,
-    },
-    OwnSaves,
+    /// A pending write beyond it is no candidate: this store has not voted for it, and no reader
+    /// accepts it.
+    timestamp_limit: Timestamp,
 }
 
 impl CandidateSelector {
     fn is_candidate(&self, scope: &ScanScope, entry: &IndexEntry) -> bool {
-        let is_pending = || self.store.is_write_pending(&entry.id);
         scope.contains_entry(entry)
-            && match self.kind {
-                CandidateKind::All { timestamp_limit } => {
-                    timestamp_limit >= { entry.timestamp } || !is_pending()
-                }
-                CandidateKind::OwnSaves => Store::get_origin(entry) == Origin::Own && !is_pending(),
-            }
+            && (self.timestamp_limit >= { entry.timestamp }
+                || !self.store.is_write_pending(&entry.id))
     }
 
-    /// The last covered ID, and the candidates among the first `max_entry_count` entries of `scope`.
-    fn list_candidates(
-        &self,
-        index: &RegionIndex,
-        scope: ScanScope,
-        max_entry_count: usize,
-    ) -> (IdPrefix, Vec<IdPrefix>) {
+    /// The last covered ID, and the candidates among the entries of `scope` that one scan visits.
+    fn list_candidates(&self, index: &RegionIndex, scope: ScanScope) -> (IdPrefix, Vec<IdPrefix>) {
         let mut ids = Vec::new();
         for (visited_count, entry) in (1..).zip(iter_entries(index, scope)) {
             ids.extend(self.is_candidate(&scope, &entry).then_some(entry.id));
-            if visited_count == max_entry_count {
+            if visited_count == MAX_VISITED_ENTRY_COUNT {
                 return (entry.id, ids);
             }
         }
@@ -232,7 +183,7 @@ impl StoreScan {
         let (mut last_id, mut candidate_count) = (scope.last_id, 0);
         let list_candidates = || {
             let ids;
-            (last_id, ids) = selector.list_candidates(&index, scope, MAX_VISITED_ENTRY_COUNT);
+            (last_id, ids) = selector.list_candidates(&index, scope);
             candidate_count = ids.len();
             ids
         };

@@ -1,10 +1,10 @@
 //! Gets from one store the records that the reader lacks, and verifies them.
 
 use bytes::Bytes;
-use lumen_completeness::{Answer, Verdict, Veto};
-use lumen_core::{IdPrefix, RecordId, VerifiedRecord};
+use lumen_core::{AddressRange, IdPrefix, RecordId, VerifiedRecord};
 use lumen_net::decode_batch;
 use lumen_query::Filter;
+use lumen_quorum::{Ballot, KnownHistories};
 
 use super::id_summary::{IdSummary, MAX_LISTED_ID_COUNT};
 use super::message::{
@@ -18,8 +18,6 @@ use crate::membership::PeerRecord;
 
 /// The size of a probe's response on the wire.
 pub(super) const PROBE_RESPONSE_BYTES: usize = 150;
-/// From this wire revision on, a range matches numbers whose digits are grouped by no-break spaces.
-const MIN_RANGE_FILTER_REVISION: u16 = 1;
 
 /// What the reader needs from each store of a step.
 #[derive(Clone, Copy)]
@@ -31,6 +29,9 @@ pub(super) struct StepQuery<'a> {
     pub target_bytes: usize,
     /// The ascending IDs of the records that the reader has. Some may lie outside `scope`.
     pub known_ids: &'a [IdPrefix],
+    /// The range in which the step counts votes. A request's `scope` may end earlier.
+    pub ballot_range: AddressRange,
+    pub known_histories: &'a KnownHistories,
 }
 
 impl StepQuery<'_> {
@@ -55,7 +56,8 @@ impl StepQuery<'_> {
 pub(super) struct SourcePage {
     pub last_id: IdPrefix,
     pub records: Vec<VerifiedRecord>,
-    pub answer: Answer,
+    /// It has no vote at a record that the reader has omitted.
+    pub ballot: Ballot,
     /// See [`ScanPage::candidates`](super::message::ScanPage::candidates).
     pub candidates: Option<IdSummary>,
 }
@@ -67,7 +69,14 @@ pub(super) enum Source<'a> {
     Holder(&'a PeerRecord),
 }
 
-impl Source<'_> {
+impl<'a> Source<'a> {
+    pub fn from_peer(reads: &Reads, peer: &'a PeerRecord) -> Self {
+        match peer.peer_id() == reads.identity.peer_key.peer_id() {
+            true => Self::OwnStore,
+            false => Self::Holder(peer),
+        }
+    }
+
     /// Starts with `summary`, and follows each mismatch with a more detailed summary of the known IDs.
     /// `None` after any failure.
     pub async fn scan_records(
@@ -120,73 +129,47 @@ impl Source<'_> {
         summary: IdSummary,
     ) -> Option<Result<SourcePage, Mismatch>> {
         let reads = group.reads;
-        let full_filter = query.filter;
-        let reduced_filter = full_filter
-            .filter(|_| matches!(self, Self::Holder(it) if it.wire_revision < MIN_RANGE_FILTER_REVISION))
-            .map(Filter::omit_range_conditions);
-        let query = StepQuery {
-            filter: reduced_filter.as_ref().or(full_filter),
-            ..query
-        };
         let mut request = ScanRequest {
             scope: query.scope,
             filter: None,
             max_record_count: query.max_record_count,
             known_ids: summary,
             target_bytes: matches!(self, Self::Holder(_)).then_some(query.target_bytes),
+            ballot_range: query.ballot_range,
+            known_histories: query.known_histories.clone(),
         };
         request.filter = query.filter.filter(|_| !request.is_probe()).cloned();
         let is_in_scope = |id| (query.scope.first_id..=query.scope.last_id).contains(&id);
         let (page, encoded) = match self.send_scan_request(group, request).await? {
             ScanOutcome::Page(page, encoded) => (page, encoded),
             ScanOutcome::TargetTooSmall => {
-                if let Self::Holder(holder) = self
-                    && query.target_bytes < LARGE_TARGET_BYTES
-                {
-                    group.add_report(holder.peer_id());
+                if query.target_bytes < LARGE_TARGET_BYTES {
                     group.large_record_found.notify_waiters();
                 }
                 return None;
             }
             ScanOutcome::Mismatch(mismatch) => {
-                if !is_in_scope(mismatch.last_id) {
-                    return None;
-                }
-                // A smaller set can also have a further ID.
-                if let Self::Holder(holder) = self {
-                    group.add_report(holder.peer_id());
-                }
-                return Some(Err(mismatch));
+                return is_in_scope(mismatch.last_id).then_some(Err(mismatch));
             }
         };
         let mut records = verify_new_records(reads, query, encoded).await?;
         if !is_in_scope(page.last_id) {
             return None;
         }
-        if let Some(filter) = full_filter.filter(|_| query.filter != full_filter).cloned() {
-            let select_records = move || {
-                records.retain(|record| filter.matches_payload(record.payload()));
-                records
-            };
-            records = reads.executor().run_compute_job(select_records).await;
-        }
-        let mut answer = page.answer;
-        if let Self::Holder(holder) = self {
-            group.remove_report(holder.peer_id());
-            for record in records.extract_if(.., |record| is_future_record(reads, record)) {
-                // Unless the holder's time also rules out a save, the wrong time may be this peer's.
-                if (page.timestamp_limit).is_none_or(|limit| record.timestamp() <= limit) {
-                    answer.verdict = Verdict::Vetoed(Veto::Unreadable);
-                }
-            }
-        }
+        let is_omitted = |record: &mut VerifiedRecord| {
+            matches!(self, Self::Holder(_)) && is_future_record(reads, record)
+        };
+        let omitted = Vec::from_iter(records.extract_if(.., is_omitted));
+        let mut ballot = page.ballot;
+        // Such a record may be saved, because the wrong time may be this peer's.
+        ballot.withhold_votes(omitted.iter().map(|it| AddressRange::new(it.address(), 1)));
+        // Without a filter, the reader has every candidate and need not trust a summary.
+        let needs_candidates = query.filter.is_some() && omitted.is_empty();
         Some(Ok(SourcePage {
             last_id: page.last_id,
             records,
-            answer,
-            // Without a filter, the reader has every candidate and need not trust a summary.
-            candidates: (page.candidates)
-                .filter(|summary| query.filter.is_some() && summary.is_within_limit()),
+            ballot,
+            candidates: (page.candidates).filter(|it| needs_candidates && it.is_within_limit()),
         }))
     }
 

@@ -1,16 +1,16 @@
 //! The holder's side of reads and listings.
 
-use lumen_completeness::{Verdict, Veto};
 use lumen_core::{AddressRange, Record, RecordId};
 use lumen_net::{NetError, Stream, TransferProgress, encode_batch};
+use lumen_quorum::{Ballot, KnownHistories};
 use tokio::time::timeout;
 
 use super::Reads;
 use super::message::{
-    Absence, GetResponse, LARGE_TARGET_BYTES, MAX_REQUEST_BYTES, REQUEST_TIMEOUT, Request,
-    ScanOutcome, ScanResponse,
+    GetResponse, LARGE_TARGET_BYTES, MAX_REQUEST_BYTES, REQUEST_TIMEOUT, Request, ScanOutcome,
+    ScanResponse,
 };
-use super::scan::{list_local_saves, scan_local_records};
+use super::scan::scan_local_records;
 
 /// Serves one request of the read service. A response may take as long as the reader's link needs,
 /// because the response budget preempts a stalled one.
@@ -29,25 +29,21 @@ pub(crate) async fn handle_stream(reads: &Reads, mut stream: Stream) -> Result<(
         return Ok(());
     };
     match request {
-        Request::Get(id) => match timeout(REQUEST_TIMEOUT, read_local_record(reads, id)).await? {
-            Ok(record) => {
-                let response = GetResponse::Found(record.bytes().clone());
-                stream.sender.send_urgent_response(&response).await
+        Request::Get(id, known) => {
+            match timeout(REQUEST_TIMEOUT, read_local_record(reads, id, &known)).await? {
+                Ok(record) => {
+                    let response = GetResponse::Found(record.bytes().clone());
+                    stream.sender.send_urgent_response(&response).await
+                }
+                Err(ballot) => {
+                    let response = GetResponse::Absent(ballot);
+                    stream.sender.send_message(&response).await
+                }
             }
-            Err(absence) => {
-                stream
-                    .sender
-                    .send_message(&GetResponse::Absent(absence))
-                    .await
-            }
-        },
+        }
         Request::ReportedSlice => {
             let slice = reads.slice.watch_reported_slice().borrow().clone();
             stream.sender.send_message(&slice).await
-        }
-        Request::ListSaves(request) => {
-            let saves = timeout(REQUEST_TIMEOUT, list_local_saves(reads, *request)).await?;
-            stream.sender.send_urgent_response(&saves).await
         }
         Request::Scan(request) => {
             let small_target = (request.target_bytes).filter(|bytes| *bytes < LARGE_TARGET_BYTES);
@@ -80,29 +76,27 @@ pub(crate) async fn handle_stream(reads: &Reads, mut stream: Stream) -> Result<(
     }
 }
 
-/// The record or the meaning of its absence.
-pub(super) async fn read_local_record(reads: &Reads, id: RecordId) -> Result<Record, Absence> {
-    let look_up = async {
-        if !reads.store.contains_record(&id.prefix()) {
-            return Ok(None);
+/// The record, or else a ballot. It has no vote if the record is indexed but unreadable.
+pub(super) async fn read_local_record(
+    reads: &Reads,
+    id: RecordId,
+    known: &KnownHistories,
+) -> Result<Record, Ballot> {
+    let range = AddressRange::new(id.address(), 1);
+    let open_ballot = reads.voting.open_ballot(&[range]);
+    let mut is_unreadable = false;
+    if reads.store.contains_record(&id.prefix()) {
+        match (reads.run_store_job(move |store| store.read_record(&id))).await {
+            Ok(Some(record)) => return Ok(record),
+            // A damaged copy has ended the vote by leaving the index, or only the prefix is equal.
+            Ok(None) => {}
+            Err(error) => {
+                tracing::warn!(%id, %error, "reading a record failed");
+                is_unreadable = true;
+            }
         }
-        reads
-            .run_store_job(move |store| store.read_record(&id))
-            .await
-    };
-    let (result, mut answer) = (reads.slice)
-        .answer_look_up(AddressRange::new(id.address(), 1), look_up)
-        .await;
-    let record = result.unwrap_or_else(|error| {
-        tracing::warn!(%id, %error, "reading a record failed");
-        answer.verdict = Verdict::Vetoed(Veto::Unreadable);
-        None
-    });
-    record.ok_or_else(|| Absence {
-        settled_holders: match answer.verdict {
-            Verdict::Confirmed { .. } => reads.membership.list_settled_holders(id.address()),
-            Verdict::Vetoed(_) => Default::default(),
-        },
-        answer,
-    })
+    }
+    let mut ballot = reads.voting.close_ballot(open_ballot, known);
+    ballot.withhold_votes(is_unreadable.then_some(range));
+    Err(ballot)
 }
