@@ -1,8 +1,6 @@
 //! Writes and reads among mock holders that forge responses or stall, and mock clients that send
 //! invalid requests.
 
-mod earlier_release;
-
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;

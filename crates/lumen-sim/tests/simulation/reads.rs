@@ -1,6 +1,5 @@
 //! Reads, the listing and the coverage walk.
 
-mod authors;
 pub mod silent_holders;
 mod slow_links;
 
