@@ -31,4 +31,5 @@ pub use lumen_core::Problem;
 pub use lumen_membership::{self as membership, Clock, Environment};
 pub use peer::{Peer, PeerError};
 pub use reachability::{ReachabilityState, ReachabilityStatus};
+pub use reconfiguration::RecoveryError;
 pub use status::{PeerStatus, REQUIRED_MACHINE_COUNT};

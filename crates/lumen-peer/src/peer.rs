@@ -13,6 +13,7 @@ use crate::identity::NetworkParameters;
 use crate::ingest::Ingest;
 use crate::membership::{Membership, MembershipConfig, PeerRecord, try_write_contacts};
 use crate::reads::{self, CoverageRange, ListQuery, ReadError, RecordPage};
+use crate::reconfiguration::Reconfiguration;
 use crate::repair::{LeaveProgress, Repair};
 use crate::replication::{self, Replication, SyncError, SyncReport};
 use crate::server::{self, Server};
@@ -51,6 +52,7 @@ pub struct Peer {
     slice: Arc<SliceManager>,
     ingest: Arc<Ingest>,
     replication: Arc<Replication>,
+    reconfiguration: Arc<Reconfiguration>,
     repair: Arc<Repair>,
     writes: Arc<writes::Writes>,
     reads: Arc<reads::Reads>,
@@ -178,6 +180,8 @@ impl Peer {
             slice.clone(),
             ingest.clone(),
         ));
+        let reconfiguration =
+            Reconfiguration::start(services.clone(), slice.clone(), replication.clone());
         let repair = Repair::start(services.clone(), slice.clone(), replication.clone());
         let writes = Arc::new(writes::Writes::new(
             services.clone(),
@@ -201,6 +205,7 @@ impl Peer {
             services: services.clone(),
             slice: slice.clone(),
             replication: replication.clone(),
+            reconfiguration: reconfiguration.clone(),
             writes: writes.clone(),
             reads: reads.clone(),
         })));
@@ -209,6 +214,7 @@ impl Peer {
             slice,
             ingest,
             replication,
+            reconfiguration,
             repair,
             writes,
             reads,
@@ -371,9 +377,10 @@ impl Peer {
         self.repair.leave_network(timeout, count_lost_writes).await
     }
 
-    /// Tells the neighbors, closes the network and writes an index snapshot. Skipping this call
-    /// loses nothing.
+    /// Hands its votes over, tells the neighbors, closes the network and writes an index snapshot.
+    /// Skipping this call loses nothing.
     pub async fn shut_down(&self) {
+        self.reconfiguration.hand_over_votes().await;
         self.services.membership.announce_departure().await;
         let snapshot = self.services.run_store_job(|store| store.write_snapshot());
         self.services.network.close().await;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use lumen_net::{Service, Stream};
 
 use crate::reads::{self, Reads};
-use crate::reconfiguration;
+use crate::reconfiguration::{self, Reconfiguration};
 use crate::replication::{self, Replication};
 use crate::services::Services;
 use crate::slice::{self, SliceManager};
@@ -16,6 +16,7 @@ pub(crate) struct Server {
     pub services: Arc<Services>,
     pub slice: Arc<SliceManager>,
     pub replication: Arc<Replication>,
+    pub reconfiguration: Arc<Reconfiguration>,
     pub writes: Arc<Writes>,
     pub reads: Arc<Reads>,
 }
@@ -38,7 +39,13 @@ async fn handle_stream(server: Arc<Server>, mut stream: Stream) {
         Service::Slice => Box::pin(slice::handle_stream(&server.slice, stream)).await,
         Service::Write => Box::pin(writes::handle_stream(&server.writes, stream)).await,
         Service::Read => Box::pin(reads::handle_stream(&server.reads, stream)).await,
-        Service::Voting => Box::pin(reconfiguration::handle_stream(&server.services, stream)).await,
+        Service::Voting => {
+            Box::pin(reconfiguration::handle_stream(
+                &server.reconfiguration,
+                stream,
+            ))
+            .await
+        }
         Service::Unknown => Box::pin(stream.refuse_request()).await,
     };
     if let Err(error) = result {

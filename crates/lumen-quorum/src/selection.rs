@@ -7,7 +7,7 @@ use lumen_core::{PeerId, Timestamp};
 
 use crate::MAX_VOTER_COUNT;
 
-/// Unfit and offline voters stay while fewer voters than this would remain.
+/// Full and offline voters stay while fewer voters than this would remain.
 const MIN_VOTER_COUNT: usize = 4;
 
 /// How well a peer can vote for an address, from best to worst.
@@ -21,8 +21,10 @@ pub enum Fitness {
     Stopping,
     /// It holds the address, which is outside its target range.
     Surplus,
-    /// It is full or leaving, or its disk has failed.
-    Unfit,
+    /// It has no room.
+    Full,
+    /// It is leaving for good, or its disk has failed. It stays only if no other peer can vote.
+    Leaving,
     /// It has been offline for a while.
     Offline,
 }
@@ -56,9 +58,10 @@ pub fn choose_voters(candidates: &[Candidate]) -> Vec<&Candidate> {
         (false, Fitness::Ready) => Some(1),
         (true, Fitness::Surplus) => Some(2),
         (true, Fitness::Stopping) => Some(3),
-        (true, Fitness::Unfit) => Some(4),
-        (false, Fitness::Surplus | Fitness::Unfit) if candidate.is_complete => Some(5),
+        (true, Fitness::Full) => Some(4),
+        (false, Fitness::Surplus | Fitness::Full) if candidate.is_complete => Some(5),
         (true, Fitness::Offline) => Some(6),
+        (true, Fitness::Leaving) => Some(7),
         (false, _) => None,
     };
     let mut ranked = Vec::from_iter(candidates.iter().filter(|it| get_rank(it).is_some()));
@@ -77,6 +80,12 @@ pub fn choose_voters(candidates: &[Candidate]) -> Vec<&Candidate> {
     let usable_count = ranked.iter().filter(|it| get_rank(it) <= Some(3)).count();
     let voter_count = usable_count.min(lasting_machine_ids.len());
     ranked.truncate(voter_count.clamp(MIN_VOTER_COUNT, MAX_VOTER_COUNT));
+    if ranked
+        .iter()
+        .any(|it| it.fitness <= Fitness::Full && it.is_complete)
+    {
+        ranked.retain(|candidate| candidate.fitness != Fitness::Leaving);
+    }
     if ranked.len() == 2 {
         ranked.truncate(1);
     }

@@ -1,31 +1,121 @@
-//! Changes the voters.
+//! Changes the voters of this peer's slice, and restarts the ranges that have lost theirs for good.
+//!
+//! `planning` decides what to propose and when, and `proposal` runs one change. `recovery` serves
+//! `lumen recover`, and `upgrade` the first start after a release without voters.
 
-use lumen_net::{NetError, Stream};
+mod planning;
+mod proposal;
+mod recovery;
+mod server;
+mod upgrade;
 
-use crate::services::{REQUEST_TIMEOUT, Services};
-use crate::voting::protocol::{MAX_REQUEST_BYTES, Request};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
-/// Serves one request of the `Voting` service.
-pub(crate) async fn handle_stream(services: &Services, mut stream: Stream) -> Result<(), NetError> {
-    let request = stream.receive_request(MAX_REQUEST_BYTES);
-    let voting = &services.voting;
-    match tokio::time::timeout(REQUEST_TIMEOUT, request).await?? {
-        Request::Probe {
-            ranges,
-            epoch,
-            known,
-        } => {
-            let reply = voting.answer_probe(&ranges, epoch, &known).await;
-            stream.sender.send_message(&reply).await
+use lumen_core::AddressRange;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use self::planning::Planner;
+pub use self::recovery::RecoveryError;
+use self::recovery::RecoveryProgress;
+pub(crate) use self::server::handle_stream;
+use crate::holder_selection::get_saturation_margin;
+use crate::replication::Replication;
+use crate::services::Services;
+use crate::slice::SliceManager;
+use crate::voting::VoterView;
+
+/// Coalesces bursts of changes.
+const PLANNING_INTERVAL: Duration = Duration::from_millis(250);
+/// The delay after a failed change doubles between these limits.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(16);
+/// How long a clean shutdown waits for its votes to be handed over.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The state of the proposer and of the recoveries.
+pub(crate) struct Reconfiguration {
+    services: Arc<Services>,
+    slice: Arc<SliceManager>,
+    replication: Arc<Replication>,
+    planner: Mutex<Planner>,
+    recoveries: Mutex<BTreeMap<AddressRange, RecoveryProgress>>,
+}
+
+impl Reconfiguration {
+    pub fn start(
+        services: Arc<Services>,
+        slice: Arc<SliceManager>,
+        replication: Arc<Replication>,
+    ) -> Arc<Self> {
+        let reconfiguration = Arc::new(Self {
+            planner: Mutex::new(Planner::new(&services.environment)),
+            services,
+            slice,
+            replication,
+            recoveries: Mutex::default(),
+        });
+        let executor = reconfiguration.services.executor();
+        executor.spawn_detached(run_proposer_loop(reconfiguration.clone()));
+        executor.spawn_detached(upgrade::run_upgrade_loop(reconfiguration.clone()));
+        reconfiguration
+    }
+
+    /// Asks to be replaced as a voter, and waits briefly wherever a successor exists.
+    pub async fn hand_over_votes(&self) {
+        self.slice.set_stopping();
+        let has_successor = || {
+            let view = VoterView::from_membership(&self.services.membership);
+            let ledger = self.services.voting.get_ledger();
+            view.is_some_and(|view| self.planner.lock().has_successor(&view, &ledger))
+        };
+        let handover = async {
+            while has_successor() {
+                sleep(PLANNING_INTERVAL / 4).await;
+            }
+        };
+        let _ = timeout(HANDOVER_TIMEOUT, handover).await;
+    }
+}
+
+async fn run_proposer_loop(reconfiguration: Arc<Reconfiguration>) {
+    let Reconfiguration {
+        services, slice, ..
+    } = &*reconfiguration;
+    let mut ledger_changes = services.voting.watch_changes();
+    let mut neighborhood_changes = services.membership.watch_neighborhood();
+    let mut slice_changes = slice.watch_slice();
+    let mut failure_count = 0;
+    loop {
+        let margin = get_saturation_margin(services);
+        sleep(PLANNING_INTERVAL + margin).await;
+        ledger_changes.mark_unchanged();
+        neighborhood_changes.mark_unchanged();
+        slice_changes.mark_unchanged();
+        let plan = VoterView::from_membership(&services.membership).map(|view| {
+            let (ledger, slice) = (services.voting.get_ledger(), slice.get_slice());
+            (reconfiguration.planner.lock()).plan_changes(&view, &ledger, &slice, margin)
+        });
+        let plan = plan.unwrap_or_default();
+        if plan.changes.is_empty() {
+            failure_count = 0;
+            let replan_at = plan
+                .replan_at
+                .unwrap_or(Instant::now() + 4 * MAX_RETRY_DELAY);
+            tokio::select! {
+                biased;
+                _ = ledger_changes.changed() => {}
+                _ = neighborhood_changes.changed() => {}
+                _ = slice_changes.changed() => {}
+                () = sleep_until(replan_at) => {}
+            }
+        } else if Box::pin(reconfiguration.change_voters(&plan.changes, failure_count)).await {
+            failure_count = 0;
+        } else {
+            sleep(MAX_RETRY_DELAY.min(MIN_RETRY_DELAY * (1 << failure_count.min(8)))).await;
+            failure_count += 1;
         }
-        Request::Merge(histories) => {
-            let is_stored = voting.answer_merge(&histories).await;
-            stream.sender.send_message(&is_stored).await
-        }
-        Request::AcceptRecovery(proposals) => {
-            let is_accepted = voting.accept_recovery(&proposals).await;
-            stream.sender.send_message(&is_accepted).await
-        }
-        Request::Recover(_) | Request::LastHolders(_) => stream.refuse_request().await,
     }
 }

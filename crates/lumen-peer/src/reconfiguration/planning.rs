@@ -1,0 +1,399 @@
+//! Decides from the view which voters should change, and when this peer proposes that.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use lumen_core::ranges::{iter_complete_ranges, split_at_boundaries};
+use lumen_core::{Address, AddressRange, ChunkState, PeerId, RingMap, Slice, Timestamp};
+use lumen_quorum::{
+    Candidate, Configuration, Fitness, History, Ledger, MAX_VOTER_COUNT, choose_voters,
+};
+use rand::RngExt;
+use tokio::time::Instant;
+
+use crate::Environment;
+use crate::membership::PeerRecord;
+use crate::voting::VoterView;
+
+/// How long the only offline voter of a configuration may take to come back.
+const OFFLINE_GRACE_PERIOD: Duration = Duration::from_secs(15);
+/// The same, if several voters are offline.
+const SHORT_GRACE_PERIOD: Duration = Duration::from_secs(2);
+/// Lets a burst of joins or restarts end before a change that is not urgent.
+const ROUTINE_DELAY: Duration = Duration::from_secs(2);
+/// How long the proposer of an unfinished proposal has before the nearest holder takes over.
+const TAKEOVER_DELAY: Duration = Duration::from_secs(5);
+/// The further delay per nearer holder that can propose, of which at most [`MAX_RANK`] count.
+const RANK_DELAY: Duration = Duration::from_secs(4);
+const MAX_RANK: usize = 8;
+/// How long a peer that did not answer a probe is not chosen as a new voter.
+const EXCLUSION_DURATION: Duration = Duration::from_secs(30);
+
+/// The next voters of a range with one history.
+pub(super) struct Change {
+    pub range: AddressRange,
+    pub history: History,
+    /// The peers and their machines, by peer ID.
+    pub voters: Vec<(PeerId, Arc<str>)>,
+    /// The number of holders that propose before this peer.
+    rank: usize,
+    /// How long the first proposer waits. `None` if the range needs no change.
+    delay: Option<Duration>,
+}
+
+#[derive(Default)]
+pub(super) struct Plan {
+    /// What this peer should propose now.
+    pub changes: Vec<Change>,
+    /// When the plan changes even if nothing else does.
+    pub replan_at: Option<Instant>,
+}
+
+/// What planning remembers.
+pub(super) struct Planner {
+    /// Between 1 and 1.5. It keeps the holders of equal rank, in their own views, apart.
+    delay_factor: f64,
+    offline_times: BTreeMap<PeerId, Instant>,
+    exclusion_times: BTreeMap<PeerId, Instant>,
+    /// Since when a range has needed a change of this history.
+    need_times: RingMap<(History, Instant)>,
+}
+
+/// The configuration that the next one continues.
+pub(super) fn find_current_configuration(history: &History) -> Option<&Arc<Configuration>> {
+    history.iter_configurations().max()
+}
+
+impl Planner {
+    pub fn new(environment: &Environment) -> Self {
+        Self {
+            delay_factor: environment.with_rng(|rng| rng.random_range(1.0..1.5)),
+            offline_times: BTreeMap::new(),
+            exclusion_times: BTreeMap::new(),
+            need_times: RingMap::default(),
+        }
+    }
+
+    pub fn exclude_peer(&mut self, peer_id: PeerId) {
+        self.exclusion_times.insert(peer_id, Instant::now());
+    }
+
+    /// Plans the complete ranges of `slice`. `margin` lengthens the delays under saturation.
+    pub fn plan_changes(
+        &mut self,
+        view: &VoterView,
+        ledger: &Ledger,
+        slice: &Slice,
+        margin: Duration,
+    ) -> Plan {
+        let now = Instant::now();
+        let mut replan_times = self.update_timers(view, ledger);
+        let complete_ranges = Vec::from_iter(iter_complete_ranges(slice.chunks()));
+        let mut changes = self.list_changes(view, ledger, &complete_ranges);
+        let (mut need_times, mut due_indices) = (RingMap::default(), Vec::new());
+        for (index, change) in changes.iter().enumerate() {
+            let Some(delay) = change.delay else { continue };
+            let earlier = self.need_times.iter_range(change.range).map(|it| it.1);
+            let earlier = earlier.filter(|(history, _)| *history == change.history);
+            let needed_at = earlier.map(|it| it.1).min().unwrap_or(now);
+            need_times.insert(change.range, (change.history.clone(), needed_at));
+            let rank_delay = (RANK_DELAY + 4 * margin).mul_f64(self.delay_factor);
+            let due_at = needed_at + delay + rank_delay * change.rank.min(MAX_RANK) as u32;
+            match due_at <= now {
+                true => due_indices.push(index),
+                false => replan_times.push(due_at),
+            }
+        }
+        self.need_times = need_times;
+        let is_selected = select_maximal_runs(&changes, &due_indices);
+        let mut is_selected = is_selected.into_iter();
+        changes.retain(|_| is_selected.next() == Some(true));
+        Plan {
+            changes,
+            replan_at: replan_times.into_iter().filter(|time| *time > now).min(),
+        }
+    }
+
+    /// Whether another peer can take over a vote of this one.
+    pub fn has_successor(&self, view: &VoterView, ledger: &Ledger) -> bool {
+        let changes = self.list_changes(view, ledger, &ledger.list_named_ranges());
+        changes.iter().any(|change| {
+            view.suggests_quorum(&change.history)
+                && change.voters.iter().all(|it| it.0 != ledger.peer_id())
+        })
+    }
+
+    /// Returns the times at which a grace period or an exclusion ends.
+    fn update_timers(&mut self, view: &VoterView, ledger: &Ledger) -> Vec<Instant> {
+        let now = Instant::now();
+        let configurations = ledger
+            .histories()
+            .iter()
+            .flat_map(|it| it.1.iter_configurations());
+        let voter_ids = configurations
+            .flat_map(|it| it.voters())
+            .map(|it| it.peer_id);
+        self.offline_times = (voter_ids.filter(|id| !view.records.contains_key(id)))
+            .map(|id| (id, *self.offline_times.get(&id).unwrap_or(&now)))
+            .collect();
+        (self.exclusion_times).retain(|_, time| now < *time + EXCLUSION_DURATION);
+        (self.offline_times.values())
+            .flat_map(|time| [*time + SHORT_GRACE_PERIOD, *time + OFFLINE_GRACE_PERIOD])
+            .chain(
+                self.exclusion_times
+                    .values()
+                    .map(|time| *time + EXCLUSION_DURATION),
+            )
+            .collect()
+    }
+
+    /// One entry for each part of `ranges` that has a history and one set of holders.
+    fn list_changes(
+        &self,
+        view: &VoterView,
+        ledger: &Ledger,
+        ranges: &[AddressRange],
+    ) -> Vec<Change> {
+        let mut changes = Vec::new();
+        for (range, history) in ranges
+            .iter()
+            .flat_map(|it| ledger.histories().iter_parts(*it))
+        {
+            let Some(current) = find_current_configuration(history) else {
+                continue;
+            };
+            let peers = Vec::from_iter(view.records.values().filter(|record| {
+                record.slice.range().overlaps(range) || record.target_range.overlaps(range)
+            }));
+            let positions = Vec::from_iter(peers.iter().map(|record| record.position()));
+            let boundaries = (peers.iter())
+                .flat_map(|it| {
+                    it.slice
+                        .chunks()
+                        .iter()
+                        .map(|it| it.range)
+                        .chain([it.target_range])
+                })
+                .chain(
+                    positions
+                        .iter()
+                        .map(|position| create_suffix(range, *position)),
+                );
+            let is_own_duty = history.is_founding() || ledger.has_lost_vote(range, history);
+            if history.is_founding() && current.voters()[0].peer_id != ledger.peer_id() {
+                continue;
+            }
+            for part in split_at_boundaries(range, boundaries) {
+                let address = part.start();
+                let candidates = self.list_candidates(view, current, &peers, address);
+                let mut voters = Vec::from_iter(
+                    (choose_voters(&candidates).iter())
+                        .map(|it| (it.peer_id, it.machine_id.clone())),
+                );
+                voters.sort_unstable();
+                let has_lost_vote = is_own_duty && !history.is_founding();
+                let delay = find_delay(view, history, current, &candidates, &voters)
+                    .or(has_lost_vote.then_some(Duration::ZERO));
+                let holders = peers.iter().copied().zip(positions.iter().copied());
+                changes.push(Change {
+                    range: part,
+                    history: history.clone(),
+                    voters,
+                    rank: match is_own_duty {
+                        true => 0,
+                        false => compute_rank(view, ledger.peer_id(), holders, address),
+                    },
+                    delay,
+                });
+            }
+        }
+        changes
+    }
+
+    /// The voters of `current`, and the other `peers` that hold `address` or mean to.
+    fn list_candidates(
+        &self,
+        view: &VoterView,
+        current: &Configuration,
+        peers: &[&Arc<PeerRecord>],
+        address: Address,
+    ) -> Vec<Candidate> {
+        let is_offline = |peer_id| !view.records.contains_key(peer_id);
+        let grace_period = match current
+            .voters()
+            .iter()
+            .filter(|it| is_offline(&it.peer_id))
+            .count()
+        {
+            0 | 1 => OFFLINE_GRACE_PERIOD,
+            _ => SHORT_GRACE_PERIOD,
+        };
+        let voters = current
+            .voters()
+            .iter()
+            .map(|voter| match view.records.get(&voter.peer_id) {
+                Some(record) => self.assess_peer(view, record, address, true),
+                None => Candidate {
+                    peer_id: voter.peer_id,
+                    machine_id: voter.machine_id.clone(),
+                    is_voter: true,
+                    is_complete: false,
+                    fitness: match self.offline_times.get(&voter.peer_id) {
+                        Some(time) if time.elapsed() >= grace_period => Fitness::Offline,
+                        _ => Fitness::Pending,
+                    },
+                    started_at: Timestamp::MAX,
+                    is_public: false,
+                },
+            });
+        let others = peers.iter().filter(|record| {
+            (record.slice.range().contains(address) || record.target_range.contains(address))
+                && current
+                    .voters()
+                    .iter()
+                    .all(|it| it.peer_id != record.peer_id())
+        });
+        let others = others.map(|record| self.assess_peer(view, record, address, false));
+        voters.chain(others).collect()
+    }
+
+    fn assess_peer(
+        &self,
+        view: &VoterView,
+        record: &PeerRecord,
+        address: Address,
+        is_voter: bool,
+    ) -> Candidate {
+        let peer_id = record.peer_id();
+        let is_complete = record.slice.get_state_at(address) == Some(ChunkState::Complete)
+            && !view.neighborhood.suspected_ids.contains(&peer_id)
+            && !self.exclusion_times.contains_key(&peer_id);
+        let fitness = if is_leaving(record) {
+            Fitness::Leaving
+        } else if record.is_full() {
+            Fitness::Full
+        } else if record.target_range.is_empty() {
+            Fitness::Stopping
+        } else if !record.target_range.contains(address) {
+            Fitness::Surplus
+        } else if is_complete {
+            Fitness::Ready
+        } else {
+            Fitness::Pending
+        };
+        Candidate {
+            peer_id,
+            machine_id: record.machine_id.clone(),
+            is_voter,
+            // A peer that leaves is of no use even as a last resort.
+            is_complete: is_complete && !record.target_range.is_empty(),
+            fitness,
+            // A nearly full peer comes last.
+            started_at: (record.allowance_bytes).map_or(record.started_at, |_| Timestamp::MAX),
+            is_public: record.address.is_public,
+        }
+    }
+}
+
+/// The part of `range` from `address` on; all of it if `address` lies outside.
+pub(super) fn create_suffix(range: AddressRange, address: Address) -> AddressRange {
+    let offset = u64::from(address.wrapping_sub(range.start()));
+    match range.contains(address) {
+        true => AddressRange::new(address, range.length() - offset),
+        false => range,
+    }
+}
+
+/// Whether the peer is leaving for good, or its disk has failed.
+pub(super) fn is_leaving(record: &PeerRecord) -> bool {
+    record.target_range.is_empty() && record.max_slice_length == 0
+}
+
+/// Whether the peer may be unable to store anything.
+pub(super) fn is_unfit(record: &PeerRecord) -> bool {
+    record.is_full() || is_leaving(record)
+}
+
+/// How long the first proposer waits before it replaces `current` by `voters`; `None` if it need not.
+fn find_delay(
+    view: &VoterView,
+    history: &History,
+    current: &Configuration,
+    candidates: &[Candidate],
+    voters: &[(PeerId, Arc<str>)],
+) -> Option<Duration> {
+    let is_lost = |it: &Candidate| {
+        it.is_voter && (it.fitness == Fitness::Stopping || it.fitness > Fitness::Surplus)
+    };
+    let has_restarted_voter = current
+        .voters()
+        .iter()
+        .zip(candidates)
+        .any(|(voter, candidate)| {
+            let record = view.records.get(&voter.peer_id);
+            candidate.is_complete && record.is_some_and(|it| it.incarnation != voter.incarnation)
+        });
+    if history.find_greatest_proposal().is_some() {
+        Some(TAKEOVER_DELAY)
+    } else if BTreeSet::from_iter(history.iter_installed()).len() > 1 {
+        Some(ROUTINE_DELAY)
+    } else if !voters
+        .iter()
+        .map(|it| it.0)
+        .eq(current.voters().iter().map(|it| it.peer_id))
+    {
+        let is_urgent =
+            current.voters().len() <= MAX_VOTER_COUNT / 2 || candidates.iter().any(is_lost);
+        Some(if is_urgent {
+            Duration::ZERO
+        } else {
+            ROUTINE_DELAY
+        })
+    } else {
+        (has_restarted_voter && voters.len() > 1).then_some(ROUTINE_DELAY)
+    }
+}
+
+/// The number of complete holders that propose before this peer: fit ones first, and then nearer ones.
+fn compute_rank<'a>(
+    view: &VoterView,
+    own_id: PeerId,
+    holders: impl Iterator<Item = (&'a Arc<PeerRecord>, Address)>,
+    address: Address,
+) -> usize {
+    let get_order = |record: &PeerRecord, position: Address| {
+        let is_reluctant = record.is_full() || record.target_range.is_empty();
+        (is_reluctant, address.wrapping_sub(position))
+    };
+    let own_order = get_order(&view.records[&own_id], own_id.position());
+    let precedes_self = |(record, position): &(&Arc<PeerRecord>, Address)| {
+        get_order(record, *position) < own_order
+            && record.slice.get_state_at(address) == Some(ChunkState::Complete)
+            && !view.neighborhood.suspected_ids.contains(&record.peer_id())
+    };
+    holders.filter(precedes_self).count()
+}
+
+/// Selects the due changes, and those that can share their attempt. Adjacent ranges with the same next
+/// voters get one epoch, also if they need no change, or the histories would fragment without bound.
+fn select_maximal_runs(changes: &[Change], due_indices: &[usize]) -> Vec<bool> {
+    let Some(max_rank) = due_indices.iter().map(|index| changes[*index].rank).max() else {
+        return Vec::new();
+    };
+    let is_joined = |left: &Change, right: &Change| {
+        left.range.end() == right.range.start()
+            && left.voters == right.voters
+            && left.rank.max(right.rank) <= max_rank
+    };
+    let mut is_selected = Vec::new();
+    for run in changes.chunk_by(is_joined) {
+        let indices = is_selected.len()..is_selected.len() + run.len();
+        let is_due = due_indices.iter().any(|index| indices.contains(index))
+            || run
+                .iter()
+                .any(|it| it.rank == 0 && it.delay.is_some_and(|it| it < TAKEOVER_DELAY));
+        is_selected.extend(indices.map(|_| is_due));
+    }
+    is_selected
+}

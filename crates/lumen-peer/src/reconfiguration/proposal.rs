@@ -1,0 +1,258 @@
+//! One change of voters: probe, propose, collect, spread and install.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use lumen_core::ranges::RangeSet;
+use lumen_core::{Address, AddressRange, PeerId, RING_LENGTH};
+use lumen_quorum::{
+    Attempt, Ballot, Configuration, Epoch, HistoryMap, KnownHistories, Probe, Rule, Tally,
+};
+use parking_lot::Mutex;
+use rand::RngExt;
+use tokio::time::{Instant, timeout_at};
+
+use super::Reconfiguration;
+use super::planning::{Change, find_current_configuration};
+use crate::holder_selection::get_saturation_margin;
+use crate::membership::{Freshness, PeerRecord};
+use crate::replication::{run_collect_round, run_spread_round};
+
+/// A probe is repeated if a peer has seen its epoch.
+const MAX_PROBE_COUNT: usize = 3;
+/// How long a probe waits for the remaining peers once it has its quorums.
+const PROBE_GRACE_PERIOD: Duration = Duration::from_secs(1);
+
+/// The work of a phase.
+#[derive(Clone, Copy)]
+pub(super) enum Phase {
+    Collect,
+    Spread,
+}
+
+impl Reconfiguration {
+    /// Finishes the proposals of `changes`, or else proposes their voters. After a failure, the two
+    /// alternate. Returns whether the next plan may start without a backoff.
+    pub(super) async fn change_voters(&self, changes: &[Change], failure_count: u32) -> bool {
+        let unfinished =
+            (changes.iter()).filter(|it| it.history.find_greatest_proposal().is_some());
+        let mut ranges = RangeSet::from_iter(unfinished.map(|it| it.range)).list_ranges();
+        if ranges.is_empty() || failure_count % 2 == 1 {
+            let Some(proposals) = self.create_proposals(changes).await else {
+                tracing::debug!("a probe for new voters failed");
+                return self.has_history_changed(changes);
+            };
+            self.services.voting.merge_histories(&proposals);
+            ranges = proposals.list_ranges();
+        }
+        let voting = &self.services.voting;
+        let mut attempt = voting.read_state(|state| Attempt::start_collect(state, &ranges));
+        self.run_phase(&mut attempt.tally, Phase::Collect).await;
+        attempt.start_spread();
+        let installed = self.spread_and_install(attempt).await;
+        tracing::debug!(?ranges, installed = ?installed.list_ranges(), "a change of voters ended");
+        installed.list_ranges() == ranges
+    }
+
+    fn has_history_changed(&self, changes: &[Change]) -> bool {
+        let ledger = self.services.voting.get_ledger();
+        changes.iter().any(|change| {
+            (ledger.histories().iter_parts(change.range)).any(|it| *it.1 != change.history)
+        })
+    }
+
+    /// The histories of `changes` with their proposals. `None` if the probe has failed or shown newer ones.
+    async fn create_proposals(&self, changes: &[Change]) -> Option<HistoryMap> {
+        let ranges = RangeSet::from_iter(changes.iter().map(|it| it.range)).list_ranges();
+        let mut epoch = self.find_unused_epoch(&ranges).await?;
+        for _ in 0..MAX_PROBE_COUNT {
+            let (probe, has_quorum) = self.probe_for_changes(changes, &ranges, epoch).await;
+            if self.has_history_changed(changes) {
+                return None;
+            } else if let Some(retry_epoch) = probe.find_retry_epoch() {
+                epoch = retry_epoch;
+                continue;
+            }
+            let voter_ids = changes.iter().flat_map(|it| &it.voters).map(|it| it.0);
+            for peer_id in voter_ids.filter(|peer_id| !probe.has_reply(*peer_id)) {
+                self.planner.lock().exclude_peer(peer_id);
+            }
+            let lineage_id =
+                (self.services.environment).with_rng(|rng| rng.random_range(1..u64::MAX));
+            let add_proposal = |change: &Change| {
+                let configuration = create_configuration(&probe, change)?;
+                Some((
+                    change.range,
+                    change.history.add_proposal(&configuration, lineage_id),
+                ))
+            };
+            return changes
+                .iter()
+                .map(add_proposal)
+                .collect::<Option<_>>()
+                .filter(|_| has_quorum);
+        }
+        None
+    }
+
+    /// The least epoch above all that this peer has seen in `ranges`.
+    pub(super) async fn find_unused_epoch(&self, ranges: &[AddressRange]) -> Option<Epoch> {
+        let known = KnownHistories::default();
+        let own_reply = self.services.voting.answer_probe(ranges, 0, &known).await?;
+        Some(own_reply.used_epoch + 1)
+    }
+
+    /// Reserves `epoch` at the present and the next voters. Also returns whether the present ones have a quorum.
+    async fn probe_for_changes(
+        &self,
+        changes: &[Change],
+        ranges: &[AddressRange],
+        epoch: Epoch,
+    ) -> (Probe, bool) {
+        let voting = &self.services.voting;
+        let mut tally = voting.create_tally(Rule::Probe, ranges);
+        let mut addresses = BTreeMap::<PeerId, Address>::new();
+        for change in changes {
+            let voters = change
+                .history
+                .iter_configurations()
+                .flat_map(|it| it.voters());
+            let peer_ids = (voters.map(|it| it.peer_id)).chain(change.voters.iter().map(|it| it.0));
+            addresses.extend(peer_ids.map(|peer_id| (peer_id, change.range.start())));
+        }
+        let known = &tally.get_known_histories();
+        let mut requests = FuturesUnordered::from_iter(addresses.into_iter().map(
+            |(peer_id, address)| async move {
+                let peer = voting.find_voter(peer_id, address).await?;
+                let reply = voting.probe_peer(&peer, ranges.to_vec(), epoch, known.clone());
+                Some((peer_id, reply.await?))
+            },
+        ));
+        let deadline = Instant::now() + PROBE_GRACE_PERIOD + get_saturation_margin(&self.services);
+        let mut probe = Probe::new(epoch);
+        loop {
+            let may_end = tally.is_decided()
+                && (probe.find_retry_epoch().is_some()
+                    || changes
+                        .iter()
+                        .all(|it| create_configuration(&probe, it).is_some()));
+            let next = match may_end {
+                true => timeout_at(deadline, requests.next()).await.unwrap_or(None),
+                false => requests.next().await,
+            };
+            let Some(result) = next else { break };
+            if let Some((peer_id, reply)) = result {
+                tally.add_ballot(peer_id, &reply.ballot);
+                probe.add_reply(peer_id, reply);
+            }
+        }
+        drop(requests);
+        voting.learn_histories(&tally);
+        // The voters may be unaware of the history, or other holders may know a newer one.
+        let probe = Mutex::new(probe);
+        let ask = |peer: Arc<PeerRecord>, ranges, known| {
+            let probe = &probe;
+            async move {
+                let reply = voting.probe_peer(&peer, ranges, epoch, known).await?;
+                probe.lock().add_reply(peer.peer_id(), reply.clone());
+                Some(reply.ballot)
+            }
+        };
+        let has_quorum = voting.collect_votes(&mut tally, ask).await;
+        (probe.into_inner(), has_quorum)
+    }
+
+    /// Runs the spread phase, installs, and tells the holders and the former voters in the background.
+    pub(super) async fn spread_and_install(&self, mut attempt: Attempt) -> HistoryMap {
+        let voting = self.services.voting.clone();
+        let former_voters = attempt.tally.list_voters();
+        self.run_phase(&mut attempt.tally, Phase::Spread).await;
+        let installed = voting.update_state(|state| attempt.install_proposals(state));
+        let histories = installed.clone();
+        self.services.executor().spawn_detached(async move {
+            let ranges = histories.list_ranges();
+            let holders = voting.list_holders(&ranges, Freshness::Cached).await;
+            let holders = holders.unwrap_or_default();
+            let holder_ids = BTreeSet::from_iter(holders.iter().map(|it| it.peer_id()));
+            let others = former_voters.iter().filter(|it| !holder_ids.contains(it.0));
+            let peers = (holders.iter().map(|it| (it.peer_id(), &ranges)))
+                .chain(others.map(|(peer_id, ranges)| (*peer_id, ranges)));
+            let (voting, histories) = (&voting, &histories);
+            join_all(
+                peers
+                    .filter(|_| !ranges.is_empty())
+                    .map(|(peer_id, ranges)| async move {
+                        let peer = voting.find_voter(peer_id, ranges[0].start()).await?;
+                        voting.send_history_map(&peer, histories).await.ok()
+                    }),
+            )
+            .await;
+        });
+        installed
+    }
+
+    async fn run_phase(&self, tally: &mut Tally, phase: Phase) {
+        let ask = |peer: Arc<PeerRecord>, ranges: Vec<AddressRange>, known| async move {
+            self.run_round(&peer, &ranges, known, phase).await
+        };
+        self.services.voting.collect_votes(tally, ask).await;
+    }
+
+    /// Runs one round over all of `ranges` with `peer`.
+    pub(super) async fn run_round(
+        &self,
+        peer: &PeerRecord,
+        ranges: &[AddressRange],
+        known: KnownHistories,
+        phase: Phase,
+    ) -> Option<Ballot> {
+        let (voting, own_id) = (
+            &self.services.voting,
+            self.services.identity.peer_key.peer_id(),
+        );
+        let held_range = voting.read_state(|state| state.held_range());
+        let origin = match held_range.length() {
+            RING_LENGTH => own_id.position(),
+            _ => held_range.start(),
+        };
+        let range = find_hull(origin, ranges);
+        let result = match phase {
+            Phase::Collect => {
+                Box::pin(run_collect_round(&self.replication, peer, range, known)).await
+            }
+            Phase::Spread => {
+                Box::pin(run_spread_round(&self.replication, peer, range, known)).await
+            }
+        };
+        result.ok()
+    }
+}
+
+/// The configuration of the voters of `change`. A present voter without a reply stays as it is named,
+/// and another peer without one is left out.
+fn create_configuration(probe: &Probe, change: &Change) -> Option<Arc<Configuration>> {
+    let current = find_current_configuration(&change.history)?;
+    let voters = Vec::from_iter(change.voters.iter().filter_map(|(peer_id, machine_id)| {
+        let find_named = || current.voters().iter().find(|it| it.peer_id == *peer_id);
+        (probe.identify_voter(*peer_id, machine_id)).or_else(|| find_named().cloned())
+    }));
+    // A configuration shrinks only by plan.
+    let is_whole = voters.len() == change.voters.len()
+        || voters.len() >= current.voters().len().max(3) && voters != current.voters();
+    probe.create_configuration(voters).filter(|_| is_whole)
+}
+
+/// The shortest range that contains `ranges` and does not wrap across `origin`, or the whole ring.
+fn find_hull(origin: Address, ranges: &[AddressRange]) -> AddressRange {
+    let get_offset = |range: &AddressRange| u64::from(range.start().wrapping_sub(origin));
+    let start = ranges.iter().map(get_offset).min().unwrap_or(0);
+    let end = ranges.iter().map(|it| get_offset(it) + it.length()).max();
+    AddressRange::new(
+        origin.wrapping_add(start as Address),
+        end.unwrap_or(0) - start,
+    )
+}

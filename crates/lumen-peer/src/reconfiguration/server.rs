@@ -1,0 +1,45 @@
+//! Serves the `Voting` service.
+
+use std::sync::Arc;
+
+use lumen_net::{NetError, Stream};
+use tokio::time::timeout;
+
+use super::Reconfiguration;
+use crate::services::REQUEST_TIMEOUT;
+use crate::voting::protocol::{MAX_REQUEST_BYTES, Request};
+
+/// Serves one request.
+pub(crate) async fn handle_stream(
+    reconfiguration: &Arc<Reconfiguration>,
+    mut stream: Stream,
+) -> Result<(), NetError> {
+    let request = timeout(REQUEST_TIMEOUT, stream.receive_request(MAX_REQUEST_BYTES)).await??;
+    let (voting, sender) = (&reconfiguration.services.voting, &mut stream.sender);
+    match request {
+        Request::Probe {
+            ranges,
+            epoch,
+            known,
+        } => {
+            let reply = voting.answer_probe(&ranges, epoch, &known).await;
+            sender.send_message(&reply).await
+        }
+        Request::Merge(histories) => {
+            let is_stored = voting.answer_merge(&histories).await;
+            sender.send_message(&is_stored).await
+        }
+        Request::AcceptRecovery(proposals) => {
+            let is_accepted = voting.accept_recovery(&proposals).await;
+            sender.send_message(&is_accepted).await
+        }
+        Request::Recover(range) => {
+            let progress = reconfiguration.poll_recovery(range).await;
+            sender.send_message(&progress).await
+        }
+        Request::LastHolders(range) => {
+            let last_holders = reconfiguration.list_last_holders(range);
+            sender.send_message(&last_holders).await
+        }
+    }
+}
