@@ -16,9 +16,13 @@ use crate::reads::{self, CoverageRange, ListQuery, ReadError, RecordPage};
 use crate::reconfiguration::Reconfiguration;
 use crate::repair::{LeaveProgress, Repair};
 use crate::replication::{self, Replication, SyncError, SyncReport};
+use crate::ring_recovery::{
+    PartitionSuspected, RecoveryOptions, RecoveryProgress, RecoveryReport, RingRecovery,
+};
 use crate::server::{self, Server};
 use crate::services::Services;
 use crate::slice::{self, PersistedState, SliceManager};
+use crate::voting::MissingQuorum;
 use crate::voting::{self, Voting};
 use crate::writes::{self, WriteError, WriteResult};
 use crate::{
@@ -53,6 +57,7 @@ pub struct Peer {
     ingest: Arc<Ingest>,
     replication: Arc<Replication>,
     reconfiguration: Arc<Reconfiguration>,
+    ring_recovery: Arc<RingRecovery>,
     repair: Arc<Repair>,
     writes: Arc<writes::Writes>,
     reads: Arc<reads::Reads>,
@@ -209,12 +214,15 @@ impl Peer {
             writes: writes.clone(),
             reads: reads.clone(),
         })));
+        let ring_recovery =
+            RingRecovery::new(services.clone(), slice.clone(), reconfiguration.clone());
         Ok(Self {
             services,
             slice,
             ingest,
             replication,
             reconfiguration,
+            ring_recovery: Arc::new(ring_recovery),
             repair,
             writes,
             reads,
@@ -363,10 +371,23 @@ impl Peer {
         }
     }
 
-    /// Declares that the holders for which this peer waits, after an outage or a suspected partition,
-    /// are gone for good. Records that only they have are reported as absent until one returns.
-    pub async fn accept_missing_holders(&self) -> Result<slice::RecoveryReport, StoreError> {
-        slice::accept_missing_holders(&self.slice).await
+    /// Walks the ring and probes the voters of every address.
+    pub async fn find_missing_quorums(&self) -> Vec<MissingQuorum> {
+        self.ring_recovery.find_missing_quorums().await
+    }
+
+    /// Declares the missing voters of every range without a quorum gone for good, and restarts it from
+    /// its online holders. Records that only the others have are absent until one returns.
+    pub async fn recover_ring(
+        &self,
+        options: RecoveryOptions,
+    ) -> Result<RecoveryReport, PartitionSuspected> {
+        self.ring_recovery.recover_ring(options).await
+    }
+
+    /// The progress of the running or latest [`Self::recover_ring`].
+    pub fn get_recovery_progress(&self) -> RecoveryProgress {
+        self.ring_recovery.get_progress()
     }
 
     /// Withdraws the whole slice and waits up to `timeout` until every write is saved and 4 other

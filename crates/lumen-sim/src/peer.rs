@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use lumen_core::{PeerId, RecordId, Timestamp, VerifiedRecord};
 use lumen_net::PeerAddress;
+use lumen_peer::ring_recovery::{RecoveryOptions, RecoveryReport};
 use lumen_peer::writes::{WriteResult, WriteStatus};
 use lumen_peer::{Identity, NetworkChoice, Peer, PeerConfig, PeerError};
 use parking_lot::Mutex;
@@ -385,6 +386,18 @@ impl SimulatedPeer {
             assert_eq!(result.status, WriteStatus::Saved, "record {}", result.id);
         }
         results
+    }
+
+    /// Runs `lumen recover --force`, and panics unless every range has a quorum afterward.
+    pub async fn force_recovery(&self) -> RecoveryReport {
+        let options = RecoveryOptions {
+            is_dry_run: false,
+            is_forced: true,
+        };
+        let recovery = self.call_peer(async move |peer| peer.recover_ring(options).await);
+        let report = (recovery.await.expect("the peer runs")).expect("the recovery is forced");
+        assert_eq!(report.failures, []);
+        report
     }
 
     /// Whether the running peer's index contains the record.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use lumen_core::{Address, AddressRange, ChunkState, PeerId, RING_LENGTH, Slice};
+use lumen_core::{Address, AddressRange, ChunkState, PeerId, Slice};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
@@ -13,14 +13,10 @@ use super::CoverageRange;
 use super::Reads;
 use super::message::Request;
 use super::request_group::RequestGroup;
-use super::scan::{get_inclusive_range, get_last_address};
 use super::scan_source::PROBE_RESPONSE_BYTES;
-use crate::membership::{Freshness, PeerRecord};
+use crate::membership::PeerRecord;
+use crate::ring_walk::{get_inclusive_range, walk_ring};
 
-/// The number of equal segments of the ring that are walked concurrently.
-const SEGMENT_COUNT: u64 = 32;
-/// The fewest addresses that a walk skips after a failed look-up, which bounds its duration.
-const MIN_SKIPPED_LENGTH: u64 = RING_LENGTH / 1024;
 /// A holder counts as not complete once no holder has answered for this long.
 const SLICE_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -51,20 +47,15 @@ impl ReportedSlices<'_> {
 
 /// Returns adjacent ranges from address 0 to the end of the ring.
 pub(crate) async fn measure_coverage(reads: &Reads) -> Vec<CoverageRange> {
-    reads.wait_for_first_neighborhood().await;
-    let slices = ReportedSlices {
+    let reported = &ReportedSlices {
         group: RequestGroup::new(reads, None),
         slices: Mutex::default(),
     };
-    let length = RING_LENGTH / SEGMENT_COUNT;
-    let walks = (0..SEGMENT_COUNT).map(|index| {
-        walk_segment(
-            &slices,
-            (index * length) as Address,
-            ((index + 1) * length - 1) as Address,
-        )
-    });
-    let mut ranges = join_all(walks).await.concat();
+    let count_step = |range: AddressRange, peers: Vec<Arc<PeerRecord>>| async move {
+        let slices = join_all(peers.iter().map(|peer| reported.fetch_slice(peer))).await;
+        count_holders(&peers, &slices, range.start(), range.end().wrapping_sub(1))
+    };
+    let mut ranges = walk_ring(reads, count_step).await;
     ranges.dedup_by(|next, previous| {
         let has_equal_counts = *next
             == CoverageRange {
@@ -80,47 +71,6 @@ pub(crate) async fn measure_coverage(reads: &Reads) -> Vec<CoverageRange> {
         has_equal_counts
     });
     ranges
-}
-
-/// The last address that a walk skips after the look-up of `address` failed: about the range of
-/// one look-up, or the rest of the ring while this peer is offline.
-pub(super) fn get_last_unknown_address(reads: &Reads, address: Address) -> Address {
-    let neighborhood = reads.membership.get_neighborhood();
-    if !neighborhood.is_known {
-        return Address::MAX;
-    }
-    address
-        .saturating_add((neighborhood.known_range.length() / 8).max(MIN_SKIPPED_LENGTH) as Address)
-}
-
-async fn walk_segment(
-    reported: &ReportedSlices<'_>,
-    mut address: Address,
-    last_address: Address,
-) -> Vec<CoverageRange> {
-    let (reads, mut ranges) = (reported.group.reads, Vec::new());
-    loop {
-        let holders = reads
-            .membership
-            .find_holders(address, Freshness::Fresh)
-            .await
-            .ok();
-        let (step_end, peers) = holders
-            .as_ref()
-            .and_then(|holders| Some((get_last_address(holders.range, address)?, &*holders.peers)))
-            .unwrap_or_else(|| (get_last_unknown_address(reads, address), &[]));
-        let slices = join_all(peers.iter().map(|peer| reported.fetch_slice(peer))).await;
-        ranges.extend(count_holders(
-            peers,
-            &slices,
-            address,
-            step_end.min(last_address),
-        ));
-        if step_end >= last_address {
-            return ranges;
-        }
-        address = step_end + 1;
-    }
 }
 
 /// Splits the addresses from `first` to `last` at every chunk boundary of `slices`, which belong to `peers`.

@@ -10,9 +10,10 @@ use tokio::time::Instant;
 use super::Reads;
 use super::listing_step::run_step;
 use super::message::ScanScope;
-use super::scan::{get_inclusive_range, get_last_id};
+use super::scan::get_last_id;
 use super::scan_source::StepQuery;
 use super::{ListQuery, ReadError, RecordPage};
+use crate::ring_walk::get_inclusive_range;
 
 /// A page takes no further step once it has this many bytes or has taken this long.
 const TARGET_PAGE_BYTES: usize = MAX_BATCH_BYTES;

@@ -15,17 +15,17 @@ use rand::seq::SliceRandom;
 use tokio::time::timeout;
 
 use super::comparison::{COMPARISON_TIMEOUT, Comparison, Scan};
-use super::coverage::get_last_unknown_address;
 use super::hedging::ask_hedged;
 use super::id_summary::IdSummary;
 use super::listing_window::TARGET_TRANSFER_DURATION;
 use super::replicas::find_possible_replicas;
 use super::request_group::{RequestGroup, TRANSFER_HEDGE_DELAY};
-use super::scan::{get_inclusive_range, get_last_address, get_last_id};
+use super::scan::get_last_id;
 use super::scan_source::{Source, SourcePage, StepQuery};
 use super::{MAX_LISTING_COUNT, Reads};
 use crate::holder_selection::{get_hedge_delay, rank_holders};
 use crate::membership::{Freshness, Holders, PeerRecord};
+use crate::ring_walk::{get_inclusive_range, get_last_address, get_last_unknown_address};
 
 /// Under load, a step starts after this long anyway, so that the client's request does not time out.
 const MAX_PERMIT_WAIT: Duration = Duration::from_secs(10);

@@ -17,8 +17,8 @@ use super::id_summary::IdSummary;
 use super::message::{
     GetResponse, REQUEST_TIMEOUT, Request, ScanOutcome, ScanRequest, ScanResponse, ScanScope,
 };
-use super::scan::get_inclusive_range;
 use crate::membership::PeerRecord;
+use crate::ring_walk::get_inclusive_range;
 use crate::services::Services;
 
 /// The encoding of a response, apart from its record.

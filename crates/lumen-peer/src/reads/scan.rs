@@ -14,6 +14,8 @@ use tokio::time::Instant;
 use super::Reads;
 use super::id_summary::IdSummary;
 use super::message::{Mismatch, ScanOutcome, ScanPage, ScanRequest, ScanScope};
+use super::server::close_ballot;
+use crate::ring_walk::get_inclusive_range;
 
 /// The most index entries that one scan visits.
 const MAX_VISITED_ENTRY_COUNT: usize = 1 << 17;
@@ -25,17 +27,6 @@ const CANDIDATE_DIFFERENCE_COUNT: usize = 8;
 /// The highest ID with `address`.
 pub(super) fn get_last_id(address: Address) -> IdPrefix {
     IdPrefix::from_u128(u128::from(address) << 96 | u128::MAX >> 32)
-}
-
-/// The addresses from `first` to `last`, inclusive.
-pub(super) fn get_inclusive_range(first: Address, last: Address) -> AddressRange {
-    AddressRange::new(first, (u64::from(last) + 1).saturating_sub(first.into()))
-}
-
-/// The last address of `range` from `address` on, without wrapping; `None` if it is outside.
-pub(super) fn get_last_address(range: AddressRange, address: Address) -> Option<Address> {
-    let part = range.split_at_zero().find(|part| part.contains(address))?;
-    Some(part.end().wrapping_sub(1))
 }
 
 fn get_address_range(scope: &ScanScope) -> AddressRange {
@@ -54,7 +45,7 @@ pub(super) async fn scan_local_records(
         timestamp_limit: reads.membership.get_timestamp_limit(),
     };
     let result = run_scan(reads, request, selector).await;
-    let mut ballot = reads.voting.close_ballot(open_ballot, &known_histories);
+    let mut ballot = close_ballot(reads, open_ballot, &known_histories);
     match result {
         Ok(Ok((scan, candidates))) => {
             let missing_ids = scan.missing_ids.iter();

@@ -2,7 +2,7 @@
 
 use lumen_core::{AddressRange, Record, RecordId};
 use lumen_net::{NetError, Stream, TransferProgress, encode_batch};
-use lumen_quorum::{Ballot, KnownHistories};
+use lumen_quorum::{Ballot, KnownHistories, OpenBallot};
 use tokio::time::timeout;
 
 use super::Reads;
@@ -96,7 +96,15 @@ pub(super) async fn read_local_record(
             }
         }
     }
-    let mut ballot = reads.voting.close_ballot(open_ballot, known);
+    let mut ballot = close_ballot(reads, open_ballot, known);
     ballot.withhold_votes(is_unreadable.then_some(range));
     Err(ballot)
+}
+
+/// Members of another wire version save without voters, so a peer that hears them confirms no absence.
+pub(super) fn close_ballot(reads: &Reads, open: OpenBallot, known: &KnownHistories) -> Ballot {
+    let mut ballot = reads.voting.close_ballot(open, known);
+    let incompatible_version = reads.network.transport().get_incompatible_version();
+    ballot.withhold_votes(incompatible_version.map(|_| AddressRange::FULL));
+    ballot
 }

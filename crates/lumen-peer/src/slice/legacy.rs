@@ -13,22 +13,6 @@ impl JudgmentPacer {
     pub async fn wait_for_judgment(&self) {}
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-pub struct RecoveryReport {
-    pub completed_ranges: Vec<AddressRange>,
-    pub was_partition_suspected: bool,
-}
-
-pub(crate) async fn accept_missing_holders(
-    _: &SliceManager,
-) -> Result<RecoveryReport, lumen_store::StoreError> {
-    Ok(RecoveryReport {
-        completed_ranges: Vec::new(),
-        was_partition_suspected: false,
-    })
-}
-
 impl crate::repair::Repair {
     pub fn report_saves(&self, _: impl IntoIterator<Item = (IdPrefix, usize)>) {}
 }

@@ -12,8 +12,7 @@ mod resizing;
 
 use std::sync::Arc;
 
-pub use legacy::RecoveryReport;
-pub(crate) use legacy::accept_missing_holders;
+pub use crate::ring_recovery::RecoveryReport;
 pub(crate) use manager::{SliceManager, SliceVersion};
 pub(crate) use persistence::{LastHolders, PersistedState};
 pub(crate) use protocol::handle_stream;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use lumen_peer::ring_recovery::RecoveryOptions;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::cluster::Cluster;
@@ -65,14 +66,20 @@ async fn recover_ring(cluster: &Cluster<'_>) {
     let peer = cluster.choose_online_peer().await;
     let (peer_id, started_at) = (peer.peer_id(), cluster.simulation.get_true_time());
     cluster.recovering_peer_index.set(Some(peer.index()));
-    for peer in cluster.simulation.get_online_peers() {
-        peer.call_peer(async |peer| peer.accept_missing_holders().await)
-            .await;
-    }
+    let options = RecoveryOptions {
+        is_dry_run: false,
+        is_forced: true,
+    };
+    let result = (peer.call_peer(async move |peer| peer.recover_ring(options).await)).await;
+    let error = match result {
+        Some(Ok(report)) => report.failures.first().map(|it| format!("{it:?}")),
+        Some(Err(error)) => Some(error.to_string()),
+        None => Some("the peer has stopped".into()),
+    };
     cluster.recovering_peer_index.set(None);
     (cluster.simulation).record_observation(Observation::Recovered {
         peer_id,
         started_at,
-        error: None,
+        error,
     });
 }

@@ -69,18 +69,10 @@ fn half_of_the_holders_stay_partial_until_an_operator_accepts_the_loss() {
                 assert!(problem.unwrap().message.contains("2 machines"));
             }
         }
-        let report = peers[0].peer().accept_missing_holders().await.unwrap();
+        let report = peers[0].force_recovery().await;
         assert_eq!(report.completed_ranges, [lumen_core::AddressRange::FULL]);
         assert!(simulation.wait_until_complete().await < Duration::from_secs(5));
-        assert_eq!(
-            peers[1]
-                .peer()
-                .accept_missing_holders()
-                .await
-                .unwrap()
-                .completed_ranges,
-            []
-        );
+        assert_eq!(peers[1].force_recovery().await.completed_ranges, []);
     });
 }
 

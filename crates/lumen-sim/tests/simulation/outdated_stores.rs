@@ -95,7 +95,7 @@ fn loss_of_half_of_the_machines_prevents_not_found_until_one_operator_accepts_it
         lost_peers.iter().for_each(SimulatedPeer::kill);
         sleep(SUSPICION_WAIT).await;
         assert_read_error(survivors, RecordId([7; 32]), ReadError::Unavailable).await;
-        let report = survivors[0].peer().accept_missing_holders().await.unwrap();
+        let report = survivors[0].force_recovery().await;
         assert!(report.was_partition_suspected);
         assert_read_error(survivors, RecordId([7; 32]), ReadError::NotFound).await;
     });

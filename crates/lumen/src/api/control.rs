@@ -126,7 +126,14 @@ pub(super) async fn scrub_store(state: SharedState) -> Result<Json<ScrubReport>,
 pub(super) async fn accept_missing_holders(
     state: SharedState,
 ) -> Result<Json<RecoveryReport>, ApiError> {
-    Ok(Json(state.peer.accept_missing_holders().await?))
+    let options = lumen_peer::ring_recovery::RecoveryOptions {
+        is_dry_run: false,
+        is_forced: true,
+    };
+    let result = state.peer.recover_ring(options).await;
+    Ok(Json(result.map_err(|error| {
+        ApiError::Unavailable(error.to_string())
+    })?))
 }
 
 /// Stop all network traffic until a resume, also across restarts.

@@ -250,7 +250,7 @@ fn shutdown_of_returned_holders_is_churn_only_after_their_transfer() {
                 count_absent_records(&peers[0], &records).await,
                 expected_absent_count
             );
-            peers[0].peer().accept_missing_holders().await.unwrap();
+            peers[0].force_recovery().await;
             assert_eq!(count_absent_records(&peers[0], &records).await, 20);
         });
     }

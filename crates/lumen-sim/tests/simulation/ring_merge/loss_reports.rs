@@ -63,7 +63,7 @@ fn peer_that_was_offline_learns_the_dismissal() {
             }
             shut_down_peers(&peers[4..5]).await;
             assert!(is_partition_suspected(&peers[0]));
-            peers[0].peer().accept_missing_holders().await.unwrap();
+            peers[0].force_recovery().await;
             // No process that has received the dismissal directly remains.
             for peer in &peers[..5] {
                 peer.start().await;
@@ -82,7 +82,7 @@ fn dismissal_does_not_apply_to_a_later_loss_of_the_same_machines() {
         let peers = create_network(&simulation, 10).await;
         peers[5..].iter().for_each(SimulatedPeer::kill);
         sleep(Duration::from_secs(60)).await;
-        peers[0].peer().accept_missing_holders().await.unwrap();
+        peers[0].force_recovery().await;
         // This peer stores the dismissal, and misses the return.
         peers[0].shut_down().await;
         for peer in &peers[5..] {

@@ -98,7 +98,7 @@ fn dismissal_from_before_a_return_ends_no_suspicion() {
             let (outdated_peers, witnesses, lost_peers) = (&peers[..2], &peers[2..5], &peers[5..]);
             lost_peers.iter().for_each(SimulatedPeer::kill);
             sleep(Duration::from_secs(60)).await;
-            peers[0].peer().accept_missing_holders().await.unwrap();
+            peers[0].force_recovery().await;
             shut_down_peers(outdated_peers).await;
             join_all(lost_peers.iter().map(SimulatedPeer::start)).await;
             sleep(Duration::from_secs(60)).await;
@@ -122,7 +122,7 @@ fn dismissal_from_before_a_return_ends_no_suspicion() {
 
             // A peer that misses the next dismissal learns it.
             shut_down_peers(&witnesses[..1]).await;
-            witnesses[1].peer().accept_missing_holders().await.unwrap();
+            witnesses[1].force_recovery().await;
             witnesses[0].start().await;
             sleep(Duration::from_mins(2)).await;
             assert_eq!(count_suspecting_peers(&peers[..5]), 0);
