@@ -37,6 +37,15 @@ pub struct DiskImage {
     disk: SimulatedDisk,
 }
 
+impl DiskImage {
+    /// Makes the image what a backup becomes if it is copied over the files of `disk`.
+    pub(crate) fn add_missing_files(&mut self, disk: &SimulatedDisk) {
+        let merged_disk = disk.clone_image();
+        self.disk.copy_files_to(&merged_disk);
+        self.disk = merged_disk;
+    }
+}
+
 /// A peer across restarts. Clones share it.
 #[derive(Clone)]
 pub struct SimulatedPeer(Arc<SharedPeer>);

@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use super::Scenario;
-use super::contacts::ContactGraph;
+use super::contacts::{ContactGraph, sample_contacts_periodically};
 use super::observer::Observer;
 use super::workload::ClientState;
 use crate::checker::Observation;
@@ -66,6 +66,16 @@ impl<'a> Cluster<'a> {
             slow_links: RefCell::default(),
             retired_peers: RefCell::default(),
             impaired_peers: RefCell::default(),
+        }
+    }
+
+    /// Samples indexes and contacts until `phases` has ended.
+    pub async fn run_observed<T>(&self, phases: impl Future<Output = T>) -> T {
+        tokio::select! {
+            biased;
+            output = phases => output,
+            () = self.observer.sample_periodically() => unreachable!("sampling does not end"),
+            () = sample_contacts_periodically(self) => unreachable!("sampling does not end"),
         }
     }
 

@@ -19,6 +19,7 @@ mod outage_faults;
 mod process_faults;
 mod recovery;
 mod round_probes;
+mod schedule;
 mod workload;
 
 use std::ops::RangeInclusive;
@@ -33,6 +34,7 @@ use lumen_store::StoreOptions;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+pub use schedule::{Peers, Schedule, Step};
 use tokio::time::{sleep, timeout};
 
 use crate::checker::{CONVERGENCE_DEADLINE, Event};
@@ -171,14 +173,8 @@ impl Scenario {
                 () = listings::update_copies(cluster, &mut copies, CONVERGENCE_DEADLINE) => {}
             }
         };
-        tokio::select! {
-            biased;
-            result = timeout(self.fault_duration + MAX_OTHER_PHASES_DURATION, phases) => {
-                result.expect("every request gets a response");
-            }
-            () = cluster.observer.sample_periodically() => {}
-            () = contacts::sample_contacts_periodically(cluster) => {}
-        }
+        let phases = timeout(self.fault_duration + MAX_OTHER_PHASES_DURATION, phases);
+        (cluster.run_observed(phases).await).expect("every request gets a response");
     }
 
     async fn found_network(&self, cluster: &Cluster<'_>) {

@@ -7,6 +7,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::cluster::Cluster;
 use super::{listings, workload};
+use crate::SimulatedPeer;
 use crate::checker::{Observation, RECOVERY_DEADLINE, SATURATED_RECOVERY_DEADLINE};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(10);
@@ -23,7 +24,7 @@ pub(super) async fn restore_availability(cluster: &Cluster<'_>) {
     if !cluster.have_all_machines_returned() {
         (cluster.simulation).record_observation(Observation::FaultsResumed);
         if !probe_until_normal(cluster, deadline, 0).await {
-            recover_ring(cluster).await;
+            recover_ring(cluster, &cluster.choose_online_peer().await).await;
         }
     }
     cluster.record_end_of_faults();
@@ -61,9 +62,8 @@ async fn probe_until_normal(
     false
 }
 
-/// Runs `lumen recover` at one random peer.
-async fn recover_ring(cluster: &Cluster<'_>) {
-    let peer = cluster.choose_online_peer().await;
+/// Runs `lumen recover` at `peer`.
+pub(super) async fn recover_ring(cluster: &Cluster<'_>, peer: &SimulatedPeer) {
     let (peer_id, started_at) = (peer.peer_id(), cluster.simulation.get_true_time());
     cluster.recovering_peer_index.set(Some(peer.index()));
     let options = RecoveryOptions {

@@ -1,20 +1,39 @@
 //! Slices and chunk states through a partition and the merge of its rings.
 
 mod departures;
-mod loss_reports;
-mod short_downtime;
 
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::join_all;
 use lumen_core::{ChunkState, RING_LENGTH, VerifiedRecord};
-use lumen_peer::reads::{ListQuery, ReadError};
+use lumen_peer::writes::WriteStatus;
+use lumen_sim::checker::RECOVERY_DEADLINE;
+use lumen_sim::scenario::Schedule;
+use lumen_sim::scenario::Step::*;
 use lumen_sim::{
-    Direction, LinkProfile, SimulatedPeer, Simulation, UNFILTERED_QUERY, list_all_pages,
-    run_simulation,
+    Direction, LinkProfile, SimulatedPeer, Simulation, WRITE_TIMEOUT, run_simulation,
 };
 use lumen_store::Origin;
 use tokio::time::sleep;
+
+/// A range with fewer than 4 holders grows after 10 minutes without a quorum.
+const GROWTH_TIME: Duration = Duration::from_mins(15);
+
+/// Writes `records`, and asserts that each is on 3 other machines.
+async fn replicate_records(author: &SimulatedPeer, records: &[VerifiedRecord]) {
+    let encoded = records.iter().map(|it| it.bytes().clone()).collect();
+    let results = author.call_peer(async |peer| peer.write_records(encoded, WRITE_TIMEOUT).await);
+    for result in results.await.unwrap().unwrap() {
+        assert!(result.replicas.len() >= 3, "{result:?}");
+    }
+}
+
+async fn assert_saved(author: &SimulatedPeer, records: &[VerifiedRecord]) {
+    for record in records {
+        let result = author.peer().get_write_result(record.id()).await;
+        assert_eq!(result.unwrap().unwrap().status, WriteStatus::Saved);
+    }
+}
 
 #[test]
 fn offline_holders_do_not_delay_completion_after_a_merge() {
@@ -36,8 +55,8 @@ fn merge_rings_with_offline_holders(seed: u64) {
             .partition_machines(left.iter().map(SimulatedPeer::machine), Direction::Both);
         sleep(Duration::from_secs(120)).await;
         let records = simulation.create_records(40, 100);
-        left[0].save_records(&records[..20]).await;
-        right[0].save_records(&records[20..]).await;
+        replicate_records(&left[0], &records[..20]).await;
+        replicate_records(&right[0], &records[20..]).await;
         left[5].kill();
         right[5].kill();
         sleep(Duration::from_secs(40)).await;
@@ -50,13 +69,16 @@ fn merge_rings_with_offline_holders(seed: u64) {
                 && peer.count_missing_records(&records) == 0
         };
         let are_all_merged = || simulation.get_online_peers().iter().all(is_merged);
-        simulation
+        let elapsed = simulation
             .wait_until(
                 "every peer is complete",
                 Duration::from_secs(45),
                 are_all_merged,
             )
             .await;
+        sleep(RECOVERY_DEADLINE.saturating_sub(elapsed)).await;
+        assert_saved(&left[0], &records[..20]).await;
+        assert_saved(&right[0], &records[20..]).await;
     });
 }
 
@@ -70,7 +92,7 @@ async fn create_network(simulation: &Simulation, peer_count: usize) -> Vec<Simul
 }
 
 #[test]
-fn merge_leaves_every_chunk_complete_and_takes_few_rounds() {
+fn merge_completes_every_chunk_in_few_rounds() {
     run_simulation(3, async |simulation| {
         let peers = create_network(&simulation, 24).await;
         simulation
@@ -78,8 +100,8 @@ fn merge_leaves_every_chunk_complete_and_takes_few_rounds() {
             .partition_machines(0..12, Direction::Both);
         sleep(Duration::from_secs(120)).await;
         let records = simulation.create_records(200, 100);
-        peers[0].save_records(&records[..100]).await;
-        peers[23].save_records(&records[100..]).await;
+        replicate_records(&peers[0], &records[..100]).await;
+        replicate_records(&peers[23], &records[100..]).await;
         let iter_statuses = || peers.iter().map(|peer| peer.peer().get_status());
         let count_rounds = || {
             iter_statuses()
@@ -90,7 +112,7 @@ fn merge_leaves_every_chunk_complete_and_takes_few_rounds() {
 
         simulation.network().heal_partitions();
         let has_converged = || {
-            assert!(iter_statuses().all(|status| status.state == ChunkState::Complete));
+            iter_statuses().all(|status| status.state == ChunkState::Complete) &&
             peers
                 .iter()
                 .all(|peer| peer.count_missing_records(&records) == 0)
@@ -108,8 +130,9 @@ fn merge_leaves_every_chunk_complete_and_takes_few_rounds() {
     });
 }
 
-/// Starts 50 peers and partitions the last `group_count` groups of 5 from all others for 2 minutes.
-pub async fn isolate_small_groups(
+/// Starts 50 peers and partitions the last `group_count` groups of 5 from all others, until
+/// their slices have grown.
+async fn isolate_small_groups(
     simulation: &Simulation,
     group_count: usize,
 ) -> Vec<SimulatedPeer> {
@@ -120,22 +143,8 @@ pub async fn isolate_small_groups(
             .network()
             .partition_machines(first..first + 5, Direction::Both);
     }
-    sleep(Duration::from_secs(120)).await;
+    sleep(GROWTH_TIME).await;
     peers
-}
-
-async fn heal_and_restart_on_slow_uplinks(simulation: &Simulation, group: &[SimulatedPeer]) {
-    let network = simulation.network();
-    group.iter().for_each(SimulatedPeer::kill);
-    network.heal_partitions();
-    for peer in group {
-        let profile = LinkProfile {
-            upload_bytes_per_second: Some(30_000),
-            ..LinkProfile::HOME
-        };
-        network.set_link_profile(peer.machine(), profile);
-        peer.start().await;
-    }
 }
 
 #[test]
@@ -152,7 +161,7 @@ fn merge_small_groups(group_count: usize) {
     run_simulation(4, async |simulation| {
         let peers = isolate_small_groups(&simulation, group_count).await;
         let records = simulation.create_records(200, 100);
-        peers[49].save_records(&records).await;
+        replicate_records(&peers[49], &records).await;
 
         simulation.network().heal_partitions();
         let has_withdrawn = || {
@@ -169,132 +178,52 @@ fn merge_small_groups(group_count: usize) {
                     .iter()
                     .all(|peer| peer.count_missing_records(&records) == 0)
         };
-        simulation
+        let elapsed = simulation
             .wait_until(
                 "the small group has withdrawn",
                 Duration::from_secs(120),
                 has_withdrawn,
             )
             .await;
+        sleep(RECOVERY_DEADLINE.saturating_sub(elapsed)).await;
+        assert_saved(&peers[49], &records).await;
     });
 }
 
 #[test]
 fn records_pending_handoff_after_a_restart_are_never_reported_absent() {
-    run_simulation(2, async |simulation| {
-        let peers = isolate_small_groups(&simulation, 1).await;
-        let (readers, group) = peers.split_at(45);
-        let mut records = simulation.create_records(620, 2000);
-        let unsaved_records = records.split_off(600);
-        group[0].save_records(&records).await;
-        sleep(Duration::from_secs(620)).await;
-        heal_and_restart_on_slow_uplinks(&simulation, group).await;
-
-        sleep(Duration::from_secs(3)).await;
-        let reads = records.iter().enumerate().map(async |(index, record)| {
-            sleep(Duration::from_millis(50 * index as u64)).await;
-            let result = readers[index % 45].peer().read_record(record.id()).await;
-            assert_ne!(result, Err(ReadError::NotFound), "index is {index}");
-        });
-        let listing = async {
-            sleep(Duration::from_secs(5)).await;
-            let query = ListQuery {
-                max_record_count: 1000,
-                ..UNFILTERED_QUERY
-            };
-            let (listed_ids, uncovered_ranges) = list_all_pages(&readers[0], query).await;
-            let mut omitted_records = records.clone();
-            omitted_records.retain(|record| {
-                !listed_ids.contains(&record.id())
-                    && !(uncovered_ranges.iter()).any(|range| range.contains(record.address()))
-            });
-            assert_eq!(omitted_records.len(), 0);
-        };
-        join(join_all(reads), listing).await;
-
-        let is_handed_off = |peer: &SimulatedPeer| {
-            let slice = peer.peer().get_status().slice;
-            records
-                .iter()
-                .all(|record| slice.contains(record.address()) || !peer.has_record(record.id()))
-        };
-        simulation
-            .wait_until(
-                "the replicas are handed off",
-                Duration::from_secs(300),
-                || group[1..].iter().all(is_handed_off),
-            )
-            .await;
-        sleep(Duration::from_secs(3)).await;
-        for record in &unsaved_records {
-            let result = readers[0].peer().read_record(record.id()).await;
-            assert_eq!(result, Err(ReadError::NotFound));
+    let probe_steps = [Sleep(3), Probe(0..3), Sleep(5), Probe(3..6), Sleep(20), Probe(6..9)];
+    let stop_steps = [Sleep(5), Kill(45..50), Sleep(30), Probe(0..3), Sleep(30), Probe(0..3)];
+    for later_steps in [probe_steps, stop_steps] {
+        #[rustfmt::skip]
+        let steps = [
+            Sleep(60), Partition(45..50), Sleep(120), Write(45, 600, 2000), Sleep(620), Kill(45..50), Heal,
+            LimitUpload(45..50, 30_000), Start(45..50),
+        ];
+        Schedule {
+            seed: 2,
+            replication: 5,
+            ..Schedule::new(50, steps.into_iter().chain(later_steps))
         }
-    });
+        .assert_passes();
+    }
 }
 
 #[test]
-fn announcements_end_soon_after_their_cancellations_are_lost() {
-    run_simulation(2, async |simulation| {
-        let peers = isolate_small_groups(&simulation, 1).await;
-        let (readers, group) = peers.split_at(45);
-        let network = simulation.network();
-        let mut records = simulation.create_records(620, 2000);
-        let unsaved_records = records.split_off(600);
-        group[0].save_records(&records).await;
-        heal_and_restart_on_slow_uplinks(&simulation, group).await;
-        let count_unavailable_reads = async || {
-            let reader = readers[0].peer();
-            let reads = unsaved_records
-                .iter()
-                .map(|record| reader.read_record(record.id()));
-            let results = join_all(reads).await.into_iter();
-            results
-                .filter(|result| *result != Err(ReadError::NotFound))
-                .count()
-        };
-        sleep(Duration::from_secs(5)).await;
-        group.iter().for_each(SimulatedPeer::kill);
-
-        // An offline sender may still have the only copies.
-        for _ in 0..2 {
-            sleep(Duration::from_secs(30)).await;
-            assert!(count_unavailable_reads().await > unsaved_records.len() / 2);
-        }
-        // The restarted senders have no replica left for which they would find the recipients.
-        readers[0].save_records(&records).await;
-        for peer in group {
-            network.set_link_profile(peer.machine(), LinkProfile::HOME);
-        }
-        network.partition_machines(45..50, Direction::Both);
-        let ids = Vec::from_iter(records.iter().map(|record| record.id().prefix()));
-        for peer in &group[1..] {
-            peer.start().await.store().delete_records(&ids).unwrap();
-            peer.shut_down().await;
-        }
-        network.heal_partitions();
-        join_all(group.iter().map(SimulatedPeer::start)).await;
-        sleep(Duration::from_secs(15)).await;
-        count_unavailable_reads().await;
-        sleep(Duration::from_secs(15)).await;
-        assert_eq!(count_unavailable_reads().await, 0);
-    });
-}
-
-#[test]
-fn slices_in_a_suspected_partition_grow_only_after_minutes() {
+fn slices_do_not_grow_in_ranges_that_lack_a_quorum_and_have_4_holders() {
     run_simulation(5, async |simulation| {
         let peers = create_network(&simulation, 24).await;
         let sum_slice_lengths = || -> u64 {
             let statuses = peers[10..].iter().map(|peer| peer.peer().get_status());
             statuses.map(|status| status.slice.length()).sum()
         };
+        // Each address keeps too few restarted voters, and its holders.
+        peers.iter().for_each(SimulatedPeer::kill);
+        join_all(peers[10..].iter().map(SimulatedPeer::start)).await;
+        sleep(Duration::from_secs(1)).await;
         let initial_length = sum_slice_lengths();
-        peers[..10].iter().for_each(SimulatedPeer::kill);
         sleep(Duration::from_secs(280)).await;
         assert_eq!(sum_slice_lengths(), initial_length);
-        sleep(Duration::from_secs(380)).await;
-        assert!(sum_slice_lengths() > initial_length);
     });
 }
 

@@ -1,296 +1,206 @@
-//! Which clean shutdowns can hide records beyond a partition.
+//! Shutdowns, joins and returns beside a partition. Most schedules run with the writers on the smaller
+//! side, whose writes stay pending, and on the larger, whose writes are saved.
 
-use lumen_core::VerifiedRecord;
+use lumen_sim::scenario::Step::*;
+use lumen_sim::scenario::{Schedule, Step};
 
-use super::*;
-use crate::catch_up::append_records;
-
-pub async fn shut_down_peers(peers: &[SimulatedPeer]) {
-    for peer in peers {
-        peer.shut_down().await;
-        sleep(Duration::from_secs(2)).await;
+/// 11 peers with short slices. Peer 10 bridges every partition, and peer 9 is the reader.
+fn check_bridged_network(steps: &[Step]) {
+    let steps = [&[Sleep(600), Bridge(10)], steps, &[Probe(9..10)]].concat();
+    Schedule {
+        replication: 5,
+        ..Schedule::new(11, steps)
     }
-    sleep(Duration::from_secs(35)).await;
-}
-
-pub async fn count_absent_records(reader: &SimulatedPeer, records: &[VerifiedRecord]) -> usize {
-    let reader = reader.peer();
-    let results = join_all(records.iter().map(|it| reader.read_record(it.id()))).await;
-    (results
-        .into_iter()
-        .filter(|it| *it == Err(ReadError::NotFound)))
-    .count()
+    .assert_passes();
 }
 
 #[test]
-fn shutdowns_beyond_a_bridged_partition_are_churn_only_after_the_heal() {
-    for is_healed in [false, true] {
-        run_simulation(1, async |simulation| {
-            simulation.set_replication(5);
-            let peers = create_network(&simulation, 11).await;
-            let (network, writers) = (simulation.network(), &peers[5..10]);
-            network.set_bridge_machine(peers[10].machine());
-            network.partition_machines(writers.iter().map(SimulatedPeer::machine), Direction::Both);
-            sleep(Duration::from_secs(20)).await;
-            let records = simulation.create_records(100, 100);
-            let mut saved_records = Vec::new();
-            for record in records {
-                let mut holders = writers.to_vec();
-                holders.retain(|it| it.peer().get_status().slice.contains(record.address()));
-                if holders.len() >= 3 {
-                    append_records(&holders, std::slice::from_ref(&record));
-                    saved_records.push(record);
-                }
-            }
-            assert!(saved_records.len() > 10);
-            sleep(Duration::from_secs(60)).await;
-            if is_healed {
-                network.heal_partitions();
-                sleep(Duration::from_secs(180)).await;
-            }
-            shut_down_peers(writers).await;
-            assert_eq!(count_absent_records(&peers[0], &saved_records).await, 0);
-            if is_healed {
-                let records = simulation.create_records(20, 10);
-                assert_eq!(count_absent_records(&peers[0], &records).await, 20);
-            }
-        });
+fn shutdowns_beyond_a_bridged_partition_hide_no_save() {
+    for writers in [0..5, 0..7] {
+        #[rustfmt::skip]
+        let write_steps = [Partition(writers.clone()), Sleep(20), Write(0, 100, 100), Sleep(60)];
+        let stop_steps = [ShutDownInTurn(writers.clone(), 2), Sleep(35)];
+        check_bridged_network(&[&write_steps[..], &stop_steps].concat());
+        let heal_steps = [Heal, Sleep(180), ExpectQuorum(9..10)];
+        check_bridged_network(&[&write_steps[..], &heal_steps, &stop_steps].concat());
     }
-}
-
-struct BridgedNetwork {
-    /// A single unsaved one.
-    record: Vec<VerifiedRecord>,
-    /// Holders of the record, and then its author.
-    writers: Vec<SimulatedPeer>,
-    /// Another holder.
-    reader: SimulatedPeer,
-}
-
-/// A peer that does not hold the record bridges every partition.
-async fn create_bridged_network(simulation: &Simulation, writer_count: usize) -> BridgedNetwork {
-    simulation.set_replication(5);
-    let peers = create_network(simulation, 11).await;
-    sleep(Duration::from_mins(10)).await;
-    let record = simulation.create_records(1, 100);
-    let (mut writers, others): (Vec<_>, Vec<_>) = (peers.into_iter())
-        .partition(|it| it.peer().get_status().slice.contains(record[0].address()));
-    let reader = writers.pop().unwrap();
-    writers.truncate(writer_count - 1);
-    writers.push(others[0].clone());
-    simulation.network().set_bridge_machine(others[1].machine());
-    BridgedNetwork {
-        record,
-        writers,
-        reader,
-    }
-}
-
-/// The round trips of the writers rise by 1.2 s. They read for up to `read_seconds`, and shut down.
-fn check_saturated_shutdowns(is_partitioned: bool, is_reader_saturated: bool, read_seconds: u64) {
-    run_simulation(1, async |simulation| {
-        let BridgedNetwork {
-            record,
-            writers,
-            reader,
-        } = create_bridged_network(&simulation, 4).await;
-        let network = simulation.network();
-        if is_partitioned {
-            network.partition_machines(writers.iter().map(SimulatedPeer::machine), Direction::Both);
-        }
-        writers[3].save_records(&record).await;
-        let profile = lumen_sim::LinkProfile {
-            latency: Duration::from_millis(600),
-            ..Default::default()
-        };
-        for peer in writers.iter().chain(is_reader_saturated.then_some(&reader)) {
-            network.set_link_profile(peer.machine(), profile);
-        }
-        let absent_records = simulation.create_records(20, 10);
-        let reads =
-            (writers.iter().chain([&reader])).map(|it| count_absent_records(it, &absent_records));
-        let _ = tokio::time::timeout(Duration::from_secs(read_seconds), join_all(reads)).await;
-        join_all(writers.iter().map(SimulatedPeer::shut_down)).await;
-        sleep(Duration::from_mins(11)).await;
-        assert_eq!(
-            count_absent_records(&reader, &record).await,
-            0,
-            "the saved record is NotFound, and is_reader_saturated is {is_reader_saturated}"
-        );
-        if !is_partitioned {
-            let records = simulation.create_records(20, 10);
-            assert_eq!(count_absent_records(&reader, &records).await, 20);
-        }
-    });
-}
-
-#[test]
-fn saturated_shutdowns_beyond_a_bridged_partition_hide_no_save() {
-    for (is_partitioned, is_reader_saturated) in [(true, false), (true, true), (false, true)] {
-        check_saturated_shutdowns(is_partitioned, is_reader_saturated, 4);
-    }
-}
-
-/// See journal/bug-bridged-partition.md.
-#[test]
-#[should_panic(expected = "the saved record is NotFound")]
-fn known_issue_three_saturated_holders_are_removed_before_their_departures_arrive() {
-    check_saturated_shutdowns(true, false, 30);
-}
-
-#[test]
-fn bridged_partition_during_the_shutdowns_hides_no_save() {
-    // With this seed, the author asks the 3 reachable holders before they exit.
-    run_simulation(4, async |simulation| {
-        let BridgedNetwork {
-            record,
-            mut writers,
-            reader,
-        } = create_bridged_network(&simulation, 5).await;
-        let author = writers[4].clone();
-        author
-            .save_records(&simulation.create_records(100, 10))
-            .await;
-        // The pings of this holder delay the departures by 4 s.
-        writers.remove(0).kill();
-        let write = async {
-            sleep(Duration::from_millis(200)).await;
-            let machines = writers.iter().map(SimulatedPeer::machine);
-            simulation
-                .network()
-                .partition_machines(machines, Direction::Both);
-            let encoded = vec![record[0].bytes().clone()];
-            let results = author
-                .peer()
-                .write_records(encoded, Duration::from_secs(4))
-                .await;
-            author.shut_down().await;
-            results.unwrap()[0].status == lumen_peer::writes::WriteStatus::Saved
-        };
-        let shutdowns = join_all(writers[..3].iter().map(SimulatedPeer::shut_down));
-        let (_, is_saved) = tokio::join!(biased; shutdowns, write);
-        sleep(Duration::from_mins(11)).await;
-        let is_absent = count_absent_records(&reader, &record).await == 1;
-        assert!(!(is_saved && is_absent), "the saved record is NotFound");
-    });
 }
 
 #[test]
 fn shutdowns_at_the_start_of_a_bridged_partition_hide_no_save() {
-    for (writer_count, pause_seconds) in [(4, 0), (5, 0), (4, 3), (4, 12)] {
-        run_simulation(1, async |simulation| {
-            let BridgedNetwork {
-                record,
-                writers,
-                reader,
-            } = create_bridged_network(&simulation, writer_count).await;
-            let network = simulation.network();
-            network.partition_machines(writers.iter().map(SimulatedPeer::machine), Direction::Both);
-            writers[writer_count - 1].save_records(&record).await;
-            let shut_down = async |(index, peer): (u64, &SimulatedPeer)| {
-                sleep(Duration::from_secs(index * pause_seconds)).await;
-                peer.shut_down().await;
-            };
-            join_all((0..).zip(&writers).map(shut_down)).await;
-            sleep(Duration::from_mins(11)).await;
-            let result = reader.peer().read_record(record[0].id()).await;
-            assert_eq!(
-                result,
-                Err(ReadError::Unavailable),
-                "writer_count is {writer_count}, and pause_seconds is {pause_seconds}"
-            );
-
-            network.heal_partitions();
-            join_all(writers.iter().map(SimulatedPeer::start)).await;
-            sleep(Duration::from_mins(3)).await;
-            assert!(reader.peer().read_record(record[0].id()).await.is_ok());
-            let records = simulation.create_records(20, 10);
-            assert_eq!(count_absent_records(&reader, &records).await, 20);
-        });
+    for (writer_count, pause_seconds) in [(4, 0), (5, 0), (7, 0), (4, 3), (4, 12), (7, 12)] {
+        let stop_step = match pause_seconds {
+            0 => ShutDown(0..writer_count),
+            _ => ShutDownInTurn(0..writer_count, pause_seconds),
+        };
+        let partition_step = Partition(0..writer_count);
+        check_bridged_network(&[partition_step, Write(0, 100, 100), stop_step, Sleep(660)]);
     }
 }
 
 #[test]
-fn shutdowns_after_writes_and_a_crash_are_no_partition() {
-    run_simulation(1, async |simulation| {
-        let peers = create_network(&simulation, 11).await;
-        peers[0]
-            .save_records(&simulation.create_records(50, 10))
-            .await;
-        peers[5].kill();
-        join_all(peers[6..].iter().map(SimulatedPeer::shut_down)).await;
-        sleep(Duration::from_secs(60)).await;
-        let records = simulation.create_records(20, 10);
-        assert_eq!(count_absent_records(&peers[0], &records).await, 20);
-    });
-}
-
-#[test]
-fn shutdown_of_returned_holders_is_churn_only_after_their_transfer() {
-    for (online_seconds, expected_absent_count) in [(8, 0), (600, 20)] {
-        run_simulation(1, async |simulation| {
-            let peers = create_network(&simulation, 10).await;
-            let (network, writers) = (simulation.network(), &peers[6..]);
-            network.partition_machines(writers.iter().map(SimulatedPeer::machine), Direction::Both);
-            sleep(Duration::from_secs(60)).await;
-            let records = simulation.create_records(200, 20_000);
-            append_records(writers, &records);
-            writers.iter().for_each(SimulatedPeer::kill);
-            network.heal_partitions();
-            for peer in &writers[..2] {
-                peer.configure(|config| config.limits.upload_bytes_per_second = Some(100_000));
-                peer.start().await;
-            }
-            sleep(Duration::from_secs(online_seconds)).await;
-            shut_down_peers(&writers[..2]).await;
-
-            assert_eq!(count_absent_records(&peers[0], &records).await, 0);
-            let records = simulation.create_records(20, 10);
-            assert_eq!(
-                count_absent_records(&peers[0], &records).await,
-                expected_absent_count
-            );
-            peers[0].force_recovery().await;
-            assert_eq!(count_absent_records(&peers[0], &records).await, 20);
-        });
+fn saturated_shutdowns_beyond_a_bridged_partition_hide_no_save() {
+    for (slow_peers, seconds) in [(0..4, 4), (0..10, 4), (0..4, 30)] {
+        #[rustfmt::skip]
+        check_bridged_network(&[
+            Partition(0..4), Write(0, 100, 100), Delay(slow_peers, 600),
+            Concurrently(vec![vec![Probe(9..10)], vec![Sleep(seconds), ShutDown(0..4)]]), Sleep(660),
+        ]);
     }
 }
 
 #[test]
-fn simultaneous_shutdowns_are_no_partition() {
-    run_simulation(1, async |simulation| {
-        simulation.set_replication(40);
-        let peers = create_network(&simulation, 30).await;
-        join_all(peers[6..].iter().map(SimulatedPeer::shut_down)).await;
-        sleep(Duration::from_secs(60)).await;
-        let records = simulation.create_records(5, 10);
-        for peer in &peers[..6] {
-            assert_eq!(count_absent_records(peer, &records).await, 5);
-        }
-    });
+fn bridged_partition_during_the_shutdowns_hides_no_save() {
+    let write_steps = vec![Partition(1..5), Submit(4), ShutDown(4..5)];
+    let concurrent_step = Concurrently(vec![vec![ShutDown(1..4)], write_steps]);
+    check_bridged_network(&[Kill(0..1), concurrent_step, Sleep(660)]);
 }
 
 #[test]
-fn suspicion_of_the_smaller_side_outlasts_the_peers_that_saw_the_loss() {
-    run_simulation(1, async |simulation| {
-        let peers = create_network(&simulation, 11).await;
-        let (returning_peers, witnesses, writers) = (&peers[..2], &peers[2..4], &peers[4..]);
-        let network = simulation.network();
-        shut_down_peers(&returning_peers[..1]).await;
-        network.partition_machines(writers.iter().map(SimulatedPeer::machine), Direction::Both);
-        sleep(Duration::from_secs(60)).await;
-        let records = simulation.create_records(20, 10);
-        writers[0].save_records(&records).await;
-        shut_down_peers(&returning_peers[1..]).await;
-        sleep(Duration::from_mins(70)).await;
-        join_all(returning_peers.iter().map(SimulatedPeer::start)).await;
-        sleep(Duration::from_secs(60)).await;
-        shut_down_peers(witnesses).await;
-        assert_eq!(count_absent_records(&peers[0], &records).await, 0);
+fn clean_shutdowns_hand_over_their_votes() {
+    let steps = [Sleep(60), Kill(5..6), ShutDownInTurn(6..11, 2), Sleep(60), ExpectQuorum(0..5)];
+    Schedule::new(11, steps).assert_passes();
+}
 
-        network.heal_partitions();
-        sleep(Duration::from_mins(10)).await;
-        let records = simulation.create_records(20, 10);
-        assert_eq!(count_absent_records(&peers[0], &records).await, 20);
-    });
+#[test]
+fn simultaneous_shutdowns_hide_no_save() {
+    let steps = [Sleep(60), ShutDown(6..30), Sleep(60), ExpectQuorum(0..6)];
+    Schedule {
+        replication: 40,
+        ..Schedule::new(30, steps)
+    }
+    .assert_passes();
+}
+
+#[test]
+fn shutdown_of_returned_holders_during_their_transfer_hides_no_save() {
+    for (writers, online_seconds) in [(6..10, 8), (6..10, 600), (4..10, 8), (4..10, 600)] {
+        #[rustfmt::skip]
+        Schedule::new(10, [
+            Sleep(60), Partition(writers.clone()), Sleep(60), Write(9, 100, 20_000), Kill(writers), Heal,
+            LimitUpload(6..8, 50_000), Start(6..8), Sleep(online_seconds), ShutDownInTurn(6..8, 2),
+            Sleep(35), Probe(0..4),
+        ]).assert_passes();
+    }
+}
+
+#[test]
+fn smaller_side_denies_nothing_after_the_peers_that_saw_the_partition_have_stopped() {
+    #[rustfmt::skip]
+    Schedule::new(11, [
+        Sleep(60), ShutDownInTurn(0..1, 35), Partition(4..11), Sleep(60), Save(4), ShutDown(1..2),
+        Sleep(4200), Start(0..2), Sleep(60), ShutDownInTurn(2..4, 2), Sleep(35), Probe(0..2),
+        Heal, Sleep(60), ExpectQuorum(0..2),
+    ]).assert_passes();
+}
+
+#[test]
+fn peers_that_join_during_a_partition_deny_nothing() {
+    for writers in [8..12, 4..12] {
+        #[rustfmt::skip]
+        Schedule::new(12, [
+            Sleep(60), Partition(writers.clone()), Sleep(60), Write(11, 20, 10), Kill(writers.clone()),
+            Sleep(1200), Join(1), Sleep(30), Join(1), Sleep(30), Join(1), Sleep(30), Join(1), Sleep(30),
+            ShutDownInTurn(0..writers.start, 2), Sleep(35), Probe(12..16), Sleep(2280), Probe(12..16),
+        ]).assert_passes();
+    }
+}
+
+#[test]
+fn peers_that_return_during_a_partition_deny_nothing() {
+    #[rustfmt::skip]
+    Schedule::new(8, [
+        Sleep(60), ShutDownInTurn(4..8, 2), Sleep(35), Join(6), WaitUntilComplete, Sleep(60),
+        Partition(8..14), Sleep(60), Write(8, 20, 10), Start(4..8), Sleep(60), ShutDownInTurn(0..4, 2),
+        Sleep(600), Probe(4..8),
+    ]).assert_passes();
+}
+
+#[test]
+fn minority_losses_in_turn_keep_the_quorum() {
+    #[rustfmt::skip]
+    Schedule::new(12, [
+        Sleep(60), Kill(10..12), Sleep(40), Join(1), Sleep(30), Kill(8..10), Sleep(40), ExpectQuorum(12..13),
+    ]).assert_passes();
+    #[rustfmt::skip]
+    Schedule::new(9, [
+        Sleep(60), Kill(6..9), Sleep(60), ShutDown(4..5), Sleep(320), Start(4..5), Sleep(60),
+        ExpectQuorum(0..6), Kill(5..6), Sleep(120), ExpectQuorum(0..5),
+    ]).assert_passes();
+    #[rustfmt::skip]
+    Schedule::new(10, [
+        Sleep(60), Kill(7..10), Sleep(60), Start(0..4), Sleep(30), ExpectQuorum(0..7),
+        Kill(4..7), Sleep(60), ExpectQuorum(0..4),
+    ]).assert_passes();
+}
+
+/// Peer 4 is offline from 60 s to 500 s. 3 machines fail at the first time, and one at the second.
+#[test]
+fn losses_during_the_downtime_of_a_peer_keep_the_quorum() {
+    for (first_seconds, second_seconds) in [(0, 100), (0, 400), (80, 440), (80, 560), (400, 560)] {
+        #[rustfmt::skip]
+        Schedule::new(9, [
+            Sleep(60),
+            Concurrently(vec![
+                vec![Sleep(first_seconds), Kill(6..9), Sleep(second_seconds - first_seconds), Kill(5..6)],
+                vec![Sleep(60), ShutDown(4..5), Sleep(440), Start(4..5)],
+            ]),
+            Sleep(60), ExpectQuorum(0..5),
+        ]).assert_passes();
+    }
+}
+
+#[test]
+fn peer_that_was_offline_learns_of_a_recovery() {
+    for seconds in [60, 0] {
+        #[rustfmt::skip]
+        Schedule::new(10, [
+            Sleep(60), Retire(5..10), Sleep(seconds), ShutDown(4..5), Sleep(37), Recover(0),
+            // No process that took part in the recovery remains.
+            Start(0..1), Sleep(40), Start(1..2), Sleep(40), Start(2..3), Sleep(40), Start(3..4), Sleep(40),
+            Start(4..5), Sleep(40), Join(1), Sleep(30), ExpectQuorum(10..11),
+        ]).assert_passes();
+    }
+}
+
+/// Peers 0 and 1 take part in a recovery, and miss the return and the second loss of the abandoned peers.
+#[test]
+fn recovery_does_not_apply_to_a_later_loss_of_the_same_machines() {
+    for restarted_peers in [2..2, 2..5] {
+        #[rustfmt::skip]
+        Schedule::new(11, [
+            Sleep(60), Kill(5..11), Sleep(60), Recover(0), ShutDownInTurn(0..2, 2), Sleep(35),
+            Start(5..11), Sleep(120), Save(5), Kill(5..11), Sleep(60), Start(restarted_peers),
+            Partition(0..2), Start(0..2), Sleep(60), Probe(0..5), Heal, Sleep(300), Probe(0..5),
+        ]).assert_passes();
+    }
+}
+
+#[test]
+fn peers_beyond_a_partition_learn_of_departures() {
+    for departure_step in [Leave(0..4), ShutDownInTurn(0..4, 2)] {
+        #[rustfmt::skip]
+        Schedule::new(10, [
+            Sleep(60), Partition(8..10), Sleep(60), departure_step, Sleep(35), Heal, Sleep(60),
+            ExpectQuorum(8..10),
+        ]).assert_passes();
+    }
+}
+
+#[test]
+fn returning_peer_learns_of_leaves_after_a_restart_of_all_others() {
+    #[rustfmt::skip]
+    Schedule::new(9, [
+        Sleep(60), ShutDown(8..9), Leave(0..4), Sleep(20), ShutDown(4..8), Start(4..8), Sleep(30),
+        Start(8..9), Sleep(30), ExpectQuorum(8..9),
+    ]).assert_passes();
+}
+
+#[test]
+fn two_parts_of_the_smaller_side_deny_nothing_after_they_merge() {
+    #[rustfmt::skip]
+    Schedule::new(17, [
+        Sleep(60), Partition(0..6), Sleep(60), Write(16, 20, 10), Partition(0..3), Sleep(90),
+        Heal, Partition(0..6), ShutDownInTurn(9..17, 2), Sleep(4200), Probe(0..9), Heal, Sleep(60), Probe(0..9),
+    ]).assert_passes();
 }
