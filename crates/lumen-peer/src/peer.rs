@@ -344,6 +344,13 @@ impl Peer {
         self.services.membership.watch_neighborhood()
     }
 
+    /// The voters that this peer knows in its slice, without dormant lineages.
+    pub fn get_voter_histories(&self) -> lumen_quorum::HistoryMap {
+        self.reads
+            .voting
+            .read_state(|it| it.ledger().histories().clone())
+    }
+
     /// The online neighbors.
     pub fn get_neighbors(&self) -> Vec<Arc<PeerRecord>> {
         self.services

@@ -46,6 +46,8 @@ enum Command {
     Scale(lumen_sim::scale::Experiment),
     /// Run and check a large network under load, churn, clock skew and one partition.
     Load(lumen_sim::scenario::LoadTest),
+    /// Run and check a large network whose peers all join one founder within seconds.
+    Grow(lumen_sim::scenario::GrowthTest),
     /// Print the history of one seed as JSON Lines.
     History {
         seed: u64,
@@ -124,6 +126,11 @@ fn main() -> anyhow::Result<ExitCode> {
             true
         }
         Command::Load(load_test) => load_test.run_and_check().violations.is_empty(),
+        Command::Grow(growth_test) => {
+            let (times, report) = growth_test.run_and_check();
+            println!("{times:.0?}\n{}", serde_json::to_string_pretty(&report)?);
+            report.violations.is_empty() && times.nearby_voters.is_some()
+        }
         Command::Check { files } => check_files(&files)?,
     };
     Ok(if has_passed {

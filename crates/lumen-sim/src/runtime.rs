@@ -38,13 +38,16 @@ pub fn run_simulation<T>(seed: u64, body: impl AsyncFnOnce(Simulation) -> T) -> 
 }
 
 /// Like [`run_simulation`], with the machines spread over shards that advance in lock step on
-/// `thread_count` threads. Such a run is not replayable. `body` never runs concurrently with a
+/// `thread_count` threads. With more than one, a run is not replayable. `body` never runs concurrently with a
 /// shard, and sees responses up to [`WINDOW_LENGTH`] late.
-pub(crate) fn run_sharded_simulation<T>(
+pub(crate) fn run_simulation_on_threads<T>(
     seed: u64,
     thread_count: usize,
     body: impl AsyncFnOnce(Simulation) -> T,
 ) -> T {
+    if thread_count == 1 {
+        return run_simulation(seed, body);
+    }
     let pool = ThreadPoolBuilder::new()
         .num_threads(thread_count)
         .build()

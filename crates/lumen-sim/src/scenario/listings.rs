@@ -181,7 +181,7 @@ pub(super) async fn probe_records(cluster: &Cluster<'_>, ids: &[RecordId]) {
 }
 
 /// Reads a record that was never written. Returns whether the result is definite.
-async fn read_absent_record(cluster: &Cluster<'_>) -> bool {
+pub(super) async fn read_absent_record(cluster: &Cluster<'_>) -> bool {
     let id = RecordId(cluster.simulation.with_rng(|rng| rng.random()));
     (read_record(cluster, &cluster.choose_online_peer().await, id).await).is_some()
 }

@@ -7,7 +7,6 @@ use futures::StreamExt;
 use futures::stream::{FuturesUnordered, repeat};
 use lumen_core::{ChunkState, RecordId};
 use lumen_peer::NetworkChoice;
-use lumen_store::StoreOptions;
 use rand::RngExt;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -16,8 +15,8 @@ use super::load_test_metrics::{Latencies, Metrics};
 use super::load_test_summary::print_unsaved_writes;
 use super::{FOUNDING_PEER_COUNT, Fault, Scenario, convergence, workload};
 use crate::checker::{CONVERGENCE_DEADLINE, Observation, Report, check_history};
-use crate::runtime::run_sharded_simulation;
-use crate::{Direction, LinkProfile, SimulatedPeer, Simulation, run_simulation};
+use crate::runtime::run_simulation_on_threads;
+use crate::{Direction, LinkProfile, SimulatedPeer, Simulation};
 
 const MAX_CLOCK_OFFSET_US: i64 = 240_000_000;
 /// 3,000 writes per second over 40,000 peers.
@@ -96,15 +95,9 @@ impl LoadTest {
     /// Runs the test, prints its timeline and measures, and returns the checker's report.
     pub fn run_and_check(&self) -> Report {
         let scenario = Scenario {
-            peer_count: self.peers as usize,
             machine_count: self.machines.min(self.peers) as usize,
-            replication: NetworkChoice::DEFAULT_REPLICATION,
-            is_push_enabled: true,
-            log_file_bytes: StoreOptions::default().log_file_bytes,
             is_all_public: self.all_public,
-            faults: Vec::new(),
-            fault_duration: Duration::from_secs(self.partition_seconds),
-            ..Scenario::from_seed(self.seed)
+            ..Scenario::without_faults(self.seed, self.peers as usize)
         };
         let record_history = async |simulation: Simulation| {
             let mut cluster = Cluster::new(&simulation, &scenario);
@@ -122,10 +115,7 @@ impl LoadTest {
             }
             simulation.take_history()
         };
-        let history = match self.jobs {
-            1 => run_simulation(self.seed, record_history),
-            jobs => run_sharded_simulation(self.seed, jobs.into(), record_history),
-        };
+        let history = run_simulation_on_threads(self.seed, self.jobs.into(), record_history);
         print_unsaved_writes(&history);
         let report = check_history(&history);
         let mut summary = report.clone();

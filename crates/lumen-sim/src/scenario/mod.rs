@@ -9,6 +9,7 @@ mod convergence;
 mod departure_faults;
 mod disk_faults;
 mod fault;
+mod growth;
 mod listings;
 mod load_test;
 mod load_test_metrics;
@@ -28,6 +29,7 @@ use std::time::Duration;
 use cluster::Cluster;
 pub use fault::Fault;
 use futures::future::{join, join_all};
+pub use growth::{GrowthTest, GrowthTimes};
 pub use load_test::LoadTest;
 use lumen_peer::NetworkChoice;
 use lumen_store::StoreOptions;
@@ -140,6 +142,21 @@ impl Scenario {
             is_all_public: false,
             faults,
             fault_duration,
+        }
+    }
+
+    /// A home network with default settings and one peer per machine.
+    fn without_faults(seed: u64, peer_count: usize) -> Self {
+        Self {
+            seed,
+            peer_count,
+            machine_count: peer_count,
+            replication: NetworkChoice::DEFAULT_REPLICATION,
+            is_push_enabled: true,
+            log_file_bytes: StoreOptions::default().log_file_bytes,
+            is_all_public: false,
+            faults: Vec::new(),
+            fault_duration: Duration::ZERO,
         }
     }
 

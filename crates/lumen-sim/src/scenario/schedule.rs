@@ -114,14 +114,11 @@ impl Schedule {
     #[track_caller]
     pub fn assert_passes(&self) {
         let scenario = Scenario {
-            // Only the rate of churn after the faults depends on it.
-            peer_count: 1,
             replication: self.replication,
-            is_push_enabled: true,
             log_file_bytes: self.log_file_bytes,
             is_all_public: true,
-            faults: Vec::new(),
-            ..Scenario::from_seed(self.seed)
+            // Only the rate of churn after the faults depends on the peer count.
+            ..Scenario::without_faults(self.seed, 1)
         };
         let history = run_simulation(self.seed, async |simulation| {
             simulation.set_replication(self.replication);
@@ -170,7 +167,9 @@ async fn run_step(cluster: &Cluster<'_>, step: Step, images: &mut BTreeMap<usize
         Step::Sleep(seconds) => sleep(Duration::from_secs(seconds)).await,
         Step::SkipHours(hours) => simulation.skip_time(Duration::from_hours(hours)),
         Step::Kill(range) => peers[range].iter().for_each(SimulatedPeer::kill),
-        Step::ShutDown(range) => drop(join_all(peers[range].iter().map(SimulatedPeer::shut_down)).await),
+        Step::ShutDown(range) => {
+            drop(join_all(peers[range].iter().map(SimulatedPeer::shut_down)).await)
+        }
         Step::ShutDownInTurn(range, seconds) => {
             for peer in &peers[range] {
                 peer.shut_down().await;
@@ -207,7 +206,9 @@ async fn run_step(cluster: &Cluster<'_>, step: Step, images: &mut BTreeMap<usize
             change_links(range, &|it| it.upload_bytes_per_second = Some(rate));
         }
         Step::Delay(range, milliseconds) => {
-            change_links(range, &|it| it.latency = Duration::from_millis(milliseconds));
+            change_links(range, &|it| {
+                it.latency = Duration::from_millis(milliseconds)
+            });
         }
         Step::Save(index) => {
             let outcomes = write_records(cluster, &peers[index], RECORD_COUNT, PAYLOAD_BYTES).await;
@@ -215,7 +216,8 @@ async fn run_step(cluster: &Cluster<'_>, step: Step, images: &mut BTreeMap<usize
             assert!(outcomes.iter().all(is_saved), "{step:?}: {outcomes:?}");
         }
         Step::Write(index, record_count, payload_bytes) => {
-            for outcome in write_records(cluster, &peers[index], record_count, payload_bytes).await {
+            for outcome in write_records(cluster, &peers[index], record_count, payload_bytes).await
+            {
                 let is_replicated = matches!(&outcome, WriteOutcome::Saved(ids) | WriteOutcome::Pending(ids)
                     if ids.len() >= REQUIRED_MACHINE_COUNT - 1);
                 assert!(is_replicated, "{step:?}: {outcome:?}");
@@ -225,7 +227,9 @@ async fn run_step(cluster: &Cluster<'_>, step: Step, images: &mut BTreeMap<usize
             write_records(cluster, &peers[index], RECORD_COUNT, PAYLOAD_BYTES).await;
         }
         Step::Recover(index) => recovery::recover_ring(cluster, &peers[index]).await,
-        Step::Probe(range) => drop(join_all(peers[range].iter().map(|it| probe_peer(cluster, it))).await),
+        Step::Probe(range) => {
+            drop(join_all(peers[range].iter().map(|it| probe_peer(cluster, it))).await)
+        }
         Step::ExpectQuorum(range) => {
             join_all(peers[range].iter().map(|it| assert_quorum(cluster, it))).await;
         }
@@ -266,7 +270,11 @@ async fn read_record(peer: &SimulatedPeer, id: RecordId) -> Result<(), ReadError
 async fn probe_peer(cluster: &Cluster<'_>, peer: &SimulatedPeer) {
     let reads = (sample_saved_ids(cluster).await.into_iter()).map(async |id| {
         let is_denied = read_record(peer, id).await == Err(ReadError::NotFound);
-        assert!(!is_denied, "peer-{} denies saved record {id:?}", peer.index());
+        assert!(
+            !is_denied,
+            "peer-{} denies saved record {id:?}",
+            peer.index()
+        );
     });
     tokio::join!(join_all(reads), listings::export_records(cluster, peer));
 }
@@ -277,7 +285,12 @@ async fn assert_quorum(cluster: &Cluster<'_>, peer: &SimulatedPeer) {
         absent_id.0[31] ^= 1;
         let results = tokio::join!(read_record(peer, id), read_record(peer, absent_id));
         let expected = (Ok(()), Err(ReadError::NotFound));
-        assert_eq!(results, expected, "record {id:?} through peer-{}", peer.index());
+        assert_eq!(
+            results,
+            expected,
+            "record {id:?} through peer-{}",
+            peer.index()
+        );
     });
     join_all(reads).await;
 }

@@ -8,6 +8,7 @@ mod crash_points;
 mod disk_faults;
 mod full_network;
 mod gossip;
+mod growth;
 mod isolation;
 mod known_issues;
 mod late_holders;

@@ -136,7 +136,13 @@ fn backup_that_is_copied_over_later_log_files_does_not_count_toward_a_majority()
 
 #[test]
 fn image_does_not_count_toward_a_majority_after_own_writes_and_a_restart() {
-    let steps = [Restore(0..1), Start(0..1), Submit(0), ShutDown(0..1), Start(0..1)];
+    let steps = [
+        Restore(0..1),
+        Start(0..1),
+        Submit(0),
+        ShutDown(0..1),
+        Start(0..1),
+    ];
     check_recent_image(ShutDown(1..3), &steps[..3]);
     check_recent_image(ShutDown(1..3), &steps);
 }
@@ -144,10 +150,13 @@ fn image_does_not_count_toward_a_majority_after_own_writes_and_a_restart() {
 /// The last `writer_count` peers write records that take minutes to upload beyond a partition, and stop.
 fn list_partitioned_write_steps(peer_count: usize, writer_count: usize) -> [Step; 6] {
     let writers = peer_count - writer_count..peer_count;
-    #[rustfmt::skip]
     [
-        Partition(writers.clone()), Sleep(60), Write(peer_count - 1, 100, 20_000), Kill(writers.clone()),
-        Heal, LimitUpload(writers, 25_000),
+        Partition(writers.clone()),
+        Sleep(60),
+        Write(peer_count - 1, 100, 20_000),
+        Kill(writers.clone()),
+        Heal,
+        LimitUpload(writers, 25_000),
     ]
 }
 
@@ -161,7 +170,11 @@ fn recent_images_hide_no_record_from_beyond_a_partition() {
             Sleep(660), Probe(0..3),
         ];
         let write_steps = list_partitioned_write_steps(8, writer_count);
-        let steps = [&[Sleep(300), TakeImage(4..6)][..], &write_steps, &return_steps];
+        let steps = [
+            &[Sleep(300), TakeImage(4..6)][..],
+            &write_steps,
+            &return_steps,
+        ];
         Schedule::new(8, steps.concat()).assert_passes();
     }
 }

@@ -10,9 +10,7 @@ use lumen_peer::writes::WriteStatus;
 use lumen_sim::checker::RECOVERY_DEADLINE;
 use lumen_sim::scenario::Schedule;
 use lumen_sim::scenario::Step::*;
-use lumen_sim::{
-    Direction, LinkProfile, SimulatedPeer, Simulation, WRITE_TIMEOUT, run_simulation,
-};
+use lumen_sim::{Direction, LinkProfile, SimulatedPeer, Simulation, WRITE_TIMEOUT, run_simulation};
 use lumen_store::Origin;
 use tokio::time::sleep;
 
@@ -112,10 +110,10 @@ fn merge_completes_every_chunk_in_few_rounds() {
 
         simulation.network().heal_partitions();
         let has_converged = || {
-            iter_statuses().all(|status| status.state == ChunkState::Complete) &&
-            peers
-                .iter()
-                .all(|peer| peer.count_missing_records(&records) == 0)
+            iter_statuses().all(|status| status.state == ChunkState::Complete)
+                && peers
+                    .iter()
+                    .all(|peer| peer.count_missing_records(&records) == 0)
         };
         simulation
             .wait_until(
@@ -132,10 +130,7 @@ fn merge_completes_every_chunk_in_few_rounds() {
 
 /// Starts 50 peers and partitions the last `group_count` groups of 5 from all others, until
 /// their slices have grown.
-async fn isolate_small_groups(
-    simulation: &Simulation,
-    group_count: usize,
-) -> Vec<SimulatedPeer> {
+async fn isolate_small_groups(simulation: &Simulation, group_count: usize) -> Vec<SimulatedPeer> {
     simulation.set_replication(5);
     let peers = create_network(simulation, 50).await;
     for first in (0..group_count).map(|index| 45 - 5 * index) {
@@ -192,8 +187,22 @@ fn merge_small_groups(group_count: usize) {
 
 #[test]
 fn records_pending_handoff_after_a_restart_are_never_reported_absent() {
-    let probe_steps = [Sleep(3), Probe(0..3), Sleep(5), Probe(3..6), Sleep(20), Probe(6..9)];
-    let stop_steps = [Sleep(5), Kill(45..50), Sleep(30), Probe(0..3), Sleep(30), Probe(0..3)];
+    let probe_steps = [
+        Sleep(3),
+        Probe(0..3),
+        Sleep(5),
+        Probe(3..6),
+        Sleep(20),
+        Probe(6..9),
+    ];
+    let stop_steps = [
+        Sleep(5),
+        Kill(45..50),
+        Sleep(30),
+        Probe(0..3),
+        Sleep(30),
+        Probe(0..3),
+    ];
     for later_steps in [probe_steps, stop_steps] {
         #[rustfmt::skip]
         let steps = [

@@ -58,7 +58,13 @@ fn bridged_partition_during_the_shutdowns_hides_no_save() {
 
 #[test]
 fn clean_shutdowns_hand_over_their_votes() {
-    let steps = [Sleep(60), Kill(5..6), ShutDownInTurn(6..11, 2), Sleep(60), ExpectQuorum(0..5)];
+    let steps = [
+        Sleep(60),
+        Kill(5..6),
+        ShutDownInTurn(6..11, 2),
+        Sleep(60),
+        ExpectQuorum(0..5),
+    ];
     Schedule::new(11, steps).assert_passes();
 }
 
