@@ -18,8 +18,8 @@ use serde::de::DeserializeOwned;
 
 use super::error::ApiError;
 use super::extract::{IdSegment, read_body};
+use super::import_entries::ImportEntries;
 use super::{ApiState, ErrorResponse, IMPORT_ID_HEADER, SharedState};
-use crate::import_log::entries::ImportEntries;
 use crate::import_log::{ImportList, ImportSource, ImportState, ImportUpdate};
 
 /// The value of the state file is the JSON text of [`ImportEntries`].

@@ -9,9 +9,6 @@ use lumen_query::Columns;
 use serde::Serialize;
 use serde_json::value::RawValue;
 
-/// The first members of each JSON line.
-pub(crate) const JSON_METADATA_NAMES: [&str; 3] = ["id", "author", "timestamp_us"];
-
 #[derive(Serialize)]
 struct JsonLine<'a> {
     id: RecordId,

@@ -21,13 +21,13 @@ use lumen_query::Columns;
 use serde::{Deserialize, Serialize};
 
 use self::cursor_file::CursorFile;
-pub(crate) use self::encoding::{JSON_METADATA_NAMES, write_json_line};
+pub(crate) use self::encoding::write_json_line;
 use self::partial_file::PartialFile;
 pub use self::query::{ExportFormat, ExportQuery, ExportSelection};
 pub(crate) use self::rename::rename_without_replacing;
 use self::resumed_output::read_entries;
 use self::table::Table;
-pub(crate) use self::table::{METADATA_COLUMNS, OPAQUE_COLUMNS, encode_parquet_page};
+pub(crate) use self::table::encode_parquet_page;
 use crate::api::RecordPage;
 use crate::client::Client;
 use crate::record_file::write_entry;

@@ -12,11 +12,8 @@ use super::encoding::encode_opaque_payload;
 use super::parquet_table::{self, Destination};
 use super::{ExportFormat, csv_table};
 use crate::record_file::read_entry;
+pub(super) use lumen_client::export_columns::{METADATA_COLUMNS, OPAQUE_COLUMNS};
 
-/// The first columns of every table.
-pub(crate) const METADATA_COLUMNS: [&str; 3] = ["record_id", "record_author", "record_timestamp"];
-/// Unless columns are chosen, these follow, for a payload that does not fit the other columns.
-pub(crate) const OPAQUE_COLUMNS: [&str; 2] = ["record_payload_text", "record_payload_base64"];
 /// The index of `record_timestamp`.
 pub(super) const TIMESTAMP_COLUMN_INDEX: usize = 2;
 /// With the metadata, the most columns that spreadsheets open.

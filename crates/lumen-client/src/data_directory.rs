@@ -1,0 +1,166 @@
+//! The files through which commands find the peer that runs in a data directory.
+//!
+//! The peer holds a lock on `pid` and `api-address` for as long as it runs. A file without that
+//! lock is stale and is ignored, so no signal goes to a reused PID and no token to a reused port.
+
+use std::fs::{File, TryLockError};
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+
+use rustix::process::Pid;
+
+const API_ADDRESS_FILE: &str = "api-address";
+const API_TOKEN_FILE: &str = "api-token";
+const NETWORK_FILE: &str = "network.state";
+const PID_FILE: &str = "pid";
+const REDIRECT_FILE: &str = "open-page.html";
+const TOKEN_BYTES: usize = 32;
+
+/// Keeps a published value valid until it is dropped or the process ends.
+#[must_use]
+pub struct Publication {
+    locked_file: File,
+}
+
+/// Publishes the PID of this process. The caller holds the directory's lock.
+pub fn publish_pid(directory: &Path) -> io::Result<Publication> {
+    publish_value(directory, PID_FILE, &std::process::id().to_string())
+}
+
+/// Publishes the address of the HTTP API. The caller holds the directory's lock.
+pub fn publish_api_address(directory: &Path, address: SocketAddr) -> io::Result<Publication> {
+    publish_value(directory, API_ADDRESS_FILE, &address.to_string())
+}
+
+/// Returns the API token, first replacing one that is absent or damaged.
+pub fn load_or_create_api_token(directory: &Path) -> io::Result<String> {
+    match read_api_token(directory) {
+        Ok(token) if hex::decode_to_slice(&token, &mut [0; TOKEN_BYTES]).is_ok() => {
+            return Ok(token);
+        }
+        Err(error)
+            if !matches!(
+                error.kind(),
+                io::ErrorKind::NotFound | io::ErrorKind::InvalidData
+            ) =>
+        {
+            return Err(error);
+        }
+        _ => {}
+    }
+    let token = hex::encode(rand::random::<[u8; TOKEN_BYTES]>());
+    publish_value(directory, API_TOKEN_FILE, &token)?
+        .locked_file
+        .sync_all()?;
+    File::open(directory)?.sync_all()?;
+    Ok(token)
+}
+
+/// Reads the token of the HTTP API, which stays the same across restarts.
+pub fn read_api_token(directory: &Path) -> io::Result<String> {
+    Ok(std::fs::read_to_string(directory.join(API_TOKEN_FILE))?
+        .trim()
+        .to_owned())
+}
+
+/// Reads the address of the HTTP API; `None` unless a peer serves it now.
+pub fn read_api_address(directory: &Path) -> io::Result<Option<SocketAddr>> {
+    read_published_value(&directory.join(API_ADDRESS_FILE))
+}
+
+/// Reads the PID of the peer; `None` unless a peer runs in `directory` now.
+pub fn read_pid(directory: &Path) -> io::Result<Option<Pid>> {
+    Ok(read_published_value(&directory.join(PID_FILE))?.and_then(Pid::from_raw))
+}
+
+/// Whether a peer has founded or joined a network in `directory`.
+pub fn has_network(directory: &Path) -> io::Result<bool> {
+    directory.join(NETWORK_FILE).try_exists()
+}
+
+/// A flag that is set while an empty file exists, so that it also works on a full disk.
+#[derive(Clone, Copy)]
+pub enum Marker {
+    /// The author may have written records through another peer.
+    AuthorKeyImported,
+    /// The user has paused network traffic.
+    Paused,
+    /// The peer has handed off its records, and stays out of the network.
+    Left,
+    /// The peer last found UDP blocked.
+    TcpOnly,
+}
+
+impl Marker {
+    fn get_path(self, directory: &Path) -> PathBuf {
+        directory.join(match self {
+            Self::AuthorKeyImported => "author-key-imported",
+            Self::Paused => "paused",
+            Self::Left => "left",
+            Self::TcpOnly => "tcp-only",
+        })
+    }
+
+    /// Reads the flag.
+    pub fn is_set(self, directory: &Path) -> io::Result<bool> {
+        self.get_path(directory).try_exists()
+    }
+
+    /// Sets or clears the flag durably. Blocks.
+    pub fn set_value(self, directory: &Path, is_set: bool) -> io::Result<()> {
+        match (is_set, self.is_set(directory)?) {
+            (true, _) => drop(
+                File::options()
+                    .create(true)
+                    .append(true)
+                    .mode(0o600)
+                    .open(self.get_path(directory))?,
+            ),
+            (false, true) => std::fs::remove_file(self.get_path(directory))?,
+            (false, false) => return Ok(()),
+        }
+        File::open(directory)?.sync_all()
+    }
+}
+
+/// Records durably that the author may have written records through another peer.
+pub fn mark_author_key_imported(directory: &Path) -> io::Result<()> {
+    Marker::AuthorKeyImported.set_value(directory, true)
+}
+
+/// Whether [`mark_author_key_imported`] was called for `directory`.
+pub fn is_author_key_imported(directory: &Path) -> io::Result<bool> {
+    Marker::AuthorKeyImported.is_set(directory)
+}
+
+/// Writes an HTML file that redirects to `url` and that only its owner can read. Returns its path.
+pub fn write_redirect_file(directory: &Path, url: &str) -> io::Result<PathBuf> {
+    let html = format!(r#"<!doctype html><meta http-equiv="refresh" content="0; url={url}">"#);
+    drop(publish_value(directory, REDIRECT_FILE, &html)?);
+    std::path::absolute(directory.join(REDIRECT_FILE))
+}
+
+/// Replaces a file atomically with a locked one that only its owner can read.
+fn publish_value(directory: &Path, name: &str, value: &str) -> io::Result<Publication> {
+    let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    file.write_all(value.as_bytes())?;
+    file.as_file().lock()?;
+    Ok(Publication {
+        locked_file: file.persist(directory.join(name))?,
+    })
+}
+
+fn read_published_value<T: FromStr>(path: &Path) -> io::Result<Option<T>> {
+    let file = match File::open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        result => result?,
+    };
+    match file.try_lock_shared() {
+        Ok(()) => Ok(None),
+        Err(TryLockError::WouldBlock) => Ok(io::read_to_string(file)?.parse().ok()),
+        Err(TryLockError::Error(error)) => Err(error),
+    }
+}

@@ -1,0 +1,387 @@
+//! Reads the tables of a Darwin Core Archive.
+
+use std::fs::File;
+use std::hash::{BuildHasher, RandomState};
+use std::io::Read;
+
+use anyhow::{Context, bail, ensure};
+use zip::ZipArchive;
+
+use super::annotations::check_omitted_note;
+use super::delimited::read_row;
+use super::descriptor::{DESCRIPTOR_NAME, Field, ROW_TYPE_NAME, Table, read_descriptor};
+use super::layout::{SAMPLE_ROW_COUNT, infer_cell_count};
+use super::lines::LineReader;
+use super::row::Row;
+use super::zip_content::{get_file_name, list_entries};
+use super::{InputFile, check_file_size};
+use crate::privacy::has_row_mark;
+use crate::row_errors::SuspiciousRow;
+use crate::rows::{RowCollector, RowLink};
+use crate::{CORE_ID_COLUMN, PrivateRows, Question, QuestionKind, Quotes};
+
+struct Archive<'a> {
+    zip: ZipArchive<&'a File>,
+    paths: Vec<String>,
+    descriptor_path: String,
+    input: &'a InputFile<'a>,
+}
+
+impl Archive<'_> {
+    /// Finds the entry at `location`, which is relative to the descriptor.
+    fn resolve_location(&self, location: &str) -> anyhow::Result<String> {
+        ensure!(
+            !location.contains("://"),
+            "{DESCRIPTOR_NAME} refers to the URL {location:?}, which is not downloaded. Add that file to the archive, and its name to <location>"
+        );
+        let expected_path = normalize_path(&format!("{}/../{location}", self.descriptor_path));
+        let path = self
+            .paths
+            .iter()
+            .find(|path| normalize_path(path) == expected_path);
+        path.cloned().with_context(|| {
+            format!("{DESCRIPTOR_NAME} refers to {location:?}, which is not in the archive")
+        })
+    }
+
+    fn open_lines(&mut self, table: &Table, location: &str) -> anyhow::Result<LineReader<'_>> {
+        let path = self.resolve_location(location)?;
+        let mut terminator = Some(table.line_terminator);
+        // With another terminator than the declared one, the header would extend over data rows.
+        if table.header_line_count > 0 {
+            let mut lines = LineReader::new(self.zip.by_name(&path)?, table.encoding, None);
+            let header = lines
+                .read_line()
+                .with_context(|| format!("{location:?} in the archive"))?;
+            terminator =
+                terminator.filter(|text| header.is_some_and(|(_, line)| line.ends_with(text)));
+        }
+        let entry = self.zip.by_name(&path)?;
+        check_file_size(entry.size())?;
+        self.input.progress.set_length(entry.size());
+        self.input.progress.set_position(0);
+        let source: Box<dyn Read> = Box::new(self.input.progress.wrap_read(entry));
+        Ok(LineReader::new(source, table.encoding, terminator))
+    }
+
+    /// Passes the rows of an omitted table to `visit_row`, and counts them.
+    fn scan_table(
+        &mut self,
+        table: &Table,
+        mut visit_row: impl FnMut(&Row) -> anyhow::Result<()>,
+    ) -> anyhow::Result<usize> {
+        let mut row_count = 0;
+        for location in &table.locations {
+            let mut lines = self.open_lines(table, location)?;
+            while let Some(row) = read_row(&mut lines, table.dialect)? {
+                if row.line_number > table.header_line_count {
+                    visit_row(&row)?;
+                    row_count += 1;
+                }
+            }
+        }
+        Ok(row_count)
+    }
+
+    /// Whether `extension` has values, and its core rows have each of them under the same name.
+    fn repeats_core_rows(&mut self, extension: &Table, core: &Table) -> anyhow::Result<bool> {
+        let hasher = RandomState::new();
+        let hash_values = |table: &Table, row: &Row| {
+            let id = table.key_index.map(|index| row.get_text(index));
+            let mut cells = name_cells(&table.fields, row);
+            cells.retain(|(name, text)| {
+                !text.is_empty() && ![CORE_ID_COLUMN, ROW_TYPE_NAME].contains(name)
+            });
+            Vec::from_iter(cells.iter().map(|cell| hasher.hash_one((id, cell))))
+        };
+        let mut unmatched_hashes = foldhash::HashSet::default();
+        self.scan_table(extension, |row| {
+            unmatched_hashes.extend(hash_values(extension, row));
+            Ok(())
+        })?;
+        if unmatched_hashes.is_empty() {
+            return Ok(false);
+        }
+        self.scan_table(core, |row| {
+            for hash in hash_values(core, row) {
+                unmatched_hashes.remove(&hash);
+            }
+            Ok(())
+        })?;
+        Ok(unmatched_hashes.is_empty())
+    }
+}
+
+fn normalize_path(path: &str) -> Vec<String> {
+    let mut segments = Vec::new();
+    for segment in path.split(['/', '\\']) {
+        match segment {
+            "" | "." => {}
+            ".." => drop(segments.pop()),
+            _ => segments.push(segment.to_owned()),
+        }
+    }
+    segments
+}
+
+pub fn read_archive(input: &InputFile, collector: &mut RowCollector) -> anyhow::Result<()> {
+    let mut zip = ZipArchive::new(&input.file)?;
+    let paths = list_entries(&zip)?;
+    let descriptor_paths = Vec::from_iter(
+        paths
+            .iter()
+            .filter(|path| get_file_name(path) == DESCRIPTOR_NAME)
+            .cloned(),
+    );
+    let [descriptor_path] = &descriptor_paths[..] else {
+        bail!(
+            "a Darwin Core Archive has one {DESCRIPTOR_NAME}, but this ZIP archive has {}",
+            descriptor_paths.len()
+        );
+    };
+    let mut tables = read_descriptor(zip.by_name(descriptor_path)?).context(DESCRIPTOR_NAME)?;
+    if let Some(quotes) = collector.options.quotes {
+        for Table { dialect, .. } in &mut tables {
+            dialect.quote = dialect
+                .quote
+                .or(Some('"'))
+                .filter(|_| quotes == Quotes::Enclosing);
+        }
+    }
+    let mut archive = Archive {
+        zip,
+        paths,
+        descriptor_path: descriptor_path.clone(),
+        input,
+    };
+    let names = Vec::from_iter(tables.iter().map(|table| table.locations[0].clone()));
+    let selected_names = collector.selection.find_selected_tables(&names);
+    let core_only = collector.options.core_only;
+    let mut repeated_tables = Vec::new();
+    if selected_names.is_empty() && !core_only {
+        // A table that cannot be compared stays selected, so that reading it reports the error.
+        repeated_tables.extend(tables[1..].iter().filter(|table| {
+            table.is_verbatim_version(&tables)
+                || table.may_repeat_core(&tables[0])
+                    && archive
+                        .repeats_core_rows(table, &tables[0])
+                        .unwrap_or(false)
+        }));
+    }
+    let is_repeated = |table: &Table| {
+        repeated_tables
+            .iter()
+            .any(|other| std::ptr::eq(*other, table))
+    };
+    let is_selected = |table: &&Table| match selected_names.is_empty() {
+        true => table.is_core || !core_only && !is_repeated(table),
+        false => selected_names.contains(&table.locations[0]),
+    };
+    let selected_tables = Vec::from_iter(tables.iter().filter(is_selected));
+    let mut total_bytes = 0u64;
+    for location in tables
+        .iter()
+        .filter(|table| table.is_core || !core_only)
+        .flat_map(|table| &table.locations)
+    {
+        let entry_bytes = archive.resolve_location(location).map_or(0, |path| {
+            archive.zip.by_name(&path).map_or(0, |entry| entry.size())
+        });
+        total_bytes = total_bytes.saturating_add(entry_bytes);
+        check_file_size(total_bytes)?;
+    }
+    collector.set_table_count(
+        selected_tables
+            .iter()
+            .map(|table| table.locations.len())
+            .sum(),
+    )?;
+    collector.timestamps.declared_order = tables[0].date_order;
+    let id_hasher = RandomState::new();
+    let hash_id =
+        |table: &Table, row: &Row| Some(id_hasher.hash_one(row.get_text(table.key_index?).trim()));
+    // A mark in any extension, published or not, concerns the location in its core row.
+    let mut row_counts = vec![None; tables.len()];
+    let mut has_links = selected_tables.iter().any(|table| !table.is_core);
+    let mut scan_failure = None;
+    for (table, row_count) in tables.iter().zip(&mut row_counts).skip(1) {
+        let result = archive.scan_table(table, |row| {
+            if has_row_mark(&name_cells(&table.fields, row)) {
+                let id = hash_id(table, row).context("a marked row has no <coreid>")?;
+                collector.mark_core_row(id);
+                has_links = true;
+            }
+            Ok(())
+        });
+        let is_present = |location: &String| archive.resolve_location(location).is_ok();
+        match result {
+            Ok(count) => *row_count = Some(count),
+            Err(error) if table.locations.iter().any(is_present) => {
+                scan_failure = Some((&table.locations[0], error));
+            }
+            // An absent table has no marks.
+            Err(_) => {}
+        }
+    }
+    let get_link = |table: &Table, row: &Row| {
+        let id = hash_id(table, row).filter(|_| has_links)?;
+        Some(if table.is_core {
+            RowLink::Core(id)
+        } else {
+            RowLink::Extension(id)
+        })
+    };
+    for (table, row_count) in tables.iter().zip(row_counts) {
+        let name = &table.locations[0];
+        if is_selected(&table) {
+            for location in &table.locations {
+                let lines = archive.open_lines(table, location)?;
+                ensure!(
+                    table.is_core || table.key_index.is_some(),
+                    "{DESCRIPTOR_NAME} has no <coreid> for {location:?}, so its rows would lose their link to the core. Add it, or pass --core-only"
+                );
+                collector.start_table(location);
+                collector.timestamps.table_order = table.date_order;
+                read_table_file(lines, table, |row| get_link(table, row), collector)
+                    .with_context(|| format!("{location:?} in the archive"))?;
+            }
+        } else if table.is_core {
+            let row_count = archive.scan_table(table, |row| {
+                collector.row_link = get_link(table, row);
+                collector.add_omitted_core_row(name_cells(&table.fields, row))
+            })?;
+            collector.omit_table(name, Some(row_count), "--table does not name it");
+        } else {
+            let cause = match (core_only, selected_names.is_empty()) {
+                (true, _) => "of --core-only",
+                (false, false) => "--table does not name it",
+                (false, true) => "it repeats the rows of another table. --table can select it",
+            };
+            collector.omit_table(name, row_count, cause);
+        }
+    }
+    // Reading a selected table has reported its own errors.
+    if let Some((name, error)) = scan_failure
+        && collector.options.private_rows != Some(PrivateRows::Include)
+    {
+        let message = format!(
+            "{name:?} in the archive cannot be searched for private marks on the core rows: {error:#}"
+        );
+        bail!(
+            Question::new(QuestionKind::PrivateData, message).with_choice(
+                "Publish every row, private or not",
+                "private_rows",
+                "include"
+            )
+        );
+    }
+    Ok(())
+}
+
+fn read_table_file(
+    mut lines: LineReader,
+    table: &Table,
+    get_link: impl Fn(&Row) -> Option<RowLink>,
+    collector: &mut RowCollector,
+) -> anyhow::Result<()> {
+    let mut rows = std::iter::from_fn(|| read_row(&mut lines, table.dialect).transpose()).fuse();
+    let sample = Vec::from_iter(rows.by_ref().take(SAMPLE_ROW_COUNT));
+    let sampled_rows = sample.iter().map_while(|result| result.as_ref().ok());
+    let indexes = table.fields.iter().filter_map(|field| field.index);
+    let mapped_count = indexes.max().unwrap_or(0).saturating_add(1);
+    // The file may have more columns than the descriptor maps.
+    let column_count = mapped_count.max(sampled_rows.clone().next().map_or(0, Row::get_cell_count));
+    let has_header = table.header_line_count > 0;
+    let cell_count = infer_cell_count(
+        sampled_rows.filter(|row| row.line_number > table.header_line_count),
+        if has_header {
+            column_count
+        } else {
+            mapped_count
+        },
+    );
+    let describe_syntax = |row: &Row| {
+        let has_unquoted = |characters: &[char]| {
+            row.iter_cells()
+                .any(|(text, is_quoted)| !is_quoted && text.contains(characters))
+        };
+        if row.get_cell_count() > cell_count {
+            Some(SuspiciousRow::SURPLUS_CELL)
+        } else if (column_count == 1 || !has_header && row.get_cell_count() > mapped_count)
+            && has_unquoted(&['\r', '\n'])
+        {
+            Some("several rows with another terminator than linesTerminatedBy")
+        } else if table.dialect.separator == ' ' && has_unquoted(&['\t']) {
+            Some("one with another separator than fieldsTerminatedBy")
+        } else {
+            None
+        }
+    };
+    let mut rows = sample.into_iter().chain(rows).peekable();
+    collector.selection.match_lines(0, table.header_line_count);
+    while let Some(row) = rows.next().transpose()? {
+        if row.get_width() == 1 {
+            check_omitted_note(row.line_number, row.get_text(0), collector);
+        }
+        if collector.selection.is_past_end(row.line_number) {
+            break;
+        }
+        if row.line_number <= table.header_line_count {
+            continue;
+        }
+        let next_row = rows.peek().and_then(|result| result.as_ref().ok());
+        collector.check_row(row.line_number, row.blank_line_count, |collector| {
+            ensure!(
+                row.get_width() <= column_count,
+                "the row has {} cells, but the table has {column_count} columns",
+                row.get_width()
+            );
+            let cells = name_cells(&table.fields, &row);
+            if let Some(description) = describe_suspicious_row(&row, next_row, &cells, column_count)
+                .or_else(|| describe_syntax(&row))
+            {
+                ensure!(
+                    collector.options.keep_lines.contains(&row.line_number),
+                    SuspiciousRow(description)
+                );
+            }
+            collector.row_link = get_link(&row);
+            collector.add_table_row(row.line_number, cells)
+        })?;
+    }
+    Ok(())
+}
+
+fn describe_suspicious_row(
+    row: &Row,
+    next_row: Option<&Row>,
+    cells: &[(&str, &str)],
+    column_count: usize,
+) -> Option<&'static str> {
+    let count_names = || {
+        cells
+            .iter()
+            .filter(|(name, text)| name.eq_ignore_ascii_case(text.trim()))
+            .count()
+    };
+    if row.get_cell_count() == 1 && column_count > 1 {
+        Some("a fragment, or has another separator than fieldsTerminatedBy")
+    } else if next_row.is_some_and(|next_row| row.is_continued_by(next_row, column_count)) {
+        Some("the first part of a row with a line break in a cell without quotes")
+    } else if 2 * count_names() >= row.get_cell_count() {
+        Some("a header that ignoreHeaderLines does not cover")
+    } else {
+        None
+    }
+}
+
+fn name_cells<'a>(fields: &'a [Field], row: &'a Row) -> Vec<(&'a str, &'a str)> {
+    let name_cell = |field: &'a Field| {
+        let text = field
+            .index
+            .map(|index| row.get_text(index))
+            .filter(|text| !text.is_empty());
+        (field.name.as_str(), text.unwrap_or(&field.default))
+    };
+    fields.iter().map(name_cell).collect()
+}

@@ -1,0 +1,222 @@
+//! Parses the `meta.xml` of a Darwin Core Archive, as the Darwin Core text guide defines it.
+
+use std::io::Read;
+
+use anyhow::{Context, bail, ensure};
+use encoding_rs::{Encoding, UTF_8};
+use roxmltree::{Document, Node};
+
+use super::delimited::Dialect;
+use super::lines::LineReader;
+use crate::columns::{check_column_count, check_column_names};
+use crate::{CORE_ID_COLUMN, DateOrder};
+
+pub const DESCRIPTOR_NAME: &str = "meta.xml";
+const MAX_DESCRIPTOR_BYTES: u64 = 1 << 20;
+/// The element, and the column, with the key of a core row.
+const ID_NAME: &str = "id";
+/// The attribute, and the column, with the kind of an extension's rows.
+pub const ROW_TYPE_NAME: &str = "rowType";
+
+pub struct Field {
+    pub name: String,
+    /// `None` for a constant.
+    pub index: Option<usize>,
+    pub default: String,
+}
+
+/// The core or an extension.
+pub struct Table {
+    pub is_core: bool,
+    pub row_type: String,
+    /// Relative to the descriptor. There is at least one.
+    pub locations: Vec<String>,
+    pub encoding: &'static Encoding,
+    pub dialect: Dialect,
+    pub line_terminator: &'static str,
+    pub header_line_count: u64,
+    pub date_order: Option<DateOrder>,
+    /// The index of the `id` or `coreid` in a row.
+    pub key_index: Option<usize>,
+    pub fields: Vec<Field>,
+    terms: Vec<String>,
+}
+
+impl Table {
+    /// Whether this extension is the uninterpreted version of one of `tables`, as GBIF names them.
+    pub fn is_verbatim_version(&self, tables: &[Self]) -> bool {
+        let is_verbatim = |table: &Self| {
+            let path = table.locations[0].to_lowercase();
+            path.starts_with("verbatim") || path.ends_with("/verbatim.txt")
+        };
+        let is_interpreted_version = |other: &Self| {
+            !self.row_type.is_empty() && self.row_type == other.row_type && !is_verbatim(other)
+        };
+        self.locations[0].eq_ignore_ascii_case("verbatim.txt")
+            || is_verbatim(self) && tables.iter().any(is_interpreted_version)
+    }
+
+    /// Whether the declarations allow that this extension repeats `core`. Only its rows can show it.
+    pub fn may_repeat_core(&self, core: &Self) -> bool {
+        !self.row_type.is_empty() && self.row_type == core.row_type
+            || self.terms.len() > 1 && self.terms.iter().all(|term| core.terms.contains(term))
+    }
+}
+
+/// Returns the core first.
+pub fn read_descriptor(source: impl Read) -> anyhow::Result<Vec<Table>> {
+    let mut text = String::new();
+    LineReader::new(source, UTF_8, None)
+        .take(MAX_DESCRIPTOR_BYTES + 1)
+        .read_to_string(&mut text)?;
+    ensure!(
+        text.len() as u64 <= MAX_DESCRIPTOR_BYTES,
+        "the file exceeds the maximum of {MAX_DESCRIPTOR_BYTES} bytes"
+    );
+    let document = Document::parse(&text)?;
+    let cores = Vec::from_iter(find_elements(document.root(), "core"));
+    let [core] = cores[..] else {
+        bail!(
+            "there must be one <core> element, but there are {}",
+            cores.len()
+        );
+    };
+    let extensions = find_elements(document.root(), "extension")
+        .filter(|extension| extension.parent() == core.parent());
+    std::iter::once(core)
+        .chain(extensions)
+        .map(|node| parse_table(node, node == core))
+        .collect()
+}
+
+fn parse_table(node: Node, is_core: bool) -> anyhow::Result<Table> {
+    let get_attribute = |name: &str, default| {
+        let attribute = node
+            .attributes()
+            .find(|attribute| attribute.name().eq_ignore_ascii_case(name));
+        let value = attribute.map_or(default, |attribute| {
+            // XML turns a literal tab in an attribute into a space.
+            match &node.document().input_text()[attribute.range_value()] {
+                "\t" => "\t",
+                _ => attribute.value(),
+            }
+        });
+        value
+            .replace("\\t", "\t")
+            .replace("\\n", "\n")
+            .replace("\\r", "\r")
+    };
+    let parse_character = |name: &str, default| -> anyhow::Result<Option<char>> {
+        let value = get_attribute(name, default);
+        let character = (!value.is_empty()).then(|| value.parse()).transpose();
+        character.with_context(|| format!("{name} is {value:?}, but must be one character"))
+    };
+    let encoding = get_attribute("encoding", "UTF-8");
+    let locations = find_elements(node, "location").filter_map(|element| element.text());
+    let locations = Vec::from_iter(
+        locations.map(|location| location.trim().trim_start_matches("./").to_owned()),
+    );
+    ensure!(
+        !locations.is_empty(),
+        "<{}> has no <location>",
+        node.tag_name().name()
+    );
+    let mut table = Table {
+        is_core,
+        row_type: get_attribute(ROW_TYPE_NAME, ""),
+        locations,
+        encoding: Encoding::for_label(encoding.as_bytes())
+            .with_context(|| format!("the encoding {encoding:?} is unknown"))?,
+        dialect: Dialect {
+            separator: parse_character("fieldsTerminatedBy", ",")?
+                .context("fieldsTerminatedBy is empty")?,
+            quote: parse_character("fieldsEnclosedBy", "\"")?,
+            has_separator_space: false,
+        },
+        // XML turns a literal line break in an attribute into a space.
+        line_terminator: match get_attribute("linesTerminatedBy", "").trim_matches(' ') {
+            "" | "\n" => "\n",
+            "\r\n" => "\r\n",
+            "\r" => "\r",
+            value => {
+                bail!("linesTerminatedBy is {value:?}, but only \\n, \\r\\n and \\r are supported")
+            }
+        },
+        header_line_count: get_attribute("ignoreHeaderLines", "0")
+            .trim()
+            .parse()
+            .context("ignoreHeaderLines is not a number")?,
+        date_order: match get_attribute("dateFormat", "").as_bytes() {
+            [b'D' | b'd', ..] => Some(DateOrder::DayFirst),
+            [b'M' | b'm', ..] => Some(DateOrder::MonthFirst),
+            _ => None,
+        },
+        key_index: None,
+        fields: Vec::new(),
+        terms: Vec::new(),
+    };
+    parse_fields(node, &mut table)?;
+    Ok(table)
+}
+
+/// Names each field after the last segment of its term, or the whole term if that name is taken.
+fn parse_fields(node: Node, table: &mut Table) -> anyhow::Result<()> {
+    let key_name = if table.is_core {
+        ID_NAME
+    } else {
+        CORE_ID_COLUMN
+    };
+    let key_element = find_elements(node, key_name).next();
+    let elements = Vec::from_iter(key_element.into_iter().chain(find_elements(node, "field")));
+    check_column_count(elements.len())?;
+    ensure!(
+        !elements.is_empty(),
+        "<{}> has no <field>",
+        node.tag_name().name()
+    );
+    for element in elements {
+        let is_key = Some(element) == key_element;
+        let term = element
+            .attribute("term")
+            .or(is_key.then_some(key_name))
+            .context("a <field> has no term")?;
+        let is_free =
+            |name: &&str| !name.is_empty() && table.fields.iter().all(|field| field.name != *name);
+        let name = term
+            .rsplit(['/', '#'])
+            .next()
+            .filter(is_free)
+            .unwrap_or(term);
+        let index = element.attribute("index").map(str::parse).transpose();
+        let index = index.with_context(|| format!("the index of {term:?} is not a number"))?;
+        match is_key {
+            true => table.key_index = index,
+            false => table.terms.push(term.into()),
+        }
+        table.fields.push(Field {
+            name: name.into(),
+            index,
+            default: element.attribute("default").unwrap_or_default().into(),
+        });
+    }
+    if !table.is_core && !table.row_type.is_empty() {
+        table.fields.push(Field {
+            name: ROW_TYPE_NAME.into(),
+            index: None,
+            default: table.row_type.clone(),
+        });
+    }
+    check_column_names(&Vec::from_iter(
+        table.fields.iter().map(|field| field.name.as_str()),
+    ))
+}
+
+/// Ignores case, because the guide has `<coreId>` and its schema has `<coreid>`.
+fn find_elements<'a, 'input>(
+    parent: Node<'a, 'input>,
+    name: &'static str,
+) -> impl Iterator<Item = Node<'a, 'input>> {
+    parent
+        .descendants()
+        .filter(move |node| node.tag_name().name().eq_ignore_ascii_case(name))
+}

@@ -1,0 +1,321 @@
+//! Streams the items of the arrays in a JSON document, with memory for one item.
+
+use std::cell::Cell;
+use std::fmt;
+use std::io::{self, BufReader, Read};
+
+use anyhow::Context;
+use lumen_query::Members;
+use serde::Deserializer;
+use serde::de::{DeserializeSeed, Error, MapAccess, SeqAccess, Visitor};
+use serde_json::value::RawValue;
+
+use super::lines::MAX_ROW_BYTES;
+use crate::columns::{Column, MAX_COLUMN_COUNT};
+use crate::privacy::has_private_mark;
+use crate::vocabulary::{is_listed, is_observation_column, split_words};
+
+const BUFFER_BYTES: usize = 16 << 10;
+/// Indentation can take several times the bytes of the values.
+const MAX_ITEM_BYTES: usize = 4 * MAX_ROW_BYTES;
+
+/// Column names that also describe a whole response or collection, as in `total_count`.
+const RESPONSE_WORDS: &str =
+    "count id name time date number total page result results export request";
+
+/// An array with one of these names has the rows, whatever else its object has.
+const WRAPPER_WORDS: &str =
+    "results result features data items records rows observations occurrences sightings entries";
+
+/// Members of a manifest, a configuration, an error response or a bare geometry.
+const DOCUMENT_NAMES: &str = "version dependencies devdependencies scripts main extends $schema \
+    compileroptions settings config error errors message detail token access_token coordinates";
+const TAXON_WORDS: &str = "species taxon scientific* vernacular* soort* espece especie";
+
+pub fn is_wrapper_name(path: &str) -> bool {
+    split_words(path)
+        .iter()
+        .any(|word| is_listed(WRAPPER_WORDS, word))
+}
+
+/// What [`Walker`] reports. A path is the names of the enclosing members, joined by periods.
+enum Event<'a> {
+    Item {
+        path: &'a str,
+        json: &'a str,
+    },
+    Scalar {
+        path: &'a str,
+        name: &'a str,
+        text: &'a str,
+    },
+}
+
+type EventHandler<'a> = dyn FnMut(Event) -> anyhow::Result<()> + 'a;
+
+/// The shape of a document.
+#[derive(Default)]
+pub struct DocumentOutline {
+    /// The members that are arrays of objects.
+    pub array_paths: Vec<String>,
+    /// Whether the file is one object and nothing else.
+    pub is_single_object: bool,
+    /// Whether the outer object has a member that is no object or array.
+    pub has_scalar_member: bool,
+    /// Whether such a member has a usual column name.
+    pub has_observation_member: bool,
+    /// Whether it has a list that is no array of objects, or a member that refers to one.
+    pub has_other_list: bool,
+    /// Whether it has one of [`DOCUMENT_NAMES`].
+    pub has_document_member: bool,
+    /// Whether a member outside the arrays names a taxon, and whether one of an item does.
+    pub has_taxon: bool,
+    pub has_taxon_in_item: bool,
+    /// A member outside the arrays that marks the document as private.
+    pub private_mark: Option<String>,
+}
+
+impl DocumentOutline {
+    /// Reads only the first value, unless `reads_all_values` is set. Does not read an outer array.
+    pub fn from_text(source: impl Read, reads_all_values: bool) -> anyhow::Result<Self> {
+        let mut outline = Self::default();
+        let mut source = BufReader::new(source);
+        if !starts_with_object(&mut source)? {
+            return Ok(outline);
+        }
+        let is_single_value = walk_values(source, reads_all_values, &mut |event| {
+            outline.add_event(event);
+            Ok(())
+        })?;
+        outline.is_single_object = is_single_value;
+        Ok(outline)
+    }
+
+    fn add_event(&mut self, event: Event) {
+        let (Event::Item { path, .. } | Event::Scalar { path, .. }) = event;
+        let outer_name = path.split('.').next().unwrap_or(path);
+        self.has_document_member |= DOCUMENT_NAMES
+            .split_ascii_whitespace()
+            .any(|name| name.eq_ignore_ascii_case(outer_name));
+        let is_taxon = |name: &str| {
+            split_words(name)
+                .iter()
+                .any(|word| is_listed(TAXON_WORDS, word))
+        };
+        match event {
+            Event::Item { path, json } => {
+                self.has_other_list |= json.starts_with('[');
+                if json.starts_with('"')
+                    && let Ok(text) = serde_json::from_str::<String>(json)
+                    && has_private_mark(&text)
+                {
+                    self.private_mark = Some(format!("the member {path:?} around it has {text:?}"));
+                }
+                let paths = &mut self.array_paths;
+                if json.starts_with('{')
+                    && paths.len() < MAX_COLUMN_COUNT
+                    && !paths.iter().any(|known_path| known_path == path)
+                {
+                    paths.push(path.into());
+                    let members = Members::from_payload(json.as_bytes());
+                    self.has_taxon_in_item |= members
+                        .is_some_and(|members| members.0.iter().any(|(name, _)| is_taxon(name)));
+                }
+            }
+            Event::Scalar { path, name, text } => {
+                self.has_taxon |= is_taxon(path);
+                self.has_scalar_member |= path == name;
+                self.has_other_list |= is_wrapper_name(path);
+                self.has_observation_member |= (path, text) == ("type", "Feature");
+                let is_about_response = split_words(name)
+                    .iter()
+                    .all(|word| is_listed(RESPONSE_WORDS, word));
+                self.has_observation_member |=
+                    path == name && is_observation_column(name) && !is_about_response;
+                if Column::from_name(name).role.marks_row(text) {
+                    self.private_mark = Some(format!("the member {path:?} around it is {text:?}"));
+                }
+            }
+        }
+    }
+}
+
+fn starts_with_object(source: &mut impl io::BufRead) -> io::Result<bool> {
+    Ok(source.fill_buf()?.trim_ascii_start().starts_with(b"{"))
+}
+
+/// Passes the text of each row to `add_row`: the items of the array at `array_path`, or else those of
+/// the outer array, or else the outer objects.
+pub fn read_document(
+    source: impl Read,
+    array_path: Option<&str>,
+    add_row: &mut dyn FnMut(&str) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let mut source = BufReader::new(source);
+    if array_path.is_none() && starts_with_object(&mut source)? {
+        let remaining_bytes = Cell::new(MAX_ITEM_BYTES);
+        for json in create_deserializer(source, &remaining_bytes).into_iter::<Box<RawValue>>() {
+            add_row(json.context("invalid JSON")?.get())?;
+            remaining_bytes.set(MAX_ITEM_BYTES);
+        }
+        return Ok(());
+    }
+    let mut handle_event = |event: Event| match event {
+        Event::Item { path, json } if path == array_path.unwrap_or_default() => add_row(json),
+        Event::Scalar { path, .. } | Event::Item { path, .. } if array_path.is_none() => {
+            anyhow::bail!("the array is followed by another value, with the member {path:?}")
+        }
+        _ => Ok(()),
+    };
+    walk_values(source, true, &mut handle_event).map(drop)
+}
+
+/// Returns whether the text ends after the first value.
+fn walk_values(
+    source: impl Read,
+    reads_all_values: bool,
+    handle_event: &mut EventHandler,
+) -> anyhow::Result<bool> {
+    let remaining_bytes = Cell::new(MAX_ITEM_BYTES);
+    let mut deserializer = create_deserializer(source, &remaining_bytes);
+    let mut walker = Walker {
+        path: String::new(),
+        name_offset: 0,
+        remaining_bytes: &remaining_bytes,
+        handle_event,
+        handler_error: None,
+    };
+    let mut is_first_value = true;
+    loop {
+        if let Err(error) = (&mut walker).deserialize(&mut deserializer) {
+            return Err(walker
+                .handler_error
+                .unwrap_or_else(|| anyhow::Error::new(error).context("invalid JSON")));
+        }
+        match deserializer.end() {
+            Ok(()) => return Ok(is_first_value),
+            Err(error) if error.is_io() => return Err(error.into()),
+            Err(_) if !reads_all_values => return Ok(false),
+            Err(_) => is_first_value = false,
+        }
+    }
+}
+
+/// Fails once `remaining_bytes` are read, so that no single value can exhaust the memory.
+fn create_deserializer(
+    source: impl Read,
+    remaining_bytes: &Cell<usize>,
+) -> serde_json::Deserializer<serde_json::de::IoRead<impl Read>> {
+    struct BoundedReader<'a, R>(R, &'a Cell<usize>);
+    impl<R: Read> Read for BoundedReader<'_, R> {
+        fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+            let length = self.0.read(buffer)?;
+            let error = || {
+                io::Error::other(format!(
+                    "a value exceeds the maximum of {MAX_ITEM_BYTES} bytes"
+                ))
+            };
+            self.1
+                .set(self.1.get().checked_sub(length).ok_or_else(error)?);
+            Ok(length)
+        }
+    }
+    serde_json::Deserializer::from_reader(BufReader::with_capacity(
+        BUFFER_BYTES,
+        BoundedReader(source, remaining_bytes),
+    ))
+}
+
+/// Descends into objects, but not into the items of arrays.
+struct Walker<'a, 'handler> {
+    path: String,
+    /// The start of the last name in `path`.
+    name_offset: usize,
+    remaining_bytes: &'a Cell<usize>,
+    handle_event: &'a mut EventHandler<'handler>,
+    /// Serde's errors cannot carry it.
+    handler_error: Option<anyhow::Error>,
+}
+
+impl Walker<'_, '_> {
+    fn finish_event<E: Error>(&mut self, result: anyhow::Result<()>) -> Result<(), E> {
+        self.remaining_bytes.set(MAX_ITEM_BYTES);
+        self.handler_error = result.err();
+        if self.handler_error.is_some() {
+            Err(E::custom("stopped"))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl<'de> DeserializeSeed<'de> for &mut Walker<'_, '_> {
+    type Value = ();
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<(), D::Error> {
+        deserializer.deserialize_any(self)
+    }
+}
+
+impl<'de> Visitor<'de> for &mut Walker<'_, '_> {
+    type Value = ();
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a JSON value")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<(), A::Error> {
+        let parent_length = self.path.len();
+        while let Some(name) = map.next_key::<String>()? {
+            if parent_length > 0 {
+                self.path.push('.');
+            }
+            self.name_offset = self.path.len();
+            self.path.push_str(&name);
+            map.next_value_seed(&mut *self)?;
+            self.path.truncate(parent_length);
+        }
+        Ok(())
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<(), A::Error> {
+        while let Some(item) = items.next_element::<Box<RawValue>>()? {
+            let result = (self.handle_event)(Event::Item {
+                path: &self.path,
+                json: item.get(),
+            });
+            self.finish_event(result)?;
+        }
+        Ok(())
+    }
+
+    fn visit_str<E: Error>(self, text: &str) -> Result<(), E> {
+        let name = self.path.get(self.name_offset..).unwrap_or_default();
+        let result = (self.handle_event)(Event::Scalar {
+            path: &self.path,
+            name,
+            text,
+        });
+        self.finish_event(result)
+    }
+
+    fn visit_bool<E: Error>(self, value: bool) -> Result<(), E> {
+        self.visit_str(&value.to_string())
+    }
+
+    fn visit_i64<E: Error>(self, value: i64) -> Result<(), E> {
+        self.visit_str(&value.to_string())
+    }
+
+    fn visit_u64<E: Error>(self, value: u64) -> Result<(), E> {
+        self.visit_str(&value.to_string())
+    }
+
+    fn visit_f64<E: Error>(self, value: f64) -> Result<(), E> {
+        self.visit_str(&value.to_string())
+    }
+
+    fn visit_unit<E: Error>(self) -> Result<(), E> {
+        self.visit_str("")
+    }
+}

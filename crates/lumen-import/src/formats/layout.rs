@@ -1,0 +1,288 @@
+//! Finds the header among the first rows of a delimited file or a sheet.
+
+use std::ops::Range;
+
+use anyhow::{bail, ensure};
+
+use super::row::Row;
+use crate::rows::RowCollector;
+use crate::vocabulary::{is_missing_value, is_numeric, is_observation_column};
+use crate::{ChoiceAction, ImportOptions, Question, QuestionKind, format_names};
+
+/// The rows from which the separator and the header are inferred.
+pub const SAMPLE_ROW_COUNT: usize = 100;
+/// The names of the header that the preview repeats.
+const NOTED_NAME_COUNT: usize = 4;
+/// Fewer pairs of a text and a number above a header are usually metadata, such as `Wind,3`.
+const MIN_UNNAMED_TABLE_ROW_COUNT: usize = 10;
+
+pub struct Layout {
+    /// The rows above the header.
+    pub titles: Vec<Row>,
+    pub header: Row,
+    /// The first rows below the header.
+    pub sample: Vec<Row>,
+}
+
+impl Layout {
+    /// Takes as the header the first row that is at least as wide as the median row.
+    pub fn from_rows(mut rows: Vec<Row>, options: &ImportOptions) -> anyhow::Result<Self> {
+        ensure!(
+            !rows.is_empty(),
+            "the file has no rows from line {} on",
+            options.header_line.unwrap_or(1)
+        );
+        let mut widths = Vec::from_iter(rows.iter().map(Row::get_width).filter(|&width| width > 1));
+        widths.sort_unstable();
+        let min_width = match options.header_line {
+            Some(_) => 0,
+            None => widths.get(widths.len() / 2).copied().unwrap_or(0),
+        };
+        let is_header = |row: &Row| {
+            row.get_width() >= min_width && row.iter_values().count() >= min_width.min(2)
+        };
+        // A header can start with `#` too, so such lines are comments only above a recognizable one.
+        let comment_count = rows
+            .iter()
+            .position(|row| !is_comment(row))
+            .filter(|&index| options.header_line.is_none() && has_column_names(&rows[index]));
+        let comment_count = comment_count.unwrap_or(0);
+        let header_index = rows
+            .iter()
+            .skip(comment_count)
+            .position(is_header)
+            .unwrap_or(0);
+        let mut sample = rows.split_off(comment_count + header_index);
+        Ok(Self {
+            titles: rows,
+            header: sample.remove(0),
+            sample,
+        })
+    }
+
+    /// Counts the sampled rows that have several cells, the header included.
+    pub fn count_split_rows(&self) -> usize {
+        self.sample
+            .iter()
+            .chain([&self.header])
+            .filter(|row| row.get_cell_count() > 1)
+            .count()
+    }
+
+    /// Refuses a header that could be data and a title that could be the header, and describes the
+    /// header in the preview.
+    pub fn check_header(&self, collector: &mut RowCollector) -> anyhow::Result<()> {
+        let options = collector.options;
+        let line_number = self.header.line_number;
+        let location = collector.locations.describe_current_line(line_number);
+        let ask = |message: String| {
+            Question::new(QuestionKind::Layout, message).with_choice(
+                &format!("The header is {location}"),
+                "header_line",
+                line_number,
+            )
+        };
+        if let Some(header_line) = options.header_line {
+            ensure!(
+                line_number == header_line,
+                "--header-line is {header_line}, but that line has no text"
+            );
+        } else if let Some(row) = self.find_other_header(options) {
+            let other_location = collector.locations.describe_current_line(row.line_number);
+            let message = format!(
+                "the header could be {other_location} ({} cells) or {location} ({} cells), as in a file with two tables",
+                row.get_width(),
+                self.header.get_width()
+            );
+            bail!(ask(message).with_choice(
+                &format!("The header is {other_location}"),
+                "header_line",
+                row.line_number
+            ));
+        } else if let Some(value) = self.header.iter_values().find(|value| is_numeric(value)) {
+            bail!(ask(format!(
+                "{location} should name the columns, but has the value {value:?}. If it is an observation, add a header that names every column"
+            )));
+        } else if let Some(column_index) = self.find_gap_between_tables() {
+            bail!(ask(format!(
+                "{location} seems to start two tables, side by side, because the columns after column {} have another number of rows. Move one to its own file",
+                column_index + 1
+            )));
+        } else if let Some(value) = self.find_name_among_values() {
+            let message = format!(
+                "{location} should name the columns, but has {value:?}, which resembles the values below it. If it is an observation, add a header that names every column"
+            );
+            // The preview shows the effect of the wrong header best. That of an upload offers
+            // publication, so it must have no open question.
+            ensure!(options.dry_run && options.file_name.is_none(), ask(message));
+            collector.summary.notes.push(format!("The file may have no header: {message}. Otherwise publication needs --header-line {line_number}."));
+        }
+        if options.skip_lines.contains(&line_number) {
+            let message = format!("--skip-lines names {location}, which is the header");
+            bail!(
+                Question::new(QuestionKind::InapplicableOption, message)
+                    .with_value_removal("skip_lines", &options.skip_lines, &line_number)
+                    .with_action(
+                        "Name the real header",
+                        "header_line",
+                        ChoiceAction::Enter("LINE".into())
+                    )
+            );
+        }
+        let names = format_names(self.header.iter_values().take(NOTED_NAME_COUNT));
+        let ellipsis = if self.header.iter_values().count() > NOTED_NAME_COUNT {
+            " and more"
+        } else {
+            ""
+        };
+        let remark = if line_number > 1 {
+            " Everything above it is ignored."
+        } else {
+            ""
+        };
+        collector.summary.header_line.get_or_insert(line_number);
+        collector.summary.notes.push(format!("The header is {location}. It names the columns and is not published as a row: {names}{ellipsis}.{remark}"));
+        Ok(())
+    }
+
+    fn find_other_header(&self, options: &ImportOptions) -> Option<&Row> {
+        let Self {
+            titles,
+            header,
+            sample,
+        } = self;
+        let is_table = self.count_split_rows() > sample.len().div_ceil(2).max(1);
+        let is_title = |index: usize| {
+            let row = &titles[index];
+            let value_count = row.iter_values().count();
+            // Unlike `Site,North pond` and `Date,2024-01-31`, these have the shape of a table.
+            let starts_table = titles.get(index + 1).is_some_and(|next_row| {
+                let next_count = next_row.iter_values().count();
+                next_count > 1 && has_column_names(row)
+                    || value_count > 2 && next_count == value_count && !row.text.contains(':')
+            });
+            let observations = titles[index + 1..].iter().take_while(|row| {
+                row.iter_values().count() == 2
+                    && row.iter_values().any(is_numeric)
+                    && !row.text.contains([':', '='])
+            });
+            let starts_table = starts_table
+                || value_count == 2 && observations.count() >= MIN_UNNAMED_TABLE_ROW_COUNT;
+            let has_title_shape = is_comment(row) && has_column_names(header)
+                || is_table
+                    && !starts_table
+                    && (header.blank_line_count > 0 || 2 * value_count <= header.get_width());
+            options.skip_lines.contains(&row.line_number)
+                || has_title_shape && self.is_header_likelier_than(row)
+        };
+        // A title is as wide as the header of a single column.
+        let below_title = sample
+            .first()
+            .filter(|row| header.get_width() == 1 && row.blank_line_count > 0);
+        (0..titles.len())
+            .find(|&index| !is_title(index))
+            .map(|index| &titles[index])
+            .or(below_title)
+    }
+
+    /// Whether more than its width shows that the header is no observation below `title`, which would
+    /// then be a header that lacks names or starts with `#`.
+    fn is_header_likelier_than(&self, title: &Row) -> bool {
+        let header = &self.header;
+        let name_count = count_column_names(header);
+        let title_value_count = title.iter_values().count();
+        let is_phrase = title_value_count == 1 && title.text.trim().contains(' ');
+        let title_name_count = count_column_names(title);
+        let is_name_above_numbers = |(index, (name, _)): (usize, (&str, bool))| {
+            let texts = self.sample.iter().map(|row| row.get_text(index));
+            let values = texts.filter(|text| !is_missing_value(text));
+            let has_digits = |text: &&str| text.contains(char::is_numeric);
+            !is_missing_value(name)
+                && match has_digits(&name) {
+                    true => 2 * values.clone().filter(|text| is_numeric(text)).count(),
+                    false => 2 * values.clone().filter(has_digits).count(),
+                } > values.count()
+        };
+        if header.iter_cells().enumerate().any(is_name_above_numbers) {
+            is_phrase
+                || name_count >= title_name_count
+                || title_name_count < title_value_count && !has_column_names(title)
+                || header.blank_line_count > 0
+        } else {
+            !has_column_names(title)
+                && (header.blank_line_count > 0
+                    || name_count > title_name_count && title_value_count < header.get_width())
+        }
+    }
+
+    /// Finds a column without a name after which several columns end earlier than those before it, or later.
+    fn find_gap_between_tables(&self) -> Option<usize> {
+        let (width, last_row) = (self.header.get_width(), self.sample.last()?);
+        let is_blank = |row: &Row, indexes: Range<usize>| {
+            indexes
+                .into_iter()
+                .all(|index| row.get_text(index).trim().is_empty())
+        };
+        (2..width.saturating_sub(2)).find(|&index| {
+            let ends_early = |indexes: Range<usize>| {
+                let mut rows = self
+                    .sample
+                    .iter()
+                    .skip_while(|row| !is_blank(row, indexes.clone()));
+                !is_blank(&self.sample[0], indexes.clone())
+                    && is_blank(last_row, indexes.clone())
+                    && rows.all(|row| is_blank(row, indexes.clone()))
+            };
+            is_blank(&self.header, index..index + 1)
+                && (ends_early(0..index) || ends_early(index + 1..width))
+        })
+    }
+
+    /// Finds a name that is also a value of its column, or that has the shape of a scientific name, as
+    /// all those values do.
+    fn find_name_among_values(&self) -> Option<&str> {
+        let rows = self.sample.iter().filter(|row| {
+            !row.iter_values().eq(self.header.iter_values()) && row.blank_line_count == 0
+        });
+        let is_binomial = |text: &str| {
+            text.split_once(' ').is_some_and(|(genus, epithet)| {
+                genus.starts_with(char::is_uppercase) && epithet.starts_with(char::is_lowercase)
+            })
+        };
+        let has_usual_name = self.header.iter_values().any(is_observation_column);
+        let is_value = |(index, (name, _)): &(usize, (&str, bool))| {
+            let mut values = rows.clone().map(|row| row.get_text(*index));
+            !name.trim().is_empty() && values.clone().any(|value| value == *name)
+                || !has_usual_name && is_binomial(name) && values.all(is_binomial)
+        };
+        let (_, (name, _)) = self.header.iter_cells().enumerate().find(is_value)?;
+        (!has_column_names(&self.header)).then_some(name)
+    }
+}
+
+/// Whether `row` has several values, most of which are usual column names.
+pub fn has_column_names(row: &Row) -> bool {
+    let name_count = count_column_names(row);
+    name_count > 1
+        && 2 * name_count > row.iter_values().count()
+        && !row.iter_values().any(is_numeric)
+}
+
+/// Counts the values of `row` that are usual column names.
+pub fn count_column_names(row: &Row) -> usize {
+    row.iter_values()
+        .filter(|value| is_observation_column(value))
+        .count()
+}
+
+/// The cells of a complete row: `column_count`, or more if all of `rows` end with further separators.
+pub fn infer_cell_count<'a>(rows: impl Iterator<Item = &'a Row>, column_count: usize) -> usize {
+    rows.map(Row::get_cell_count)
+        .filter(|&cell_count| cell_count >= column_count)
+        .min()
+        .unwrap_or(column_count)
+}
+
+fn is_comment(row: &Row) -> bool {
+    row.text.starts_with('#')
+}

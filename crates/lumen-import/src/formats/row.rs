@@ -1,0 +1,101 @@
+//! One row of a delimited file or a sheet.
+
+use crate::columns::MAX_COLUMN_COUNT;
+
+#[derive(Clone, Copy, Debug)]
+struct Cell {
+    /// The offset in [`Row::text`] after the cell.
+    end_offset: u32,
+    is_quoted: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Row {
+    /// The line on which the row starts.
+    pub line_number: u64,
+    /// The blank lines directly above the row.
+    pub blank_line_count: u64,
+    /// The concatenated cells. What follows the last cell belongs to the next [`Self::end_cell`].
+    pub text: String,
+    cells: Vec<Cell>,
+}
+
+impl Row {
+    pub fn with_capacity(line_number: u64, text_bytes: usize) -> Self {
+        Self {
+            line_number,
+            blank_line_count: 0,
+            text: String::with_capacity(text_bytes),
+            cells: Vec::with_capacity(32),
+        }
+    }
+
+    /// All cells beyond the column limit become one, which bounds the memory and is refused later.
+    pub fn end_cell(&mut self, is_quoted: bool) {
+        self.cells.truncate(MAX_COLUMN_COUNT);
+        self.cells.push(Cell {
+            end_offset: self.text.len() as u32,
+            is_quoted,
+        });
+    }
+
+    /// Returns a copy that has `replacement` at `column_index`.
+    pub fn replace_text(&self, column_index: usize, replacement: &str) -> Self {
+        let mut row = Self::with_capacity(self.line_number, self.text.len());
+        row.blank_line_count = self.blank_line_count;
+        for (index, (text, is_quoted)) in self.iter_cells().enumerate() {
+            row.text += if index == column_index {
+                replacement
+            } else {
+                text
+            };
+            row.end_cell(is_quoted);
+        }
+        row
+    }
+
+    pub fn get_cell_count(&self) -> usize {
+        self.cells.len()
+    }
+
+    /// The text at `column_index`, which is empty beyond the end of a short row.
+    pub fn get_text(&self, column_index: usize) -> &str {
+        let Some(cell) = self.cells.get(column_index) else {
+            return "";
+        };
+        let start_offset = column_index
+            .checked_sub(1)
+            .map_or(0, |index| self.cells[index].end_offset);
+        &self.text[start_offset as usize..cell.end_offset as usize]
+    }
+
+    /// The text of each cell, and whether it was quoted.
+    pub fn iter_cells(
+        &self,
+    ) -> impl DoubleEndedIterator<Item = (&str, bool)> + ExactSizeIterator + Clone {
+        let cells = self.cells.iter().enumerate();
+        cells.map(|(index, cell)| (self.get_text(index), cell.is_quoted))
+    }
+
+    /// The trimmed text of each cell that is not blank.
+    pub fn iter_values(&self) -> impl Iterator<Item = &str> + Clone {
+        self.iter_cells()
+            .map(|(text, _)| text.trim())
+            .filter(|text| !text.is_empty())
+    }
+
+    /// The number of cells, without trailing blank ones.
+    pub fn get_width(&self) -> usize {
+        self.iter_cells()
+            .rposition(|(text, _)| !text.trim().is_empty())
+            .map_or(0, |index| index + 1)
+    }
+
+    /// Whether this row and `next_row` are the two parts of a row with an unquoted line break.
+    pub fn is_continued_by(&self, next_row: &Self, column_count: usize) -> bool {
+        let cell_counts = [self, next_row].map(Self::get_cell_count);
+        cell_counts[0] + cell_counts[1] == column_count + 1
+            && cell_counts[0] < column_count
+            && cell_counts[1] < column_count
+    }
+}

@@ -1,0 +1,410 @@
+//! Recognizes rows below the header that are no observations: totals, footers and further tables.
+
+use std::borrow::Cow;
+
+use clap::ValueEnum;
+
+use super::delimited::spans_rows;
+use super::layout::{Layout, SAMPLE_ROW_COUNT, has_column_names, infer_cell_count};
+use super::row::Row;
+use crate::Separator;
+use crate::row_errors::SuspiciousRow;
+use crate::vocabulary::{
+    is_listed, is_missing_value, is_numeric, is_observation_column, split_words,
+};
+
+const TOTAL_LABELS: [&str; 24] = [
+    "total",
+    "totals",
+    "grand total",
+    "subtotal",
+    "sum",
+    "totaal",
+    "subtotaal",
+    "summe",
+    "gesamt",
+    "ergebnis",
+    "gesamtergebnis",
+    "insgesamt",
+    "totale",
+    "totaux",
+    "somme",
+    "suma",
+    "summa",
+    "totalt",
+    "razem",
+    "average",
+    "итого",
+    "всего",
+    "合計",
+    "合计",
+];
+/// A summary row has one of these in its label, as in `Total birds`.
+const SUMMARY_WORDS: &str =
+    "total* totaal* subtotal* sum summe gesamt* mean average median gemiddeld* mittelwert moyenne";
+/// A note starts with one of these.
+const NOTE_WORDS: &str = "export* generated created printed downloaded source note notes copyright page end eof \
+    last legend rows row records bron quelle erstellt geexporteerd fuente";
+const MIN_WORDS_IN_NOTE: usize = 4;
+/// A note is split at its commas.
+const MAX_VALUES_IN_NOTE: usize = 4;
+/// In a table whose other rows all have this many values, a row with one is a heading or a note.
+const MIN_VALUES_IN_DENSE_ROW: usize = 3;
+
+#[derive(Clone, Copy, Default)]
+struct ColumnProfile {
+    number_count: usize,
+    text_count: usize,
+}
+
+/// What some observations of a table have in common.
+#[derive(Default)]
+struct Profile {
+    columns: Vec<ColumnProfile>,
+    row_count: usize,
+    /// The rows with a blank line above them.
+    spaced_count: usize,
+    /// The rows with fewer cells than the header.
+    short_count: usize,
+    min_value_count: usize,
+}
+
+impl Profile {
+    fn add_row(&mut self, row: &Row, header_width: usize) {
+        self.columns.resize(header_width, ColumnProfile::default());
+        for (column, (text, _)) in self.columns.iter_mut().zip(row.iter_cells()) {
+            if is_numeric(text) {
+                column.number_count += 1;
+            } else if !is_missing_value(text) {
+                column.text_count += 1;
+            }
+        }
+        if self.row_count == 0 || row.iter_values().count() < self.min_value_count {
+            self.min_value_count = row.iter_values().count();
+        }
+        self.row_count += 1;
+        self.spaced_count += usize::from(row.blank_line_count > 0);
+        self.short_count += usize::from(row.get_cell_count() < header_width);
+    }
+
+    /// Whether a value of `row` is of another type than its column, or `row` fits the columns too if
+    /// two adjacent cells are joined.
+    fn may_have_shifted_values(&self, row: &Row) -> bool {
+        let texts = Vec::from_iter(row.iter_cells().take(row.get_width()).map(|cell| cell.0));
+        let get_column = |index: usize| self.columns.get(index).copied().unwrap_or_default();
+        // The values in the column of the type of `text`, and those of the other type.
+        let count_types = |index: usize, text: &str| {
+            let ColumnProfile {
+                number_count,
+                text_count,
+            } = get_column(index);
+            match is_numeric(text) {
+                _ if is_missing_value(text) => (1, 0),
+                true => (number_count, text_count),
+                false => (text_count, number_count),
+            }
+        };
+        let can_join = |index: usize| {
+            let (left, right) = (texts[index - 1], texts[index]);
+            let is_value = get_column(index - 1).text_count > 0
+                || !is_numeric(left)
+                || right.is_empty()
+                || right.starts_with(' ')
+                || left.trim().parse::<i64>().is_ok() && right.starts_with(char::is_numeric);
+            // As in `Heron,3`, unless the column of the last value can be blank.
+            let is_word_and_number = left.ends_with(char::is_alphabetic)
+                && !right.starts_with(' ')
+                && is_numeric(right)
+                && get_column(texts.len() - 1).number_count == self.row_count;
+            is_value
+                && !is_word_and_number
+                && (index + 1..texts.len())
+                    .all(|index| !matches!(count_types(index - 1, texts[index]), (0, 1..)))
+        };
+        // Each further surplus cell could shift the values by one more column.
+        row.get_cell_count() > self.columns.len() + 1
+            || (0..texts.len()).any(|index| count_types(index, texts[index]).0 == 0)
+            || (1..texts.len()).any(can_join)
+    }
+
+    /// Counts the cells of `row` that have text in a column of numbers.
+    fn count_misplaced_texts(&self, row: &Row) -> usize {
+        let is_misplaced = |(column, (text, _)): &(&ColumnProfile, (&str, bool))| {
+            column.number_count > 0
+                && column.text_count == 0
+                && !is_missing_value(text)
+                && !is_numeric(text)
+        };
+        self.columns
+            .iter()
+            .zip(row.iter_cells())
+            .filter(is_misplaced)
+            .count()
+    }
+}
+
+/// How a row differs from the earlier ones.
+struct Deviation<'a> {
+    first_value: &'a str,
+    value_count: usize,
+    has_numbers: bool,
+    misplaced_count: usize,
+    /// Whether it has fewer values than each of them.
+    is_sparser: bool,
+    /// Whether it follows a blank line, unlike most of them.
+    starts_block: bool,
+    /// Whether a blank line or the end follows it.
+    ends_block: bool,
+}
+
+impl Deviation<'_> {
+    fn is_other_header(&self, row: &Row) -> bool {
+        let evidence_count = self.misplaced_count
+            + usize::from(self.starts_block)
+            + usize::from(
+                has_column_names(row)
+                    || self.starts_block
+                        && row
+                            .iter_values()
+                            .any(|value| !value.contains(' ') && is_observation_column(value)),
+            );
+        !self.has_numbers && self.value_count > 1 && evidence_count >= 2
+    }
+
+    fn is_total(&self, row: &Row, profile: &Profile) -> bool {
+        let has_label = || {
+            let mut texts = row.iter_values().filter(|value| !is_numeric(value));
+            texts.any(|text| {
+                split_words(text)
+                    .iter()
+                    .any(|word| is_listed(SUMMARY_WORDS, word))
+            }) && row.iter_values().filter(|value| !is_numeric(value)).count() == 1
+        };
+        let lacks_label = || {
+            row.iter_values().all(is_numeric)
+                && profile
+                    .columns
+                    .iter()
+                    .any(|column| column.text_count == profile.row_count)
+        };
+        let is_at_boundary = self.starts_block || self.ends_block;
+        self.has_numbers
+            && ((is_at_boundary || self.is_sparser) && has_label()
+                || is_at_boundary && self.is_sparser && lacks_label())
+    }
+
+    fn is_note(&self, is_dense: bool, width: usize) -> bool {
+        let text = self.first_value;
+        let has_note_text = || {
+            text.starts_with(['#', '*', '©', '(', '/'])
+                || text.contains(": ")
+                || text.ends_with(':')
+                || self.value_count == 1 && text.split_whitespace().count() >= MIN_WORDS_IN_NOTE
+                || split_words(text)
+                    .first()
+                    .is_some_and(|word| is_listed(NOTE_WORDS, word))
+        };
+        if self.value_count == 1 && width > 1 {
+            return is_dense
+                || self.starts_block && self.is_sparser
+                || self.misplaced_count > 0
+                || has_note_text();
+        }
+        let is_unusual = self.is_sparser || self.misplaced_count > 0;
+        (self.starts_block && (is_unusual || self.ends_block) || self.ends_block && is_unusual)
+            && self.value_count <= MAX_VALUES_IN_NOTE
+            && has_note_text()
+    }
+}
+
+pub struct RowClassifier {
+    header: Row,
+    width: usize,
+    /// The cells of a complete row, with trailing blank ones.
+    cell_count: usize,
+    /// `None` for a sheet.
+    separator: Option<char>,
+    /// The sampled rows after the first one, which is judged by them.
+    later_rows: Option<Profile>,
+    earlier_rows: Profile,
+    /// The sampled rows with `cell_count` cells.
+    regular_rows: Profile,
+    follows_other_header: bool,
+    /// See [`MIN_VALUES_IN_DENSE_ROW`].
+    is_dense: bool,
+}
+
+impl RowClassifier {
+    pub fn new(layout: &Layout, separator: Option<char>) -> Self {
+        let width = layout.header.get_width();
+        let value_counts = layout.sample.iter().map(|row| row.iter_values().count());
+        let dense_count = value_counts.clone().filter(|&count| count > 1).count();
+        let mut later_rows = Profile::default();
+        layout
+            .sample
+            .iter()
+            .skip(1)
+            .for_each(|row| later_rows.add_row(row, width));
+        let cell_count = infer_cell_count(layout.sample.iter(), layout.header.get_cell_count());
+        let mut regular_rows = Profile::default();
+        for row in &layout.sample {
+            if row.get_cell_count() == cell_count {
+                regular_rows.add_row(row, width);
+            }
+        }
+        Self {
+            header: layout.header.clone(),
+            width,
+            cell_count,
+            regular_rows,
+            separator,
+            later_rows: Some(later_rows),
+            earlier_rows: Profile::default(),
+            follows_other_header: false,
+            is_dense: dense_count > 1
+                && 2 * dense_count > layout.sample.len()
+                && value_counts
+                    .clone()
+                    .all(|count| count == 1 || count >= MIN_VALUES_IN_DENSE_ROW),
+        }
+    }
+
+    /// Takes each row in order. The result completes "the row looks like". `is_confirmed` says that
+    /// the user has declared the row an observation.
+    pub fn describe_suspicious_row(
+        &mut self,
+        row: &Row,
+        next_row: Option<&Row>,
+        is_confirmed: bool,
+    ) -> Option<&'static str> {
+        let is_units = self.later_rows.take().is_some_and(|later_rows| {
+            !row.iter_values().any(is_numeric) && later_rows.count_misplaced_texts(row) > 0
+                || has_column_names(row) && !has_column_names(&self.header)
+        });
+        let description = self
+            .describe_label(row)
+            .or(is_units.then_some("units, or the real header (see --header-line)"))
+            .or(self
+                .follows_other_header
+                .then_some("the first row of another table"))
+            .or_else(|| self.describe_deviation(row, next_row))
+            .or_else(|| self.describe_syntax(row, next_row))
+            .filter(|_| !is_confirmed);
+        self.follows_other_header = description == Some(SuspiciousRow::OTHER_HEADER);
+        if description.is_none() && self.earlier_rows.row_count < SAMPLE_ROW_COUNT {
+            self.earlier_rows.add_row(row, self.width);
+        }
+        description
+    }
+
+    fn describe_label(&self, row: &Row) -> Option<&'static str> {
+        let first_value = row.iter_values().next()?;
+        let label = first_value.trim_end_matches([':', ' ']);
+        let label: Cow<str> = if label.is_ascii() {
+            label.into()
+        } else {
+            label.to_lowercase().into()
+        };
+        let is_name = |(value, name): (&str, &str)| value.eq_ignore_ascii_case(name);
+        let is_rule =
+            |value: &str| value.len() > 2 && value.bytes().all(|byte| b"-=_*:+ ".contains(&byte));
+        if TOTAL_LABELS
+            .iter()
+            .any(|total_label| total_label.eq_ignore_ascii_case(&label))
+        {
+            Some("a total")
+        } else if first_value.starts_with("```") {
+            Some("the end of a Markdown code block")
+        } else if row
+            .iter_values()
+            .zip(self.header.iter_values())
+            .all(is_name)
+            && row.get_width() == self.width
+        {
+            Some("a repeated header")
+        } else if row.iter_values().all(is_rule)
+            || self.width > 1 && row.iter_values().all(is_missing_value)
+        {
+            Some("a placeholder without values")
+        } else {
+            None
+        }
+    }
+
+    fn describe_deviation(&self, row: &Row, next_row: Option<&Row>) -> Option<&'static str> {
+        let profile = &self.earlier_rows;
+        let is_compact = 2 * profile.spaced_count < profile.row_count;
+        let starts_block = is_compact && row.blank_line_count > 0;
+        let ends_block =
+            next_row.is_none_or(|next_row| is_compact && next_row.blank_line_count > 0);
+        let value_count = row.iter_values().count();
+        let is_sparser = value_count < profile.min_value_count;
+        let has_numbers = row.iter_values().any(is_numeric);
+        let misplaced_count = if has_numbers && !starts_block && !ends_block {
+            0
+        } else {
+            profile.count_misplaced_texts(row)
+        };
+        if !(starts_block || ends_block || is_sparser || misplaced_count > 0 || value_count == 1) {
+            return None;
+        }
+        let deviation = Deviation {
+            first_value: row.iter_values().next()?,
+            value_count,
+            has_numbers,
+            misplaced_count,
+            is_sparser,
+            starts_block,
+            ends_block,
+        };
+        let is_first_short_row = self.separator.is_some()
+            && profile.short_count == 0
+            && row.get_cell_count() < self.width;
+        if deviation.is_other_header(row) {
+            Some(SuspiciousRow::OTHER_HEADER)
+        } else if deviation.is_total(row, profile) {
+            Some("a total")
+        } else if deviation.is_note(self.is_dense, self.width) || starts_block && is_first_short_row
+        {
+            Some(SuspiciousRow::NOTE)
+        } else {
+            None
+        }
+    }
+
+    /// Finds rows that were split or merged.
+    fn describe_syntax(&self, row: &Row, next_row: Option<&Row>) -> Option<&'static str> {
+        let separator = self.separator?;
+        let boundaries = [separator, '\r', '\n'];
+        let is_merged = |(text, is_quoted): (&str, bool)| {
+            is_quoted
+                && text.starts_with(boundaries)
+                && text.ends_with(boundaries)
+                && spans_rows(text, separator, self.width)
+        };
+        let are_rows_complete =
+            self.earlier_rows.short_count == 0 && self.earlier_rows.row_count > 0;
+        let is_complete_with = |other: &Separator| {
+            let other = char::from(*other as u8);
+            other != separator && row.text.matches(other).count() + 1 >= self.width
+        };
+        if row.get_cell_count() > self.cell_count
+            && row.get_width() <= self.width
+            && self.regular_rows.may_have_shifted_values(row)
+        {
+            Some(SuspiciousRow::SURPLUS_CELL)
+        } else if row.get_cell_count() < self.width
+            && Separator::value_variants().iter().any(is_complete_with)
+        {
+            Some(SuspiciousRow::OTHER_SEPARATOR)
+        } else if row.iter_cells().any(is_merged) {
+            Some(SuspiciousRow::MERGED_ROWS)
+        } else if are_rows_complete
+            && next_row.is_some_and(|next_row| row.is_continued_by(next_row, self.width))
+        {
+            Some(SuspiciousRow::SPLIT_ROW)
+        } else {
+            None
+        }
+    }
+}

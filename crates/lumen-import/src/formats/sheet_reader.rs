@@ -1,0 +1,229 @@
+//! Assembles the cells of a sheet into the rows that it displays.
+
+use std::collections::{BTreeMap, HashMap};
+use std::fs::File;
+use std::io::BufReader;
+
+use anyhow::ensure;
+use calamine::XlsxCellReader;
+
+use super::cell_text::{CellFormatter, DateSystem, TimeDrift};
+use super::lines::MAX_ROW_BYTES;
+use super::row::Row;
+use super::sheet_scan::SheetScan;
+use crate::columns::MAX_COLUMN_COUNT;
+
+type CellReader<'a, 'file> = XlsxCellReader<'a, BufReader<&'file File>>;
+
+/// What the text of a cell does not tell.
+#[derive(Clone, Default, PartialEq)]
+pub struct CellAnomaly {
+    /// Why the cell must not be published. Its text then serves only to recognize the layout.
+    pub error: Option<String>,
+    pub is_invisible: bool,
+    /// What release 0.2.0 published, if that differs.
+    pub legacy_text: Option<String>,
+}
+
+#[derive(Clone, Default)]
+struct Cell {
+    text: String,
+    anomaly: CellAnomaly,
+}
+
+impl Cell {
+    fn get_legacy_text(&self) -> &str {
+        self.anomaly.legacy_text.as_ref().unwrap_or(&self.text)
+    }
+}
+
+pub struct SheetRow {
+    pub row: Row,
+    /// By column index.
+    pub anomalies: Vec<(usize, CellAnomaly)>,
+}
+
+pub struct SheetReader<'a, 'file> {
+    cells: CellReader<'a, 'file>,
+    pub scan: &'a SheetScan,
+    date_system: DateSystem,
+    /// By style ID.
+    formatters: HashMap<usize, CellFormatter>,
+    /// By column index.
+    time_drifts: foldhash::HashMap<u32, TimeDrift>,
+    /// The first cell of the next row, with its row and column index.
+    next_cell: Option<(u32, u32, Cell)>,
+    is_at_end: bool,
+    /// By first column, the last position and the content of the merged cells in the current row.
+    merged_cells: BTreeMap<u32, ((u32, u32), Cell)>,
+    next_row_index: u32,
+    previous_row_number: u64,
+}
+
+impl<'a, 'file> SheetReader<'a, 'file> {
+    pub fn new(cells: CellReader<'a, 'file>, scan: &'a SheetScan, date_system: DateSystem) -> Self {
+        Self {
+            cells,
+            scan,
+            date_system,
+            formatters: HashMap::new(),
+            time_drifts: Default::default(),
+            next_cell: None,
+            is_at_end: false,
+            merged_cells: BTreeMap::new(),
+            next_row_index: 0,
+            previous_row_number: 0,
+        }
+    }
+
+    /// Reads the next row that is not blank.
+    pub fn read_row(&mut self) -> anyhow::Result<Option<SheetRow>> {
+        while let Some((row_index, mut cells)) = self.read_stored_row()? {
+            if !self.apply_merges(row_index, &mut cells)? {
+                continue;
+            }
+            let mut row = Row::with_capacity(u64::from(row_index) + 1, 256);
+            row.blank_line_count = row.line_number - self.previous_row_number - 1;
+            self.previous_row_number = row.line_number;
+            let mut anomalies = Vec::new();
+            for (column_index, cell) in cells.into_iter().enumerate() {
+                row.text.push_str(&cell.text);
+                row.end_cell(false);
+                if cell.anomaly != CellAnomaly::default() {
+                    anomalies.push((column_index, cell.anomaly));
+                }
+            }
+            check_row_size(row.line_number, row.text.len())?;
+            return Ok(Some(SheetRow { row, anomalies }));
+        }
+        Ok(None)
+    }
+
+    fn read_stored_row(&mut self) -> anyhow::Result<Option<(u32, Vec<Cell>)>> {
+        self.next_cell = self.read_cell()?;
+        let Some((row_index, ..)) = self.next_cell else {
+            return Ok(None);
+        };
+        ensure!(
+            (self.next_row_index..u32::MAX).contains(&row_index),
+            "the rows are not in order"
+        );
+        let row_number = u64::from(row_index) + 1;
+        let (mut cells, mut text_bytes) = (Vec::new(), 0);
+        while let Some(next_cell) = self.read_cell()? {
+            if next_cell.0 != row_index {
+                self.next_cell = Some(next_cell);
+                break;
+            }
+            let (_, column_index, cell) = next_cell;
+            ensure!(
+                (cells.len()..MAX_COLUMN_COUNT).contains(&(column_index as usize)),
+                "row {row_number} has cells out of order, or beyond the maximum of {MAX_COLUMN_COUNT} columns"
+            );
+            text_bytes += cell.text.len().max(cell.get_legacy_text().len());
+            check_row_size(row_number, text_bytes)?;
+            cells.resize_with(column_index as usize, Cell::default);
+            cells.push(cell);
+        }
+        Ok(Some((row_index, cells)))
+    }
+
+    /// Gives a merged cell its value in the first column of each of its rows, and removes the values
+    /// that it covers. Returns whether any stored value of the row is displayed.
+    fn apply_merges(&mut self, row_index: u32, cells: &mut Vec<Cell>) -> anyhow::Result<bool> {
+        let first_index = std::mem::replace(&mut self.next_row_index, row_index + 1);
+        self.merged_cells.retain(|_, (end, _)| end.0 >= row_index);
+        let mut displayed_count = cells.iter().filter(|cell| !cell.text.is_empty()).count();
+        for (start, &end) in self
+            .scan
+            .merged_ranges
+            .range((first_index, 0)..(row_index + 1, 0))
+        {
+            if end.0 >= row_index && (start.1 as usize) < MAX_COLUMN_COUNT {
+                let cell = cells.get(start.1 as usize).filter(|_| start.0 == row_index);
+                let cell = cell.cloned().unwrap_or_default();
+                displayed_count += usize::from(!cell.text.is_empty());
+                self.merged_cells.insert(start.1, (end, cell));
+            }
+        }
+        let mut min_column_index = 0;
+        for (&first_index, (end, content)) in &self.merged_cells {
+            let (first_index, end_index) = (first_index as usize, end.1 as usize + 1);
+            ensure!(
+                first_index >= min_column_index,
+                "row {} has overlapping merged cells",
+                row_index + 1
+            );
+            min_column_index = end_index;
+            if !content.text.is_empty() && cells.len() <= first_index {
+                cells.resize_with(first_index + 1, Cell::default);
+            }
+            for (index, cell) in cells
+                .iter_mut()
+                .enumerate()
+                .take(end_index)
+                .skip(first_index)
+            {
+                let displayed_cell = if index == first_index {
+                    content.clone()
+                } else {
+                    Cell::default()
+                };
+                let stored_cell = std::mem::replace(cell, displayed_cell);
+                if !stored_cell.text.is_empty() {
+                    displayed_count -= 1;
+                    let legacy_text = stored_cell.get_legacy_text();
+                    cell.anomaly.legacy_text =
+                        (legacy_text != cell.text).then(|| legacy_text.into());
+                }
+            }
+        }
+        Ok(displayed_count > 0)
+    }
+
+    /// Reads the next cell that is not blank.
+    fn read_cell(&mut self) -> anyhow::Result<Option<(u32, u32, Cell)>> {
+        while self.next_cell.is_none() && !self.is_at_end {
+            let Some((cell, style_id)) = self.cells.next_cell_with_style_id()? else {
+                self.is_at_end = true;
+                break;
+            };
+            let styles = self.cells.styles();
+            let formatter = self
+                .formatters
+                .entry(style_id.min(styles.len()))
+                .or_insert_with(|| CellFormatter::new(styles.get(style_id), self.date_system));
+            let legacy_text = formatter.format_legacy_value(cell.get_value());
+            let (row_index, column_index) = cell.get_position();
+            let drift = self
+                .time_drifts
+                .entry(column_index.min(MAX_COLUMN_COUNT as u32))
+                .or_default();
+            let (text, error) = match formatter.format_value(cell.get_value(), drift) {
+                Ok(text) => (text, None),
+                Err(error) => (legacy_text.clone(), Some(error.to_string())),
+            };
+            let anomaly = CellAnomaly {
+                error,
+                is_invisible: formatter.is_invisible(cell.get_value())
+                    || (self.scan.run_colors.get(&cell.get_position()))
+                        .is_some_and(|colors| formatter.has_background_color(colors)),
+                legacy_text: (legacy_text != text).then_some(legacy_text),
+            };
+            self.next_cell = (!text.trim().is_empty()).then_some((
+                row_index,
+                column_index,
+                Cell { text, anomaly },
+            ));
+        }
+        Ok(self.next_cell.take())
+    }
+}
+
+fn check_row_size(row_number: u64, text_bytes: usize) -> anyhow::Result<()> {
+    ensure!(
+        text_bytes <= MAX_ROW_BYTES,
+        "row {row_number} exceeds the maximum of {MAX_ROW_BYTES} bytes"
+    );
+    Ok(())
+}

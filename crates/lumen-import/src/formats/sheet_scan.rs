@@ -1,0 +1,311 @@
+//! Finds what the cell reader does not report of a sheet: hidden rows and columns, merged cells, and
+//! formulas without a result.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::fs::File;
+use std::io::{BufReader, Read};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use anyhow::{Context, bail, ensure};
+use quick_xml::events::{BytesStart, Event};
+use zip::ZipArchive;
+
+use super::cell_text::DateSystem;
+use super::comments::{MarkedComments, read_entry, resolve_target};
+use super::conditional_formats::{CellRange, RuleScanner, find_hiding_styles};
+use super::lines::MAX_ROW_BYTES;
+use super::rich_text::{RunColors, RunScanner};
+use super::workbook::WORKBOOK_PATH;
+use crate::privacy::has_annotation_mark;
+
+const RELATIONSHIPS_PATH: &str = "xl/_rels/workbook.xml.rels";
+const STYLES_PATH: &str = "xl/styles.xml";
+/// The rows of a sheet in Excel. It also bounds the hidden and merged ranges.
+pub const MAX_ROW_COUNT: u32 = 1 << 20;
+/// No text is legible in a lower row, in points, or in a narrower column, in characters.
+const MIN_ROW_HEIGHT: f64 = 2.0;
+const MIN_COLUMN_WIDTH: f64 = 0.75;
+
+/// All indexes start at 0.
+#[derive(Default)]
+pub struct SheetScan {
+    pub has_values: bool,
+    /// The rows with several values. A sheet of notes has none or one.
+    pub table_row_count: usize,
+    pub hidden_columns: Vec<RangeInclusive<u32>>,
+    pub conditionally_hidden_ranges: Vec<CellRange>,
+    pub hidden_rows: BTreeSet<u32>,
+    /// The last row and column of each merged cell, by its first.
+    pub merged_ranges: BTreeMap<(u32, u32), (u32, u32)>,
+    /// A mark in a text box, or in the header or footer of the printed page.
+    pub sheet_mark: Option<String>,
+    /// By row and column.
+    pub run_colors: HashMap<(u32, u32), Arc<RunColors>>,
+    pub marked_comments: MarkedComments,
+    /// The rows that have a marked comment, but no value.
+    pub blank_marked_rows: BTreeSet<u32>,
+}
+
+pub struct WorkbookProperties {
+    /// By the path of an entry, the one that the cell reader expects: it resolves no `.` or `..`.
+    pub path_aliases: Vec<(String, String)>,
+    /// The entry of each sheet, by its name.
+    pub sheet_paths: HashMap<String, String>,
+    pub date_system: DateSystem,
+    /// Set by libraries that do not evaluate formulas, and store 0 as each result.
+    pub needs_recalculation: bool,
+    /// Whether each style of conditional formats hides values.
+    pub hiding_styles: Vec<bool>,
+}
+
+pub fn read_workbook_properties(
+    archive: &mut ZipArchive<&File>,
+) -> anyhow::Result<WorkbookProperties> {
+    let styles = read_entry(archive, STYLES_PATH)?.filter(|xml| xml.contains("dxf>"));
+    let hiding_styles = styles.map(|xml| find_hiding_styles(&xml)).transpose()?;
+    let mut read_entry =
+        |path| read_entry(archive, path)?.with_context(|| format!("it lacks {path:?}"));
+    let (workbook, relationships) = (read_entry(WORKBOOK_PATH)?, read_entry(RELATIONSHIPS_PATH)?);
+    let (workbook, relationships) = (
+        roxmltree::Document::parse(&workbook)?,
+        roxmltree::Document::parse(&relationships)?,
+    );
+    let find_path = |sheet: roxmltree::Node| {
+        let id = sheet
+            .attributes()
+            .find(|attribute| attribute.name() == "id")?
+            .value();
+        let target = relationships
+            .descendants()
+            .find(|node| node.attribute("Id") == Some(id))?
+            .attribute("Target")?;
+        Some((
+            sheet.attribute("name")?.to_owned(),
+            resolve_target("xl", target),
+        ))
+    };
+    let find_elements = |name| {
+        workbook
+            .descendants()
+            .filter(move |node| node.tag_name().name() == name)
+    };
+    let get_property = |element, name| find_elements(element).find_map(|node| node.attribute(name));
+    let is_set = |element, name| matches!(get_property(element, name), Some("1" | "true"));
+    let targets = (relationships.descendants()).filter_map(|node| node.attribute("Target"));
+    let path_aliases = targets.filter_map(|target| {
+        let alias = (target.strip_prefix('/')).map_or_else(|| format!("xl/{target}"), String::from);
+        Some((resolve_target("xl", target), alias))
+            .filter(|(path, alias)| path != alias && target.contains("./"))
+    });
+    Ok(WorkbookProperties {
+        path_aliases: path_aliases.collect(),
+        sheet_paths: find_elements("sheet").filter_map(find_path).collect(),
+        date_system: match get_property("fileVersion", "appName") {
+            _ if is_set("workbookPr", "date1904") => DateSystem::Excel1904,
+            Some("xl") => DateSystem::Excel1900,
+            Some("Calc") => DateSystem::LibreOffice1900,
+            _ => DateSystem::Unknown1900,
+        },
+        needs_recalculation: is_set("calcPr", "fullCalcOnLoad"),
+        hiding_styles: hiding_styles.unwrap_or_default(),
+    })
+}
+
+/// Also refuses an oversized XML token, which the cell reader would hold in memory.
+pub fn scan_sheet(
+    source: impl Read,
+    mut scan: SheetScan,
+    needs_recalculation: bool,
+    hiding_styles: &[bool],
+    shared_colors: &HashMap<u32, Arc<RunColors>>,
+) -> anyhow::Result<SheetScan> {
+    let mut reader =
+        quick_xml::Reader::from_reader(BufReader::with_capacity(64 << 10, source).take(0));
+    scan.blank_marked_rows = scan
+        .marked_comments
+        .keys()
+        .map(|(row_index, _)| *row_index)
+        .collect();
+    let (mut is_shared_string, mut is_in_formula, mut is_in_page_header) = (false, false, false);
+    let mut buffer = Vec::new();
+    let (mut runs, mut column_number, mut shared_index) = (RunScanner::default(), 0_u32, None);
+    let mut rules = RuleScanner::default();
+    let (mut value_count, mut has_value) = (0, false);
+    let (mut row_number, mut lacks_result, mut is_text) = (0, false, false);
+    loop {
+        buffer.clear();
+        reader.get_mut().set_limit(MAX_ROW_BYTES as u64);
+        let event = reader.read_event_into(&mut buffer);
+        ensure!(
+            reader.get_ref().limit() > 0,
+            "row {row_number} has a cell beyond the maximum of {MAX_ROW_BYTES} bytes"
+        );
+        let event = event?;
+        rules.add_event(&event, hiding_styles)?;
+        runs.add_event(&event);
+        is_in_formula |=
+            matches!(&event, Event::Start(element) if element.local_name().as_ref() == "f");
+        is_in_page_header |= matches!(&event, Event::Start(element) if element.local_name().as_ref() == "headerFooter");
+        match event {
+            Event::Start(element) | Event::Empty(element) => match element.local_name().as_ref() {
+                "c" => {
+                    column_number = column_number.saturating_add(1);
+                    if (!shared_colors.is_empty() || element.attributes_raw().contains("inlineStr"))
+                        && let Some(reference) = parse_attribute::<String>(&element, "r")?
+                    {
+                        column_number = parse_reference(&reference.to_ascii_uppercase())?.1 + 1;
+                    }
+                    is_text = !needs_recalculation && element.attributes_raw().contains("\"str\"");
+                    is_shared_string = element.attributes_raw().contains("\"s\"");
+                }
+                "f" => lacks_result = !is_text,
+                "row" => {
+                    (value_count, column_number) = (0, 0);
+                    row_number = parse_attribute(&element, "r")?.unwrap_or(row_number + 1);
+                    ensure!(
+                        (1..=MAX_ROW_COUNT).contains(&row_number),
+                        "the sheet exceeds the maximum of {MAX_ROW_COUNT} rows"
+                    );
+                    if is_hidden(&element, "ht", MIN_ROW_HEIGHT)? {
+                        scan.hidden_rows.insert(row_number - 1);
+                    }
+                }
+                "col"
+                    if is_hidden(&element, "width", MIN_COLUMN_WIDTH)?
+                        && scan.hidden_columns.len() < MAX_ROW_COUNT as usize =>
+                {
+                    let get_index = |name| {
+                        anyhow::Ok(
+                            parse_attribute(&element, name)?
+                                .unwrap_or(1u32)
+                                .saturating_sub(1),
+                        )
+                    };
+                    scan.hidden_columns
+                        .push(get_index("min")?..=get_index("max")?);
+                }
+                "mergeCell" => {
+                    ensure!(
+                        scan.merged_ranges.len() < 4 * MAX_ROW_COUNT as usize,
+                        "the sheet has too many merged cells"
+                    );
+                    let range: String = parse_attribute(&element, "ref")?.unwrap_or_default();
+                    if let Some((start, end)) = range.split_once(':') {
+                        let (start, end) = (parse_reference(start)?, parse_reference(end)?);
+                        scan.merged_ranges.insert(
+                            (start.0.min(end.0), start.1.min(end.1)),
+                            (start.0.max(end.0), start.1.max(end.1)),
+                        );
+                    }
+                }
+                _ => {}
+            },
+            Event::End(element) => match element.local_name().as_ref() {
+                "f" => is_in_formula = false,
+                "headerFooter" => is_in_page_header = false,
+                "row" => is_shared_string = false,
+                "v" | "t" => has_value = true,
+                "c" if lacks_result => bail!(
+                    "row {row_number} has a formula without a result. Open the workbook in a spreadsheet program, recalculate all formulas and save it"
+                ),
+                "c" if std::mem::take(&mut has_value) => {
+                    let colors = match shared_index.take() {
+                        Some(index) => shared_colors.get(&index).cloned(),
+                        None => (!runs.colors.is_empty())
+                            .then(|| std::mem::take(&mut runs.colors).into()),
+                    };
+                    if let Some(colors) = colors {
+                        ensure!(
+                            scan.run_colors.len() < 4 * MAX_ROW_COUNT as usize,
+                            "the sheet has too many cells with several colors"
+                        );
+                        let position = (
+                            row_number.saturating_sub(1),
+                            column_number.saturating_sub(1),
+                        );
+                        scan.run_colors.insert(position, colors);
+                    }
+                    value_count += 1;
+                    scan.has_values = true;
+                    scan.blank_marked_rows.remove(&row_number.saturating_sub(1));
+                    scan.table_row_count += usize::from(value_count == 2);
+                }
+                _ => {}
+            },
+            Event::Text(text) if !is_in_formula && !text.as_ref().trim().is_empty() => {
+                let text = text.as_ref().trim();
+                lacks_result &= needs_recalculation && text == "0";
+                // The cell reader would take the first string.
+                ensure!(
+                    !is_shared_string || text.parse::<u32>().is_ok() && !text.starts_with('+'),
+                    "row {row_number} has the invalid shared string index {text:?}"
+                );
+                shared_index = is_shared_string.then(|| text.parse::<u32>().ok()).flatten();
+                // Each `&` ends the event, and the letter after it is a formatting code.
+                let code_length = if text.starts_with('K') {
+                    "KRRGGBB".len()
+                } else {
+                    1
+                };
+                if is_in_page_header
+                    && [text, text.get(code_length..).unwrap_or_default()]
+                        .into_iter()
+                        .any(has_annotation_mark)
+                {
+                    scan.sheet_mark =
+                        Some("the header or footer for printing has a private mark".into());
+                }
+            }
+            Event::Eof => {
+                scan.conditionally_hidden_ranges = rules.hidden_ranges;
+                return Ok(scan);
+            }
+            _ => {}
+        }
+    }
+}
+
+/// A size below `min_size` hides a row or column too.
+fn is_hidden(element: &BytesStart, size_name: &str, min_size: f64) -> anyhow::Result<bool> {
+    let flag: Option<String> = parse_attribute(element, "hidden")?;
+    Ok(matches!(flag.as_deref(), Some("1" | "true"))
+        || parse_attribute::<f64>(element, size_name)?.is_some_and(|size| size < min_size))
+}
+
+pub fn parse_attribute<T: std::str::FromStr>(
+    element: &BytesStart,
+    name: &str,
+) -> anyhow::Result<Option<T>> {
+    let attribute = element.try_get_attribute(name)?;
+    attribute
+        .map(|attribute| {
+            attribute
+                .value
+                .parse()
+                .ok()
+                .with_context(|| format!("the attribute {name} is invalid"))
+        })
+        .transpose()
+}
+
+/// Converts `B3` to the row 2 and the column 1.
+pub fn parse_reference(reference: &str) -> anyhow::Result<(u32, u32)> {
+    let (letters, digits) = reference.split_at(
+        reference
+            .bytes()
+            .take(3)
+            .take_while(u8::is_ascii_uppercase)
+            .count(),
+    );
+    let column_number = letters.bytes().fold(0, |number, letter| {
+        26 * number + u32::from(letter - b'A' + 1)
+    });
+    let row_number: u32 = digits
+        .parse()
+        .with_context(|| format!("the cell reference {reference:?} is invalid"))?;
+    Ok((
+        row_number.saturating_sub(1),
+        column_number.saturating_sub(1),
+    ))
+}

@@ -1,0 +1,130 @@
+//! Reads a table with a header: a CSV or TSV file, or a sheet.
+
+use anyhow::{Context, bail};
+
+use super::InputFile;
+use super::annotations::{BodyScanner, TitleScanner};
+use super::delimited::{Dialect, read_any_row, read_row};
+use super::dialect::infer_dialect;
+use super::layout::{Layout, SAMPLE_ROW_COUNT};
+use super::row::Row;
+use super::row_classifier::RowClassifier;
+use super::text_kind::check_for_plain_text;
+use crate::columns::{check_column_count, check_column_names};
+use crate::row_errors::SuspiciousRow;
+use crate::rows::RowCollector;
+
+/// R and pandas write row labels in a first column without a name.
+pub const ROW_LABEL_COLUMN: &str = "column_1";
+
+pub fn read_delimited_table(input: &InputFile, collector: &mut RowCollector) -> anyhow::Result<()> {
+    let (dialect, layout) = infer_dialect(input, collector.options)?;
+    let mut lines = input.read_lines_from(1)?;
+    let (mut titles, mut title_count) = (TitleScanner::default(), 0);
+    let header_line = layout.header.line_number;
+    while lines.get_line_number() + 1 < header_line {
+        let line_number = lines.get_line_number() + 1;
+        // A title need not have valid quotes. The distance bounds how often the file is reread.
+        let quote = dialect
+            .quote
+            .filter(|_| header_line - line_number <= SAMPLE_ROW_COUNT as u64);
+        let title = match read_any_row(&mut lines, Dialect { quote, ..dialect }) {
+            Ok(title) if lines.get_line_number() < header_line => title,
+            _ => {
+                lines = input.read_lines_from(line_number)?;
+                read_any_row(
+                    &mut lines,
+                    Dialect {
+                        quote: None,
+                        ..dialect
+                    },
+                )?
+            }
+        };
+        let title = title.context("the file has changed")?;
+        // Numbers the rows consecutively, although a quoted cell can span lines.
+        title_count += 1;
+        let mut row = Row::with_capacity(title_count, title.text.len());
+        for (text, _) in title.iter_cells() {
+            row.text.push_str(text.trim().trim_matches('"'));
+            row.end_cell(false);
+        }
+        titles.add_row(row, collector);
+    }
+    let mut header = layout.header.clone();
+    header.line_number = title_count + 1;
+    titles.mark_column_groups(&header, collector);
+    read_row(&mut lines, dialect)?;
+    let rows = std::iter::from_fn(|| read_row(&mut lines, dialect).transpose());
+    read_table(&layout, Some(dialect), rows, |_| None, collector)
+}
+
+/// `rows` are all rows below the header. `dialect` is `None` for a sheet.
+pub fn read_table(
+    layout: &Layout,
+    dialect: Option<Dialect>,
+    rows: impl Iterator<Item = anyhow::Result<Row>>,
+    get_row_mark: impl Fn(u64) -> Option<String>,
+    collector: &mut RowCollector,
+) -> anyhow::Result<()> {
+    let header = &layout.header;
+    if collector.options.header_line.is_none() {
+        check_for_plain_text(layout, dialect)?;
+    }
+    layout.check_header(collector)?;
+    check_column_count(header.get_width())
+        .and_then(|()| check_column_names(&Vec::from_iter(header.iter_values())))
+        .with_context(|| {
+            collector
+                .locations
+                .describe_current_line(header.line_number)
+        })?;
+    collector.selection.match_lines(0, header.line_number);
+    let names = Vec::from_iter(header.iter_cells().map(|(text, _)| text.trim()));
+    let mut annotations = BodyScanner::new(layout);
+    let mut classifier = RowClassifier::new(layout, dialect.map(|dialect| dialect.separator));
+    let mut rows = rows.peekable();
+    let mut is_at_end = false;
+    // What follows the last line need not be valid.
+    while let Some(row) = rows.next_if(|row| row.is_ok() || !is_at_end).transpose()? {
+        let line_number = row.line_number;
+        let next_row = rows.peek().and_then(|result| result.as_ref().ok());
+        let is_kept = collector.options.keep_lines.contains(&line_number);
+        let suspicion = classifier.describe_suspicious_row(&row, next_row, is_kept);
+        let suspicion = annotations.add_row(&row, next_row, suspicion, collector);
+        is_at_end = collector.selection.is_past_end(line_number + 1);
+        if collector.selection.is_past_end(line_number) {
+            continue;
+        }
+        collector.check_row(line_number, row.blank_line_count, |collector| {
+            if let Some(description) = suspicion {
+                bail!(SuspiciousRow(description));
+            }
+            collector.row_mark = get_row_mark(line_number);
+            collector.add_table_row(line_number, name_cells(&names, &row)?)
+        })?;
+    }
+    annotations.apply_footer(collector);
+    Ok(())
+}
+
+/// Pairs each column name with its text. A short row gets empty cells.
+fn name_cells<'a>(names: &[&'a str], row: &'a Row) -> anyhow::Result<Vec<(&'a str, &'a str)>> {
+    let mut cells = Vec::with_capacity(names.len());
+    for column_index in 0..names.len().max(row.get_cell_count()) {
+        let text = row.get_text(column_index);
+        match names.get(column_index) {
+            Some(&name) if !name.is_empty() => cells.push((name, text)),
+            _ if text.trim().is_empty() => {}
+            _ if column_index == 0 && !names.contains(&ROW_LABEL_COLUMN) => {
+                cells.push((ROW_LABEL_COLUMN, text))
+            }
+            _ => bail!(
+                "column {} has the value {text:?}, but no name in the header. Name the column, or \
+                 put quotes around a cell that contains the separator",
+                column_index + 1
+            ),
+        }
+    }
+    Ok(cells)
+}

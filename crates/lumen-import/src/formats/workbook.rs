@@ -1,0 +1,351 @@
+//! Reads the sheets of an XLSX workbook as the text that a CSV file of them would have.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, HashMap};
+use std::fs::File;
+use std::io::{self, BufReader};
+
+use anyhow::{Context, bail, ensure};
+use calamine::{Reader, SheetType, SheetVisible, Xlsx};
+use zip::{ZipArchive, ZipWriter};
+
+use super::annotations::TitleScanner;
+use super::comments::{find_entry, find_sheet_annotations};
+use super::layout::{Layout, SAMPLE_ROW_COUNT};
+use super::rich_text::scan_shared_strings;
+use super::sheet_marks::{apply_sheet_marks, get_column_name};
+use super::sheet_reader::{SheetReader, SheetRow};
+use super::sheet_scan::{read_workbook_properties, scan_sheet};
+use super::table::read_table;
+use super::{InputFile, check_file_size};
+use crate::columns::Column;
+use crate::privacy::{ColumnRole, DropList, has_explicit_mark};
+use crate::rows::RowCollector;
+use crate::{PrivateColumns, format_names};
+
+pub const WORKBOOK_PATH: &str = "xl/workbook.xml";
+const SHARED_STRINGS_PATH: &str = "xl/sharedStrings.xml";
+/// The cell reader keeps the shared strings, the styles and the list of sheets in memory.
+const MAX_SHARED_STRING_BYTES: u64 = 128 << 20;
+const MAX_METADATA_BYTES: u64 = 8 << 20;
+
+pub fn read_workbook(input: &InputFile, collector: &mut RowCollector) -> anyhow::Result<()> {
+    let mut archive = ZipArchive::new(&input.file)?;
+    check_entry_sizes(&mut archive)?;
+    verify_checksums(&mut archive).context("the workbook is damaged")?;
+    let properties = read_workbook_properties(&mut archive).context("the workbook is damaged")?;
+    let shared_colors = match find_entry(&archive, SHARED_STRINGS_PATH) {
+        Some(index) => {
+            scan_shared_strings(archive.by_index(index)?).context("the workbook is damaged")?
+        }
+        None => HashMap::new(),
+    };
+    // Both readers share the file's offset, so all scans precede the cell reader.
+    let mut scans = HashMap::new();
+    for (name, path) in properties.sheet_paths {
+        let scan = find_sheet_annotations(&mut archive, &path)
+            .context("cannot read its comments or text boxes");
+        let index = find_entry(&archive, &path)
+            .with_context(|| format!("the workbook is damaged: it lacks {path:?}"))?;
+        let entry = archive.by_index(index)?;
+        input.progress.set_length(entry.size());
+        input.progress.set_position(0);
+        let source = input.progress.wrap_read(entry);
+        scans.insert(
+            name,
+            scan.and_then(|scan| {
+                scan_sheet(
+                    source,
+                    scan,
+                    properties.needs_recalculation,
+                    &properties.hiding_styles,
+                    &shared_colors,
+                )
+            }),
+        );
+    }
+    let copy = copy_with_aliases(&mut archive, &properties.path_aliases)?;
+    let file = copy.as_ref().unwrap_or(&input.file);
+    let mut workbook = Xlsx::new(BufReader::new(file)).context("the workbook is damaged")?;
+    let sheets = workbook.sheets_metadata().to_vec();
+    let (mut names, mut visible_names, mut note_names) = (Vec::new(), Vec::new(), Vec::new());
+    for sheet in sheets
+        .into_iter()
+        .filter(|sheet| sheet.typ == SheetType::WorkSheet)
+    {
+        if sheet.visible == SheetVisible::Visible
+            && matches!(scans.get(&sheet.name), Some(Ok(scan)) if scan.table_row_count < 2)
+        {
+            note_names.push(sheet.name.clone());
+        }
+        if scans
+            .get(&sheet.name)
+            .is_some_and(|scan| !scan.as_ref().is_ok_and(|scan| !scan.has_values))
+        {
+            visible_names
+                .extend((sheet.visible == SheetVisible::Visible).then(|| sheet.name.clone()));
+            names.push(sheet.name);
+        }
+    }
+    let is_table = |name: &&String| {
+        !scans[*name]
+            .as_ref()
+            .is_ok_and(|scan| scan.table_row_count < 2)
+    };
+    let table_names = Vec::from_iter(visible_names.iter().filter(is_table).cloned());
+    let default_names = if table_names.is_empty() {
+        &visible_names
+    } else {
+        &table_names
+    };
+    let selected_names = select_sheets(&names, default_names, collector)?;
+    collector.set_table_count(selected_names.len())?;
+    collector.locations.unit = "row";
+    let mut workbook_mark = None;
+    for name in note_names
+        .iter()
+        .filter(|name| !selected_names.contains(name))
+    {
+        let Ok(scan) = &scans[name] else { continue };
+        let cells = workbook.worksheet_cells_reader(name)?;
+        let mark = find_marked_note(SheetReader::new(cells, scan, properties.date_system));
+        if let Some(mark) = mark.with_context(|| format!("sheet {name:?}"))? {
+            workbook_mark = Some(format!("in the sheet {name:?}, {mark}"));
+        }
+    }
+    for name in &names {
+        if !selected_names.contains(name) {
+            let cause = match (visible_names.contains(name), default_names.contains(name)) {
+                (false, _) => "it is hidden",
+                (true, false) => "it has no table with several columns. --table can select it",
+                (true, true) => "--table does not name it",
+            };
+            collector.omit_table(name, None, cause);
+            continue;
+        }
+        let describe_sheet = || format!("sheet {name:?}");
+        let scan = scans
+            .remove(name)
+            .context("two sheets have one name")?
+            .with_context(describe_sheet)?;
+        collector.start_table(name);
+        if !visible_names.contains(name) {
+            collector.table_mark = Some("its sheet is hidden".into());
+        }
+        if let Some(mark) = scan.sheet_mark.as_ref().or(workbook_mark.as_ref()) {
+            collector.table_mark = Some(mark.clone());
+        }
+        let rows = SheetReader::new(
+            workbook.worksheet_cells_reader(name)?,
+            &scan,
+            properties.date_system,
+        );
+        read_sheet(rows, collector).with_context(describe_sheet)?;
+    }
+    Ok(())
+}
+
+/// A temporary archive that also has each entry under its alias. `None` if no entry has one.
+fn copy_with_aliases(
+    archive: &mut ZipArchive<&File>,
+    path_aliases: &[(String, String)],
+) -> anyhow::Result<Option<File>> {
+    let aliases = BTreeMap::from_iter(
+        (path_aliases.iter()).filter_map(|(path, alias)| Some((find_entry(archive, path)?, alias))),
+    );
+    if aliases.is_empty() {
+        return Ok(None);
+    }
+    let mut writer = ZipWriter::new(tempfile::tempfile()?);
+    for index in 0..archive.len() {
+        writer.raw_copy_file(archive.by_index_raw(index)?)?;
+        if let Some(alias) = aliases.get(&index) {
+            writer.raw_copy_file_rename(archive.by_index_raw(index)?, alias)?;
+        }
+    }
+    Ok(Some(writer.finish()?))
+}
+
+/// The ZIP reader refuses an entry that exceeds its declared size.
+fn check_entry_sizes(archive: &mut ZipArchive<&File>) -> anyhow::Result<()> {
+    let mut total_bytes = 0u64;
+    for index in 0..archive.len() {
+        let entry = archive.by_index(index)?;
+        let path = entry.name()?.to_lowercase();
+        let max_bytes = match path.rsplit('/').next().unwrap_or_default() {
+            "sharedstrings.xml" => MAX_SHARED_STRING_BYTES,
+            name if ["styles", "workbook", "theme", ".rels"]
+                .iter()
+                .any(|prefix| name.starts_with(prefix)) =>
+            {
+                MAX_METADATA_BYTES
+            }
+            _ => u64::MAX,
+        };
+        ensure!(
+            entry.size() <= max_bytes,
+            "{path:?} in the workbook exceeds the maximum of {} MiB. Save the sheet as CSV",
+            max_bytes >> 20
+        );
+        total_bytes = total_bytes.saturating_add(entry.size());
+    }
+    check_file_size(total_bytes)
+}
+
+/// The ZIP reader verifies an entry at its end, before which the cell reader stops.
+fn verify_checksums(archive: &mut ZipArchive<&File>) -> anyhow::Result<()> {
+    for index in 0..archive.len() {
+        io::copy(&mut archive.by_index(index)?, &mut io::sink())?;
+    }
+    Ok(())
+}
+
+fn select_sheets(
+    names: &[String],
+    default_names: &[String],
+    collector: &mut RowCollector,
+) -> anyhow::Result<Vec<String>> {
+    let selected_names = collector.selection.find_selected_tables(names);
+    ensure!(!names.is_empty(), "the workbook has no rows");
+    if !selected_names.is_empty() {
+        return Ok(selected_names);
+    } else if default_names.len() == 1 {
+        return Ok(default_names.into());
+    }
+    let mut question = collector.selection.ask_for_table(
+        format!("the workbook has the sheets {}", format_names(names)),
+        names,
+    );
+    if default_names.len() > 1 {
+        question = question.with_choice(
+            "Import all visible tables",
+            "table",
+            [&collector.selection.matched_tables[..], default_names].concat(),
+        );
+    }
+    bail!(question)
+}
+
+fn find_marked_note(mut reader: SheetReader) -> anyhow::Result<Option<String>> {
+    while let Some(SheetRow { row, .. }) = reader.read_row()? {
+        if let Some(text) = row.iter_values().find(|text| has_explicit_mark(text)) {
+            return Ok(Some(format!("a note is {:?}", format!("{text:.60}"))));
+        }
+    }
+    Ok(reader.scan.sheet_mark.clone())
+}
+
+fn read_sheet(mut reader: SheetReader, collector: &mut RowCollector) -> anyhow::Result<()> {
+    let (options, scan) = (collector.options, reader.scan);
+    let is_past_end = |line_number| {
+        options
+            .last_line
+            .is_some_and(|last_line| line_number > last_line)
+    };
+    let mut rows = std::iter::from_fn(|| reader.read_row().transpose());
+    let (mut titles, mut first_rows, mut sample) =
+        (TitleScanner::default(), Vec::new(), Vec::new());
+    while sample.len() < SAMPLE_ROW_COUNT
+        && let Some(sheet_row) = rows.next().transpose()?
+    {
+        let row = sheet_row.row.clone();
+        if row.line_number < options.header_line.unwrap_or(0) {
+            titles.add_row(row, collector);
+            continue;
+        }
+        first_rows.push(sheet_row);
+        if is_past_end(row.line_number) {
+            break;
+        }
+        sample.push(row);
+    }
+    let layout = Layout::from_rows(sample, options)?;
+    for row in &layout.titles {
+        titles.add_row(row.clone(), collector);
+    }
+    let comment_marks = apply_sheet_marks(scan, &layout, collector);
+    let get_comment_mark = |row_number: u64| {
+        comment_marks
+            .get(&(row_number as u32 - 1))
+            .copied()
+            .cloned()
+    };
+    titles.mark_column_groups(&layout.header, collector);
+    let mut drop_list = DropList::from_values(&options.drop_columns);
+    let is_column_dropped = Vec::from_iter((0..layout.header.get_width()).map(|index| {
+        let name = get_column_name(&layout, index);
+        let is_private = Column::from_name(name).role.is_private()
+            || collector
+                .privacy
+                .hidden_columns
+                .iter()
+                .any(|hidden_name| hidden_name == name);
+        drop_list.match_column(name)
+            || is_private && options.private_columns == Some(PrivateColumns::Drop)
+    }));
+    let roles = Vec::from_iter(
+        (0..layout.header.get_width())
+            .map(|index| Column::from_name(get_column_name(&layout, index)).role),
+    );
+    let table_index = collector.locations.iter_tables().count() - 1;
+    let (mut legacy_cells, mut footer_mark) = (std::mem::take(&mut collector.legacy_cells), None);
+    let cell_marks = RefCell::new(BTreeMap::new());
+    let check_cells = |sheet_row: anyhow::Result<SheetRow>| {
+        let SheetRow { mut row, anomalies } = sheet_row?;
+        let row_number = row.line_number;
+        if is_past_end(row_number) || options.skip_lines.contains(&row_number) {
+            if row.get_width() == 1
+                && let Some(mark) = get_comment_mark(row_number)
+            {
+                footer_mark = Some(mark);
+            }
+            return Ok(row);
+        }
+        for (index, anomaly) in anomalies {
+            let name = get_column_name(&layout, index);
+            // A format can display a flag as a label in any language, so the stored value counts too.
+            if let Some(text) = &anomaly.legacy_text {
+                let role = roles.get(index).copied().unwrap_or(ColumnRole::Ordinary);
+                let label = row.get_text(index);
+                if role.marks_row(text) {
+                    let mark = format!("column {name:?} stores {:?}", format!("{text:.60}"));
+                    cell_marks.borrow_mut().insert(row_number, mark);
+                } else if text == "0"
+                    && role.marks_row(label)
+                    && !ColumnRole::AmbiguousFlag.marks_row(label)
+                {
+                    // `role` takes an unknown negation for a mark.
+                    row = row.replace_text(index, text);
+                }
+            }
+            if is_column_dropped.get(index) == Some(&true) {
+                continue;
+            } else if let Some(error) = anomaly.error {
+                bail!("row {row_number}, column {}: {error}", index + 1);
+            }
+            if anomaly.is_invisible {
+                let mark = format!("the text in column {name:?} has the color of its background");
+                cell_marks.borrow_mut().insert(row_number, mark);
+            }
+            if let Some(text) = anomaly.legacy_text {
+                let cells = legacy_cells.entry((table_index, row_number)).or_default();
+                cells.push((name.into(), text.into()));
+            }
+        }
+        Ok(row)
+    };
+    first_rows.retain(|sheet_row| sheet_row.row.line_number > layout.header.line_number);
+    let rows = first_rows.into_iter().map(Ok).chain(rows).map(check_cells);
+    let get_row_mark = |row_number: u64| {
+        (scan.hidden_rows.contains(&(row_number as u32 - 1)))
+            .then(|| "it is hidden".into())
+            .or(cell_marks.borrow_mut().remove(&row_number))
+            .or_else(|| get_comment_mark(row_number))
+    };
+    read_table(&layout, None, rows, get_row_mark, collector)?;
+    collector.legacy_cells = legacy_cells;
+    if footer_mark.is_some() {
+        collector.privacy.footer_mark = footer_mark;
+    }
+    Ok(())
+}

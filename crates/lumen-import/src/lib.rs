@@ -1,0 +1,63 @@
+//! Publishes each row of a file as one record.
+//!
+//! Publication cannot be undone, so it has two steps. [`validate_file`] reads the whole file into a
+//! temporary file of payloads. `import_rows` compares those with the author's earlier records,
+//! and signs and saves the new ones.
+
+mod booleans;
+mod columns;
+mod dates;
+mod duplicates;
+mod formats;
+mod json_filter;
+mod locations;
+mod options;
+mod privacy;
+mod publication;
+mod question;
+mod quota;
+mod recorder;
+mod row_errors;
+mod rows;
+mod selection;
+mod submission;
+mod summary;
+#[cfg(test)]
+mod tests;
+mod timestamp_columns;
+mod timestamps;
+mod validation;
+mod vocabulary;
+
+pub use duplicates::stamp::{invalidate_stamp, is_stamp_valid, renew_stamp};
+pub use options::*;
+pub use publication::run_import;
+pub use question::*;
+pub use recorder::find_reordered_imports;
+pub use summary::*;
+pub use validation::{ValidatedFile, validate_file};
+
+/// The column that `--source` adds to every row.
+const SOURCE_COLUMN: &str = "import_source";
+/// The column, and the element of `meta.xml`, with which an extension row refers to its core row.
+const CORE_ID_COLUMN: &str = "coreid";
+
+/// Smaller parallel jobs spend more time on waking threads than on rows.
+const MIN_ROWS_PER_JOB: usize = 256;
+
+/// Restarts `progress` for a phase of `length` steps.
+fn start_phase(progress: &indicatif::ProgressBar, name: &'static str, length: u64) {
+    progress.reset();
+    progress.set_length(length);
+    progress.set_message(name);
+}
+
+/// As in `1 row` and `2 rows`.
+fn format_count(count: usize, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}
+
+/// Quotes and joins `names`.
+fn format_names(names: impl IntoIterator<Item = impl AsRef<str>>) -> String {
+    Vec::from_iter(names.into_iter().map(|name| format!("{:?}", name.as_ref()))).join(", ")
+}

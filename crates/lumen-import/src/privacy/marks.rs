@@ -1,0 +1,268 @@
+//! Recognizes private columns and rows by their names and values.
+//!
+//! The import cache omits private cells, so a change in this directory needs a new `HASH_CONTEXT` there.
+
+use super::contacts::{has_contact_details, is_dialable_number};
+use super::phrases::{has_private_mark, has_private_word};
+use crate::booleans::parse_boolean;
+use crate::columns::Column;
+use crate::vocabulary::{is_listed, is_missing_value, is_numeric, separate_words};
+
+/// Matched against the concatenated words of a name.
+const PRIVATE_COMPOUNDS: &str = "*privat* *confidential* *donotpublish* *dontpublish* *donotshare* \
+    *notpublic* *nonpublic* *notforpubli* *nopublish* *sigilos*";
+/// These mark a name only in brackets, or beside [`ROW_WORDS`] and [`VALUE_WORDS`], unlike in
+/// `internal temperature`.
+const AMBIGUOUS_PRIVATE_WORDS: &str =
+    "internal intern interne interno personal unpublished masked hide dnp";
+/// These resemble private names. `informationWithheld` describes what the row does not contain.
+const PUBLIC_NAMES: &str = "*privateer* *privation* informationwithheld";
+const PRIVACY_LEVEL_WORDS: &str = "*privacy* *obscured obscur* confidentiality confidentialite \
+    privacidad vervaag* vervaging floutage";
+const CONSENT_WORDS: &str = "public publish publishable share shareable openbaar publiceren \
+    offentlich veroffentlichen publier publicar publico published consent permission diffusion publiczn* publikus \
+    visible";
+/// A column with such a name can also hold other values, such as the name of a bird hide.
+const AMBIGUOUS_FLAG_WORDS: &str = "protected protect hide masked mask";
+const ACCESS_WORDS: &str = "access visibility sharing";
+/// In a column of [`ACCESS_WORDS`], which can also describe a path or the weather.
+const RESTRICTED_VALUES: &str = "internal friends members only* denied";
+/// With only such further words, a name is about the whole row.
+const ROW_WORDS: &str = "is may can ok to do not for flag status record row observation sighting \
+    species taxon data donnee* until date";
+const LOCATION_WORDS: &str = "location coordinates";
+/// A private column with one of these words is no flag.
+const VALUE_WORDS: &str =
+    "*lat *latitude *lon *longitude lng x y count number id note* comment* remark*";
+const CONTACT_WORDS: &str = "*email email* *emailaddress mail mailadres* courriel correo epost \
+    phone phones phonenumber cellphone telephon* telefo* fax whatsapp password iban cellnumber dateofbirth apikey accesstoken \
+    sahkoposti correio postaelettronica telnr rufnummer handynummer mobilnummer celular cellulare puhelin* tlf \
+    wohnadresse kontaktdaten contactgegevens *手机* *電話* *电话* *メール* \
+    *邮箱* телефон* почта";
+/// These name contact details only beside [`PERSON_WORDS`], unlike in `contact call`.
+const AMBIGUOUS_CONTACT_WORDS: &str = "contact contacts kontakt contacto tel mobile mobiel mobil \
+    movil portable gsm handy address adres adresse anschrift direccion";
+/// These name a telephone as often as a cell of a grid.
+const CELL_WORDS: &str = "cell cel";
+const PERSON_WORDS: &str = "observer recorder collector volunteer user owner landowner person name \
+    home postal street work number no nr details info information ip of mailing billing \
+    emergency des de du beobachter* observateur waarnemer";
+const TRUE_VALUES: &str = "true t 1 1.0 -1 yes y x ja j oui si sim waar wahr vrai checked on ✓ ✔";
+const FALSE_VALUES: &str =
+    "false f no n 0 0.0 nee nein non nej nie nem não denied onwaar falsch faux unchecked off";
+const OPEN_VALUES: &str = "open public none visible openbaar öffentlich";
+/// In these columns, the value `private` describes the land.
+const LAND_WORDS: &str = "land* owner* ownership property tenure habitat";
+
+const PAIR_SEPARATORS: [char; 6] = [',', ';', '|', '&', '{', '}'];
+/// A longer text before a colon is a sentence.
+const MAX_EMBEDDED_NAME_BYTES: usize = 40;
+
+/// What the name of a column says about privacy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ColumnRole {
+    Ordinary,
+    /// As in `landOwnership`.
+    Land,
+    /// Its values are private, as in `latitude (private)`.
+    Private,
+    /// The same, but its value can also be a flag for the row, as in `sensitive location`.
+    PrivateValueOrFlag,
+    /// Its values are contact details.
+    Contact,
+    /// Its long numbers are telephone numbers, as in `cell`.
+    TelephoneOrGrid,
+    /// Any value but a negation makes the row private, as in `is_private` or `embargo`.
+    PrivateFlag,
+    /// The same, but the column itself is public, as in `geoprivacy`.
+    PrivacyLevel,
+    /// Only an affirmation makes the row private, as in `protected`.
+    AmbiguousFlag,
+    /// A negation makes the row private, as in `public`.
+    Consent,
+    /// Some values make the row private, as in `visibility`.
+    Access,
+}
+
+impl ColumnRole {
+    pub fn from_name(name: &str) -> Self {
+        let spaced_words = separate_words(name);
+        let mut words = Vec::from_iter(spaced_words.split_whitespace());
+        // A name can end with its possible values, as in `publish (y/n)`.
+        if let [_, .., first, second] = words[..]
+            && is_listed(TRUE_VALUES, first)
+            && is_listed(FALSE_VALUES, second)
+        {
+            words.truncate(words.len() - 2);
+        }
+        let has_word = |list| words.iter().any(|word| is_listed(list, word));
+        let has_only = |lists: &[&str]| {
+            words
+                .iter()
+                .all(|word| lists.iter().any(|list| is_listed(list, word)))
+        };
+        // Also finds a word that irregular case has split.
+        let joined_words = words.concat();
+        let has_ambiguous_mark = has_word(AMBIGUOUS_PRIVATE_WORDS)
+            && !is_listed("*id hide masked", &joined_words)
+            && (name.ends_with([')', ']'])
+                && is_listed(AMBIGUOUS_PRIVATE_WORDS, words[words.len() - 1])
+                || has_only(&[
+                    AMBIGUOUS_PRIVATE_WORDS,
+                    ROW_WORDS,
+                    LOCATION_WORDS,
+                    VALUE_WORDS,
+                ]));
+        let is_private = has_private_word(&spaced_words)
+            || has_private_word(&format!(" {joined_words} "))
+            || is_listed(PRIVATE_COMPOUNDS, &joined_words)
+            || has_ambiguous_mark
+            || name.contains('🔒');
+        if is_listed(PUBLIC_NAMES, &joined_words) {
+            Self::Ordinary
+        } else if (has_word(PRIVACY_LEVEL_WORDS)
+            || has_word("sensitivity")
+                && has_only(&["sensitivity level", ROW_WORDS, LOCATION_WORDS]))
+            && !joined_words.contains("unobscured")
+            && !joined_words.contains("privat")
+        {
+            Self::PrivacyLevel
+        } else if is_private {
+            // A compound such as `privatelatitude` names a value.
+            let is_flag = has_only(&[
+                "private privat prive confidential secret sensitive hidden restricted embargo* geheim",
+                CONSENT_WORDS,
+                ROW_WORDS,
+            ]);
+            if is_flag {
+                Self::PrivateFlag
+            } else if has_word(VALUE_WORDS) {
+                Self::Private
+            } else {
+                Self::PrivateValueOrFlag
+            }
+        } else if has_word(CONTACT_WORDS)
+            || is_listed(CONTACT_WORDS, &joined_words)
+            || has_contact_details(name)
+            || has_word(AMBIGUOUS_CONTACT_WORDS)
+                && has_only(&[AMBIGUOUS_CONTACT_WORDS, PERSON_WORDS])
+        {
+            Self::Contact
+        } else if has_word(CELL_WORDS)
+            && has_only(&[CELL_WORDS, AMBIGUOUS_CONTACT_WORDS, PERSON_WORDS])
+        {
+            Self::TelephoneOrGrid
+        } else if has_word(CONSENT_WORDS) && has_only(&[CONSENT_WORDS, ROW_WORDS, LOCATION_WORDS]) {
+            Self::Consent
+        } else if has_word(AMBIGUOUS_FLAG_WORDS)
+            && has_only(&[AMBIGUOUS_FLAG_WORDS, ROW_WORDS, LOCATION_WORDS])
+        {
+            Self::AmbiguousFlag
+        } else if has_word(ACCESS_WORDS) {
+            Self::Access
+        } else if has_word(LAND_WORDS) {
+            Self::Land
+        } else {
+            Self::Ordinary
+        }
+    }
+
+    /// Whether `--private-columns drop` removes the whole column.
+    pub fn is_private(self) -> bool {
+        matches!(
+            self,
+            Self::Private | Self::PrivateValueOrFlag | Self::Contact | Self::PrivateFlag
+        )
+    }
+
+    /// Whether a cell with `text` makes its whole row private.
+    pub fn marks_row(self, text: &str) -> bool {
+        let text = text.trim();
+        match self {
+            _ if text.is_empty() => false,
+            Self::PrivateFlag | Self::PrivacyLevel => !is_negation(text),
+            // A habitat or the name of a bird hide. A Danish spreadsheet writes `SAND` for true.
+            Self::AmbiguousFlag if matches!(text, "Sand" | "sand") => false,
+            Self::PrivateValueOrFlag | Self::AmbiguousFlag
+                if is_value_listed(TRUE_VALUES, text) || parse_boolean(text) == Some(true) =>
+            {
+                true
+            }
+            Self::Consent
+                if is_value_listed(FALSE_VALUES, text) || parse_boolean(text) == Some(false) =>
+            {
+                true
+            }
+            Self::Land if text.eq_ignore_ascii_case("private") => false,
+            Self::Access if is_value_listed(RESTRICTED_VALUES, text) => true,
+            _ if iter_embedded_cells(text).next().is_none() => has_private_mark(text),
+            _ => text
+                .split(PAIR_SEPARATORS)
+                .any(|part| match iter_embedded_cells(part).next() {
+                    // A label such as `secret location:` is about the row. A number is a private value.
+                    Some((Self::PrivateValueOrFlag, value)) if !is_numeric(value) => {
+                        !is_negation(value)
+                    }
+                    Some((role, value)) => role.marks_row(value),
+                    None => has_private_mark(part),
+                }),
+        }
+    }
+
+    /// Whether a cell with `text` is private itself. A flag is not.
+    pub fn has_private_value(self, text: &str) -> bool {
+        let text = text.trim();
+        match self {
+            Self::Contact if is_numeric(text) => true,
+            Self::TelephoneOrGrid if is_dialable_number(text) => true,
+            Self::PrivateValueOrFlag | Self::PrivateFlag | Self::Contact => {
+                !is_negation(text)
+                    && !is_value_listed(TRUE_VALUES, text)
+                    && !is_uppercase_boolean(text, true)
+            }
+            Self::Private => !is_missing_value(text),
+            _ => {
+                has_contact_details(text)
+                    || iter_embedded_cells(text).any(|(role, value)| {
+                        role.is_private()
+                            && value.contains(char::is_numeric)
+                            && role.has_private_value(value)
+                    })
+            }
+        }
+    }
+}
+
+fn is_value_listed(list: &str, text: &str) -> bool {
+    is_listed(list, &text.to_lowercase())
+}
+
+/// In lowercase, such a word can be a private name, as `Salah` or `Sand` is.
+fn is_uppercase_boolean(text: &str, value: bool) -> bool {
+    parse_boolean(text) == Some(value) && !text.contains(char::is_lowercase)
+}
+
+fn is_negation(text: &str) -> bool {
+    is_missing_value(text) && text != "?"
+        || is_value_listed(FALSE_VALUES, text)
+        || is_uppercase_boolean(text, false)
+        || is_value_listed(OPEN_VALUES, text)
+}
+
+/// The role and value of each pair such as `sensitive=yes` in `text`, as in `dynamicProperties`, whose
+/// name concerns privacy. No value has a further pair.
+fn iter_embedded_cells(text: &str) -> impl Iterator<Item = (ColumnRole, &str)> {
+    let has_pairs = memchr::memchr2(b':', b'=', text.as_bytes()).is_some();
+    let parts = has_pairs.then(|| text.split(PAIR_SEPARATORS));
+    parts.into_iter().flatten().filter_map(|part| {
+        let (name, value) = part.split_once([':', '='])?;
+        let is_name = name.len() <= MAX_EMBEDDED_NAME_BYTES
+            && !name.contains(char::is_numeric)
+            && !value.contains([':', '='])
+            && name.split_whitespace().count() <= 2;
+        let role = is_name.then(|| Column::from_name(name).role)?;
+        let value = value.trim_matches([' ', '"', '\'']);
+        let is_relevant = !matches!(role, ColumnRole::Ordinary | ColumnRole::Land);
+        (is_relevant && !value.is_empty()).then_some((role, value))
+    })
+}

@@ -1,0 +1,225 @@
+//! Reports an import to the peer, from the process that runs it.
+
+use std::fs::File;
+use std::io::{self, BufReader, Read, Seek};
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::Context;
+use indicatif::ProgressBar;
+use serde_json::Value;
+use tokio::task::block_in_place;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{ImportOptions, ImportReport, ImportResult};
+use lumen_client::import_log::{
+    ImportEntry, ImportOutcome, ImportProgress, ImportSource, ImportUpdate, PublicationPlan,
+};
+use lumen_client::record_file::read_entry;
+use lumen_client::{Client, ClientError, ImportLease, retry_while_overloaded};
+
+const REPORT_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_ERROR_CHARACTERS: usize = 1000;
+
+/// Dropping it, or the end of its process, makes an import without an outcome unfinished.
+pub(crate) struct ImportRecorder {
+    reporter: Arc<Reporter>,
+    _periodic_reports: AbortOnDropHandle<()>,
+}
+
+struct Reporter {
+    client: Client,
+    lease: ImportLease,
+    progress: ProgressBar,
+    /// The plan, and the value of [`ImportUpdate::extended_ids`].
+    plan: OnceLock<(PublicationPlan, Vec<u32>)>,
+}
+
+impl ImportRecorder {
+    /// Returns once the import is durably recorded. From then on, it reports `progress`.
+    pub async fn start(
+        client: &Client,
+        path: &Path,
+        options: &ImportOptions,
+        progress: &ProgressBar,
+    ) -> anyhow::Result<Self> {
+        let source = block_in_place(|| describe_source(path, options))?;
+        let lease = retry_while_overloaded(|| client.start_import(&source)).await;
+        let reporter = Arc::new(Reporter {
+            client: client.clone(),
+            lease: lease.context("nothing was published: cannot record the import")?,
+            progress: progress.clone(),
+            plan: OnceLock::new(),
+        });
+        let task_reporter = reporter.clone();
+        let task = tokio::spawn(async move {
+            loop {
+                tokio::time::sleep(REPORT_INTERVAL).await;
+                // The next report replaces a failed one.
+                let _ = task_reporter.send_update(None).await;
+            }
+        });
+        Ok(Self {
+            reporter,
+            _periodic_reports: AbortOnDropHandle::new(task),
+        })
+    }
+
+    pub fn get_import_id(&self) -> u32 {
+        self.reporter.lease.id
+    }
+
+    /// Call this before the first record is submitted, once the progress bar counts published rows.
+    /// `entries` has the file's rows, and is left at its start. The imports whose rows are the first
+    /// of them are added to `extended_ids`.
+    pub async fn start_publication(
+        &self,
+        entries: &File,
+        report: ImportReport,
+        mut extended_ids: Vec<u32>,
+    ) -> anyhow::Result<()> {
+        let row_count = (report.new_count + report.duplicate_count) as u64;
+        let list = retry_while_overloaded(|| self.reporter.client.list_imports()).await?;
+        for entry in list.imports.iter().filter(|entry| entry.is_open()) {
+            if let Some(plan) = &entry.progress.plan
+                && let earlier_count = plan.new_count + plan.duplicate_count
+                && earlier_count < row_count
+                && block_in_place(|| hash_rows(entries, earlier_count))? == plan.rows_digest
+            {
+                extended_ids.push(entry.id);
+            }
+        }
+        let plan = PublicationPlan {
+            rows_digest: block_in_place(|| hash_rows(entries, row_count))?,
+            new_count: report.new_count as u64,
+            duplicate_count: report.duplicate_count as u64,
+        };
+        self.reporter.plan.get_or_init(|| (plan, extended_ids));
+        let result = self.reporter.send_update(None).await;
+        result.context("nothing was published: cannot record the import")
+    }
+
+    /// If the peer cannot be told, it keeps the import as unfinished, and a repetition clears that.
+    pub async fn finish(self, result: &anyhow::Result<ImportResult>) {
+        let outcome = match result {
+            Ok(result) => ImportOutcome::Published {
+                pending_count: result
+                    .report
+                    .map_or(0, |report| report.pending_count as u64),
+            },
+            Err(error) => ImportOutcome::Failed {
+                message: String::from_iter(format!("{error:#}").chars().take(MAX_ERROR_CHARACTERS)),
+            },
+        };
+        if let Err(error) = self.reporter.send_update(Some(outcome)).await {
+            tracing::debug!(%error, "cannot record the outcome of the import");
+        }
+    }
+}
+
+impl Reporter {
+    async fn send_update(&self, outcome: Option<ImportOutcome>) -> Result<(), ClientError> {
+        // Read before the position, which counts rows only once there is a plan.
+        let (plan, extended_ids) = self.plan.get().cloned().unzip();
+        let position = self.progress.position();
+        let remaining_count = self.progress.length().unwrap_or(0).saturating_sub(position);
+        let progress = ImportProgress {
+            phase: self.progress.message(),
+            phase_fraction: position as f64 / self.progress.length().unwrap_or(0).max(1) as f64,
+            published_count: plan
+                .as_ref()
+                .map_or(0, |plan| plan.new_count.saturating_sub(remaining_count)),
+            plan,
+        };
+        let update = ImportUpdate {
+            progress,
+            outcome,
+            extended_ids: extended_ids.unwrap_or_default(),
+        };
+        retry_while_overloaded(|| self.client.update_import(&self.lease, &update)).await
+    }
+}
+
+/// Hashes the first `row_count` of `entries`, and leaves the file at its start.
+fn hash_rows(mut entries: &File, row_count: u64) -> io::Result<String> {
+    entries.rewind()?;
+    let mut reader = BufReader::new(entries);
+    for _ in 0..row_count {
+        read_entry(&mut reader)?;
+    }
+    let byte_count = reader.stream_position()?;
+    entries.rewind()?;
+    let hash = blake3::Hasher::new()
+        .update_reader(entries.take(byte_count))?
+        .finalize();
+    entries.rewind()?;
+    Ok(hash.to_string())
+}
+
+/// `None` for a pipe, which can be read only once, and after an error, which the validation reports.
+fn hash_regular_file(path: &Path) -> Option<String> {
+    let file = path.is_file().then(|| File::open(path))?.ok()?;
+    Some(
+        blake3::Hasher::new()
+            .update_reader(file)
+            .ok()?
+            .finalize()
+            .to_string(),
+    )
+}
+
+fn describe_source(path: &Path, options: &ImportOptions) -> anyhow::Result<ImportSource> {
+    let name = options.file_name.clone().or(path.canonicalize().ok());
+    let mut given_options: serde_json::Map<_, _> =
+        serde_json::from_value(serde_json::to_value(options)?)?;
+    let default_options = serde_json::to_value(ImportOptions::default())?;
+    given_options.retain(|name, value: &mut Value| {
+        *value != default_options[name] && !name.starts_with("file_")
+    });
+    Ok(ImportSource {
+        file_name: name.as_deref().unwrap_or(path).to_string_lossy().into(),
+        file_bytes: path.metadata().map_or(0, |metadata| metadata.len()),
+        content_hash: hash_regular_file(path),
+        is_upload: options.file_name.is_some(),
+        options: given_options,
+    })
+}
+
+/// Finds the imports without row keys, as release 0.2.0 left them, whose rows are all in the file of
+/// `report`. `has_file(row_count, path)` says whether the history has an import, of `path` if that is
+/// given, that consisted of `row_count` rows of this file.
+pub fn find_reordered_imports(
+    entries: &[ImportEntry],
+    report: ImportReport,
+    has_file: impl Fn(usize, Option<&Path>) -> bool,
+) -> Vec<u32> {
+    let has_all_entries = (entries.first()).is_some_and(|entry| entry.id as usize == entries.len());
+    let candidates = entries.iter().filter_map(|entry| {
+        let plan = entry.progress.plan.as_ref()?;
+        let row_count = (plan.new_count + plan.duplicate_count) as usize;
+        (plan.duplicate_count + entry.progress.published_count <= report.duplicate_count as u64)
+            .then_some((entry, row_count, &plan.rows_digest))
+    });
+    let is_reordered = |&(entry, row_count, rows_digest): &(&ImportEntry, usize, &String)| {
+        let source = &entry.source;
+        // The history has the path of an upload only with its modification time, which the log lacks.
+        let path = Some(Path::new(&source.file_name))
+            .filter(|path| !source.is_upload && path.is_absolute());
+        let is_ambiguous = candidates
+            .clone()
+            .any(|(other, other_count, other_digest)| {
+                other_count == row_count
+                    && other_digest != rows_digest
+                    && (path.is_none() || other.source.file_name == source.file_name)
+            });
+        // With unpublished rows, the import in the history did not finish, so its entry was not deleted.
+        (report.duplicate_count < row_count || has_all_entries)
+            && entry.is_open()
+            && source.content_hash.is_none()
+            && !is_ambiguous
+            && has_file(row_count, path)
+    };
+    let imports = candidates.clone().filter(is_reordered);
+    imports.map(|(entry, ..)| entry.id).collect()
+}

@@ -1,0 +1,427 @@
+//! The state transitions of the import log, without I/O.
+
+use lumen_core::Timestamp;
+use lumen_peer::Problem;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use crate::import_log::{ImportEntry, ImportOutcome, ImportSource, ImportState, ImportUpdate};
+
+/// Older entries are deleted, unless they are running or unfinished.
+const MAX_ENDED_ENTRY_COUNT: usize = 20;
+
+/// The newest entry is first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ImportEntries(Vec<ImportEntry>);
+
+impl ImportEntries {
+    pub fn as_slice(&self) -> &[ImportEntry] {
+        &self.0
+    }
+
+    /// Returns the ID of the new entry.
+    pub fn start_import(&mut self, source: ImportSource, now: Timestamp) -> u32 {
+        let id = self.0.first().map_or(1, |entry| entry.id + 1);
+        let mut ended_count = 0;
+        self.0.retain(|entry| {
+            let has_ended = !entry.is_open();
+            ended_count += usize::from(has_ended);
+            !has_ended || ended_count < MAX_ENDED_ENTRY_COUNT
+        });
+        let entry = ImportEntry {
+            id,
+            started_at_us: now.0,
+            state: ImportState::Running,
+            source,
+            progress: Default::default(),
+            pending_count: 0,
+            write_loss_count: 0,
+            error: None,
+        };
+        self.0.insert(0, entry);
+        id
+    }
+
+    /// Returns whether more than the phase has changed. Updates may arrive in any order.
+    pub fn apply_update(&mut self, id: u32, mut update: ImportUpdate) -> bool {
+        let Some(entry) = self.find_entry(id).filter(|entry| entry.is_open()) else {
+            return false;
+        };
+        let (previous, progress) = (&entry.progress, &mut update.progress);
+        progress.plan = previous.plan.clone().or(progress.plan.take());
+        progress.published_count = previous.published_count.max(progress.published_count);
+        let is_publication_start = progress.plan != previous.plan;
+        let has_changed = is_publication_start
+            || progress.published_count != previous.published_count
+            || update.outcome.is_some();
+        entry.progress = update.progress;
+        match update.outcome {
+            None => {}
+            Some(ImportOutcome::Published { pending_count }) => {
+                entry.pending_count = pending_count;
+                entry.state = match pending_count {
+                    0 => ImportState::Saved,
+                    _ => ImportState::Pending,
+                };
+            }
+            Some(ImportOutcome::Failed { message }) => {
+                entry.error = Some(message);
+                // The page may be closed, so nobody need have seen the error of an upload.
+                entry.state = match entry.progress.plan.is_some() || entry.source.is_upload {
+                    true => ImportState::Unfinished,
+                    false => ImportState::Refused,
+                };
+            }
+        }
+        if is_publication_start {
+            let successor = entry.clone();
+            for entry in &mut self.0 {
+                if entry.id < id
+                    && entry.is_open()
+                    && (is_repeated_by(entry, &successor)
+                        || update.extended_ids.contains(&entry.id))
+                {
+                    entry.state = ImportState::Continued;
+                }
+            }
+        }
+        has_changed
+    }
+
+    /// Returns whether the entry `id` was in the state `from`, and is now in the state `to`.
+    pub fn change_state(&mut self, id: u32, from: ImportState, to: ImportState) -> bool {
+        let entry = self.find_entry(id).filter(|entry| entry.state == from);
+        entry.map(|entry| entry.state = to).is_some()
+    }
+
+    /// No import survives a restart of the peer.
+    pub fn interrupt_imports(&mut self) {
+        for entry in &mut self.0 {
+            if entry.state == ImportState::Running {
+                entry.state = ImportState::Unfinished;
+            }
+        }
+    }
+
+    /// Takes the peer's total of lost writes. Any new one may be a pending row of any import. Returns
+    /// whether an import became unfinished.
+    pub fn apply_write_losses(&mut self, write_loss_count: u64) -> bool {
+        let mut has_changed = false;
+        for entry in &mut self.0 {
+            let Some(plan) = &mut entry.progress.plan else {
+                entry.write_loss_count = write_loss_count;
+                continue;
+            };
+            let lost_count =
+                (write_loss_count.abs_diff(entry.write_loss_count)).min(entry.pending_count);
+            if entry.state == ImportState::Pending && lost_count > 0 {
+                let new_count = lost_count.min(entry.progress.published_count);
+                entry.progress.published_count -= new_count;
+                plan.duplicate_count = plan.duplicate_count.saturating_sub(lost_count - new_count);
+                plan.new_count += lost_count - new_count;
+                entry.error = Some(format!(
+                    "up to {lost_count} of its rows were lost to damage on disk before they were saved"
+                ));
+                (entry.state, has_changed) = (ImportState::Unfinished, true);
+            }
+        }
+        has_changed
+    }
+
+    /// No import has more pending rows than the peer ever had pending writes after it. Returns
+    /// whether an import became saved.
+    pub fn limit_pending_counts(&mut self, pending_write_count: u64) -> bool {
+        let mut has_changed = false;
+        for entry in &mut self.0 {
+            entry.pending_count = entry.pending_count.min(pending_write_count);
+            if entry.state == ImportState::Pending && entry.pending_count == 0 {
+                (entry.state, has_changed) = (ImportState::Saved, true);
+            }
+        }
+        has_changed
+    }
+
+    pub fn iter_problems(&self) -> impl Iterator<Item = Problem> {
+        let entries = self.0.iter();
+        let unfinished = entries.filter(|entry| entry.state == ImportState::Unfinished);
+        unfinished.map(|entry| Problem {
+            code: "unfinished_import".into(),
+            message: format!(
+                "The import of {:?} from {} is unfinished: {}. Import the same file again with the \
+                same options, which publishes only the remaining rows. `lumen imports` shows the \
+                options and the cause. To give it up, run `lumen imports --dismiss {}`.",
+                entry.source.file_name,
+                entry.format_start_time(),
+                entry.describe_progress(),
+                entry.id
+            ),
+        })
+    }
+
+    fn find_entry(&mut self, id: u32) -> Option<&mut ImportEntry> {
+        self.0.iter_mut().find(|entry| entry.id == id)
+    }
+}
+
+/// Only one import publishes at a time, so an earlier one with a plan has stopped.
+fn is_repeated_by(entry: &ImportEntry, successor: &ImportEntry) -> bool {
+    match (&entry.progress.plan, &successor.progress.plan) {
+        (Some(plan), Some(next_plan)) => plan.rows_digest == next_plan.rows_digest,
+        _ => {
+            entry.state == ImportState::Unfinished
+                && is_source_included(&entry.source, &successor.source)
+        }
+    }
+}
+
+/// Whether `successor` reads the same file as `source`, and every table that `source` selects.
+fn is_source_included(source: &ImportSource, successor: &ImportSource) -> bool {
+    let is_same_file = match (&source.content_hash, &successor.content_hash) {
+        (Some(hash), Some(next_hash)) => hash == next_hash,
+        // Nothing identifies the content of a pipe.
+        (None, _) if source.file_bytes == 0 && !source.is_upload => false,
+        _ => (&source.file_name, source.file_bytes) == (&successor.file_name, successor.file_bytes),
+    };
+    let is_selected = |name| match (source.options.get(name), successor.options.get(name)) {
+        (Some(Value::Array(tables)), Some(Value::Array(next_tables))) => {
+            tables.iter().all(|table| next_tables.contains(table))
+        }
+        (value, next_value) => value.is_none() || value == next_value,
+    };
+    is_same_file && is_selected("table") && is_selected("header_line")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::import::{ImportReport, find_reordered_imports};
+    use crate::import_log::{ImportProgress, PublicationPlan};
+
+    fn start_import(entries: &mut ImportEntries, is_upload: bool) -> u32 {
+        let source = ImportSource {
+            file_name: "list.csv".into(),
+            is_upload,
+            ..Default::default()
+        };
+        entries.start_import(source, Timestamp(0))
+    }
+
+    fn create_update(
+        rows_digest: Option<&str>,
+        published_count: u64,
+        outcome: Option<ImportOutcome>,
+    ) -> ImportUpdate {
+        let plan = rows_digest.map(|digest| PublicationPlan {
+            rows_digest: digest.into(),
+            new_count: 3000,
+            duplicate_count: 5,
+        });
+        let progress = ImportProgress {
+            plan,
+            published_count,
+            ..Default::default()
+        };
+        ImportUpdate {
+            progress,
+            outcome,
+            ..Default::default()
+        }
+    }
+
+    fn list_states(entries: &ImportEntries) -> Vec<ImportState> {
+        entries.0.iter().rev().map(|entry| entry.state).collect()
+    }
+
+    #[test]
+    fn only_an_import_of_the_same_rows_continues_an_unfinished_one() {
+        use ImportState::*;
+        let mut entries = ImportEntries::default();
+        for (digest, expected) in [
+            (None, &[Unfinished][..]),
+            (Some("monday"), &[Continued, Unfinished]),
+            (Some("tuesday"), &[Continued, Unfinished, Unfinished]),
+            (
+                Some("monday"),
+                &[Continued, Continued, Unfinished, Unfinished],
+            ),
+        ] {
+            let id = start_import(&mut entries, true);
+            entries.apply_update(id, create_update(digest, 0, None));
+            entries.interrupt_imports();
+            assert_eq!(list_states(&entries), expected);
+        }
+    }
+
+    #[test]
+    fn import_without_a_plan_is_continued_by_the_same_content_and_table() {
+        let create_source = |name: &str, hash: &str, tables: &[&str]| ImportSource {
+            file_name: name.into(),
+            content_hash: Some(hash.into()),
+            options: [("table".into(), tables.into())].into_iter().collect(),
+            ..Default::default()
+        };
+        for (successor, expected) in [
+            (
+                create_source("a.xlsx", "1", &["Moths"]),
+                ImportState::Unfinished,
+            ),
+            (
+                create_source("a.xlsx", "2", &["Birds"]),
+                ImportState::Unfinished,
+            ),
+            (
+                create_source("/data/a.xlsx", "1", &["Moths", "Birds"]),
+                ImportState::Continued,
+            ),
+        ] {
+            let mut entries = ImportEntries::default();
+            entries.start_import(create_source("a.xlsx", "1", &["Birds"]), Timestamp(0));
+            entries.interrupt_imports();
+            let id = entries.start_import(successor, Timestamp(0));
+            entries.apply_update(id, create_update(Some("a"), 0, None));
+            assert_eq!(list_states(&entries)[0], expected);
+        }
+    }
+
+    #[test]
+    fn import_from_stdin_without_a_plan_is_not_continued() {
+        let mut entries = ImportEntries::default();
+        for digest in [None, Some("a")] {
+            let source = ImportSource {
+                file_name: "-".into(),
+                ..Default::default()
+            };
+            let id = entries.start_import(source, Timestamp(0));
+            entries.apply_update(id, create_update(digest, 0, None));
+            entries.interrupt_imports();
+        }
+        assert_eq!(list_states(&entries)[0], ImportState::Unfinished);
+    }
+
+    /// The history has an import of `/monday.csv` that consisted of `known_count` rows of the file.
+    fn find_imports(
+        entries: &ImportEntries,
+        [new_count, duplicate_count, known_count]: [usize; 3],
+    ) -> Vec<u32> {
+        let report = ImportReport {
+            new_count,
+            duplicate_count,
+            pending_count: 0,
+        };
+        find_reordered_imports(entries.as_slice(), report, |row_count, path| {
+            row_count == known_count && path.is_none_or(|path| path == "/monday.csv")
+        })
+    }
+
+    #[test]
+    fn reordered_file_continues_only_the_sole_import_with_its_counts() {
+        let mut entries = ImportEntries::default();
+        for (digest, expected) in [("monday", &[1][..]), ("tuesday", &[])] {
+            let id = start_import(&mut entries, false);
+            entries.apply_update(id, create_update(Some(digest), 1000, None));
+            entries.interrupt_imports();
+            assert_eq!(find_imports(&entries, [2000, 1005, 3005]), expected);
+            assert_eq!(find_imports(&entries, [0, 3005, 3005]), expected);
+            assert_eq!(find_imports(&entries, [2001, 1005, 3005]), expected);
+            assert!(find_imports(&entries, [2001, 1004, 3005]).is_empty());
+            assert!(find_imports(&entries, [2001, 1005, 3006]).is_empty());
+        }
+    }
+
+    #[test]
+    fn path_separates_imports_with_equal_counts() {
+        let mut entries = ImportEntries::default();
+        for (path, digest, expected) in [
+            ("/tuesday.csv", "a", &[][..]),
+            ("/monday.csv", "b", &[2]),
+            ("/monday.csv", "b", &[3]),
+            ("/monday.csv", "c", &[]),
+        ] {
+            let source = ImportSource {
+                file_name: path.into(),
+                ..Default::default()
+            };
+            let id = entries.start_import(source, Timestamp(0));
+            entries.apply_update(id, create_update(Some(digest), 1000, None));
+            entries.interrupt_imports();
+            assert_eq!(find_imports(&entries, [2001, 1005, 3005]), expected);
+        }
+    }
+
+    #[test]
+    fn late_update_changes_neither_counts_nor_outcome() {
+        let mut entries = ImportEntries::default();
+        let id = start_import(&mut entries, false);
+        entries.apply_update(id, create_update(Some("a"), 1000, None));
+        assert!(!entries.apply_update(id, create_update(None, 0, None)));
+        let expected = "at least 1,005 of 3,005 rows are published";
+        assert_eq!(entries.0[0].describe_progress(), expected);
+        let outcome = ImportOutcome::Published { pending_count: 0 };
+        entries.apply_update(id, create_update(Some("a"), 3000, Some(outcome)));
+        entries.apply_update(id, create_update(Some("a"), 2000, None));
+        assert_eq!(list_states(&entries), [ImportState::Saved]);
+        assert_eq!(entries.0[0].progress.published_count, 3000);
+    }
+
+    #[test]
+    fn error_is_a_problem_unless_the_command_line_showed_it_before_publication() {
+        for (is_upload, digest, expected) in
+            [(false, None, 0), (true, None, 1), (false, Some("a"), 1)]
+        {
+            let mut entries = ImportEntries::default();
+            let id = start_import(&mut entries, is_upload);
+            let message = "error".into();
+            let outcome = Some(ImportOutcome::Failed { message });
+            entries.apply_update(id, create_update(digest, 0, outcome));
+            assert_eq!(entries.iter_problems().count(), expected);
+        }
+    }
+
+    #[test]
+    fn saved_import_stays_saved_when_later_writes_are_pending() {
+        let mut entries = ImportEntries::default();
+        let id = start_import(&mut entries, false);
+        let outcome = ImportOutcome::Published { pending_count: 30 };
+        entries.apply_update(id, create_update(Some("a"), 3000, Some(outcome)));
+        for (pending_write_count, expected) in [
+            (50, (ImportState::Pending, 30)),
+            (10, (ImportState::Pending, 10)),
+            (0, (ImportState::Saved, 0)),
+            (50, (ImportState::Saved, 0)),
+        ] {
+            entries.limit_pending_counts(pending_write_count);
+            assert_eq!((entries.0[0].state, entries.0[0].pending_count), expected);
+        }
+    }
+
+    #[test]
+    fn pending_import_is_unfinished_only_after_a_loss_since_its_publication() {
+        for (write_loss_count, expected) in [
+            (7, (ImportState::Saved, 3000)),
+            (9, (ImportState::Unfinished, 2998)),
+        ] {
+            let mut entries = ImportEntries::default();
+            let id = start_import(&mut entries, false);
+            entries.apply_write_losses(7);
+            let outcome = ImportOutcome::Published { pending_count: 30 };
+            entries.apply_update(id, create_update(Some("a"), 3000, Some(outcome)));
+            entries.apply_write_losses(write_loss_count);
+            entries.limit_pending_counts(0);
+            let entry = &entries.0[0];
+            assert_eq!((entry.state, entry.progress.published_count), expected);
+        }
+    }
+
+    #[test]
+    fn unfinished_import_outlives_any_number_of_later_ones() {
+        let mut entries = ImportEntries::default();
+        start_import(&mut entries, false);
+        entries.interrupt_imports();
+        for _ in 0..3 * MAX_ENDED_ENTRY_COUNT {
+            let id = start_import(&mut entries, false);
+            entries.change_state(id, ImportState::Running, ImportState::Saved);
+        }
+        assert_eq!(entries.0.len(), MAX_ENDED_ENTRY_COUNT + 1);
+        assert_eq!(entries.iter_problems().count(), 1);
+    }
+}
