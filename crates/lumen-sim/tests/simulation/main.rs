@@ -22,6 +22,7 @@ mod mock_holders;
 mod outdated_stores;
 mod overload;
 mod own_records;
+mod placement;
 mod reads;
 mod recheck;
 mod recovery;
