@@ -15,7 +15,6 @@ use super::view::MAX_MEMBERS;
 /// Machines that are missing after a restart count as lost if the contacts file is at most this old.
 /// The file can be [`EVENT_LIFETIME`] older than the end of the previous process.
 pub(super) const MAX_COMPARABLE_FILE_AGE: Duration = EVENT_LIFETIME.saturating_mul(2);
-/// With [`is_mass_loss`], this matches `lumen_completeness::MassLoss`, which states the promise.
 const MIN_LOST_MACHINES: usize = 4;
 /// The remaining lifetime once other peers have appeared on the missing machines. The lost peers
 /// may still be in another ring, so this exceeds the period in which each contact is probed.

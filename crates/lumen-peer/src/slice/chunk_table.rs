@@ -6,15 +6,15 @@ use lumen_core::{AddressRange, Chunk, ChunkState, RingMap, Slice};
 /// The sequence number of a change. A result counts only if its work began after every change that
 /// could invalidate it, so nothing depends on the order in which results arrive.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Version(u64);
+pub(crate) struct SliceVersion(u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Entry {
     state: ChunkState,
-    state_since: Version,
-    covered_since: Version,
+    state_since: SliceVersion,
+    covered_since: SliceVersion,
     /// A catch-up that began earlier does not count.
-    reset_at: Version,
+    reset_at: SliceVersion,
     /// Whether the store has refused a record since its last catch-up.
     is_lagging: bool,
 }
@@ -32,8 +32,8 @@ impl Entry {
 pub(super) struct ChunkTable {
     range: AddressRange,
     entries: RingMap<Entry>,
-    version: Version,
-    grown_at: Version,
+    version: SliceVersion,
+    grown_at: SliceVersion,
 }
 
 impl Default for ChunkTable {
@@ -41,8 +41,8 @@ impl Default for ChunkTable {
         Self {
             range: AddressRange::EMPTY,
             entries: RingMap::default(),
-            version: Version::default(),
-            grown_at: Version::default(),
+            version: SliceVersion::default(),
+            grown_at: SliceVersion::default(),
         }
     }
 }
@@ -52,12 +52,12 @@ impl ChunkTable {
         self.range
     }
 
-    pub fn version(&self) -> Version {
+    pub fn version(&self) -> SliceVersion {
         self.version
     }
 
     /// Whether an address joined the slice after `version`.
-    pub fn has_grown_since(&self, version: Version) -> bool {
+    pub fn has_grown_since(&self, version: SliceVersion) -> bool {
         self.grown_at > version
     }
 
@@ -99,7 +99,12 @@ impl ChunkTable {
     }
 
     /// Raises `range` to `state`, except where it was reset after `started_at`.
-    pub fn promote_range(&mut self, range: AddressRange, started_at: Version, state: ChunkState) {
+    pub fn promote_range(
+        &mut self,
+        range: AddressRange,
+        started_at: SliceVersion,
+        state: ChunkState,
+    ) {
         let version = self.advance_version();
         self.entries.update_range(range, |entry| {
             if entry.reset_at <= started_at {
@@ -123,7 +128,7 @@ impl ChunkTable {
     }
 
     /// The chunks covered without interruption since `version`, each with a state that it has had since.
-    pub fn list_chunks_since(&self, version: Version) -> Vec<Chunk> {
+    pub fn list_chunks_since(&self, version: SliceVersion) -> Vec<Chunk> {
         let entries = self.entries.iter_range(self.range);
         let states = RingMap::from_iter(
             (entries.filter(|(_, entry)| entry.covered_since <= version)).map(|(range, entry)| {
@@ -150,7 +155,7 @@ impl ChunkTable {
         })
     }
 
-    fn advance_version(&mut self) -> Version {
+    fn advance_version(&mut self) -> SliceVersion {
         self.version.0 += 1;
         self.version
     }

@@ -33,7 +33,7 @@ impl SliceManager {
         let delete_records = move |store: &Store| {
             {
                 let mut state = manager.lock_state();
-                if state.table.has_grown_since(version.table_version) || has_expired(&manager) {
+                if state.table.has_grown_since(version) || has_expired(&manager) {
                     return Ok(0);
                 }
                 state.running_deletion_count += 1;

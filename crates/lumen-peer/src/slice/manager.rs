@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use lumen_core::ranges::{iter_complete_ranges, merge_ranges, subtract_ranges};
 use lumen_core::{Address, AddressRange, Chunk, ChunkState, RING_LENGTH, Slice};
@@ -11,7 +10,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
-use super::chunk_table::{ChunkTable, Version};
+use super::chunk_table::{ChunkTable, SliceVersion};
 use super::persistence::PersistedState;
 use crate::placement::{
     align_outward, compute_chunk_length, compute_covering_length, measure_length_through,
@@ -19,38 +18,28 @@ use crate::placement::{
 };
 use crate::services::{Services, deref_to_services};
 
-/// A point in the history of the slice.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct SliceVersion {
-    pub table_version: Version,
-    pub sequence_number: lumen_completeness::Version,
-    /// The [`SliceManager::get_monotonic_time`].
-    pub time: Duration,
-}
-
-pub(crate) struct SliceState {
-    pub completeness: lumen_completeness::Completeness,
-    pub(super) table: ChunkTable,
-    pub(super) persisted: PersistedState,
+pub(super) struct SliceState {
+    pub table: ChunkTable,
+    pub persisted: PersistedState,
     /// Whether placement has sized the slice in this membership epoch.
-    pub(super) is_sized: bool,
+    pub is_sized: bool,
     /// What placement would keep if no withdrawal had to wait.
-    pub(super) target_range: AddressRange,
+    pub target_range: AddressRange,
     /// The addresses that catch-up omits for now.
-    pub(super) postponed_ranges: Vec<AddressRange>,
+    pub postponed_ranges: Vec<AddressRange>,
     /// Since when only a delay or the voter histories have prevented a withdrawal.
-    pub(super) withdrawal_due_at: Option<Instant>,
-    pub(super) max_slice_length: u64,
+    pub withdrawal_due_at: Option<Instant>,
+    pub max_slice_length: u64,
     /// When `max_slice_length` last fell, or was first advertised in this epoch.
-    pub(super) max_length_reduced_at: Instant,
+    pub max_length_reduced_at: Instant,
     /// When a record of the slice last did not fit the store.
-    pub(super) room_shortage_at: Option<Instant>,
-    pub(super) is_leaving: bool,
-    pub(super) is_stopping: bool,
+    pub room_shortage_at: Option<Instant>,
+    pub is_leaving: bool,
+    pub is_stopping: bool,
     /// Growth waits for deletions, or this peer could vote with records that are about to be deleted.
-    pub(super) running_deletion_count: usize,
+    pub running_deletion_count: usize,
     /// The latest value of [`lumen_store::Store::has_disk_failed`].
-    pub(super) has_disk_failed: bool,
+    pub has_disk_failed: bool,
     /// The latest membership epoch.
     epoch: u64,
     catch_up_ranges: Vec<AddressRange>,
@@ -59,7 +48,6 @@ pub(crate) struct SliceState {
 /// Owns the slice. Every method first applies a new epoch and store damage, so no result is stale.
 pub(crate) struct SliceManager {
     services: Arc<Services>,
-    pub judgment_pacer: super::legacy::JudgmentPacer,
     state: Mutex<SliceState>,
     slice: watch::Sender<Slice>,
     reported_slice: watch::Sender<Slice>,
@@ -75,11 +63,6 @@ impl SliceManager {
     pub fn new(services: Arc<Services>, persisted: PersistedState) -> Self {
         let length = persisted.sizing.length;
         let state = SliceState {
-            completeness: lumen_completeness::Completeness::new(
-                services.identity.peer_key.peer_id(),
-                "".into(),
-                Default::default(),
-            ),
             table: ChunkTable::default(),
             is_sized: false,
             target_range: persisted.get_range(services.identity.peer_key.peer_id()),
@@ -97,7 +80,6 @@ impl SliceManager {
             catch_up_ranges: Vec::new(),
         };
         let manager = Self {
-            judgment_pacer: super::legacy::JudgmentPacer,
             services,
             state: Mutex::new(state),
             slice: watch::Sender::default(),
@@ -147,23 +129,14 @@ impl SliceManager {
         self.reported_slice.subscribe()
     }
 
-    /// The time since the store was opened.
-    pub fn get_monotonic_time(&self) -> Duration {
-        self.started_at.elapsed()
-    }
-
     /// Read this before taking an index snapshot.
     pub fn get_version(&self) -> SliceVersion {
-        SliceVersion {
-            table_version: self.lock_state().table.version(),
-            sequence_number: Default::default(),
-            time: self.get_monotonic_time(),
-        }
+        self.lock_state().table.version()
     }
 
     /// The chunks covered without interruption since `version`, each with its lowest state since.
     pub fn get_chunks_since(&self, version: SliceVersion) -> Vec<Chunk> {
-        (self.lock_state().table).list_chunks_since(version.table_version)
+        (self.lock_state().table).list_chunks_since(version)
     }
 
     /// The ranges below `Complete` that catch-up should fetch now. There are none until the
@@ -187,7 +160,7 @@ impl SliceManager {
     ) {
         let mut state = self.lock_state();
         for range in ranges {
-            (state.table).promote_range(range, version.table_version, chunk_state);
+            (state.table).promote_range(range, version, chunk_state);
         }
         let (slice, position) = (state.table.build_slice(), self.get_position());
         let sizing = &mut state.persisted.sizing;
@@ -229,7 +202,7 @@ impl SliceManager {
     }
 
     /// Locks the state, and first brings it up to date with the membership epoch and the store.
-    pub fn lock_state(&self) -> MutexGuard<'_, SliceState> {
+    pub(super) fn lock_state(&self) -> MutexGuard<'_, SliceState> {
         let mut state = self.state.lock();
         let mut reset_ranges = align_to_chunks(&state, self.voting.take_damaged_ranges());
         let epoch = self.membership.get_neighborhood().epoch;

@@ -13,7 +13,8 @@ mod resizing;
 use std::sync::Arc;
 
 pub use crate::ring_recovery::RecoveryReport;
-pub(crate) use manager::{SliceManager, SliceVersion};
+pub(crate) use chunk_table::SliceVersion;
+pub(crate) use manager::SliceManager;
 pub(crate) use persistence::{LastHolders, PersistedState};
 pub(crate) use protocol::handle_stream;
 
