@@ -11,10 +11,10 @@ use serde::{Deserialize, Serialize};
 use crate::repair::RepairStatus;
 use crate::replication::ReplicationStatus;
 use crate::services::Services;
-use crate::writes::QUORUM_MACHINE_COUNT;
+use crate::writes::REPLICA_COUNT;
 
 /// The machines that a saved write needs: the author's and 3 replicas.
-pub const REQUIRED_MACHINE_COUNT: usize = QUORUM_MACHINE_COUNT + 1;
+pub const REQUIRED_MACHINE_COUNT: usize = REPLICA_COUNT + 1;
 /// A clock offset beyond this is reported as a problem.
 const MAX_UNREPORTED_CLOCK_OFFSET_SECONDS: i64 = 60;
 const MIN_REPORTED_QUEUING_DELAY: Duration = Duration::from_secs(1);

@@ -268,6 +268,14 @@ impl Tally {
             .collect()
     }
 
+    /// H at `address`, or the hint where H is empty. It tells only whom to ask.
+    pub fn get_expected_history(&self, address: Address) -> &History {
+        match self.histories.get(address) {
+            history if history.is_empty() => self.hints.get(address),
+            history => history,
+        }
+    }
+
     /// Divides `range` by H, or by the hints where H is empty.
     fn iter_expected_parts(
         &self,

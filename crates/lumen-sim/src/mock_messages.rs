@@ -3,30 +3,38 @@
 use bytes::Bytes;
 use lumen_core::IdPrefix;
 use lumen_peer::reads::{ScanOutcome, ScanPage, ScanResponse};
-use lumen_peer::writes::message::{RequestHeader, Targets};
+use lumen_peer::writes::message::{Body, Content, RequestHeader, Role};
 
 /// The first frame of a request to store `content_bytes` of records.
-pub fn create_store_request(content_bytes: usize, targets: Targets) -> RequestHeader {
+pub fn create_store_request(content_bytes: usize, role: Role) -> RequestHeader {
     RequestHeader {
         nonce: [0; 16],
-        content_bytes,
-        targets,
+        known: Default::default(),
+        role,
+        content: Content::NextFrame { content_bytes },
     }
 }
 
 /// Makes the receiver the coordinator of a write.
-pub fn create_coordinator_targets() -> Targets {
+pub fn create_coordinator_role() -> Role {
     let author_machine_id = "mock".into();
-    Targets::All { author_machine_id }
+    Role::Coordinator { author_machine_id }
 }
 
-/// A single-frame request to store the batch `body`, of at most 1,000 bytes of records.
-pub fn create_direct_request(body: Bytes, needs_acknowledgement: bool) -> RequestHeader {
-    let targets = Targets::ReceiverOnly {
+/// A single-frame request to store the batch `frame`, of at most 1,000 bytes of records.
+pub fn create_direct_request(frame: Bytes, needs_acknowledgement: bool) -> RequestHeader {
+    let content_bytes = 1000;
+    let role = Role::Holder {
         needs_acknowledgement,
-        body,
+        delegated: Vec::new(),
     };
-    create_store_request(1000, targets)
+    RequestHeader {
+        content: Content::Inline(Body {
+            content_bytes,
+            frame,
+        }),
+        ..create_store_request(content_bytes, role)
+    }
 }
 
 /// A response to a scan without a vote, which covers the IDs up to `last_id`.

@@ -8,7 +8,6 @@ mod listing;
 mod listing_step;
 mod listing_window;
 mod message;
-pub(crate) mod read_back;
 mod recent_peers;
 mod record;
 mod replicas;

@@ -9,7 +9,6 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use lumen_core::{Address, AddressRange, PeerId};
-use lumen_net::NetError;
 use lumen_quorum::{Ballot, KnownHistories, Tally};
 use tokio::time::sleep;
 
@@ -180,15 +179,6 @@ impl Voting {
         }
         sleep(VOTER_SEARCH_DELAY).await;
         self.membership.find_peer(peer_id).await
-    }
-
-    /// Makes `peer` merge and store the histories of `tally`.
-    pub async fn send_histories(
-        self: &Arc<Self>,
-        peer: &PeerRecord,
-        tally: &Tally,
-    ) -> Result<(), NetError> {
-        self.send_history_map(peer, tally.histories()).await
     }
 
     /// Asks `holder` for its stamps in the undecided ranges of `tally`. The ballot has no votes.

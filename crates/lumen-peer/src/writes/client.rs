@@ -1,153 +1,113 @@
 //! Sends the requests of the write service, as exchanges or on a stream.
 
 use lumen_net::{NetError, Service, Stream};
+use lumen_quorum::KnownHistories;
 
-use super::TARGET_MACHINE_COUNT;
-use super::message::{
-    Acknowledgement, Body, MAX_COLLECTED_COUNT, MAX_REQUEST_RECORD_COUNT, MAX_TARGET_COUNT, Nonce,
-    RequestHeader, Response, Targets,
-};
+use super::message::{Body, Content, MAX_RESPONSE_COUNT, Nonce, RequestHeader, Response, Role};
 use super::timing::SHORT_REQUEST_TIMEOUT;
 use crate::membership::PeerRecord;
 use crate::services::Services;
 
-/// An acknowledgement of a short batch fits in this size.
-const SHORT_RESPONSE_BYTES: usize = 256;
-const MAX_RESPONSE_BYTES: usize = SHORT_RESPONSE_BYTES + MAX_REQUEST_RECORD_COUNT / 8;
+/// One acknowledgement with its history, or those of a quorum without one, fit in this size.
+const EXPECTED_RESPONSE_BYTES: usize = 1100;
+/// Leaves room for the histories of a whole slice.
+const MAX_RESPONSE_BYTES: usize = 256 << 10;
 
 /// Whether `peer` has asked for only the writes whose quorum needs it.
 pub(super) fn is_avoided(services: &Services, peer: &PeerRecord) -> bool {
     (services.network.write_backoffs()).is_avoided(&peer.peer_id())
 }
 
-async fn wait_for_backoff(services: &Services, peer: &PeerRecord) {
-    let backoffs = services.network.write_backoffs();
-    backoffs.wait_for_delay(&peer.peer_id()).await;
+/// A request without its content.
+pub(super) struct Request<'a> {
+    pub services: &'a Services,
+    pub peer: &'a PeerRecord,
+    pub nonce: Nonce,
+    pub known: KnownHistories,
+    pub role: Role,
 }
 
-/// Sends `body` to `peer` alone, and returns its unverified acknowledgement.
-pub(super) async fn request_acknowledgement(
-    services: &Services,
-    peer: &PeerRecord,
-    nonce: Nonce,
-    body: Body,
-) -> Result<Acknowledgement, NetError> {
-    let request = body.into_single_frame(nonce, |body| Targets::ReceiverOnly {
-        needs_acknowledgement: true,
-        body,
-    });
-    wait_for_backoff(services, peer).await;
-    let response = services.network.send_short_request(
-        &peer.address,
-        Service::Write,
-        &request,
-        SHORT_RESPONSE_BYTES,
-        SHORT_REQUEST_TIMEOUT,
-    );
-    match response.await? {
-        Response::Acknowledged(acknowledgement) => Ok(acknowledgement),
-        response => Err(NetError::Protocol(format!(
-            "a single-frame request was answered with {response:?}"
-        ))),
-    }
-}
-
-/// Sends `body` to `coordinator` in a single frame, and returns the unverified acknowledgements.
-pub(super) async fn request_all_acknowledgements(
-    services: &Services,
-    coordinator: &PeerRecord,
-    nonce: Nonce,
-    body: Body,
-) -> Result<Vec<Acknowledgement>, NetError> {
-    let request = body.into_single_frame(nonce, |body| Targets::AllCollected {
-        author_machine_id: services.config.machine_id.clone(),
-        body,
-    });
-    wait_for_backoff(services, coordinator).await;
-    let response = services.network.send_short_request(
-        &coordinator.address,
-        Service::Write,
-        &request,
-        TARGET_MACHINE_COUNT * SHORT_RESPONSE_BYTES,
-        SHORT_REQUEST_TIMEOUT,
-    );
-    let mut acknowledgements: Vec<Acknowledgement> = response.await?;
-    acknowledgements.truncate(MAX_COLLECTED_COUNT);
-    Ok(acknowledgements)
-}
-
-/// Sends `body` to `peer` alone, without a response or a retransmission. An avoided peer gets
-/// nothing, and fetches the records by gossip.
-pub(super) async fn push_body(
-    services: &Services,
-    peer: &PeerRecord,
-    body: Body,
-) -> Result<(), NetError> {
-    if is_avoided(services, peer) {
-        return Ok(());
-    }
-    let request = body.into_single_frame(Nonce::default(), |body| Targets::ReceiverOnly {
-        needs_acknowledgement: false,
-        body,
-    });
-    (services.network)
-        .send_notification(&peer.address, Service::Write, &request)
-        .await
-}
-
-/// Sends one request and passes on its responses until the stream ends. The caller applies the
-/// timeout.
-pub(super) async fn send_request(
-    services: &Services,
-    peer: &PeerRecord,
-    nonce: Nonce,
-    targets: Targets,
-    body: Body,
-    mut handle_response: impl FnMut(Response),
-) -> Result<(), NetError> {
-    wait_for_backoff(services, peer).await;
-    // `Accepted`, `Backoff`, the receiver's acknowledgement and one for each target.
-    let max_response_count = 3 + match &targets {
-        Targets::All { .. } => MAX_TARGET_COUNT,
-        Targets::Delegated(peer_ids) => peer_ids.len(),
-        Targets::ReceiverOnly { .. } | Targets::AllCollected { .. } => 0,
-    };
-    let waits_for_acceptance = body.is_large() && matches!(targets, Targets::All { .. });
-    let Body {
-        content_bytes,
-        frame,
-    } = body;
-    let header = RequestHeader {
-        nonce,
-        content_bytes,
-        targets,
-    };
-    let Stream {
-        mut sender,
-        mut receiver,
-        ..
-    } = services
-        .network
-        .open_stream(&peer.address, Service::Write)
-        .await?;
-    sender.send_message(&header).await?;
-    if waits_for_acceptance {
-        handle_response(receiver.receive_message(MAX_RESPONSE_BYTES).await?);
-    }
-    let sending = async move { sender.send_frame(&frame).await };
-    let receiving = async {
-        for _ in 0..max_response_count {
-            match receiver.receive_message(MAX_RESPONSE_BYTES).await {
-                Err(NetError::Closed) => break,
-                Ok(Response::Backoff(notice)) => {
-                    (services.network.write_backoffs()).add_notice(peer.peer_id(), notice)
-                }
-                response => handle_response(response?),
-            }
+impl Request<'_> {
+    fn create_header(&self, content: Content) -> RequestHeader {
+        RequestHeader {
+            nonce: self.nonce,
+            known: self.known.clone(),
+            role: self.role.clone(),
+            content,
         }
-        Ok(())
-    };
-    futures::future::try_join(sending, receiving)
-        .await
-        .map(drop)
+    }
+
+    async fn wait_for_backoff(&self) {
+        let backoffs = self.services.network.write_backoffs();
+        backoffs.wait_for_delay(&self.peer.peer_id()).await;
+    }
+
+    /// Sends `content` in a single frame, and returns the only response.
+    pub async fn send_content(&self, content: Content) -> Result<Response, NetError> {
+        self.wait_for_backoff().await;
+        let header = self.create_header(content);
+        let response = self.services.network.send_short_request(
+            &self.peer.address,
+            Service::Write,
+            &header,
+            EXPECTED_RESPONSE_BYTES,
+            SHORT_REQUEST_TIMEOUT,
+        );
+        response.await
+    }
+
+    /// Sends `body` and passes on the responses. A short push has neither a response nor a
+    /// retransmission. The caller applies the timeout of a body that is not short.
+    pub async fn send_body(
+        &self,
+        body: Body,
+        mut handle_response: impl FnMut(Response),
+    ) -> Result<(), NetError> {
+        if !body.is_short() {
+            Box::pin(self.send_on_stream(body, handle_response)).await
+        } else if self.role.needs_acknowledgement() {
+            handle_response(self.send_content(Content::Inline(body)).await?);
+            Ok(())
+        } else {
+            let header = self.create_header(Content::Inline(body));
+            (self.services.network)
+                .send_notification(&self.peer.address, Service::Write, &header)
+                .await
+        }
+    }
+
+    async fn send_on_stream(
+        &self,
+        body: Body,
+        mut handle_response: impl FnMut(Response),
+    ) -> Result<(), NetError> {
+        self.wait_for_backoff().await;
+        let (network, content_bytes) = (&self.services.network, body.content_bytes);
+        let Stream {
+            mut sender,
+            mut receiver,
+            ..
+        } = (network.open_stream(&self.peer.address, Service::Write)).await?;
+        let header = self.create_header(Content::NextFrame { content_bytes });
+        sender.send_message(&header).await?;
+        if body.is_large() && matches!(self.role, Role::Coordinator { .. }) {
+            handle_response(receiver.receive_message(MAX_RESPONSE_BYTES).await?);
+        }
+        let sending = async move { sender.send_frame(&body.frame).await };
+        let receiving = async {
+            for _ in 0..MAX_RESPONSE_COUNT {
+                match receiver.receive_message(MAX_RESPONSE_BYTES).await {
+                    Err(NetError::Closed) => break,
+                    Ok(Response::Backoff(notice)) => {
+                        (network.write_backoffs()).add_notice(self.peer.peer_id(), notice)
+                    }
+                    response => handle_response(response?),
+                }
+            }
+            Ok(())
+        };
+        futures::future::try_join(sending, receiving)
+            .await
+            .map(drop)
+    }
 }

@@ -5,24 +5,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use lumen_core::IdPrefix;
+use lumen_core::{AddressRange, IdPrefix};
 use lumen_store::{Store, StoreError};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
-use super::Writes;
 use super::attempt::Attempt;
-use super::eligibility::{can_acknowledge, find_obstacle};
+use super::eligibility::{can_replicate, find_obstacle, list_temporary_holders};
 use super::grouping::{Group, OutgoingRecord, group_by_holders, read_batch};
 use super::message::MAX_SHORT_BATCH_BYTES;
-use super::obstacles::Obstacle;
-use super::resubmission::save_at_full_holders;
 use super::tally::Receipt;
-use super::timing::{
-    ATTEMPT_TIMEOUT, HEDGE_DELAY, MAX_RETRY_INTERVAL, ROUND_TRIP_TIME, SLOW_SAVE_LATENCY,
-    TARGET_SAVE_LATENCY,
-};
-use super::{MAX_ATTEMPT_COUNT, QUORUM_MACHINE_COUNT};
+use super::timing::{HEDGE_DELAY, MAX_RETRY_INTERVAL, ROUND_TRIP_TIME, TARGET_SAVE_LATENCY};
+use super::{MAX_ATTEMPT_COUNT, REPLICA_COUNT, Writes};
 use crate::holder_selection::get_saturation_margin;
 use crate::membership::{Freshness, Holders};
 
@@ -52,22 +46,9 @@ pub(super) async fn run_dispatch_loop(writes: Arc<Writes>) {
 }
 
 async fn save_page(writes: &Arc<Writes>, mut unsaved: Vec<OutgoingRecord>) {
-    let started_at = Instant::now();
     for freshness in [Freshness::Cached, Freshness::Fresh] {
-        let follows_timeout = started_at.elapsed() >= ATTEMPT_TIMEOUT;
         unsaved = group_by_holders(writes, unsaved, freshness)
-            .map(async |group| {
-                let holders = group.holders.clone();
-                let unsaved = save_group(writes, group, follows_timeout).await;
-                if let Some(&OutgoingRecord { id, .. }) = unsaved.first() {
-                    let obstacle = (holders
-                        .and_then(|holders| find_obstacle(writes, &holders, &id)))
-                    .unwrap_or(Obstacle::UnavailableHolders);
-                    let ids = Vec::from_iter(unsaved.iter().map(|record| record.id));
-                    (writes.obstacles.lock()).add_failure(&writes.store, obstacle, &ids);
-                }
-                unsaved
-            })
+            .map(|group| save_group(writes, group, freshness))
             .buffer_unordered(MAX_ATTEMPT_COUNT)
             .concat()
             .await;
@@ -87,92 +68,118 @@ async fn save_page(writes: &Arc<Writes>, mut unsaved: Vec<OutgoingRecord>) {
     writes.retry_needed.notify_one();
 }
 
-/// Returns the records that remain unsaved.
+/// Returns the records that remain in flight: those that are neither saved nor parked.
 async fn save_group(
     writes: &Arc<Writes>,
     group: Group,
-    follows_timeout: bool,
+    freshness: Freshness,
 ) -> Vec<OutgoingRecord> {
     let Group {
-        holders: Some(holders),
+        holders,
         mut records,
         started_at,
         _permit,
-    } = group
-    else {
-        return group.records;
-    };
-    let resubmitted_ids = Vec::from_iter(records.iter().map(|record| record.id).filter(|id| {
-        writes.store.was_write_saved(id)
-            && find_obstacle(writes, &holders, id) == Some(Obstacle::FullHolders)
-    }));
-    if !resubmitted_ids.is_empty() {
-        let saved_ids = Box::pin(save_at_full_holders(writes, &holders, resubmitted_ids)).await;
-        records.retain(|record| !saved_ids.contains(&record.id));
-    }
-    let ids: Vec<IdPrefix> = records
-        .iter()
-        .map(|record| record.id)
-        .filter(|id| find_obstacle(writes, &holders, id).is_none())
-        .collect();
-    if ids.is_empty() {
-        return records;
-    }
-    let (sent_count, mut saved_ids) = (ids.len(), BTreeSet::new());
-    if let Err(error) = run_attempt(writes, holders, ids, follows_timeout, &mut saved_ids).await {
-        tracing::warn!(%error, "writes stay pending because the store failed");
-    }
-    let byte_count: usize = records.iter().map(|record| record.byte_count).sum();
-    records.retain(|record| !saved_ids.contains(&record.id));
-    tracing::trace!(byte_count, unsaved_count = records.len(), latency = ?started_at.elapsed(), "attempt ended");
-    writes.network.load().add_saved_records(saved_ids.len());
-    let (latency, is_saturated) = (started_at.elapsed(), writes.network.is_saturated());
-    writes.update_queue(|queue| {
-        // Without saturation, a short batch is slow because of offline peers and not of the link.
-        if is_saturated || byte_count > MAX_SHORT_BATCH_BYTES || latency < TARGET_SAVE_LATENCY {
-            queue.adjust_window(byte_count, latency, records.is_empty());
-        }
-        let counts = (saved_ids.len(), sent_count - saved_ids.len());
-        queue.adjust_retry_budget(counts, latency, is_saturated);
+    } = group;
+    let holders = holders.unwrap_or_else(|| {
+        let (range, peers) = (AddressRange::EMPTY, Vec::new());
+        Arc::new(Holders { range, peers })
     });
+    // Only a fresh look-up shows that the holders are too few.
+    let allows_temporary_holders = freshness == Freshness::Fresh;
+    let mut ids = Vec::from_iter(records.iter().map(|record| record.id));
+    ids.retain(|id| can_replicate(writes, &holders, id.address()) || writes.has_copies(id));
+    if !ids.is_empty()
+        && !writes.network.is_paused()
+        && (allows_temporary_holders || !holders.peers.is_empty())
+    {
+        let (sent_count, mut finished_ids) = (ids.len(), BTreeSet::new());
+        let attempt = run_attempt(
+            writes,
+            &holders,
+            allows_temporary_holders,
+            ids,
+            &mut finished_ids,
+        );
+        if let Err(error) = attempt.await {
+            tracing::warn!(%error, "writes stay pending because the store failed");
+        }
+        let byte_count: usize = records.iter().map(|record| record.byte_count).sum();
+        records.retain(|record| !finished_ids.contains(&record.id));
+        let (latency, is_saturated) = (started_at.elapsed(), writes.network.is_saturated());
+        let unfinished_count = sent_count - finished_ids.len();
+        tracing::trace!(byte_count, unfinished_count, ?latency, "attempt ended");
+        writes.network.load().add_saved_records(finished_ids.len());
+        writes.update_queue(|queue| {
+            // Without saturation, a short batch is slow because of offline peers and not of the link.
+            if is_saturated || byte_count > MAX_SHORT_BATCH_BYTES || latency < TARGET_SAVE_LATENCY {
+                queue.adjust_window(byte_count, latency, records.is_empty());
+            }
+            queue.adjust_retry_budget(
+                (finished_ids.len(), unfinished_count),
+                latency,
+                is_saturated,
+            );
+        });
+    }
+    if let Some(record) = records.first() {
+        let obstacle = find_obstacle(writes, &holders, record.id.address());
+        let ids = Vec::from_iter(records.iter().map(|record| record.id));
+        (writes.obstacles.lock()).set_obstacle(&writes.store, Some(obstacle), &ids);
+    }
     records
 }
 
+/// Adds the records that the attempt saves or parks to `finished_ids`, and releases them.
 async fn run_attempt(
     writes: &Arc<Writes>,
-    holders: Arc<Holders>,
+    holders: &Holders,
+    allows_temporary_holders: bool,
     ids: Vec<IdPrefix>,
-    follows_timeout: bool,
-    saved_ids: &mut BTreeSet<IdPrefix>,
+    finished_ids: &mut BTreeSet<IdPrefix>,
 ) -> Result<(), StoreError> {
     let _permit = writes.attempt_permits.acquire().await;
+    let temporary_holders = match allows_temporary_holders {
+        true => list_temporary_holders(writes, holders, ids[0].address()),
+        false => Vec::new(),
+    };
     let batch = read_batch(writes, ids).await?;
     let record_count = batch.ids.len();
-    // A large body may be late because it is still being transmitted.
-    let watched_id = batch.ids.first().copied().filter(|_| batch.is_short());
-    let mut new_holder = Box::pin(wait_for_new_holder(writes, holders.clone(), watched_id));
-    let mut attempt = Attempt::start(writes, &holders, batch, follows_timeout);
-    while saved_ids.len() < record_count {
-        let receipts = tokio::select! {
-            biased;
-            receipts = attempt.receive_receipts() => receipts,
-            () = &mut new_holder => None,
-        };
-        let Some(receipts) = receipts else { break };
-        store_receipts(writes, receipts, saved_ids).await?;
+    let mut attempt = Attempt::start(writes, holders, temporary_holders, batch);
+    let publish_replicas = |attempt: &Attempt| {
+        let unsaved = attempt.list_unsaved_records();
+        let copies = &mut writes.queue.lock().copies;
+        unsaved.iter().for_each(|it| copies.add_replicas(it));
+        unsaved
+    };
+    while finished_ids.len() < record_count {
+        match timeout(HEDGE_DELAY, attempt.receive_receipts()).await {
+            Ok(Some(receipts)) => finished_ids.extend(store_receipts(writes, receipts).await?),
+            Ok(None) => break,
+            // A client's timeout can end before the attempt.
+            Err(_) => drop(publish_replicas(&attempt)),
+        }
     }
-    writes
-        .executor()
-        .spawn_detached(report_saves(writes.clone(), attempt));
+    for (ids, replicas) in publish_replicas(&attempt) {
+        if replicas.len() == REPLICA_COUNT {
+            (writes.obstacles.lock()).set_obstacle(&writes.store, None, &ids);
+            writes.update_queue(|queue| {
+                for id in &ids {
+                    queue.copies.park_record(id);
+                    queue.release_record(id);
+                }
+            });
+            finished_ids.extend(ids);
+        }
+    }
+    attempt.finish_attempt();
     Ok(())
 }
 
-/// Completes the writes in `receipts`, and adds them to `saved_ids`.
-pub(super) async fn store_receipts(
+/// Completes the writes in `receipts`, and returns their IDs.
+async fn store_receipts(
     writes: &Writes,
     receipts: Vec<Receipt>,
-    saved_ids: &mut BTreeSet<IdPrefix>,
-) -> Result<(), StoreError> {
+) -> Result<impl Iterator<Item = IdPrefix>, StoreError> {
     let saved_at = writes.membership.get_network_time();
     let receipts = (writes.ingest.disk)
         .run_write(writes, move |store| {
@@ -181,51 +188,8 @@ pub(super) async fn store_receipts(
             Ok::<_, StoreError>(receipts)
         })
         .await?;
-    writes.update_queue(|queue| {
-        for receipt in &receipts {
-            queue.notify_waiters(receipt);
-            receipt.0.iter().for_each(|id| queue.release_record(id));
-        }
-    });
-    saved_ids.extend(receipts.into_iter().flat_map(|(ids, _)| ids));
-    Ok(())
-}
-
-/// Collects the late acknowledgements of a save, which normally make a recheck unnecessary.
-async fn report_saves(writes: Arc<Writes>, attempt: Attempt) {
-    let max_wait = SLOW_SAVE_LATENCY + get_saturation_margin(&writes);
-    let mut counts = attempt.collect_machine_counts(max_wait).await;
-    counts.retain(|(_, count)| *count >= QUORUM_MACHINE_COUNT);
-    writes.repair.report_saves(counts);
-}
-
-/// Returns once a peer can acknowledge `id` that could not according to `holders`. An attempt that
-/// waits for offline holders is then repeated before its timeout.
-async fn wait_for_new_holder(writes: &Writes, holders: Arc<Holders>, id: Option<IdPrefix>) {
-    let Some(id) = id else {
-        return std::future::pending().await;
-    };
-    let list_acknowledging_peers = |holders: &Holders| {
-        let peers = holders
-            .peers
-            .iter()
-            .filter(|peer| can_acknowledge(peer, &id));
-        BTreeSet::from_iter(peers.map(|peer| peer.peer_id()))
-    };
-    loop {
-        sleep(TARGET_SAVE_LATENCY).await;
-        if !writes.network.is_saturated()
-            && let Ok(current) = Box::pin(
-                writes
-                    .membership
-                    .find_holders(id.address(), Freshness::Fresh),
-            )
-            .await
-            && !list_acknowledging_peers(&current).is_subset(&list_acknowledging_peers(&holders))
-        {
-            return;
-        }
-    }
+    writes.update_queue(|queue| receipts.iter().for_each(|it| queue.complete_records(it)));
+    Ok(receipts.into_iter().flat_map(|(ids, _)| ids))
 }
 
 /// Queues the whole outbox after the start and after failures: with exponential backoff, or
@@ -235,7 +199,7 @@ pub(super) async fn run_retry_loop(writes: Arc<Writes>) {
     let mut interval = HEDGE_DELAY;
     loop {
         let _ = neighborhood
-            .wait_for(|current| current.neighbors.len() >= QUORUM_MACHINE_COUNT)
+            .wait_for(|current| current.neighbors.len() >= REPLICA_COUNT)
             .await;
         enqueue_outbox(&writes).await;
         // The timeout covers an append that finishes after its request was cancelled.

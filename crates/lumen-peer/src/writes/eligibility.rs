@@ -1,60 +1,86 @@
-//! Which holders store and acknowledge a record, according to their advertised slices.
+//! Which peers can store a record, according to what they advertise.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use lumen_core::{ChunkState, IdPrefix, RING_LENGTH};
+use lumen_core::{Address, IdPrefix, RING_LENGTH};
 
+use super::REPLICA_COUNT;
 use super::obstacles::Obstacle;
-use super::{QUORUM_MACHINE_COUNT, TARGET_MACHINE_COUNT};
+use crate::membership::routing::get_ring_distance;
 use crate::membership::{Holders, PeerRecord};
 use crate::services::Services;
 
-/// Whether `peer` advertises a state in which it acknowledges the record `id`.
-pub(super) fn can_acknowledge(peer: &PeerRecord, id: &IdPrefix) -> bool {
-    !peer.is_full() && peer.slice.get_state_at(id.address()) >= Some(ChunkState::Partial)
+/// Whether `peer` stores the record `id`: it is in its slice, and the peer is not full.
+pub(super) fn can_store(peer: &PeerRecord, id: &IdPrefix) -> bool {
+    !peer.is_full() && peer.slice.range().contains(id.address())
 }
 
-/// The indices of the `ids` that `peer` stores: those in its slice, or none if it is full.
-pub(super) fn select_covered_indices(peer: &PeerRecord, ids: &[IdPrefix]) -> Vec<usize> {
-    let range = peer.slice.range();
-    (0..ids.len())
-        .filter(|&index| !peer.is_full() && range.contains(ids[index].address()))
-        .collect()
+/// A nearly full `peer` has room only if this author's records in its slice are within its allowance.
+pub(super) fn has_room(services: &Services, peer: &PeerRecord) -> bool {
+    peer.allowance_bytes.is_none_or(|allowance_bytes| {
+        let slice_fraction = peer.slice.range().length() as f64 / RING_LENGTH as f64;
+        let own_bytes = services.store.get_statistics().own_record_bytes;
+        own_bytes as f64 * slice_fraction <= allowance_bytes as f64
+    })
 }
 
-/// Why too few of `holders` can acknowledge `id`; `None` if they can form a quorum. A nearly full
-/// holder counts only if this author's records in its slice are within its allowance.
-pub(super) fn find_obstacle(
+/// Orders the holders of `address` by how likely they are to be its voters, which are chosen by uptime.
+pub(super) fn sort_by_seniority(holders: &mut [Arc<PeerRecord>], address: Address) {
+    holders.sort_by_key(|peer| (!peer.target_range.contains(address), peer.started_at));
+}
+
+/// The known peers that would keep a record outside their slices, nearest to `address` first.
+pub(super) fn list_temporary_holders(
     services: &Services,
     holders: &Holders,
-    id: &IdPrefix,
-) -> Option<Obstacle> {
-    let has_room = |peer: &PeerRecord| {
-        peer.allowance_bytes.is_none_or(|allowance_bytes| {
-            let slice_fraction = peer.slice.range().length() as f64 / RING_LENGTH as f64;
-            let own_bytes = services.store.get_statistics().own_record_bytes;
-            own_bytes as f64 * slice_fraction <= allowance_bytes as f64
-        })
-    };
-    let is_usable = |peer: &PeerRecord| can_acknowledge(peer, id) && has_room(peer);
-    if count_machines(services, holders, is_usable) >= QUORUM_MACHINE_COUNT {
-        return None;
+    address: Address,
+) -> Vec<Arc<PeerRecord>> {
+    let neighborhood = services.membership.get_neighborhood();
+    let mut peer_ids = BTreeSet::from([services.identity.peer_key.peer_id()]);
+    let peers = (holders.peers.iter().chain(&neighborhood.neighbors)).filter(|peer| {
+        peer.allowance_bytes.is_none()
+            && !peer.target_range.is_empty()
+            && peer_ids.insert(peer.peer_id())
+    });
+    let mut peers = Vec::from_iter(peers.cloned());
+    peers.sort_by_key(|peer| get_ring_distance(address, peer.position()));
+    peers
+}
+
+/// Whether [`REPLICA_COUNT`] other machines, holders or not, would take a record at `address`.
+pub(super) fn can_replicate(services: &Services, holders: &Holders, address: Address) -> bool {
+    let usable = || iter_usable_holders(services, holders, address);
+    has_enough_machines(services, usable()) || {
+        let temporary_holders = list_temporary_holders(services, holders, address);
+        has_enough_machines(services, usable().chain(temporary_holders))
     }
+}
+
+/// Why a record at `address` has not reached [`REPLICA_COUNT`] other machines.
+pub(super) fn find_obstacle(services: &Services, holders: &Holders, address: Address) -> Obstacle {
     // Full peers also shorten their slices, so those nearby count too.
-    if count_machines(services, holders, |peer| !has_room(peer)) > 0 {
-        return Some(Obstacle::FullHolders);
+    if !has_enough_machines(services, iter_usable_holders(services, holders, address))
+        && (holders.peers.iter())
+            .any(|peer| peer.machine_id != services.config.machine_id && !has_room(services, peer))
+    {
+        return Obstacle::FullHolders;
     }
-    Some(Obstacle::UnavailableHolders)
+    Obstacle::UnavailableHolders
 }
 
-fn count_machines(
+fn iter_usable_holders(
     services: &Services,
     holders: &Holders,
-    is_counted: impl Fn(&PeerRecord) -> bool,
-) -> usize {
-    let mut machine_ids = BTreeSet::from([&services.config.machine_id]);
+    address: Address,
+) -> impl Iterator<Item = Arc<PeerRecord>> {
     (holders.peers.iter())
-        .filter(|peer| is_counted(peer) && machine_ids.insert(&peer.machine_id))
-        .take(TARGET_MACHINE_COUNT)
-        .count()
+        .filter(move |peer| peer.slice.range().contains(address) && has_room(services, peer))
+        .cloned()
+}
+
+fn has_enough_machines(services: &Services, peers: impl Iterator<Item = Arc<PeerRecord>>) -> bool {
+    let mut machine_ids = BTreeSet::from([services.config.machine_id.clone()]);
+    let mut peers = peers.filter(|peer| machine_ids.insert(peer.machine_id.clone()));
+    peers.nth(REPLICA_COUNT - 1).is_some()
 }

@@ -1,209 +1,184 @@
-//! Forwards a request to other holders, and relays their acknowledgements.
+//! Forwards a request to other holders: to the voters with a response, and to the rest as a push.
+//!
+//! A push needs few new connections. A peer sends to the holders to which it is connected, and delegates
+//! each other holder to the one of those that is nearest to it on the ring.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use futures::StreamExt;
 use futures::channel::mpsc;
-use futures::future::{join, join_all};
-use futures::stream::FuturesUnordered;
-use lumen_core::PeerId;
-use lumen_net::NetError;
+use futures::future::join_all;
+use lumen_core::{IdPrefix, PeerId};
 use rand::seq::SliceRandom;
-use tokio::sync::watch;
-use tokio::time::timeout;
 
 use super::Writes;
-use super::client::{is_avoided, push_body, request_acknowledgement, send_request};
-use super::forwarding_plan::{Forward, ForwardingInput, Substitutes, plan_forwards};
-use super::message::{Acknowledgement, Batch, Body, MAX_TARGET_COUNT, Nonce, Response, Targets};
-use super::timing::ATTEMPT_TIMEOUT;
+use super::client::{Request, is_avoided};
+use super::eligibility::can_store;
+use super::message::{Acknowledgement, Batch, MAX_TARGET_COUNT, RequestHeader, Response, Role};
+use super::tally::BatchTally;
 use crate::holder_selection::report_failure;
+use crate::membership::PeerRecord;
+use crate::membership::routing::get_ring_distance;
 
-/// The channel is bounded by its senders: each request has a limit on its responses.
-type AcknowledgementSender = mpsc::UnboundedSender<Acknowledgement>;
+/// One outgoing request.
+pub(super) struct Forward {
+    peer: Arc<PeerRecord>,
+    /// The records in the peer's slice, ascending.
+    indices: Vec<usize>,
+    /// The holders to which the peer pushes in turn.
+    delegated: Vec<PeerId>,
+    needs_acknowledgement: bool,
+}
 
+/// `tally` is `Some` at the coordinator, which forwards to every holder but the sender. Any other peer
+/// forwards to those that `role` delegates to it.
 pub(super) fn select_forwards(
     writes: &Writes,
     sender_id: PeerId,
-    targets: &Targets,
+    role: &Role,
+    tally: Option<&BatchTally>,
     batch: &Batch,
 ) -> Vec<Forward> {
-    let (author_machine_id, delegated) = match targets {
-        Targets::All { author_machine_id }
-        | Targets::AllCollected {
-            author_machine_id, ..
-        } => (Some(&**author_machine_id), None),
-        Targets::ReceiverOnly { .. } => return Vec::new(),
-        Targets::Delegated(peer_ids) if peer_ids.is_empty() => return Vec::new(),
-        Targets::Delegated(peer_ids) => (None, Some(BTreeSet::from_iter(peer_ids))),
-    };
-    let is_target = |peer_id: PeerId| {
-        peer_id != sender_id
-            && delegated
-                .as_ref()
-                .is_none_or(|peer_ids| peer_ids.contains(&peer_id))
-    };
+    let delegated = BTreeSet::from_iter(role.get_delegated_ids().iter().copied());
+    if tally.is_none() && delegated.is_empty() {
+        return Vec::new();
+    }
     let neighborhood = writes.membership.get_neighborhood();
-    let targets = neighborhood
-        .neighbors
-        .iter()
-        .filter(|peer| is_target(peer.peer_id()));
-    let mut targets: Vec<_> = targets.take(MAX_TARGET_COUNT).cloned().collect();
-    writes.environment.with_rng(|rng| targets.shuffle(rng));
+    let targets = neighborhood.neighbors.iter().filter(|peer| {
+        let peer_id = peer.peer_id();
+        peer_id != sender_id && !peer.is_full() && (tally.is_some() || delegated.contains(&peer_id))
+    });
+    let mut targets = Vec::from_iter(targets.take(MAX_TARGET_COUNT).cloned());
     let mut connected = BTreeSet::from_iter(writes.network.get_connected_peers());
     if batch.is_short() {
-        let reachable =
-            (targets.iter()).filter(|peer| writes.network.has_datagram_path(&peer.address));
+        let reachable = (targets.iter()).filter(|it| writes.network.has_datagram_path(&it.address));
         connected.extend(reachable.map(|peer| peer.peer_id()));
     }
-    let avoided = targets.iter().filter(|peer| is_avoided(writes, peer));
-    plan_forwards(ForwardingInput {
-        avoided: avoided.map(|peer| peer.peer_id()).collect(),
-        own_record: &writes.membership.get_own_record(),
-        ids: &batch.ids,
-        targets,
-        connected,
-        author_machine_id,
-        // Gossip delivers the omitted copies later. For a short batch it would cost more.
-        is_push_enabled: writes.config.is_push_enabled
-            && (batch.is_short() || !writes.network.is_saturated()),
-    })
+    // Gossip delivers the omitted copies later. For a short batch it would cost more.
+    let is_push_enabled =
+        writes.config.is_push_enabled && (batch.is_short() || !writes.network.is_saturated());
+    let is_spare = |peer: &PeerRecord| is_push_enabled && !is_avoided(writes, peer);
+    let own_record = writes.membership.get_own_record();
+    writes.environment.with_rng(|rng| targets.shuffle(rng));
+    targets.sort_by_cached_key(|peer| {
+        (
+            is_avoided(writes, peer),
+            peer.allowance_bytes.is_some(),
+            !connected.contains(&peer.peer_id()),
+            // Without push, a fixed order would repeat a choice of holders that refuse.
+            is_push_enabled.then(|| get_ring_distance(own_record.position(), peer.position())),
+        )
+    });
+    let (indices, awaited) = (Vec::from_iter(0..batch.ids.len()), [own_record.clone()]);
+    let asked = tally.map(|tally| tally.select_holders(&indices, &mut targets, &awaited, is_spare));
+    targets.retain(|peer| is_spare(peer));
+    let asked = asked.unwrap_or_default();
+    plan_forwards(&own_record, &batch.ids, &asked, &targets, &connected)
 }
 
+/// Reaches each of `asked` itself, and each of `pushed` once. `connected` needs no dial.
+fn plan_forwards(
+    own_record: &PeerRecord,
+    ids: &[IdPrefix],
+    asked: &[Arc<PeerRecord>],
+    pushed: &[Arc<PeerRecord>],
+    connected: &BTreeSet<PeerId>,
+) -> Vec<Forward> {
+    let mut forwards: Vec<Forward> = Vec::new();
+    for (rank, peer) in asked.iter().chain(pushed).enumerate() {
+        let indices = Vec::from_iter((0..ids.len()).filter(|&index| can_store(peer, &ids[index])));
+        if indices.is_empty() {
+            continue;
+        }
+        let needs_acknowledgement = rank < asked.len();
+        let get_distance =
+            |other: &PeerRecord| get_ring_distance(other.position(), peer.position());
+        let delegates = forwards.iter_mut().filter(|forward| {
+            !needs_acknowledgement
+                && !connected.contains(&peer.peer_id())
+                && get_distance(&forward.peer) < get_distance(own_record)
+                && (indices.iter()).all(|&index| can_store(&forward.peer, &ids[index]))
+        });
+        match delegates.min_by_key(|forward| get_distance(&forward.peer)) {
+            Some(delegate) => delegate.delegated.push(peer.peer_id()),
+            None => forwards.push(Forward {
+                peer: peer.clone(),
+                indices,
+                delegated: Vec::new(),
+                needs_acknowledgement,
+            }),
+        }
+    }
+    forwards
+}
+
+/// Sends `forwards`. `acknowledgements` closes once those that need one have ended; it is bounded by
+/// the limit on each request's responses.
 pub(super) async fn forward_batch(
     writes: &Writes,
-    nonce: Nonce,
+    header: &RequestHeader,
     batch: Batch,
     forwards: Vec<Forward>,
-    acknowledgements: AcknowledgementSender,
+    acknowledgements: mpsc::UnboundedSender<Acknowledgement>,
 ) {
     let selections = forwards.iter().map(|forward| &*forward.indices).collect();
-    let (mut bodies, is_short) = (
-        batch.encode_bodies(writes, selections).await,
-        batch.is_short(),
-    );
-    let send_forward = async |forward: Forward, body| {
-        let result =
-            forward_with_hedge(writes, nonce, &forward, body, is_short, &acknowledgements).await;
-        (forward, result)
-    };
-    let mut substitutes = Substitutes::new(if is_short { &forwards } else { &[] });
-    let mut requests = FuturesUnordered::new();
-    for forward in forwards.iter() {
-        requests.push(send_forward(
-            forward.clone(),
-            bodies[&*forward.indices].clone(),
-        ));
-    }
-    drop(batch);
-    // A large body must be freed with its reservation in `forwarding_budget`.
-    bodies.retain(|_, _| is_short);
-    while let Some((forward, result)) = requests.next().await {
-        let Err(error) = result else { continue };
-        report_failure(writes, forward.peer.peer_id(), &error);
-        if forward.needs_acknowledgement
-            && !acknowledgements.is_closed()
-            && !writes.network.is_saturated()
-            && let Some(substitute) = substitutes.take_substitute(&forward.peer)
-        {
-            let body = bodies[&*substitute.indices].clone();
-            requests.push(send_forward(substitute, body));
-        }
-    }
-}
-
-/// Sends `body` to `forward.peer`. If no acknowledgement returns from it, also sends `body` to each
-/// of `forward.delegated`, which the quorum may need.
-async fn forward_with_hedge(
-    writes: &Writes,
-    nonce: Nonce,
-    forward: &Forward,
-    body: Body,
-    is_short: bool,
-    acknowledgements: &AcknowledgementSender,
-) -> Result<(), NetError> {
-    let relay_response = |response| {
-        if let Response::Acknowledged(acknowledgement) = response {
-            let _ =
-                acknowledgements.unbounded_send(acknowledgement.renumber_bitmap(&forward.indices));
-        }
-    };
-    if forward.delegated.is_empty() {
-        return forward_body(writes, nonce, forward, body, is_short, relay_response).await;
-    }
-    // The channel closes when the request ends, which ends the wait of the hedge.
-    let (response_sender, mut responses) = watch::channel(());
-    let handle_response = move |response| {
-        response_sender.send_replace(());
-        relay_response(response);
-    };
-    let request = forward_body(
-        writes,
-        nonce,
-        forward,
-        body.clone(),
-        is_short,
-        handle_response,
-    );
-    let hedge = async move {
-        // Later than a slow save, and before the author's hedge of a large body.
-        let response = timeout(ATTEMPT_TIMEOUT / 3, responses.changed()).await;
-        if matches!(response, Ok(Ok(())))
-            || acknowledgements.is_closed()
-            || writes.network.is_saturated()
-        {
-            return;
-        }
-        let requests = forward.delegated.iter().map(|peer| {
-            let direct = Forward {
-                peer: peer.clone(),
-                indices: forward.indices.clone(),
-                delegated: Vec::new(),
-                needs_acknowledgement: true,
-            };
-            let body = body.clone();
-            async move {
-                if let Err(error) =
-                    forward_body(writes, nonce, &direct, body, is_short, relay_response).await
-                {
-                    report_failure(writes, direct.peer.peer_id(), &error);
-                }
+    let bodies = batch.encode_bodies(writes, selections).await;
+    let requests = join_all(forwards.iter().filter_map(|forward| {
+        let (peer_id, body) = (forward.peer.peer_id(), bodies[&*forward.indices].clone());
+        let reservation = (writes.forwarding_budget).try_reserve(peer_id, body.frame.len())?;
+        let mut sender = (forward.needs_acknowledgement).then(|| acknowledgements.clone());
+        let relay_response = move |response: Response| {
+            if let Some(acknowledgement) = response.into_acknowledgements().pop()
+                && let Some(sender) = sender.take()
+            {
+                let _ = sender.unbounded_send(acknowledgement.renumber_bitmap(&forward.indices));
             }
-        });
-        join_all(requests).await;
-    };
-    join(request, hedge).await.0
+        };
+        let request = Request {
+            services: writes,
+            peer: &forward.peer,
+            nonce: header.nonce,
+            known: header.known.clone(),
+            role: Role::Holder {
+                needs_acknowledgement: forward.needs_acknowledgement,
+                delegated: forward.delegated.clone(),
+            },
+        };
+        Some(async move {
+            if let Err(error) = request.send_body(body, relay_response).await {
+                report_failure(writes, peer_id, &error);
+            }
+            drop(reservation);
+        })
+    }));
+    // A large body must be freed with its reservation.
+    drop((batch, bodies, acknowledgements));
+    requests.await;
 }
 
-async fn forward_body(
-    writes: &Writes,
-    nonce: Nonce,
-    forward: &Forward,
-    body: Body,
-    is_short: bool,
-    relay_response: impl FnMut(Response),
-) -> Result<(), NetError> {
-    let peer_id = forward.peer.peer_id();
-    let Some(_reservation) = writes
-        .forwarding_budget
-        .try_reserve(peer_id, body.frame.len())
-    else {
-        tracing::debug!(?peer_id, "push skipped: the forwarding budget is exhausted");
-        return Ok(());
-    };
-    let targets = Targets::Delegated(
-        forward
-            .delegated
-            .iter()
-            .map(|peer| peer.peer_id())
-            .collect(),
-    );
-    if !is_short || !forward.delegated.is_empty() {
-        send_request(writes, &forward.peer, nonce, targets, body, relay_response).await
-    } else if forward.needs_acknowledgement {
-        let result = request_acknowledgement(writes, &forward.peer, nonce, body).await;
-        result.map(Response::Acknowledged).map(relay_response)
-    } else {
-        push_body(writes, &forward.peer, body).await
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::writes::tally::tests::create_peer;
+
+    #[test]
+    fn every_holder_is_reached_once_and_only_voters_are_dialed() {
+        let voter_numbers = [3, 7, 11, 15];
+        let pushed = (1..20).filter(|number| !voter_numbers.contains(number));
+        let forwards = plan_forwards(
+            &create_peer(0),
+            &[IdPrefix([0; 16])],
+            &voter_numbers.map(create_peer),
+            &Vec::from_iter(pushed.map(create_peer)),
+            &BTreeSet::from([create_peer(19).peer_id()]),
+        );
+        let get_number = |forward: &Forward| forward.peer.peer_id().0[0];
+        let asked = forwards.iter().filter(|it| it.needs_acknowledgement);
+        assert_eq!(Vec::from_iter(asked.map(get_number)), voter_numbers);
+        let mut numbers = Vec::from_iter(forwards.iter().map(get_number));
+        assert_eq!(numbers[4..], [1, 19], "1 is adjacent, and 19 connected");
+        numbers.extend((forwards.iter().flat_map(|it| &it.delegated)).map(|id| id.0[0]));
+        numbers.sort_unstable();
+        assert_eq!(numbers, Vec::from_iter(1..20));
     }
 }

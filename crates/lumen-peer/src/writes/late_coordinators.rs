@@ -34,7 +34,11 @@ pub(super) struct LateCoordinators {
 }
 
 impl LateCoordinators {
-    pub fn add_latency(&mut self, latency: Duration) {
+    /// Records a response of `peer_id`.
+    pub fn add_latency(&mut self, peer_id: &PeerId, latency: Duration) {
+        if let Some((first_latency, _)) = self.peers.get_mut(peer_id) {
+            first_latency.get_or_insert(latency);
+        }
         self.latencies.truncate(SAMPLE_COUNT - 1);
         self.latencies.push_front(latency);
     }
@@ -51,12 +55,6 @@ impl LateCoordinators {
         (self.peers).retain(|_, (_, time)| time.elapsed() < MAX_RETRY_INTERVAL);
         if self.peers.len() < MAX_PEER_COUNT {
             self.peers.insert(peer_id, (None, Instant::now()));
-        }
-    }
-
-    pub fn record_response(&mut self, peer_id: &PeerId, latency: Duration) {
-        if let Some((first_latency, _)) = self.peers.get_mut(peer_id) {
-            first_latency.get_or_insert(latency);
         }
     }
 
@@ -78,12 +76,15 @@ mod tests {
     #[test]
     fn coordinator_is_slow_only_relative_to_the_current_latencies() {
         let (mut coordinators, peer_id) = (LateCoordinators::default(), PeerId([1; 32]));
-        coordinators.add_latency(Duration::from_millis(180));
+        let other_id = PeerId([2; 32]);
+        for _ in 0..2 {
+            coordinators.add_latency(&other_id, Duration::from_millis(180));
+        }
         coordinators.mark_silent(peer_id);
         assert_eq!(coordinators.get_timeliness(&peer_id), Timeliness::Silent);
-        coordinators.record_response(&peer_id, Duration::from_millis(280));
+        coordinators.add_latency(&peer_id, Duration::from_millis(280));
         assert_eq!(coordinators.get_timeliness(&peer_id), Timeliness::Slow);
-        coordinators.add_latency(Duration::from_millis(280));
+        coordinators.add_latency(&other_id, Duration::from_millis(280));
         assert_eq!(coordinators.get_timeliness(&peer_id), Timeliness::Timely);
     }
 }

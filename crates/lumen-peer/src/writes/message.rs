@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use lumen_core::{IdPrefix, PeerId, Record, SecretKey, Signature};
-use lumen_net::BackoffNotice;
-use lumen_net::encode_batch;
+use lumen_core::{AddressRange, IdPrefix, PeerId, Record, SecretKey, Signature};
+use lumen_net::{BackoffNotice, encode_batch};
+use lumen_quorum::{Ballot, KnownHistories};
 use lumen_store::Replica;
 use serde::{Deserialize, Serialize};
 
@@ -17,73 +17,127 @@ use crate::services::Services;
 pub(super) const MAX_REQUEST_RECORD_COUNT: usize = 4096;
 /// The most holders that one request reaches besides its receiver.
 pub(super) const MAX_TARGET_COUNT: usize = 1024;
-/// The most acknowledgements in the response to `Targets::AllCollected`.
-pub(super) const MAX_COLLECTED_COUNT: usize = 64;
-pub(super) const MAX_HEADER_BYTES: usize = 256 + MAX_TARGET_COUNT * size_of::<PeerId>();
+/// The most responses to one request, and the most acknowledgements in one response.
+pub(super) const MAX_RESPONSE_COUNT: usize = 256;
+pub(super) const MAX_HEADER_BYTES: usize = 4096 + MAX_REQUEST_RECORD_COUNT * size_of::<IdPrefix>();
+/// The most ranges that a ballot is opened for.
+const MAX_BALLOT_RANGE_COUNT: usize = 8;
 /// Larger bodies are compressed and decompressed on a compute thread.
 pub(super) const MAX_INLINE_BODY_BYTES: usize = 16 << 10;
 /// A body up to this size costs less than a handshake.
 const MAX_SMALL_BODY_BYTES: usize = 8 << 10;
 /// A batch up to this size fits in 3 datagrams.
 pub(super) const MAX_SHORT_BATCH_BYTES: usize = 2400;
-const ACKNOWLEDGEMENT_CONTEXT: &[u8] = b"lumen-acknowledgement-v1";
+const ACKNOWLEDGEMENT_CONTEXT: &[u8] = b"lumen-acknowledgement-v2";
 
 /// Random, and new for each attempt, so that an old acknowledgement cannot be replayed.
 pub type Nonce = [u8; 16];
 
-/// The first frame of a stream. The second is the body, unless `targets` contains it.
+/// The first frame of a request.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RequestHeader {
     /// The acknowledgements sign it.
     pub nonce: Nonce,
-    /// The size of the body's records, before compression.
-    pub content_bytes: usize,
-    /// Where the request goes next.
-    pub targets: Targets,
+    /// The voter histories that the author has.
+    pub known: KnownHistories,
+    /// What the receiver does with the records.
+    pub role: Role,
+    /// The records.
+    pub content: Content,
 }
 
-/// The holders to which the receiver forwards the request.
+/// What the receiver of a request does.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Targets {
-    /// The receiver is the coordinator: every holder except the sender.
-    All {
+pub enum Role {
+    /// It stores the records, forwards them to every holder except the sender, and relays the
+    /// acknowledgements of the voters.
+    Coordinator {
         /// Its peers do not count as replicas.
         author_machine_id: Arc<str>,
     },
-    /// The holders that the sender delegates to the receiver.
-    Delegated(Vec<PeerId>),
-    /// None. The request is a single frame and has at most one response, so it needs no stream.
-    ReceiverOnly {
+    /// It stores the records in its slice.
+    Holder {
         /// False for a push.
         needs_acknowledgement: bool,
-        /// The record batch.
-        body: Bytes,
+        /// The holders to which it pushes the records.
+        delegated: Vec<PeerId>,
     },
-    /// Like `All` in a single frame. The only response is a list of acknowledgements.
-    AllCollected {
-        /// Its peers do not count as replicas.
-        author_machine_id: Arc<str>,
-        /// The record batch.
-        body: Bytes,
+    /// It stores and acknowledges all records, and hands off those outside its slice.
+    TemporaryHolder,
+}
+
+impl Role {
+    /// Stores and acknowledges.
+    pub const HOLDER: Self = Self::Holder {
+        needs_acknowledgement: true,
+        delegated: Vec::new(),
+    };
+    /// Only stores.
+    pub const PUSH: Self = Self::Holder {
+        needs_acknowledgement: false,
+        delegated: Vec::new(),
+    };
+
+    pub(super) fn needs_acknowledgement(&self) -> bool {
+        match self {
+            Self::Holder {
+                needs_acknowledgement,
+                ..
+            } => *needs_acknowledgement,
+            _ => true,
+        }
+    }
+
+    pub(super) fn get_delegated_ids(&self) -> &[PeerId] {
+        match self {
+            Self::Holder { delegated, .. } => delegated,
+            _ => &[],
+        }
+    }
+}
+
+/// How a request carries its records. Only `NextFrame` needs a stream, and has more than one response.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Content {
+    /// A short record batch.
+    Inline(Body),
+    /// The record batch is the second frame.
+    NextFrame {
+        /// The size of its records, before compression.
+        content_bytes: usize,
     },
+    /// An offer: in any role, the receiver verifies and acknowledges the copies that it has.
+    Ids(Vec<IdPrefix>),
 }
 
 /// A frame that the receiver of a request sends.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Response {
-    /// The receiver has capacity for the request. Without capacity it ends the stream instead.
+    /// The coordinator has capacity for the request. Without capacity it ends the stream instead.
     Accepted,
-    /// A holder has stored records of the request.
-    Acknowledged(Acknowledgement),
+    /// What peers have stored of the request.
+    Acknowledged(Vec<Acknowledgement>),
     /// Writes exceed the receiver's download limit. The request continues.
     Backoff(BackoffNotice),
 }
 
-/// A replica's statement that records are on its disk and in a reconciled part of its slice.
+impl Response {
+    pub(super) fn into_acknowledgements(self) -> Vec<Acknowledgement> {
+        let Self::Acknowledged(mut acknowledgements) = self else {
+            return Vec::new();
+        };
+        acknowledgements.truncate(MAX_RESPONSE_COUNT);
+        acknowledgements
+    }
+}
+
+/// A peer's statement that records are on its disk.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Acknowledgement {
     /// The signer.
     pub replica: Replica,
+    /// Opened before the records were stored or verified, and closed after they were durable.
+    pub ballot: Ballot,
     /// One bit per record of the request. The signature covers the IDs, not these bits, so a
     /// forwarding peer can renumber them.
     bitmap: Vec<u8>,
@@ -95,24 +149,26 @@ impl Acknowledgement {
     pub fn sign(
         key: &SecretKey,
         machine_id: Arc<str>,
+        ballot: Ballot,
         nonce: &Nonce,
         ids: &[IdPrefix],
         indices: &[usize],
     ) -> Self {
-        let digest = compute_digest(&machine_id, nonce, ids, indices);
+        let digest = compute_digest(&machine_id, &ballot, nonce, ids, indices);
         Self {
             replica: Replica {
                 peer_id: key.peer_id(),
                 machine_id,
             },
+            ballot,
             bitmap: encode_bitmap(indices),
             signature: key.sign_message(ACKNOWLEDGEMENT_CONTEXT, digest.as_bytes()),
         }
     }
 
-    /// Whether the replica signed exactly the `ids` at `indices`, with `nonce`.
+    /// Whether the replica signed exactly the `ids` at `indices`, with its ballot and `nonce`.
     pub fn verify(&self, nonce: &Nonce, ids: &[IdPrefix], indices: &[usize]) -> bool {
-        let digest = compute_digest(&self.replica.machine_id, nonce, ids, indices);
+        let digest = compute_digest(&self.replica.machine_id, &self.ballot, nonce, ids, indices);
         let key = self.replica.peer_id.public_key();
         key.verify_message(ACKNOWLEDGEMENT_CONTEXT, digest.as_bytes(), self.signature)
     }
@@ -146,15 +202,35 @@ fn encode_bitmap(indices: &[usize]) -> Vec<u8> {
 
 fn compute_digest(
     machine_id: &str,
+    ballot: &Ballot,
     nonce: &Nonce,
     ids: &[IdPrefix],
     indices: &[usize],
 ) -> blake3::Hash {
     let mut message = nonce.to_vec();
-    message.extend((machine_id.len() as u64).to_be_bytes());
-    message.extend(machine_id.as_bytes());
+    for field in [machine_id.as_bytes(), &ballot.encode_for_signature()] {
+        message.extend((field.len() as u64).to_be_bytes());
+        message.extend(field);
+    }
     message.extend(indices.iter().flat_map(|&index| ids[index].0));
     blake3::hash(&message)
+}
+
+/// A few ranges that contain the addresses of `ids`. They omit the largest gaps, so that a ballot for
+/// a few records has only their histories, and one for many records stays small.
+pub(super) fn list_ballot_ranges(ids: &[IdPrefix]) -> Vec<AddressRange> {
+    let mut addresses = Vec::from_iter(ids.iter().map(|id| id.address()));
+    addresses.sort_unstable();
+    addresses.dedup();
+    let gaps = addresses
+        .windows(2)
+        .map(|pair| (pair[1] - pair[0], pair[0]));
+    let mut gaps = Vec::from_iter(gaps);
+    gaps.sort_unstable();
+    let omitted_gaps = &gaps[gaps.len().saturating_sub(MAX_BALLOT_RANGE_COUNT - 1)..];
+    (addresses.chunk_by(|last, next| !omitted_gaps.contains(&(next - last, *last))))
+        .map(|run| AddressRange::new(run[0], u64::from(run[run.len() - 1] - run[0]) + 1))
+        .collect()
 }
 
 /// The records of a request.
@@ -163,30 +239,25 @@ pub(super) struct Batch {
     pub records: Vec<Record>,
 }
 
-/// An encoded part of a [`Batch`].
-#[derive(Clone)]
-pub(super) struct Body {
+/// An encoded record batch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Body {
+    /// The size of the records, before compression.
     pub content_bytes: usize,
+    /// The batch.
     pub frame: Bytes,
 }
 
 impl Body {
     /// Whether duplicates of the body could saturate the author's uplink. The author sends such a
     /// body only after `Accepted`, so that trying an unresponsive coordinator costs only a header.
-    pub fn is_large(&self) -> bool {
+    pub(super) fn is_large(&self) -> bool {
         self.frame.len() > MAX_SMALL_BODY_BYTES
     }
 
-    pub fn into_single_frame(
-        self,
-        nonce: Nonce,
-        create_targets: impl FnOnce(Bytes) -> Targets,
-    ) -> RequestHeader {
-        RequestHeader {
-            nonce,
-            content_bytes: self.content_bytes,
-            targets: create_targets(self.frame),
-        }
+    /// Whether the body is small enough to be sent without congestion control.
+    pub(super) fn is_short(&self) -> bool {
+        self.content_bytes <= MAX_SHORT_BATCH_BYTES
     }
 }
 
@@ -254,6 +325,7 @@ mod tests {
         Acknowledgement::sign(
             &SecretKey::from_bytes([1; 32]),
             "a".into(),
+            Ballot::default(),
             &NONCE,
             ids,
             indices,
@@ -261,13 +333,16 @@ mod tests {
     }
 
     #[test]
-    fn signature_is_bound_to_nonce_records_and_machine() {
+    fn signature_is_bound_to_nonce_records_ballot_and_machine() {
         let ids = create_ids(0..3);
         let mut acknowledgement = sign_ids(&ids, &[0, 2]);
         assert!(acknowledgement.verify(&NONCE, &ids, &[0, 2]));
         assert!(!acknowledgement.verify(&[8; 16], &ids, &[0, 2]));
         assert!(!acknowledgement.verify(&NONCE, &ids, &[0, 1, 2]));
         assert!(!acknowledgement.verify(&NONCE, &create_ids(1..4), &[0, 2]));
+        let mut restamped = acknowledgement.clone();
+        restamped.ballot.incarnation += 1;
+        assert!(!restamped.verify(&NONCE, &ids, &[0, 2]));
         acknowledgement.replica.machine_id = "b".into();
         assert!(!acknowledgement.verify(&NONCE, &ids, &[0, 2]));
     }
@@ -279,6 +354,21 @@ mod tests {
         let indices = acknowledgement.select_indices(&Vec::from_iter(0..20));
         assert_eq!(indices, [9, 17]);
         assert!(acknowledgement.verify(&NONCE, &create_ids(0..20), &indices));
+    }
+
+    #[test]
+    fn ballot_ranges_contain_every_address_and_omit_the_largest_gaps() {
+        assert_eq!(list_ballot_ranges(&[]), []);
+        let ranges = list_ballot_ranges(&create_ids([9, 3, 9]));
+        assert_eq!(
+            ranges,
+            [0x0303_0303, 0x0909_0909].map(|it| AddressRange::new(it, 1))
+        );
+        let ids = create_ids((0..20).chain(236..256));
+        let ranges = list_ballot_ranges(&ids);
+        let is_covered = |address| ranges.iter().any(|range| range.contains(address));
+        assert_eq!(ranges.len(), MAX_BALLOT_RANGE_COUNT);
+        assert!(ids.iter().all(|id| is_covered(id.address())) && !is_covered(1 << 31));
     }
 
     #[test]

@@ -1,20 +1,19 @@
-//! Writes: the outbox, replication to 3 other machines, and push.
+//! Writes: the outbox, the votes and replicas that save a record, and push.
 //!
-//! At the author, a record passes through `submission`, `queue`, `dispatch`, `grouping`
-//! and `attempt`, which sends it to all holders (`direct`), to one (`coordinated`) or to one after
-//! another (`sequential`). There `replica` stores it, passes it to `forwarding`, and returns the signed
-//! acknowledgements, which `tally` counts.
+//! At the author, a record passes through `submission`, `queue`, `dispatch`, `grouping` and `attempt`,
+//! which sends it to its voters (`direct`) or to one holder (`coordinated`). There `replica` stores it,
+//! passes it to `forwarding`, and returns the signed acknowledgements, which `tally` counts. A record
+//! that lacks only its quorum stays in `copies` until `quorum_polling` finds one.
 
 mod allowances;
 mod attempt;
 mod client;
-mod collection;
 mod coordinated;
+mod copies;
 mod direct;
 mod dispatch;
 mod eligibility;
 mod forwarding;
-mod forwarding_plan;
 mod grouping;
 mod late_coordinators;
 mod losses;
@@ -22,10 +21,9 @@ pub mod message;
 mod obstacles;
 mod push_buffer;
 mod queue;
+mod quorum_polling;
 mod refetch;
 mod replica;
-mod resubmission;
-mod sequential;
 mod signing_clock;
 mod slow_receivers;
 mod submission;
@@ -36,7 +34,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::{Problem, RecordError, RecordId, Timestamp};
+use lumen_core::{IdPrefix, Problem, RecordError, RecordId, Timestamp};
+use lumen_quorum::Rule;
 use lumen_store::{Replica, StoreError};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
@@ -45,24 +44,23 @@ use self::allowances::Allowances;
 pub(crate) use self::allowances::get_allowance_bytes;
 use self::late_coordinators::LateCoordinators;
 pub(crate) use self::losses::{WriteLosses, describe_lost_writes};
-use self::obstacles::Obstacles;
+use self::message::list_ballot_ranges;
+use self::obstacles::{Obstacles, describe_missing_quorum};
 use self::push_buffer::PushBuffer;
 use self::queue::SendQueue;
 pub(crate) use self::refetch::run_refetch_loop;
 pub(crate) use self::replica::handle_stream;
 use self::signing_clock::SigningClock;
 pub(crate) use self::submission::{get_write_result, write_payload, write_records};
+use self::tally::BatchTally;
 use crate::byte_budget::ByteBudget;
 use crate::ingest::Ingest;
-use crate::reads::read_back::ScanPermits;
 use crate::repair::Repair;
 use crate::services::{Services, deref_to_services};
 use crate::slice::SliceManager;
 
 /// The machines, other than the author's, that must acknowledge a record before it is saved.
-pub(crate) const QUORUM_MACHINE_COUNT: usize = 3;
-/// The machines, other than the author's, that are asked to acknowledge a record.
-const TARGET_MACHINE_COUNT: usize = 5;
+pub(crate) const REPLICA_COUNT: usize = 3;
 /// The memory of all client requests in progress; further ones are refused as overloaded.
 const MAX_SUBMITTED_BYTES: usize = 128 << 20;
 /// The most attempts that wait for a quorum at once.
@@ -71,7 +69,7 @@ const MAX_ATTEMPT_COUNT: usize = 512;
 /// The state of one write.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum WriteStatus {
-    /// On disk here and at holders on 3 other machines.
+    /// On disk here, at a quorum of its voters, and at holders on 3 other machines.
     Saved,
     /// On disk here, and retried until saved.
     Pending,
@@ -88,7 +86,8 @@ pub struct WriteResult {
     pub id: RecordId,
     /// Whether the record is saved.
     pub status: WriteStatus,
-    /// The 3 other peers whose acknowledgements saved the record; empty until then.
+    /// Peers on other, distinct machines that have acknowledged the record: 3 if it is saved, and up
+    /// to 3 if it is pending. A pending record with 3 lacks only its quorum.
     pub replicas: Vec<Replica>,
 }
 
@@ -134,7 +133,6 @@ pub(crate) struct Writes {
     /// One permit per byte of client requests.
     submission_permits: Semaphore,
     attempt_permits: Semaphore,
-    scan_permits: ScanPermits,
     late_coordinators: Mutex<LateCoordinators>,
     obstacles: Mutex<Obstacles>,
     signing_clock: Mutex<SigningClock>,
@@ -169,7 +167,6 @@ impl Writes {
             losses,
             submission_permits: Semaphore::new(MAX_SUBMITTED_BYTES),
             attempt_permits: Semaphore::new(MAX_ATTEMPT_COUNT),
-            scan_permits: ScanPermits::default(),
             late_coordinators: Mutex::default(),
             obstacles: Mutex::default(),
             signing_clock: Mutex::default(),
@@ -190,13 +187,36 @@ impl Writes {
         let mut machine_ids =
             BTreeSet::from_iter(neighborhood.neighbors.iter().map(|peer| &peer.machine_id));
         machine_ids.remove(&self.config.machine_id);
-        if self.network.is_paused() || machine_ids.len() < QUORUM_MACHINE_COUNT {
+        if self.network.is_paused() || machine_ids.len() < REPLICA_COUNT {
             return Vec::new();
         }
         let network_time = self.membership.get_network_time();
-        self.obstacles
-            .lock()
-            .find_problems(&self.store, network_time)
+        let mut problems = (self.obstacles.lock()).find_problems(&self.store, network_time);
+        let copies = &self.queue.lock().copies;
+        if copies.is_quorum_missing() {
+            problems.push(describe_missing_quorum(copies.count_replicated_records()));
+        }
+        problems
+    }
+
+    /// Lists the known replicas in those of `results` that are pending.
+    fn add_pending_replicas<'a>(&self, results: impl IntoIterator<Item = &'a mut WriteResult>) {
+        let copies = &self.queue.lock().copies;
+        for result in results {
+            if result.status == WriteStatus::Pending {
+                result.replicas = copies.get_replicas(&result.id.prefix()).to_vec();
+            }
+        }
+    }
+
+    /// Whether another peer has acknowledged the own record `id` before.
+    fn has_copies(&self, id: &IdPrefix) -> bool {
+        self.store.was_write_saved(id) || !self.queue.lock().copies.get_replicas(id).is_empty()
+    }
+
+    fn create_tally(&self, author_machine_id: Arc<str>, ids: &[IdPrefix]) -> BatchTally {
+        let votes = (self.voting).create_tally(Rule::Write, &list_ballot_ranges(ids));
+        BatchTally::new(author_machine_id, ids.to_vec(), votes)
     }
 
     /// Network time, which differs for each call.
@@ -226,5 +246,6 @@ pub(crate) fn start_tasks(writes: &Arc<Writes>) {
     let executor = writes.executor();
     executor.spawn_detached(dispatch::run_dispatch_loop(writes.clone()));
     executor.spawn_detached(dispatch::run_retry_loop(writes.clone()));
+    executor.spawn_detached(quorum_polling::run_polling_loop(writes.clone()));
     executor.spawn_detached(replica::run_push_loop(writes.clone()));
 }

@@ -7,7 +7,7 @@ use lumen_core::{IdPrefix, MAX_FUTURE_OFFSET, Problem, Timestamp};
 use lumen_store::Store;
 use tokio::time::Instant;
 
-use super::QUORUM_MACHINE_COUNT;
+use super::REPLICA_COUNT;
 use super::timing::ATTEMPT_TIMEOUT;
 
 /// Why the latest try did not save a record.
@@ -15,7 +15,7 @@ use super::timing::ATTEMPT_TIMEOUT;
 pub(super) enum Obstacle {
     /// Too few holders have room.
     FullHolders,
-    /// The look-up failed, or too few holders are online, caught up and responding.
+    /// The look-up failed, or too few holders are online and responding.
     UnavailableHolders,
 }
 
@@ -29,8 +29,9 @@ pub(super) struct Obstacles {
 }
 
 impl Obstacles {
-    /// `obstacle` applies to `ids`, which are not empty, and replaces their earlier one.
-    pub fn add_failure(&mut self, store: &Store, obstacle: Obstacle, ids: &[IdPrefix]) {
+    /// `obstacle` applies to `ids`, which are not empty, and replaces their earlier one. It is `None`
+    /// if they are replicated.
+    pub fn set_obstacle(&mut self, store: &Store, obstacle: Option<Obstacle>, ids: &[IdPrefix]) {
         let mut failed_at = Instant::now();
         self.examples.retain(|_, (example_id, time)| {
             let is_retried = ids.contains(example_id);
@@ -39,7 +40,9 @@ impl Obstacles {
             }
             !is_retried && store.is_write_pending(example_id)
         });
-        self.examples.entry(obstacle).or_insert((ids[0], failed_at));
+        if let Some(obstacle) = obstacle {
+            self.examples.entry(obstacle).or_insert((ids[0], failed_at));
+        }
     }
 
     pub fn add_future_timestamp(&mut self, timestamp: Timestamp) {
@@ -65,18 +68,28 @@ fn describe_obstacle(obstacle: Obstacle) -> Problem {
         Obstacle::FullHolders => Problem::new(
             "holders_full",
             format!(
-                "Writes stay pending because fewer than {QUORUM_MACHINE_COUNT} other machines have \
+                "Writes stay pending because fewer than {REPLICA_COUNT} other machines have \
                 room for them. They are saved once members raise `--disk-quota` or more machines join."
             ),
         ),
         Obstacle::UnavailableHolders => Problem::new(
             "holders_unavailable",
             format!(
-                "Writes stay pending because fewer than {QUORUM_MACHINE_COUNT} other machines \
+                "Writes stay pending because fewer than {REPLICA_COUNT} other machines \
                 acknowledge them. The peer keeps trying; `lumen coverage` shows where holders are lacking."
             ),
         ),
     }
+}
+
+pub(super) fn describe_missing_quorum(record_count: usize) -> Problem {
+    let machine_count = REPLICA_COUNT + 1;
+    let message = format!(
+        "Writes stay pending because too few of their voters acknowledge them. {record_count} of \
+        them are on {machine_count} machines, and are saved without a further command once most \
+        voters are reachable. `lumen coverage` shows the ranges without a quorum."
+    );
+    Problem::new("writes_await_quorum", message)
 }
 
 fn describe_future_writes(timestamp: Timestamp, network_time: Timestamp) -> Option<Problem> {

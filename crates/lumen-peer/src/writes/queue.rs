@@ -11,6 +11,7 @@ use lumen_core::IdPrefix;
 use lumen_store::Replica;
 use tokio::sync::oneshot;
 
+use super::copies::Copies;
 use super::grouping::OutgoingRecord;
 use super::tally::Receipt;
 use super::timing::{SLOW_SAVE_LATENCY, TARGET_SAVE_LATENCY};
@@ -50,6 +51,7 @@ pub(super) struct SendQueue {
     cursor: IdPrefix,
     waiters: BTreeMap<WaiterKey, oneshot::Sender<Vec<Replica>>>,
     next_waiter_number: u64,
+    pub copies: Copies,
 }
 
 impl Default for SendQueue {
@@ -66,6 +68,7 @@ impl Default for SendQueue {
             cursor: IdPrefix([0; 16]),
             waiters: BTreeMap::new(),
             next_waiter_number: 0,
+            copies: Copies::default(),
         }
     }
 }
@@ -100,11 +103,12 @@ impl SendQueue {
             && self.retried_ids.len() < self.retry_budget
     }
 
-    /// Does nothing if the record is already queued or in flight, or the retry budget is used up.
+    /// Does nothing if the record is already queued, in flight or parked, or the retry budget is used up.
     pub fn enqueue_retry(&mut self, record: OutgoingRecord) {
         if self.retried_ids.len() < self.retry_budget
             && !self.queued.contains_key(&record.id)
             && !self.in_flight.contains_key(&record.id)
+            && !self.copies.is_parked(&record.id)
         {
             self.retried_ids.insert(record.id);
             self.enqueue_record(record);
@@ -134,6 +138,7 @@ impl SendQueue {
     /// Does nothing if the record is already queued or in flight.
     pub fn enqueue_record(&mut self, record: OutgoingRecord) {
         if !self.in_flight.contains_key(&record.id) {
+            self.copies.unpark_record(&record.id);
             self.queued.entry(record.id).or_insert_with(|| {
                 self.queued_bytes += record.byte_count;
                 record.byte_count
@@ -203,13 +208,22 @@ impl SendQueue {
         self.waiters.contains_key(key)
     }
 
+    /// The records that have a waiter, in ID order.
+    pub fn list_awaited_ids(&self) -> Vec<IdPrefix> {
+        let mut ids = Vec::from_iter(self.waiters.keys().map(|(id, _)| *id));
+        ids.dedup();
+        ids
+    }
+
     pub fn remove_waiter(&mut self, key: &WaiterKey) {
         self.waiters.remove(key);
     }
 
-    /// Reports a durable receipt to its waiters.
-    pub fn notify_waiters(&mut self, (ids, replicas): &Receipt) {
+    /// Reports a durable receipt to its waiters, and releases its records.
+    pub fn complete_records(&mut self, (ids, replicas): &Receipt) {
         for &id in ids {
+            self.release_record(&id);
+            self.copies.remove_record(&id);
             for (_, waiter) in self.waiters.extract_if(get_waiter_keys(id), |_, _| true) {
                 let _ = waiter.send(replicas.clone());
             }

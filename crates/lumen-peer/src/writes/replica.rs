@@ -6,19 +6,22 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::channel::mpsc;
 use futures::future::join3;
-use lumen_core::{ChunkState, IdPrefix, Record, VerifiedRecord};
-use lumen_net::{MAX_BATCH_BYTES, NetError, Stream, decode_batch};
-use tokio::time::{Instant, timeout};
+use lumen_core::{AddressRange, IdPrefix, Record, VerifiedRecord};
+use lumen_net::{FrameSender, MAX_BATCH_BYTES, NetError, Stream, decode_batch};
+use tokio::time::{Instant, timeout, timeout_at};
 
-use super::collection::collect_acknowledgements;
 use super::forwarding::{forward_batch, select_forwards};
 use super::message::{
-    Acknowledgement, Batch, MAX_HEADER_BYTES, MAX_INLINE_BODY_BYTES, MAX_REQUEST_RECORD_COUNT,
-    Nonce, RequestHeader, Response, Targets,
+    Acknowledgement, Batch, Content, MAX_HEADER_BYTES, MAX_INLINE_BODY_BYTES,
+    MAX_REQUEST_RECORD_COUNT, RequestHeader, Response, Role, list_ballot_ranges,
 };
-use super::timing::ATTEMPT_TIMEOUT;
+use super::tally::BatchTally;
+use super::timing::{ATTEMPT_TIMEOUT, SHORT_REQUEST_TIMEOUT};
 use super::{Writes, get_allowance_bytes};
 use crate::ingest::verify_records;
+
+/// Charged against the incoming budget for each ID of an offer, whose record is read from the disk.
+const OFFERED_RECORD_BYTES: usize = MAX_BATCH_BYTES / MAX_REQUEST_RECORD_COUNT;
 
 /// Serves one request of the write service.
 pub(crate) async fn handle_stream(writes: &Arc<Writes>, stream: Stream) -> Result<(), NetError> {
@@ -35,11 +38,14 @@ async fn serve_request(writes: &Writes, mut stream: Stream) -> Result<(), NetErr
         mut receiver,
         ..
     } = stream;
-    check_limit("content_bytes", header.content_bytes, MAX_BATCH_BYTES)?;
-    let Some(reservation) =
-        writes
-            .incoming_budget
-            .try_reserve_for_stream(remote_id, header.content_bytes, &receiver)
+    let content_bytes = match &header.content {
+        Content::Inline(body) => body.content_bytes,
+        Content::NextFrame { content_bytes } => *content_bytes,
+        Content::Ids(ids) => ids.len() * OFFERED_RECORD_BYTES,
+    };
+    check_limit("content_bytes", content_bytes, MAX_BATCH_BYTES)?;
+    let budget = &writes.incoming_budget;
+    let Some(reservation) = budget.try_reserve_for_stream(remote_id, content_bytes, &receiver)
     else {
         tracing::debug!(
             ?remote_id,
@@ -47,67 +53,137 @@ async fn serve_request(writes: &Writes, mut stream: Stream) -> Result<(), NetErr
         );
         return Ok(());
     };
-    if matches!(header.targets, Targets::All { .. }) {
-        sender.send_message(&Response::Accepted).await?;
-    }
     // Incompressible records grow by their length fields and the compression headers.
-    let max_frame_bytes = header.content_bytes * 9 / 8 + 1024;
-    let (frame, needs_acknowledgement) = match &header.targets {
-        Targets::ReceiverOnly {
-            needs_acknowledgement,
-            body,
-        } => (body.clone(), *needs_acknowledgement),
-        Targets::AllCollected { body, .. } => (body.clone(), true),
-        _ => {
-            if let Some(notice) = writes.network.count_incoming_write(header.content_bytes) {
+    let max_frame_bytes = content_bytes * 9 / 8 + 1024;
+    let frame = match &header.content {
+        Content::Ids(ids) => {
+            let acknowledgement =
+                acknowledge_work(writes, &header, ids, verify_copies(writes, ids));
+            let response = Response::Acknowledged(vec![acknowledgement.await]);
+            return sender.send_message(&response).await;
+        }
+        Content::Inline(body) => body.frame.clone(),
+        Content::NextFrame { .. } => {
+            if matches!(header.role, Role::Coordinator { .. }) {
+                sender.send_message(&Response::Accepted).await?;
+            }
+            if let Some(notice) = writes.network.count_incoming_write(content_bytes) {
                 // The body is of use also if its sender has stopped reading.
                 drop(sender.send_message(&Response::Backoff(notice)).await);
             }
-            (receiver.receive_frame(max_frame_bytes).await?, true)
+            receiver.receive_frame(max_frame_bytes).await?
         }
     };
     check_limit("the size of the body", frame.len(), max_frame_bytes)?;
     let received_at = Instant::now();
-    let encoded = decode_records(writes, header.content_bytes, frame).await?;
-    if !needs_acknowledgement && writes.push_buffer.try_add_records(&encoded) {
+    let encoded = decode_records(writes, content_bytes, frame).await?;
+    let (header, role) = (&header, &header.role);
+    let is_inline = matches!(header.content, Content::Inline(_));
+    if is_inline
+        && !role.needs_acknowledgement()
+        && role.get_delegated_ids().is_empty()
+        && writes.push_buffer.try_add_records(&encoded)
+    {
         return Ok(());
     }
     let (batch, records) = verify_all_records(writes, encoded).await?;
     let ids = &batch.ids.clone();
-    let forwards = select_forwards(writes, remote_id, &header.targets, &batch);
+    let tally = match role {
+        Role::Coordinator { author_machine_id } => {
+            Some(writes.create_tally(author_machine_id.clone(), ids))
+        }
+        _ => None,
+    };
+    let forwards = select_forwards(writes, remote_id, role, tally.as_ref(), &batch);
 
-    let (own_sender, mut acknowledgements) = mpsc::unbounded();
-    let forwarding = forward_batch(writes, header.nonce, batch, forwards, own_sender.clone());
-    let storing = async move {
-        let stored_indices = store_records(writes, records).await;
+    let (own_sender, acknowledgements) = mpsc::unbounded();
+    let forwarding = forward_batch(writes, header, batch, forwards, own_sender.clone());
+    let work = async {
+        let stored_indices = match role {
+            // A peer that has left hands nothing off.
+            Role::TemporaryHolder => match writes.repair.acquire_append_guard().await {
+                Some(_guard) => store_records(writes, records, AddressRange::FULL).await,
+                None => Vec::new(),
+            },
+            _ => store_records(writes, records, writes.slice.get_slice().range()).await,
+        };
         drop(reservation);
-        (writes.network.load()).add_service_time(received_at.elapsed(), header.content_bytes);
-        if needs_acknowledgement
-            && let Some(acknowledgement) =
-                acknowledge_records(writes, &header.nonce, ids, stored_indices)
-        {
-            let _ = own_sender.unbounded_send(acknowledgement);
+        (writes.network.load()).add_service_time(received_at.elapsed(), content_bytes);
+        stored_indices
+    };
+    let storing = async move {
+        if role.needs_acknowledgement() {
+            let _ = own_sender.unbounded_send(acknowledge_work(writes, header, ids, work).await);
+        } else {
+            work.await;
         }
     };
-    let responding = async move {
-        if let Targets::AllCollected {
-            author_machine_id, ..
-        } = header.targets
-        {
-            let collected =
-                collect_acknowledgements(acknowledgements, author_machine_id, ids.clone()).await;
-            return drop(sender.send_message(&collected).await);
-        }
-        // The author ends the stream once it has enough acknowledgements; the push continues.
-        while let Some(acknowledgement) = acknowledgements.next().await
-            && sender
-                .send_message(&Response::Acknowledged(acknowledgement))
-                .await
-                .is_ok()
-        {}
-    };
+    let tally = tally.filter(|_| is_inline);
+    let responding = send_responses(sender, header, acknowledgements, tally, ids.len());
     join3(storing, forwarding, responding).await;
     Ok(())
+}
+
+/// Runs `work`, which returns the indices of the `ids` that are durable, inside a ballot.
+async fn acknowledge_work(
+    writes: &Writes,
+    header: &RequestHeader,
+    ids: &[IdPrefix],
+    work: impl Future<Output = Vec<usize>>,
+) -> Acknowledgement {
+    let open_ballot = writes.voting.open_ballot(&list_ballot_ranges(ids));
+    let indices = work.await;
+    let ballot = writes.voting.close_ballot(open_ballot, &header.known);
+    let (key, machine_id) = (&writes.identity.peer_key, writes.config.machine_id.clone());
+    Acknowledgement::sign(key, machine_id, ballot, &header.nonce, ids, &indices)
+}
+
+/// The indices of the `ids` whose records the disk returns intact.
+async fn verify_copies(writes: &Writes, ids: &[IdPrefix]) -> Vec<usize> {
+    let mut stored_ids = ids.to_vec();
+    stored_ids.retain(|id| writes.store.contains_record(id));
+    if stored_ids.is_empty() {
+        return Vec::new();
+    }
+    let intact_ids = (writes.run_store_job(|store| store.find_intact_records(stored_ids))).await;
+    Vec::from_iter((0..ids.len()).filter(|&index| intact_ids.contains(&ids[index])))
+}
+
+/// Sends each acknowledgement as it arrives. A coordinator with `tally` has only one response, and
+/// sends it once the records are saved. It verifies nothing, so a forgery can only make that early.
+async fn send_responses(
+    mut sender: FrameSender,
+    header: &RequestHeader,
+    acknowledgements: mpsc::UnboundedReceiver<Acknowledgement>,
+    tally: Option<BatchTally>,
+    record_count: usize,
+) {
+    let mut known = header.known.clone();
+    let omit_histories = |mut acknowledgement: Acknowledgement| {
+        acknowledgement.ballot.omit_known_histories(&mut known);
+        acknowledgement
+    };
+    let Some(mut tally) = tally else {
+        let mut responses = (acknowledgements.map(omit_histories)).map(|it| vec![it]);
+        // The author ends the stream once it has enough acknowledgements; the push continues.
+        while let Some(response) = responses.next().await.map(Response::Acknowledged)
+            && sender.send_message(&response).await.is_ok()
+        {}
+        return;
+    };
+    let (mut acknowledgements, mut collected) = (acknowledgements, Vec::new());
+    let all_indices = Vec::from_iter(0..record_count);
+    let deadline = Instant::now() + SHORT_REQUEST_TIMEOUT / 2;
+    while !tally.is_batch_saved()
+        && let Ok(Some(acknowledgement)) = timeout_at(deadline, acknowledgements.next()).await
+    {
+        let indices = acknowledgement.select_indices(&all_indices);
+        let replica = acknowledgement.replica.clone();
+        tally.add_acknowledgement(replica, &acknowledgement.ballot, &indices);
+        collected.push(acknowledgement);
+    }
+    let response = Response::Acknowledged(collected.into_iter().map(omit_histories).collect());
+    drop(sender.send_message(&response).await);
 }
 
 fn check_limit(name: &str, value: usize, maximum: usize) -> Result<(), NetError> {
@@ -155,14 +231,18 @@ pub(super) async fn run_push_loop(writes: Arc<Writes>) {
         let encoded = writes.push_buffer.take_batch().await;
         let (started_at, byte_count) = (Instant::now(), encoded.iter().map(Bytes::len).sum());
         let results = verify_records(&writes, encoded).await;
-        store_records(&writes, results.into_iter().flatten().collect()).await;
+        let records = results.into_iter().flatten().collect();
+        store_records(&writes, records, writes.slice.get_slice().range()).await;
         (writes.network.load()).add_service_time(started_at.elapsed(), byte_count);
     }
 }
 
-/// Ingests the records in the own slice and returns the indices of those now durable.
-async fn store_records(writes: &Writes, records: Vec<VerifiedRecord>) -> Vec<usize> {
-    let range = writes.slice.get_slice().range();
+/// Ingests the records in `range` and returns the indices of those now durable.
+async fn store_records(
+    writes: &Writes,
+    records: Vec<VerifiedRecord>,
+    range: AddressRange,
+) -> Vec<usize> {
     let covered =
         (records.into_iter().enumerate()).filter(|(_, record)| range.contains(record.address()));
     let mut stored_indices = Vec::new();
@@ -186,18 +266,4 @@ async fn store_records(writes: &Writes, records: Vec<VerifiedRecord>) -> Vec<usi
     }
     stored_indices.sort_unstable();
     stored_indices
-}
-
-/// Reads the slice after the records are durable, so that a withdrawn range is never acknowledged.
-fn acknowledge_records(
-    writes: &Writes,
-    nonce: &Nonce,
-    ids: &[IdPrefix],
-    mut indices: Vec<usize>,
-) -> Option<Acknowledgement> {
-    let slice = writes.slice.get_slice();
-    indices.retain(|&index| slice.get_state_at(ids[index].address()) >= Some(ChunkState::Partial));
-    writes.membership.record_acknowledgement().then_some(())?;
-    let (key, machine_id) = (&writes.identity.peer_key, writes.config.machine_id.clone());
-    (!indices.is_empty()).then(|| Acknowledgement::sign(key, machine_id, nonce, ids, &indices))
 }

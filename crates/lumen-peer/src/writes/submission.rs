@@ -116,6 +116,7 @@ async fn save_records(
     let pending_ids = Vec::from_iter(pending_results.map(|result| result.id.prefix()));
     if !pending_ids.is_empty() {
         persist_pending_writes(writes, pending_ids).await?;
+        writes.add_pending_replicas(&mut results);
     }
     waiters.is_answered = true;
     Ok(results)
@@ -177,6 +178,7 @@ pub(crate) async fn get_write_result(
         if let WriteState::Saved { replicas, .. } = state {
             result.set_saved(replicas);
         }
+        writes.add_pending_replicas([&mut result]);
         result
     }))
 }

@@ -1,144 +1,241 @@
-//! Counts the distinct machines that acknowledged each record of one attempt.
+//! Counts the copies and the votes of each record of one attempt, and selects the peers to ask next.
+//! No I/O.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use lumen_core::IdPrefix;
+use lumen_core::{AddressRange, IdPrefix, PeerId};
+use lumen_quorum::{Ballot, BallotIndex, MAX_VOTER_COUNT, Tally};
 use lumen_store::Replica;
 
-use super::{QUORUM_MACHINE_COUNT, TARGET_MACHINE_COUNT};
+use super::REPLICA_COUNT;
+use crate::membership::PeerRecord;
 
-/// Records, and the replicas that form the quorum of each of them.
+/// The machines that are asked for a copy if spares are allowed, however few voters are online.
+const SPARE_REPLICA_COUNT: usize = REPLICA_COUNT + 2;
+
+/// Records, and the replicas of each of them.
 pub(super) type Receipt = (Vec<IdPrefix>, Vec<Replica>);
 
-pub(super) struct Tally {
+pub(super) struct BatchTally {
     author_machine_id: Arc<str>,
     ids: Vec<IdPrefix>,
-    replicas: Vec<Replica>,
-    /// For each record, indices into `replicas`, one per machine.
-    replicas_by_record: Vec<Vec<usize>>,
-    /// The records that reached their quorum since the last `take_receipts`.
-    new_quorum_indices: Vec<usize>,
+    pub votes: Tally,
+    /// By `BallotIndex`: the signer, and the addresses that its slice covered during the work.
+    signers: Vec<(Replica, Vec<AddressRange>)>,
+    /// For each record, the ballots that acknowledge it, ascending.
+    ballots_by_record: Vec<Vec<BallotIndex>>,
+    saved_flags: Vec<bool>,
+    /// The records that were saved since the last `take_receipts`.
+    new_saved_indices: Vec<usize>,
 }
 
-impl Tally {
-    pub fn new(author_machine_id: Arc<str>, ids: Vec<IdPrefix>) -> Self {
+impl BatchTally {
+    /// `votes` has `Rule::Write`, covers the addresses of `ids`, and has no ballot.
+    pub fn new(author_machine_id: Arc<str>, ids: Vec<IdPrefix>, votes: Tally) -> Self {
         Self {
             author_machine_id,
-            replicas: Vec::new(),
-            replicas_by_record: vec![Vec::new(); ids.len()],
-            new_quorum_indices: Vec::new(),
+            votes,
+            signers: Vec::new(),
+            ballots_by_record: vec![Vec::new(); ids.len()],
+            saved_flags: vec![false; ids.len()],
+            new_saved_indices: Vec::new(),
             ids,
         }
     }
 
-    /// Counts a verified acknowledgement of the records at `indices`.
-    pub fn add_replica(&mut self, replica: Replica, indices: &[usize]) {
-        if replica.machine_id == self.author_machine_id {
-            return;
-        }
-        // The copies of one holder can be verified in many parts, which share a receipt.
-        let known_index = self.replicas.iter().position(|other| *other == replica);
-        let replica_index = known_index.unwrap_or(self.replicas.len());
-        let is_same_machine: Vec<bool> = self
-            .replicas
-            .iter()
-            .map(|other| other.machine_id == replica.machine_id)
-            .collect();
+    /// Counts an acknowledgement of the records at `indices`. The ballot counts for no other record.
+    pub fn add_acknowledgement(&mut self, replica: Replica, ballot: &Ballot, indices: &[usize]) {
+        let ballot_index = self.votes.add_ballot(replica.peer_id, ballot);
+        self.signers.push((replica, ballot.list_voted_ranges()));
         for &index in indices {
-            let counted = &mut self.replicas_by_record[index];
-            if counted.len() < TARGET_MACHINE_COUNT
-                && !counted.iter().any(|&other| is_same_machine[other])
+            self.ballots_by_record[index].push(ballot_index);
+            if !self.saved_flags[index]
+                && self.ballots_by_record[index].len() >= REPLICA_COUNT
+                && self.has_quorum(index)
+                && self.list_replicas(index, true).len() == REPLICA_COUNT
             {
-                counted.push(replica_index);
-                if counted.len() == QUORUM_MACHINE_COUNT {
-                    self.new_quorum_indices.push(index);
-                }
+                self.saved_flags[index] = true;
+                self.new_saved_indices.push(index);
             }
         }
-        self.replicas
-            .extend(known_index.is_none().then_some(replica));
     }
 
-    pub fn has_quorum(&self, index: usize) -> bool {
-        self.replicas_by_record[index].len() >= QUORUM_MACHINE_COUNT
+    fn has_quorum(&self, index: usize) -> bool {
+        let is_counted = |ballot| self.ballots_by_record[index].contains(&ballot);
+        (self.votes).has_quorum_among(self.ids[index].address(), is_counted)
     }
 
-    /// Whether every record is acknowledged by `min_count` machines.
-    pub fn has_machine_count(&self, min_count: usize) -> bool {
-        (self.replicas_by_record.iter()).all(|replicas| replicas.len() >= min_count)
+    /// The ballots of the record's copies; with `needs_holder`, only of those inside a slice.
+    fn iter_copies(&self, index: usize, needs_holder: bool) -> impl Iterator<Item = BallotIndex> {
+        let address = self.ids[index].address();
+        (self.ballots_by_record[index].iter().copied()).filter(move |&ballot| {
+            !needs_holder || self.signers[ballot].1.iter().any(|it| it.contains(address))
+        })
     }
 
-    /// Each record with the number of machines, other than the author's, that acknowledged it.
-    pub fn iter_machine_counts(&self) -> impl Iterator<Item = (IdPrefix, usize)> {
-        self.ids
-            .iter()
-            .copied()
-            .zip(self.replicas_by_record.iter().map(Vec::len))
-    }
-
-    /// For each record, the machines that acknowledged it.
-    pub fn list_machines(&self) -> Vec<BTreeSet<Arc<str>>> {
-        let get_machine_id = |&index: &usize| self.replicas[index].machine_id.clone();
-        (self.replicas_by_record.iter())
-            .map(|indices| indices.iter().map(get_machine_id).collect())
+    /// The first [`REPLICA_COUNT`] copies on distinct machines other than the author's.
+    fn list_replicas(&self, index: usize, needs_holder: bool) -> Vec<BallotIndex> {
+        let mut machine_ids = BTreeSet::from([&self.author_machine_id]);
+        (self.iter_copies(index, needs_holder))
+            .filter(|&ballot| machine_ids.insert(&self.signers[ballot].0.machine_id))
+            .take(REPLICA_COUNT)
             .collect()
     }
 
-    /// Returns the records that newly reached their quorum, grouped by quorum.
+    /// Whether the record has a quorum of voters, and holders on [`REPLICA_COUNT`] machines.
+    pub fn is_saved(&self, index: usize) -> bool {
+        self.saved_flags[index]
+    }
+
+    pub fn is_batch_saved(&self) -> bool {
+        !self.saved_flags.contains(&false)
+    }
+
+    /// Whether the record is on [`REPLICA_COUNT`] machines besides the author's.
+    pub fn is_replicated(&self, index: usize) -> bool {
+        self.list_replicas(index, false).len() == REPLICA_COUNT
+    }
+
+    pub fn has_copy(&self, index: usize, peer_id: PeerId) -> bool {
+        (self.iter_copies(index, false)).any(|ballot| self.signers[ballot].0.peer_id == peer_id)
+    }
+
+    /// The records that were saved since the last call.
     pub fn take_receipts(&mut self) -> Vec<Receipt> {
-        let mut groups: BTreeMap<&[usize], Vec<IdPrefix>> = BTreeMap::new();
-        for index in self.new_quorum_indices.drain(..) {
-            let quorum = &self.replicas_by_record[index][..QUORUM_MACHINE_COUNT];
-            groups.entry(quorum).or_default().push(self.ids[index]);
+        let indices = std::mem::take(&mut self.new_saved_indices);
+        self.group_by_replicas(indices, true)
+    }
+
+    /// The records that are not saved, with the replicas that they have.
+    pub fn list_unsaved_records(&self) -> Vec<Receipt> {
+        let indices = (0..self.ids.len()).filter(|&index| !self.is_saved(index));
+        self.group_by_replicas(indices.collect(), false)
+    }
+
+    fn group_by_replicas(&self, indices: Vec<usize>, needs_holder: bool) -> Vec<Receipt> {
+        let mut groups = BTreeMap::<Vec<BallotIndex>, Vec<IdPrefix>>::new();
+        for index in indices {
+            let ballots = self.list_replicas(index, needs_holder);
+            groups.entry(ballots).or_default().push(self.ids[index]);
         }
-        let get_replicas = |quorum: &[usize]| {
-            quorum
-                .iter()
-                .map(|&index| self.replicas[index].clone())
-                .collect()
-        };
-        groups
-            .into_iter()
-            .map(|(quorum, ids)| (ids, get_replicas(quorum)))
+        let get_replica = |ballot: BallotIndex| self.signers[ballot].0.clone();
+        (groups.into_iter())
+            .map(|(ballots, ids)| (ids, ballots.into_iter().map(get_replica).collect()))
             .collect()
+    }
+
+    /// Removes from `candidates` the first holders that the records at `indices` need to be saved, if
+    /// all of `awaited` acknowledge. A voter that satisfies `is_spare` is selected in any case.
+    ///
+    /// Where the voters are unknown, as many holders are selected as there can be voters.
+    pub fn select_holders(
+        &self,
+        indices: &[usize],
+        candidates: &mut Vec<Arc<PeerRecord>>,
+        awaited: &[Arc<PeerRecord>],
+        is_spare: impl Fn(&PeerRecord) -> bool,
+    ) -> Vec<Arc<PeerRecord>> {
+        let spare_ids = candidates.iter().filter(|peer| is_spare(peer));
+        let spare_ids = BTreeSet::from_iter(spare_ids.map(|peer| peer.peer_id()));
+        let mut asked = awaited.to_vec();
+        for &index in indices.iter().filter(|&&index| !self.is_saved(index)) {
+            let address = self.ids[index].address();
+            let can_add_copy = |peer: &PeerRecord| {
+                peer.slice.range().contains(address) && !self.has_copy(index, peer.peer_id())
+            };
+            let history = self.votes.get_expected_history(address);
+            let is_voter = |peer_id| {
+                let mut voters = history.iter_configurations().flat_map(|it| it.voters());
+                voters.any(|voter| voter.peer_id == peer_id)
+            };
+            let expects_quorum = |asked: &[Arc<PeerRecord>]| {
+                let mut voters = asked.iter().filter(|peer| is_voter(peer.peer_id()));
+                if !voters.any(|peer| can_add_copy(peer)) {
+                    return self.has_quorum(index);
+                }
+                history.iter_configurations().all(|configuration| {
+                    configuration.has_quorum(|voter| {
+                        let peer = asked.iter().find(|peer| peer.peer_id() == voter.peer_id);
+                        let has_copy = self.has_copy(index, voter.peer_id);
+                        (peer.map(|peer| peer.incarnation))
+                            .or(has_copy.then_some(voter.incarnation))
+                    })
+                })
+            };
+            candidates.retain(|peer| {
+                let is_selected = is_voter(peer.peer_id())
+                    && can_add_copy(peer)
+                    && (spare_ids.contains(&peer.peer_id()) || !expects_quorum(&asked));
+                asked.extend(is_selected.then(|| peer.clone()));
+                !is_selected
+            });
+            let covering = asked.iter().filter(|peer| can_add_copy(peer));
+            let mut machine_ids = self.list_expected_machines(index, true, covering);
+            asked.extend(candidates.extract_if(.., |peer| {
+                let replica_count = match spare_ids.contains(&peer.peer_id()) {
+                    true if history.is_empty() => MAX_VOTER_COUNT,
+                    true => SPARE_REPLICA_COUNT,
+                    false => REPLICA_COUNT,
+                };
+                machine_ids.len() <= replica_count
+                    && can_add_copy(peer)
+                    && machine_ids.insert(peer.machine_id.clone())
+            }));
+        }
+        asked.split_off(awaited.len())
+    }
+
+    /// Removes from `candidates` the first peers that the records at `indices` need to be replicated,
+    /// if all of `awaited` acknowledge. Their slices do not matter.
+    pub fn select_temporary_holders(
+        &self,
+        indices: &[usize],
+        candidates: &mut Vec<Arc<PeerRecord>>,
+        awaited: &[Arc<PeerRecord>],
+    ) -> Vec<Arc<PeerRecord>> {
+        let mut asked = awaited.to_vec();
+        for &index in indices {
+            let mut machine_ids = self.list_expected_machines(index, false, asked.iter());
+            asked.extend(candidates.extract_if(.., |peer| {
+                machine_ids.len() <= REPLICA_COUNT && machine_ids.insert(peer.machine_id.clone())
+            }));
+        }
+        asked.split_off(awaited.len())
+    }
+
+    /// The machines of the author, of the record's copies and of `asked`.
+    fn list_expected_machines<'a>(
+        &self,
+        index: usize,
+        needs_holder: bool,
+        asked: impl Iterator<Item = &'a Arc<PeerRecord>>,
+    ) -> BTreeSet<Arc<str>> {
+        let copies = self.iter_copies(index, needs_holder);
+        (copies.map(|ballot| self.signers[ballot].0.machine_id.clone()))
+            .chain(asked.map(|peer| peer.machine_id.clone()))
+            .chain([self.author_machine_id.clone()])
+            .collect()
+    }
+
+    /// The voters whose votes the records at `indices` lack, each with the records that it has
+    /// acknowledged nevertheless: its stamp was behind, or its history changed during the work.
+    pub fn list_missing_voters(&self, indices: &[usize]) -> BTreeMap<PeerId, Vec<usize>> {
+        let add_indices = |(peer_id, ranges): (PeerId, Vec<AddressRange>)| {
+            let mut indices = indices.to_vec();
+            indices.retain(|&index| {
+                let address = self.ids[index].address();
+                !self.is_saved(index) && ranges.iter().any(|range| range.contains(address))
+            });
+            (!indices.is_empty()).then(|| {
+                indices.retain(|&index| self.has_copy(index, peer_id));
+                (peer_id, indices)
+            })
+        };
+        let voters = self.votes.list_voters_to_ask().into_iter();
+        voters.filter_map(add_indices).collect()
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use lumen_core::PeerId;
-
-    use super::*;
-
-    const IDS: [IdPrefix; 2] = [IdPrefix([0; 16]), IdPrefix([1; 16])];
-
-    fn create_replica(peer_number: u8, machine_id: &str) -> Replica {
-        Replica {
-            peer_id: PeerId([peer_number; 32]),
-            machine_id: machine_id.into(),
-        }
-    }
-
-    #[test]
-    fn quorum_needs_three_machines_other_than_the_authors() {
-        let mut tally = Tally::new("author".into(), IDS.to_vec());
-        for (peer_number, machine_id) in [(1, "author"), (2, "a"), (3, "a"), (2, "a"), (4, "b")] {
-            tally.add_replica(create_replica(peer_number, machine_id), &[0, 1]);
-        }
-        assert_eq!(tally.take_receipts(), []);
-        tally.add_replica(create_replica(5, "c"), &[1]);
-        let expected = vec![
-            create_replica(2, "a"),
-            create_replica(4, "b"),
-            create_replica(5, "c"),
-        ];
-        assert_eq!(tally.take_receipts(), [(vec![IDS[1]], expected)]);
-        tally.add_replica(create_replica(6, "d"), &[1]);
-        assert_eq!(tally.take_receipts(), []);
-        assert_eq!(
-            Vec::from_iter(tally.iter_machine_counts()),
-            [(IDS[0], 2), (IDS[1], 4)]
-        );
-    }
-}
+pub(super) mod tests;

@@ -10,10 +10,10 @@ pub(super) const HEDGE_DELAY: Duration = ROUND_TRIP_TIME.saturating_mul(4);
 pub(super) const TARGET_SAVE_LATENCY: Duration = Duration::from_millis(1500);
 /// The send window shrinks after a slower save.
 pub(super) const SLOW_SAVE_LATENCY: Duration = TARGET_SAVE_LATENCY.saturating_mul(2);
-/// Leaves a large body's second coordinator as much time as its first.
+/// Ends an attempt with a short batch, and a holder's work on any request.
 pub(super) const ATTEMPT_TIMEOUT: Duration = SLOW_SAVE_LATENCY.saturating_mul(4);
-/// Leaves each holder of a quorum, and one that fails, the time for which a holder serves a request.
-pub(super) const SEQUENTIAL_ATTEMPT_TIMEOUT: Duration = ATTEMPT_TIMEOUT.saturating_mul(4);
+/// Ends an attempt with any other batch, which the author may have to upload to one voter after another.
+pub(super) const LONG_ATTEMPT_TIMEOUT: Duration = ATTEMPT_TIMEOUT.saturating_mul(4);
 /// Within the time for which a holder recognizes a retransmission, so that it stores a body once.
 pub(super) const SHORT_REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
 /// Longer than membership needs to remove a failed peer.

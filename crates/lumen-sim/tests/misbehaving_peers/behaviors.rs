@@ -13,9 +13,9 @@ use lumen_net::{
 };
 use lumen_peer::reads::ScanRequest;
 use lumen_peer::replication::frame::{Batch, Frame, Purpose, Request};
-use lumen_peer::writes::message::Targets;
+use lumen_peer::writes::message::Role;
 use lumen_sim::mock_messages::{
-    create_coordinator_targets, create_scan_response, create_store_request,
+    create_coordinator_role, create_scan_response, create_store_request,
 };
 use lumen_sim::{MockPeer, Simulation, run_simulation};
 use lumen_sync::RoundInput;
@@ -189,13 +189,13 @@ impl MockHolder {
     }
 
     async fn send_requests(self: Arc<Self>, address: PeerAddress) {
-        let targets = [create_coordinator_targets(), Targets::Delegated(Vec::new())]
+        let roles = [create_coordinator_role(), Role::HOLDER]
             .into_iter()
             .cycle();
         let purposes = [Purpose::Gossip, Purpose::Full, Purpose::Handoff]
             .into_iter()
             .cycle();
-        for (targets, purpose) in targets.zip(purposes) {
+        for (role, purpose) in roles.zip(purposes) {
             if let Ok(mut stream) = self
                 .peer
                 .network
@@ -204,7 +204,7 @@ impl MockHolder {
             {
                 let _ = stream
                     .sender
-                    .send_message(&create_store_request(1 << 20, targets))
+                    .send_message(&create_store_request(1 << 20, role))
                     .await;
                 if self.behavior != Behavior::Stall {
                     let _ = stream.sender.send_frame(&self.create_batch()).await;

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use lumen_core::IdPrefix;
 use lumen_net::{MAX_BATCH_BYTES, NetError, PeerAddress, Service};
 use lumen_peer::replication::frame::{Frame, Purpose};
-use lumen_sim::mock_messages::{create_coordinator_targets, create_store_request};
+use lumen_sim::mock_messages::{create_coordinator_role, create_store_request};
 use lumen_sim::{MockPeer, run_simulation};
 use tokio::time::sleep;
 
@@ -47,7 +47,7 @@ async fn occupy_write_memory(
         .sender
         .send_message(&create_store_request(
             content_bytes,
-            create_coordinator_targets(),
+            create_coordinator_role(),
         ))
         .await?;
     discard_frames(&mut stream.receiver).await;

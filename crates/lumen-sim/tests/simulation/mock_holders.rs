@@ -8,9 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use lumen_core::{IdPrefix, Record, RecordId, SecretKey, Timestamp, VerifiedRecord};
 use lumen_net::{MAX_FRAME_BYTES, NetError, Network, Service, Stream, decode_batch, encode_batch};
-use lumen_peer::writes::message::{Acknowledgement, RequestHeader, Response, Targets};
+use lumen_peer::writes::message::{Acknowledgement, Content, RequestHeader, Response};
 use lumen_sim::mock_messages::{
-    create_coordinator_targets, create_direct_request, create_scan_response, create_store_request,
+    create_coordinator_role, create_direct_request, create_scan_response, create_store_request,
 };
 use lumen_sim::{MockPeer, Simulation, UNFILTERED_QUERY, list_all_pages, run_simulation};
 use tokio::time::sleep;
@@ -63,8 +63,8 @@ async fn forge_acknowledgements(
     let header = stream
         .receive_request::<RequestHeader>(MAX_FRAME_BYTES)
         .await?;
-    let records = match &header.targets {
-        Targets::ReceiverOnly { body, .. } => decode_batch(body)?,
+    let records = match &header.content {
+        Content::Inline(body) => decode_batch(&body.frame)?,
         _ => {
             stream.sender.send_message(&Response::Accepted).await?;
             decode_batch(&stream.receiver.receive_frame(MAX_FRAME_BYTES).await?)?
@@ -81,10 +81,11 @@ async fn forge_acknowledgements(
         (&own_key, "mock", &[0; 16]),
     ];
     for (key, machine_id, nonce) in forgeries.into_iter().cycle().skip(request_index).take(3) {
-        let forgery = Acknowledgement::sign(key, machine_id.into(), nonce, &[id], &[0]);
+        let ballot = Default::default();
+        let forgery = Acknowledgement::sign(key, machine_id.into(), ballot, nonce, &[id], &[0]);
         stream
             .sender
-            .send_message(&Response::Acknowledged(forgery))
+            .send_message(&Response::Acknowledged(vec![forgery]))
             .await?;
     }
     Ok(())
@@ -172,7 +173,7 @@ fn invalid_and_stalled_write_requests_store_nothing_and_block_nobody() {
                 .sender
                 .send_message(&create_store_request(
                     content_bytes,
-                    create_coordinator_targets(),
+                    create_coordinator_role(),
                 ))
                 .await
                 .unwrap();

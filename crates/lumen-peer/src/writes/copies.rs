@@ -1,0 +1,119 @@
+//! The known copies of pending records. No I/O.
+//!
+//! A record that is on 3 other machines is **parked**: it is not sent again until its voters have a
+//! quorum. The table lives in memory. After a restart, the first attempt finds the copies again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use lumen_core::IdPrefix;
+use lumen_store::Replica;
+use tokio::time::Instant;
+
+use super::REPLICA_COUNT;
+use super::tally::Receipt;
+use super::timing::{ATTEMPT_TIMEOUT, HEDGE_DELAY, MAX_RETRY_INTERVAL};
+
+/// After this time a parked record gets an attempt in any case, which replaces lost copies.
+const MAX_PARKING_DURATION: Duration = Duration::from_mins(5);
+
+struct Entry {
+    replicas: Arc<[Replica]>,
+    created_at: Instant,
+    parked_at: Option<Instant>,
+    /// How often the record has been parked.
+    parking_count: u8,
+}
+
+#[derive(Default)]
+pub(super) struct Copies(BTreeMap<IdPrefix, Entry>);
+
+impl Copies {
+    /// Adds what an attempt has found so far. It replaces earlier replicas only if there are too many.
+    pub fn add_replicas(&mut self, (ids, replicas): &Receipt) {
+        let mut merged: Arc<[Replica]> = replicas.as_slice().into();
+        let mut previous: Arc<[Replica]> = Arc::default();
+        for id in ids.iter().filter(|_| !replicas.is_empty()) {
+            let entry = self.0.entry(*id).or_insert_with(|| Entry {
+                replicas: Arc::default(),
+                created_at: Instant::now(),
+                parked_at: None,
+                parking_count: 0,
+            });
+            // Adjacent records usually have equal replicas, and then share one list.
+            if entry.replicas != previous {
+                previous = entry.replicas.clone();
+                let mut machine_ids = BTreeSet::new();
+                merged = (replicas.iter().chain(&*previous))
+                    .filter(|replica| machine_ids.insert(&replica.machine_id))
+                    .take(REPLICA_COUNT)
+                    .cloned()
+                    .collect();
+            }
+            entry.replicas = merged.clone();
+        }
+    }
+
+    pub fn get_replicas(&self, id: &IdPrefix) -> &[Replica] {
+        self.0.get(id).map_or(&[], |entry| &entry.replicas)
+    }
+
+    pub fn remove_record(&mut self, id: &IdPrefix) {
+        self.0.remove(id);
+    }
+
+    pub fn retain_records(&mut self, is_kept: impl Fn(&IdPrefix) -> bool) {
+        self.0.retain(|id, _| is_kept(id));
+    }
+
+    pub fn park_record(&mut self, id: &IdPrefix) {
+        if let Some(entry) = self.0.get_mut(id) {
+            entry.parked_at = Some(Instant::now());
+            entry.parking_count = entry.parking_count.saturating_add(1);
+        }
+    }
+
+    /// Returns whether the record was parked.
+    pub fn unpark_record(&mut self, id: &IdPrefix) -> bool {
+        (self.0.get_mut(id)).is_some_and(|entry| entry.parked_at.take().is_some())
+    }
+
+    pub fn is_parked(&self, id: &IdPrefix) -> bool {
+        (self.0.get(id)).is_some_and(|entry| entry.parked_at.is_some())
+    }
+
+    /// Whether a quorum should start an attempt for the record. The delay doubles each time, because
+    /// the voters may refuse it.
+    pub fn is_due(&self, id: &IdPrefix) -> bool {
+        self.0.get(id).is_some_and(|entry| {
+            let delay = HEDGE_DELAY * (1 << entry.parking_count.min(8)) / 4;
+            (entry.parked_at).is_some_and(|time| time.elapsed() >= delay.min(MAX_RETRY_INTERVAL))
+        })
+    }
+
+    /// Whether the record needs an attempt even without a quorum.
+    pub fn is_overdue(&self, id: &IdPrefix) -> bool {
+        let parked_at = self.0.get(id).and_then(|entry| entry.parked_at);
+        parked_at.is_some_and(|time| time.elapsed() >= MAX_PARKING_DURATION)
+    }
+
+    pub fn iter_ids(&self) -> impl Iterator<Item = IdPrefix> {
+        self.0.keys().copied()
+    }
+
+    /// The records that are on [`REPLICA_COUNT`] other machines.
+    pub fn count_replicated_records(&self) -> usize {
+        self.iter_replicated_entries().count()
+    }
+
+    /// Whether a record has lacked only its quorum for longer than a change of the voters takes.
+    pub fn is_quorum_missing(&self) -> bool {
+        (self.iter_replicated_entries())
+            .any(|entry| entry.parking_count > 0 && entry.created_at.elapsed() > ATTEMPT_TIMEOUT)
+    }
+
+    fn iter_replicated_entries(&self) -> impl Iterator<Item = &Entry> {
+        (self.0.values()).filter(|entry| entry.replicas.len() == REPLICA_COUNT)
+    }
+}
