@@ -26,7 +26,7 @@ use lumen_core::{
 };
 use lumen_peer::PeerStatus;
 use lumen_peer::replication::SyncReport;
-use lumen_peer::slice::RecoveryReport;
+use lumen_peer::ring_recovery::{RecoveryProgress, RecoveryReport};
 use lumen_store::ScrubReport;
 use serde::de::DeserializeOwned;
 
@@ -37,8 +37,8 @@ use self::response::{
 };
 use crate::types::{
     Coverage, IdSum, Invite, LeaveResult, ListParameters, MAX_PAGE_RECORDS, PageCode, PeerList,
-    RECORD_STREAM_MEDIA_TYPE, RecordPage, SyncRequest, WriteListParameters, WriteResult,
-    WriteSession, decode_id_prefixes,
+    RECORD_STREAM_MEDIA_TYPE, RecordPage, RecoveryParameters, SyncRequest, WriteListParameters,
+    WriteResult, WriteSession, decode_id_prefixes,
 };
 
 /// Shorter than the server's, so that no request is sent on a connection that it is closing.
@@ -279,7 +279,7 @@ impl Client {
         self.get_json("/v1/peers").await
     }
 
-    /// The holder counts around the whole ring.
+    /// The holder counts and the missing quorums around the whole ring.
     pub async fn measure_coverage(&self) -> Result<Coverage, ClientError> {
         self.get_json("/v1/coverage").await
     }
@@ -291,10 +291,18 @@ impl Client {
             .await
     }
 
-    /// Declares that the holders for which the peer waits are gone for good.
-    pub async fn accept_missing_holders(&self) -> Result<RecoveryReport, ClientError> {
-        self.request_json(Method::POST, "/v1/recover", Bytes::new())
-            .await
+    /// Has every range without a quorum restarted from its online holders.
+    pub async fn recover_ring(
+        &self,
+        parameters: &RecoveryParameters,
+    ) -> Result<RecoveryReport, ClientError> {
+        let path = append_query("/v1/recover", parameters);
+        self.request_json(Method::POST, &path, Bytes::new()).await
+    }
+
+    /// The progress of the running or latest [`Client::recover_ring`].
+    pub async fn get_recovery_progress(&self) -> Result<RecoveryProgress, ClientError> {
+        self.get_json("/v1/recover").await
     }
 
     /// Removes the writes that are lost so far from the peer's status.

@@ -32,7 +32,7 @@ pub enum ClientError {
         error: ErrorDetail,
     },
     /// A listing that must be complete is not.
-    #[error("too few holders of address {:08x} answered, or they suspect a partition", .0.start())]
+    #[error("no quorum of the voters of address {:08x} answered", .0.start())]
     Uncovered(AddressRange),
     /// The response violates the API.
     #[error("the peer's response is invalid: {0}")]

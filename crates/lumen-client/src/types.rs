@@ -7,6 +7,7 @@ use lumen_core::{
     Address, AddressRange, Chunk, ChunkState, IdPrefix, PeerId, PublicKey, Record, RecordId,
 };
 use lumen_peer::reads::CoverageRange;
+use lumen_peer::voting::MissingQuorum;
 use lumen_peer::writes;
 use lumen_store::Replica;
 use serde::{Deserialize, Serialize};
@@ -295,6 +296,19 @@ pub struct PeerList {
 pub struct Coverage {
     /// Ranges that together make up the ring, each with its holder counts.
     pub ranges: Vec<CoverageRange>,
+    /// The ranges in which no write is saved and no absence is confirmed.
+    pub ranges_without_quorum: Vec<MissingQuorum>,
+}
+
+/// The query of `POST /v1/recover`.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct RecoveryParameters {
+    /// Change nothing, and only report the ranges without a quorum; by default false.
+    pub dry_run: Option<bool>,
+    /// With false, change nothing if most remembered neighbors are unreachable; by default true.
+    pub force: Option<bool>,
 }
 
 /// The body of `POST /v1/sync`.

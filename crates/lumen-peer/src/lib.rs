@@ -20,7 +20,7 @@ pub mod ring_recovery;
 mod ring_walk;
 mod server;
 mod services;
-pub mod slice;
+mod slice;
 mod status;
 mod store_maintenance;
 pub mod voting;

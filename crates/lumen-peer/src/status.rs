@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::repair::RepairStatus;
 use crate::replication::ReplicationStatus;
 use crate::services::Services;
+use crate::voting::MissingQuorum;
 use crate::writes::REPLICA_COUNT;
 
 /// The machines that a saved write needs: the author's and 3 replicas.
@@ -69,6 +70,8 @@ pub struct PeerStatus {
     /// The state of gossip, handoff and the audit of own saves.
     #[serde(default)]
     pub repair: RepairStatus,
+    /// The parts of the slice in which no write is saved and no absence is confirmed.
+    pub ranges_without_quorum: Vec<MissingQuorum>,
     /// What the operator should know or correct.
     pub problems: Vec<Problem>,
 }
@@ -113,6 +116,7 @@ pub(crate) fn get_status(
         store,
         sync,
         repair,
+        ranges_without_quorum: services.voting.list_missing_quorums(),
         problems: Vec::new(),
     };
     // A conflict of versions comes first, because it also causes the lack of neighbors.

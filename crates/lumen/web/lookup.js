@@ -6,7 +6,7 @@ import { formatQuantity, formatTimestamp, parseFields } from "./format.js";
 
 const ERROR_MESSAGES = {
   not_found: "No record has this ID. Check the ID; a record from the last 10 minutes may still appear.",
-  unavailable: "The record was not found, but too few holders answered to confirm that it does not exist. Try again later.",
+  unavailable: "The record was not found, but no quorum of voters confirmed that it does not exist. Try again later.",
 };
 const WRITE_DESCRIPTIONS = {
   saved: "saved: this peer and 3 other machines have confirmed it",

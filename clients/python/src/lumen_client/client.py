@@ -89,6 +89,19 @@ class Client:
         with _convert_parse_errors():
             return dict(response.json())
 
+    def recover_ring(
+        self, *, dry_run: bool = False, force: bool = False, timeout_s: float = 3600.0
+    ) -> dict[str, Any]:
+        """Restarts every range without a quorum, and returns the fields of `POST /v1/recover`.
+
+        Records that only the missing voters have are absent until one of them returns. Without
+        `force`, raises `partition_suspected` if most remembered neighbors are unreachable.
+        """
+        parameters = {"dry_run": dry_run, "force": force}
+        response = self._send_request("POST", "/v1/recover", parameters, timeout_s=timeout_s)
+        with _convert_parse_errors():
+            return dict(response.json())
+
     def write_record(self, record: Record, timeout_s: float = 30.0) -> WriteResult:
         """Submits `record` and waits up to `timeout_s` for the save. Repeating it is harmless."""
         return self.write_records([record], timeout_s)[0]

@@ -29,7 +29,7 @@ class IncompleteListingError(LumenError):
     """A listing has ended, but may lack records in `uncovered_ranges`."""
 
     def __init__(self, uncovered_ranges: list[AddressRange]) -> None:
-        super().__init__("unavailable", f"too few holders answered for {uncovered_ranges}")
+        super().__init__("unavailable", f"no quorum of voters answered for {uncovered_ranges}")
         self.uncovered_ranges = uncovered_ranges
 
     def __reduce__(self) -> tuple[Any, ...]:

@@ -17,7 +17,6 @@ use tokio::time::timeout;
 use super::comparison::{COMPARISON_TIMEOUT, Comparison, Scan};
 use super::hedging::ask_hedged;
 use super::id_summary::IdSummary;
-use super::listing_window::TARGET_TRANSFER_DURATION;
 use super::replicas::find_possible_replicas;
 use super::request_group::{RequestGroup, TRANSFER_HEDGE_DELAY};
 use super::scan::get_last_id;
@@ -165,7 +164,8 @@ async fn scan_complete_holder(
         Source::Holder(holder).scan_records(group, query, summary.clone())
     })
     .await?;
-    if group.progress.get_totals().duration > TARGET_TRANSFER_DURATION {
+    // A holder that has died then delays only the steps that have already chosen it.
+    if peer_id != holders[0].peer_id() {
         reads.slow_holders.insert(holders[0].peer_id());
     }
     Some((peer_id, page))

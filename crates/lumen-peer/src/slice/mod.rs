@@ -12,7 +12,6 @@ mod resizing;
 
 use std::sync::Arc;
 
-pub use crate::ring_recovery::RecoveryReport;
 pub(crate) use chunk_table::SliceVersion;
 pub(crate) use manager::SliceManager;
 pub(crate) use persistence::{LastHolders, PersistedState};

@@ -45,6 +45,11 @@ impl Voting {
             .is_ok()
     }
 
+    /// The parts of the slice that had no quorum at the latest probe.
+    pub fn list_missing_quorums(&self) -> Vec<MissingQuorum> {
+        self.missing_quorums.lock().clone()
+    }
+
     /// Says which machines the slice waits for.
     pub fn find_problem(&self) -> Option<Problem> {
         let missing_quorums = self.missing_quorums.lock();

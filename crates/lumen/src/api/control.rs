@@ -10,7 +10,7 @@ use lumen_core::ChunkState;
 use lumen_peer::PeerStatus;
 use lumen_peer::repair::LeaveProgress;
 use lumen_peer::replication::{SyncError, SyncReport};
-use lumen_peer::slice::RecoveryReport;
+use lumen_peer::ring_recovery::{RecoveryOptions, RecoveryProgress, RecoveryReport};
 use lumen_store::{ScrubReport, StoreError};
 use tokio::time::timeout;
 
@@ -18,7 +18,8 @@ use super::error::ApiError;
 use super::extract::{Parameters, read_body};
 use super::writes::TimeoutParameters;
 use super::{
-    Coverage, ErrorResponse, Invite, LeaveResult, Neighbor, PeerList, SharedState, SyncRequest,
+    Coverage, ErrorResponse, Invite, LeaveResult, Neighbor, PeerList, RecoveryParameters,
+    SharedState, SyncRequest,
 };
 use crate::data_directory::Marker;
 
@@ -68,11 +69,16 @@ pub(super) async fn list_peers(state: SharedState) -> Json<PeerList> {
     })
 }
 
-/// Walk the ring and count the holders of every address.
+/// Walk the ring, and count the holders and probe the voters of every address.
 #[utoipa::path(get, path = "/v1/coverage", responses((status = 200, description = "The counts", body = Coverage)))]
 pub(super) async fn measure_coverage(state: SharedState) -> Json<Coverage> {
+    let (ranges, ranges_without_quorum) = tokio::join!(
+        state.peer.measure_coverage(),
+        state.peer.find_missing_quorums()
+    );
     Json(Coverage {
-        ranges: state.peer.measure_coverage().await,
+        ranges,
+        ranges_without_quorum,
     })
 }
 
@@ -115,25 +121,29 @@ pub(super) async fn scrub_store(state: SharedState) -> Result<Json<ScrubReport>,
     Ok(Json(state.peer.scrub_store().await?))
 }
 
-/// Stop waiting for holders that are gone for good.
+/// Restart every range of the ring that has no quorum from its online holders.
 #[utoipa::path(
-    post, path = "/v1/recover",
+    post, path = "/v1/recover", params(RecoveryParameters),
     responses(
-        (status = 200, description = "What changed", body = RecoveryReport),
+        (status = 200, description = "What was found and changed", body = RecoveryReport),
         (status = "default", description = "Error", body = ErrorResponse),
     ),
 )]
-pub(super) async fn accept_missing_holders(
+pub(super) async fn recover_ring(
     state: SharedState,
+    Parameters(parameters): Parameters<RecoveryParameters>,
 ) -> Result<Json<RecoveryReport>, ApiError> {
-    let options = lumen_peer::ring_recovery::RecoveryOptions {
-        is_dry_run: false,
-        is_forced: true,
+    let options = RecoveryOptions {
+        is_dry_run: parameters.dry_run.unwrap_or(false),
+        is_forced: parameters.force.unwrap_or(true),
     };
-    let result = state.peer.recover_ring(options).await;
-    Ok(Json(result.map_err(|error| {
-        ApiError::Unavailable(error.to_string())
-    })?))
+    Ok(Json(state.peer.recover_ring(options).await?))
+}
+
+/// Get the progress of the running or latest recovery.
+#[utoipa::path(get, path = "/v1/recover", responses((status = 200, description = "The progress", body = RecoveryProgress)))]
+pub(super) async fn get_recovery_progress(state: SharedState) -> Json<RecoveryProgress> {
+    Json(state.peer.get_recovery_progress())
 }
 
 /// Stop all network traffic until a resume, also across restarts.

@@ -7,6 +7,7 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use lumen_peer::reads::ReadError;
 use lumen_peer::replication::SyncError;
+use lumen_peer::ring_recovery::PartitionSuspected;
 use lumen_peer::writes::WriteError;
 use lumen_query::QueryError;
 use lumen_store::StoreError;
@@ -30,6 +31,11 @@ pub(super) enum ApiError {
     NotFound(String),
     #[error("the path does not support this method")]
     MethodNotAllowed,
+    #[error(
+        "{0}. Nothing was changed. Reconnect this peer, or recover from one on the other side. Only if \
+        they are gone for good, repeat this with --force."
+    )]
+    PartitionSuspected(#[from] PartitionSuspected),
     #[error("the request body did not arrive before the timeout")]
     RequestTimeout,
     #[error("the request body exceeds the maximum of {max_bytes} bytes")]
@@ -55,6 +61,7 @@ impl IntoResponse for ApiError {
             Self::Forbidden(_) => (StatusCode::FORBIDDEN, "forbidden"),
             Self::NotFound(_) => (StatusCode::NOT_FOUND, "not_found"),
             Self::MethodNotAllowed => (StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed"),
+            Self::PartitionSuspected(_) => (StatusCode::CONFLICT, "partition_suspected"),
             Self::RequestTimeout => (StatusCode::REQUEST_TIMEOUT, "request_timeout"),
             Self::BodyTooLarge { .. } => (StatusCode::PAYLOAD_TOO_LARGE, "record_too_large"),
             Self::Overloaded | Self::WriteOverloaded { .. } => {

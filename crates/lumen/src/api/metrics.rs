@@ -22,6 +22,8 @@ pub(super) async fn get_metrics(state: SharedState) -> impl IntoResponse {
         .iter()
         .filter(|chunk| chunk.state == ChunkState::Complete);
     let complete_length: u64 = complete_chunks.map(|chunk| chunk.range.length()).sum();
+    let missing_quorums = status.ranges_without_quorum.iter();
+    let no_quorum_length: u64 = missing_quorums.map(|missing| missing.range.length()).sum();
     #[rustfmt::skip]
     let gauges = [
         ("records", "Durable records", status.record_count as f64),
@@ -29,6 +31,7 @@ pub(super) async fn get_metrics(state: SharedState) -> impl IntoResponse {
         ("neighbors", "Online neighbors", status.neighbor_count as f64),
         ("slice_ratio", "Fraction of the ring in the slice", status.slice.length() as f64 / RING_LENGTH as f64),
         ("complete_ratio", "Fraction of the ring in complete chunks", complete_length as f64 / RING_LENGTH as f64),
+        ("no_quorum_ratio", "Fraction of the ring that is in the slice and has no quorum", no_quorum_length as f64 / RING_LENGTH as f64),
         ("directory_bytes", "Size of the data directory", store.directory_bytes as f64),
         ("disk_quota_bytes", "Limit on the size of the data directory", status.disk_quota_bytes as f64),
         ("clock_offset_seconds", "Local clock minus network time", status.clock_offset_us as f64 / 1e6),

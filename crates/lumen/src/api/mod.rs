@@ -100,7 +100,10 @@ fn build_described_routes() -> OpenApiRouter<Arc<ApiState>> {
         .routes(routes!(control::create_invite))
         .routes(routes!(control::sync_with_peer))
         .routes(routes!(control::scrub_store))
-        .routes(routes!(control::accept_missing_holders))
+        .routes(routes!(
+            control::recover_ring,
+            control::get_recovery_progress
+        ))
         .routes(routes!(control::pause_traffic))
         .routes(routes!(control::resume_traffic))
         .routes(routes!(control::leave_network))

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use lumen_core::RING_LENGTH;
 use lumen_peer::REQUIRED_MACHINE_COUNT;
 use lumen_peer::reads::CoverageRange;
+use lumen_peer::voting::MissingQuorum;
 
 use super::format::{format_range, format_ring_share, format_table};
 use super::{Context, Outcome};
@@ -13,11 +14,14 @@ use crate::api::Coverage;
 pub(super) async fn run_command(context: &Context) -> anyhow::Result<Outcome> {
     let coverage = context.create_client()?.measure_coverage().await?;
     context.print_result(&coverage, format_coverage)?;
-    Ok(if coverage.ranges.iter().any(is_under_replicated) {
-        Outcome::Incomplete
-    } else {
-        Outcome::Success
-    })
+    let lacks_quorum = !coverage.ranges_without_quorum.is_empty();
+    Ok(
+        if lacks_quorum || coverage.ranges.iter().any(is_under_replicated) {
+            Outcome::Incomplete
+        } else {
+            Outcome::Success
+        },
+    )
 }
 
 fn is_under_replicated(range: &CoverageRange) -> bool {
@@ -55,5 +59,21 @@ fn format_coverage(coverage: &Coverage) -> String {
             range.complete_machine_count
         );
     }
+    for missing in &coverage.ranges_without_quorum {
+        text += &format!("\n{}", describe_missing_quorum(missing));
+    }
+    if !coverage.ranges_without_quorum.is_empty() {
+        text += "\nThose peers only need to come back. Only if they are gone for good, run `lumen recover`.";
+    }
     text
+}
+
+/// One line. The debug format escapes the control characters of a machine ID.
+pub(super) fn describe_missing_quorum(missing: &MissingQuorum) -> String {
+    let names = Vec::from_iter(missing.missing_machines.iter().map(|id| format!("{id:?}")));
+    let cause = match names.is_empty() {
+        true => "has no reachable holder that knows its voters".into(),
+        false => format!("lacks the voters on {}", names.join(", ")),
+    };
+    format!("No quorum: {} {cause}", format_range(missing.range))
 }

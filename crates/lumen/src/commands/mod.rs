@@ -89,14 +89,14 @@ enum Command {
     Open(open::Arguments),
     /// List this peer's online neighbors
     Peers,
-    /// Count the replicas around the whole ring
+    /// Count the replicas and check the quorums around the whole ring
     Coverage,
     /// Run a sync round now and show its cost
     Sync(sync::Arguments),
     /// Verify the store and fetch damaged records again
     Scrub,
-    /// Stop waiting for holders that are gone for good; records that only they have count as absent
-    Recover,
+    /// Restart every range whose voters are gone for good; records that only they have count as absent
+    Recover(recover::Arguments),
     /// Stop all network traffic
     Pause,
     /// Resume network traffic and catch up
@@ -132,7 +132,7 @@ impl Command {
             Self::Coverage => coverage::run_command(context).await,
             Self::Sync(arguments) => sync::run_command(context, arguments).await,
             Self::Scrub => scrub::run_command(context).await,
-            Self::Recover => recover::run_command(context).await,
+            Self::Recover(arguments) => recover::run_command(context, arguments).await,
             Self::Pause => pause::run_command(context, true).await,
             Self::Resume => pause::run_command(context, false).await,
             Self::Leave(arguments) => leave::run_command(context, arguments).await,
