@@ -1,0 +1,262 @@
+//! The voters follow joins, departures, restarts, damage and recoveries.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use lumen_core::{Address, AddressRange, PeerId, VerifiedRecord};
+use lumen_peer::reads::ReadError;
+use lumen_quorum::HistoryMap;
+use lumen_sim::{Direction, SimulatedPeer, Simulation, run_simulation};
+use tokio::time::sleep;
+
+const SETTLING_DURATION: Duration = Duration::from_secs(60);
+
+/// The merge of the online peers' histories.
+fn get_histories(simulation: &Simulation) -> HistoryMap {
+    let mut histories = HistoryMap::default();
+    for peer in simulation.get_online_peers() {
+        histories.merge_map(&peer.peer().get_voter_histories());
+    }
+    histories
+}
+
+fn list_voter_ids(simulation: &Simulation) -> BTreeSet<PeerId> {
+    let histories = get_histories(simulation);
+    let configurations = histories.iter().flat_map(|it| it.1.iter_configurations());
+    let voters = configurations.flat_map(|it| it.voters());
+    voters.map(|voter| voter.peer_id).collect()
+}
+
+fn list_voters(simulation: &Simulation, address: Address) -> Vec<SimulatedPeer> {
+    let histories = get_histories(simulation);
+    let installed = histories.get(address).iter_installed().max().unwrap();
+    let voters = installed.voters().iter();
+    Vec::from_iter(voters.map(|voter| simulation.find_peer(voter.peer_id).unwrap()))
+}
+
+/// Asserts that each address has one configuration, whose `voter_count` voters are running holders.
+fn assert_settled(simulation: &Simulation, voter_count: usize) {
+    let peers = Vec::from_iter(simulation.get_online_peers().iter().map(|it| it.peer()));
+    let records = Vec::from_iter(peers.iter().flat_map(|peer| peer.get_neighbors()));
+    for (range, history) in get_histories(simulation).iter_parts(AddressRange::FULL) {
+        let configurations = BTreeSet::from_iter(history.iter_configurations());
+        assert_eq!(configurations.len(), 1, "{range:?}: {history:?}");
+        let voters = configurations.first().unwrap().voters();
+        let machine_ids = BTreeSet::from_iter(voters.iter().map(|it| &it.machine_id));
+        assert_eq!(machine_ids.len(), voter_count, "{range:?}: {voters:?}");
+        for voter in voters {
+            let record = records.iter().find(|it| it.peer_id() == voter.peer_id);
+            let record = record.unwrap_or_else(|| panic!("{voter:?} of {range:?} is offline"));
+            assert_eq!(record.incarnation, voter.incarnation, "{range:?}");
+            assert!(record.slice.range().contains_range(range), "{range:?}");
+        }
+    }
+}
+
+async fn read_record(peer: &SimulatedPeer, record: &VerifiedRecord) -> Result<(), ReadError> {
+    let id = record.id();
+    let read = peer.call_peer(async move |peer| peer.read_record(id).await);
+    read.await.unwrap().map(drop)
+}
+
+/// Asserts that `peer` reads all of `records`, and gets `not_found` for others.
+async fn assert_exact_reads(simulation: &Simulation, peer: &SimulatedPeer, records: &[VerifiedRecord]) {
+    for record in records {
+        read_record(peer, record).await.unwrap();
+    }
+    for record in &simulation.create_records(20, 10) {
+        let result = read_record(peer, record).await;
+        assert!(matches!(result, Err(ReadError::NotFound)), "{result:?}");
+    }
+}
+
+async fn start_ring(simulation: &Simulation, peer_count: usize) -> Vec<VerifiedRecord> {
+    let peers = simulation.add_peers(peer_count).await;
+    sleep(SETTLING_DURATION).await;
+    let records = simulation.create_records(60, 100);
+    peers[0].save_records(&records).await;
+    records
+}
+
+#[test]
+fn small_rings_never_have_two_voters() {
+    run_simulation(1, async |simulation| {
+        for voter_count in [1, 1, 3, 4, 5] {
+            simulation.add_peers(1).await;
+            sleep(SETTLING_DURATION / 4).await;
+            let histories = get_histories(&simulation);
+            for (_, history) in histories.iter_parts(AddressRange::FULL) {
+                let counts = history.iter_configurations().map(|it| it.voters().len());
+                assert_eq!(Vec::from_iter(counts), [voter_count]);
+            }
+        }
+    });
+}
+
+#[test]
+fn settled_voters_do_not_change() {
+    run_simulation(2, async |simulation| {
+        start_ring(&simulation, 40).await;
+        assert_settled(&simulation, 9);
+        let histories = get_histories(&simulation);
+        sleep(Duration::from_mins(10)).await;
+        assert_eq!(get_histories(&simulation), histories);
+    });
+}
+
+#[test]
+fn killed_voter_is_replaced_within_45_seconds() {
+    run_simulation(3, async |simulation| {
+        start_ring(&simulation, 24).await;
+        let voter = list_voters(&simulation, 0).remove(0);
+        voter.kill();
+        sleep(Duration::from_secs(45)).await;
+        assert!(!list_voter_ids(&simulation).contains(&voter.peer_id()));
+    });
+}
+
+#[test]
+fn clean_shutdown_hands_its_votes_over() {
+    run_simulation(4, async |simulation| {
+        start_ring(&simulation, 24).await;
+        let voter = list_voters(&simulation, 0).remove(0);
+        voter.shut_down().await;
+        assert!(!list_voter_ids(&simulation).contains(&voter.peer_id()));
+    });
+}
+
+#[test]
+fn clean_shutdown_does_not_shrink_a_configuration() {
+    run_simulation(5, async |simulation| {
+        start_ring(&simulation, 6).await;
+        simulation.get_peers()[2].shut_down().await;
+        assert_eq!(list_voter_ids(&simulation).len(), 6);
+    });
+}
+
+#[test]
+fn restarted_voters_are_named_anew() {
+    run_simulation(6, async |simulation| {
+        let records = start_ring(&simulation, 24).await;
+        let peers = simulation.get_peers();
+        peers.iter().for_each(SimulatedPeer::kill);
+        for peer in &peers {
+            peer.start().await;
+        }
+        sleep(SETTLING_DURATION).await;
+        assert_settled(&simulation, 9);
+        assert_exact_reads(&simulation, &peers[1], &records).await;
+    });
+}
+
+#[test]
+fn fast_churn_keeps_every_quorum_and_few_ranges() {
+    run_simulation(7, async |simulation| {
+        let records = start_ring(&simulation, 24).await;
+        for _ in 0..60 {
+            simulation.get_online_peers()[0].kill();
+            simulation.add_peer(simulation.allocate_machine()).await;
+            sleep(Duration::from_secs(6)).await;
+        }
+        sleep(SETTLING_DURATION).await;
+        assert_settled(&simulation, 9);
+        assert!(get_histories(&simulation).iter().count() < 4 * 24);
+        assert_exact_reads(&simulation, &simulation.get_online_peers()[0], &records).await;
+    });
+}
+
+#[test]
+fn damage_at_every_voter_ends_no_quorum() {
+    run_simulation(8, async |simulation| {
+        let records = start_ring(&simulation, 9).await;
+        for (index, peer) in (1..).zip(simulation.get_peers()) {
+            sleep(Duration::from_secs(1)).await;
+            let files = peer.disk().read_files();
+            let (name, content) = files.iter().find(|it| it.0.ends_with(".log")).unwrap();
+            let bytes = &records[index].bytes()[..];
+            let offset = content.windows(32).position(|it| it == &bytes[bytes.len() - 32..]);
+            peer.disk().flip_bits(name, offset.unwrap() as u64, 1);
+        }
+        let scrubs = simulation.get_peers().into_iter().map(|peer| {
+            peer.call_peer(async |peer| peer.scrub_store().await.unwrap().damaged_record_count)
+        });
+        assert_eq!(futures::future::join_all(scrubs).await, [Some(1); 9]);
+        sleep(SETTLING_DURATION).await;
+        assert_settled(&simulation, 9);
+        for peer in simulation.get_peers() {
+            assert_eq!(peer.count_missing_records(&records), 0);
+            assert!(peer.peer().find_missing_quorums().await.is_empty());
+        }
+    });
+}
+
+#[test]
+fn abandoned_voters_that_return_bring_their_records_back() {
+    run_simulation(9, async |simulation| {
+        let mut records = start_ring(&simulation, 12).await;
+        let peers = simulation.get_peers();
+        let (survivors, lost) = peers.split_at(4);
+        survivors.iter().for_each(SimulatedPeer::kill);
+        sleep(SETTLING_DURATION).await;
+        let hidden_records = simulation.create_records(30, 100);
+        lost[0].save_records(&hidden_records).await;
+        lost.iter().for_each(SimulatedPeer::kill);
+        for peer in survivors {
+            peer.start().await;
+        }
+        sleep(SETTLING_DURATION).await;
+        let result = read_record(&survivors[0], &hidden_records[0]).await;
+        assert!(matches!(result, Err(ReadError::Unavailable)), "{result:?}");
+
+        survivors[1].force_recovery().await;
+        let later_records = simulation.create_records(30, 100);
+        survivors[2].save_records(&later_records).await;
+        records.extend(later_records);
+        assert_exact_reads(&simulation, &survivors[3], &records).await;
+
+        // One stale peer blocks nothing.
+        lost[0].start().await;
+        sleep(SETTLING_DURATION).await;
+        assert_exact_reads(&simulation, &lost[0], &records).await;
+
+        for peer in &lost[1..] {
+            peer.start().await;
+        }
+        sleep(3 * SETTLING_DURATION).await;
+        records.extend(hidden_records);
+        for peer in &peers {
+            assert_exact_reads(&simulation, peer, &records).await;
+        }
+    });
+}
+
+#[test]
+fn mistaken_recovery_of_a_small_side_overwrites_nothing() {
+    run_simulation(10, async |simulation| {
+        let mut records = start_ring(&simulation, 24).await;
+        let peers = simulation.get_peers();
+        let (small_side, large_side) = peers.split_at(4);
+        let machines = small_side.iter().map(SimulatedPeer::machine);
+        simulation.network().partition_machines(machines, Direction::Both);
+        sleep(2 * SETTLING_DURATION).await;
+        small_side[0].force_recovery().await;
+        sleep(SETTLING_DURATION).await;
+        let [small_records, large_records] = [0; 2].map(|_| simulation.create_records(30, 100));
+        small_side[1].save_records(&small_records).await;
+        large_side[1].save_records(&large_records).await;
+        records.extend(large_records);
+
+        simulation.network().heal_partitions();
+        for record in records.iter().cycle().take(120) {
+            let result = read_record(&large_side[2], record).await;
+            assert!(!matches!(result, Err(ReadError::NotFound)));
+            sleep(Duration::from_secs(1)).await;
+        }
+        sleep(SETTLING_DURATION).await;
+        records.extend(small_records);
+        for peer in [&small_side[2], &large_side[3]] {
+            assert_exact_reads(&simulation, peer, &records).await;
+        }
+        assert_settled(&simulation, 9);
+    });
+}
