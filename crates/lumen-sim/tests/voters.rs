@@ -60,7 +60,11 @@ async fn read_record(peer: &SimulatedPeer, record: &VerifiedRecord) -> Result<()
 }
 
 /// Asserts that `peer` reads all of `records`, and gets `not_found` for others.
-async fn assert_exact_reads(simulation: &Simulation, peer: &SimulatedPeer, records: &[VerifiedRecord]) {
+async fn assert_exact_reads(
+    simulation: &Simulation,
+    peer: &SimulatedPeer,
+    records: &[VerifiedRecord],
+) {
     for record in records {
         read_record(peer, record).await.unwrap();
     }
@@ -174,7 +178,9 @@ fn damage_at_every_voter_ends_no_quorum() {
             let files = peer.disk().read_files();
             let (name, content) = files.iter().find(|it| it.0.ends_with(".log")).unwrap();
             let bytes = &records[index].bytes()[..];
-            let offset = content.windows(32).position(|it| it == &bytes[bytes.len() - 32..]);
+            let offset = content
+                .windows(32)
+                .position(|it| it == &bytes[bytes.len() - 32..]);
             peer.disk().flip_bits(name, offset.unwrap() as u64, 1);
         }
         let scrubs = simulation.get_peers().into_iter().map(|peer| {
@@ -237,7 +243,9 @@ fn mistaken_recovery_of_a_small_side_overwrites_nothing() {
         let peers = simulation.get_peers();
         let (small_side, large_side) = peers.split_at(4);
         let machines = small_side.iter().map(SimulatedPeer::machine);
-        simulation.network().partition_machines(machines, Direction::Both);
+        simulation
+            .network()
+            .partition_machines(machines, Direction::Both);
         sleep(2 * SETTLING_DURATION).await;
         small_side[0].force_recovery().await;
         sleep(SETTLING_DURATION).await;

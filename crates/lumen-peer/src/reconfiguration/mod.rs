@@ -25,7 +25,6 @@ use crate::holder_selection::get_saturation_margin;
 use crate::replication::Replication;
 use crate::services::Services;
 use crate::slice::SliceManager;
-use crate::voting::VoterView;
 
 /// Coalesces bursts of changes.
 const PLANNING_INTERVAL: Duration = Duration::from_millis(250);
@@ -67,7 +66,7 @@ impl Reconfiguration {
     pub async fn hand_over_votes(&self) {
         self.slice.set_stopping();
         let has_successor = || {
-            let view = VoterView::from_membership(&self.services.membership);
+            let view = self.services.voting.get_view();
             let ledger = self.services.voting.get_ledger();
             view.is_some_and(|view| self.planner.lock().has_successor(&view, &ledger))
         };
@@ -94,7 +93,7 @@ async fn run_proposer_loop(reconfiguration: Arc<Reconfiguration>) {
         ledger_changes.mark_unchanged();
         neighborhood_changes.mark_unchanged();
         slice_changes.mark_unchanged();
-        let plan = VoterView::from_membership(&services.membership).map(|view| {
+        let plan = services.voting.get_view().map(|view| {
             let (ledger, slice) = (services.voting.get_ledger(), slice.get_slice());
             (reconfiguration.planner.lock()).plan_changes(&view, &ledger, &slice, margin)
         });

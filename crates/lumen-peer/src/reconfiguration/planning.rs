@@ -16,10 +16,9 @@ use crate::Environment;
 use crate::membership::PeerRecord;
 use crate::voting::VoterView;
 
-/// How long the only offline voter of a configuration may take to come back.
-const OFFLINE_GRACE_PERIOD: Duration = Duration::from_secs(15);
-/// The same, if several voters are offline.
-const SHORT_GRACE_PERIOD: Duration = Duration::from_secs(2);
+/// How long an offline voter without a successor stays. One with a successor is replaced at once,
+/// because its return would take a proposal too.
+const OFFLINE_GRACE_PERIOD: Duration = Duration::from_secs(5);
 /// Lets a burst of joins or restarts end before a change that is not urgent.
 const ROUTINE_DELAY: Duration = Duration::from_secs(2);
 /// How long the proposer of an unfinished proposal has before the nearest holder takes over.
@@ -27,7 +26,7 @@ const TAKEOVER_DELAY: Duration = Duration::from_secs(5);
 /// The further delay per nearer holder that can propose, of which at most [`MAX_RANK`] count.
 const RANK_DELAY: Duration = Duration::from_secs(4);
 const MAX_RANK: usize = 8;
-/// How long a peer that did not answer a probe is not chosen as a new voter.
+/// How long a peer that did not answer a probe counts as silent.
 const EXCLUSION_DURATION: Duration = Duration::from_secs(30);
 
 /// The next voters of a range with one history.
@@ -75,6 +74,7 @@ impl Planner {
         }
     }
 
+    /// Reports that `peer_id` has not answered a probe.
     pub fn exclude_peer(&mut self, peer_id: PeerId) {
         self.exclusion_times.insert(peer_id, Instant::now());
     }
@@ -139,7 +139,7 @@ impl Planner {
             .collect();
         (self.exclusion_times).retain(|_, time| now < *time + EXCLUSION_DURATION);
         (self.offline_times.values())
-            .flat_map(|time| [*time + SHORT_GRACE_PERIOD, *time + OFFLINE_GRACE_PERIOD])
+            .map(|time| *time + OFFLINE_GRACE_PERIOD)
             .chain(
                 self.exclusion_times
                     .values()
@@ -219,16 +219,6 @@ impl Planner {
         peers: &[&Arc<PeerRecord>],
         address: Address,
     ) -> Vec<Candidate> {
-        let is_offline = |peer_id| !view.records.contains_key(peer_id);
-        let grace_period = match current
-            .voters()
-            .iter()
-            .filter(|it| is_offline(&it.peer_id))
-            .count()
-        {
-            0 | 1 => OFFLINE_GRACE_PERIOD,
-            _ => SHORT_GRACE_PERIOD,
-        };
         let voters = current
             .voters()
             .iter()
@@ -240,8 +230,8 @@ impl Planner {
                     is_voter: true,
                     is_complete: false,
                     fitness: match self.offline_times.get(&voter.peer_id) {
-                        Some(time) if time.elapsed() >= grace_period => Fitness::Offline,
-                        _ => Fitness::Pending,
+                        Some(time) if time.elapsed() >= OFFLINE_GRACE_PERIOD => Fitness::Offline,
+                        _ => Fitness::Stopping,
                     },
                     started_at: Timestamp::MAX,
                     is_public: false,
@@ -255,7 +245,24 @@ impl Planner {
                     .all(|it| it.peer_id != record.peer_id())
         });
         let others = others.map(|record| self.assess_peer(view, record, address, false));
-        voters.chain(others).collect()
+        let mut candidates = Vec::from_iter(voters.chain(others));
+        // Membership takes about 20 s to confirm a failure, in which further voters can fail.
+        let is_doubtful = |it: &Candidate| {
+            it.is_voter
+                && (!view.records.contains_key(&it.peer_id) || self.is_silent(view, it.peer_id))
+        };
+        if !view.is_saturated && candidates.iter().filter(|it| is_doubtful(it)).count() > 1 {
+            for candidate in candidates.iter_mut().filter(|it| is_doubtful(it)) {
+                candidate.fitness = candidate.fitness.max(Fitness::Stopping);
+            }
+        }
+        candidates
+    }
+
+    /// Whether an online peer has failed a recent probe of membership or of this proposer.
+    fn is_silent(&self, view: &VoterView, peer_id: PeerId) -> bool {
+        view.neighborhood.suspected_ids.contains(&peer_id)
+            || self.exclusion_times.contains_key(&peer_id)
     }
 
     fn assess_peer(
@@ -267,8 +274,7 @@ impl Planner {
     ) -> Candidate {
         let peer_id = record.peer_id();
         let is_complete = record.slice.get_state_at(address) == Some(ChunkState::Complete)
-            && !view.neighborhood.suspected_ids.contains(&peer_id)
-            && !self.exclusion_times.contains_key(&peer_id);
+            && !self.is_silent(view, peer_id);
         let fitness = if is_leaving(record) {
             Fitness::Leaving
         } else if record.is_full() {

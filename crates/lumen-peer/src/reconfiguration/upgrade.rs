@@ -15,7 +15,6 @@ use super::planning::create_suffix;
 use super::recovery::RecoveryScope;
 use crate::membership::Freshness;
 use crate::slice::LastHolders;
-use crate::voting::VoterView;
 use crate::voting::protocol::Request;
 
 /// The interval of the tries grows with the time since the start, between these limits.
@@ -75,7 +74,7 @@ impl Reconfiguration {
 
     /// The held ranges with last holders for which this peer's turn has come after `elapsed`.
     fn list_due_ranges(&self, elapsed: Duration) -> Vec<AddressRange> {
-        let Some(view) = VoterView::from_membership(&self.services.membership) else {
+        let Some(view) = self.services.voting.get_view() else {
             return Vec::new();
         };
         let own_position = self.services.identity.peer_key.peer_id().position();

@@ -139,7 +139,7 @@ pub(super) async fn run_monitor_loop(voting: Arc<Voting>) {
         sleep(UPDATE_INTERVAL + compute_saturation_margin(&voting.network)).await;
         changes.mark_unchanged();
         neighborhood_changes.mark_unchanged();
-        let view = VoterView::from_membership(&voting.membership);
+        let view = voting.get_view();
         let doubts = view.map_or_else(Doubts::default, |view| find_doubts(&voting, &view));
         if doubts == Doubts::default() {
             voting.publish_missing_quorums(Vec::new());
@@ -172,7 +172,7 @@ async fn settle_lineages(voting: &Arc<Voting>, histories: &HistoryMap) {
     let mut tally = Tally::new(Rule::Probe, &histories.list_ranges(), histories.clone());
     tally.add_histories(histories);
     let has_asked_all = voting.probe_voters(&mut tally, PROBE_TIMEOUT).await;
-    let Some(view) = VoterView::from_membership(&voting.membership) else {
+    let Some(view) = voting.get_view() else {
         return;
     };
     let accepted_at = voting.lock_state().recovery_accepted_at;

@@ -6,26 +6,33 @@ use std::sync::Arc;
 use lumen_core::PeerId;
 use lumen_quorum::{Branch, History};
 
-use crate::membership::{Membership, Neighborhood, PeerRecord};
+use super::Voting;
+use crate::membership::{Neighborhood, PeerRecord};
 
 /// The online neighbors and this peer.
 pub(crate) struct VoterView {
     pub neighborhood: Arc<Neighborhood>,
     pub records: BTreeMap<PeerId, Arc<PeerRecord>>,
+    /// Whether this peer is so busy that silence is no sign of a failure.
+    pub is_saturated: bool,
 }
 
-impl VoterView {
+impl Voting {
     /// `None` while the neighborhood is unknown.
-    pub fn from_membership(membership: &Membership) -> Option<Self> {
+    pub fn get_view(&self) -> Option<VoterView> {
+        let membership = &self.membership;
         let neighborhood = membership.get_neighborhood();
         let records = (neighborhood.neighbors.iter().cloned()).chain([membership.get_own_record()]);
         let records = records.map(|record| (record.peer_id(), record)).collect();
-        (neighborhood.is_known).then_some(Self {
+        (neighborhood.is_known).then_some(VoterView {
             neighborhood,
             records,
+            is_saturated: self.network.is_saturated(),
         })
     }
+}
 
+impl VoterView {
     /// Whether the online voters would be a quorum of each configuration of `branch`.
     pub fn suggests_branch_quorum(&self, branch: &Branch) -> bool {
         branch.installed.is_some()
