@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lumen_core::{AddressRange, ChunkState, IdPrefix, Slice, Timestamp, VerifiedRecord};
+use lumen_core::{AddressRange, ChunkState, IdPrefix, Timestamp, VerifiedRecord};
 use lumen_net::{MAX_FRAME_BYTES, NetError, Service, Stream, encode_batch};
 use lumen_peer::replication::frame::{Batch, Frame, Purpose, Request};
 use lumen_sim::{MockPeer, Simulation, run_simulation};
@@ -120,8 +120,7 @@ async fn serve_round(
     }
 }
 
-/// A returning peer and a joiner catch up from 5 honest holders and `mock_count` mocks. A write quorum
-/// of mocks could have a saved record, so the peers then stay `partial` for as long as those are holders.
+/// A returning peer and a joiner catch up from 5 honest holders and `mock_count` mocks.
 fn check_catch_up(behavior: Behavior, mock_count: usize, max_duration_seconds: u64) {
     run_simulation(mock_count as u64, async |simulation| {
         let mut records = start_honest_peers(&simulation).await;
@@ -158,12 +157,9 @@ fn check_catch_up(behavior: Behavior, mock_count: usize, max_duration_seconds: u
 
         peers[5].start().await;
         let joiner = simulation.add_peer(simulation.allocate_machine()).await;
-        let expected_state = match mock_count {
-            ..3 => ChunkState::Complete,
-            _ => ChunkState::Partial,
-        };
         let have_states = || {
-            [&peers[5], &joiner].map(|peer| peer.peer().get_status().state) == [expected_state; 2]
+            [&peers[5], &joiner].map(|peer| peer.peer().get_status().state)
+                == [ChunkState::Complete; 2]
         };
         let timeout = Duration::from_secs(max_duration_seconds);
         let duration = simulation
@@ -173,19 +169,9 @@ fn check_catch_up(behavior: Behavior, mock_count: usize, max_duration_seconds: u
         assert!(work_unit_count.load(Ordering::Relaxed) > 0);
         for peer in [&peers[5], &joiner] {
             assert_eq!(peer.count_missing_records(&records), 0);
-            let problems = peer.peer().get_status().problems;
-            let has_problem = problems
-                .iter()
-                .any(|problem| problem.code == "failing_holders");
-            assert_eq!(has_problem, expected_state == ChunkState::Partial);
         }
         sleep(Duration::from_secs(10)).await;
         assert!(have_states());
-
-        for (_, membership) in mocks.iter().skip(3 - 1) {
-            membership.advertise_slice(Slice::default(), 0);
-        }
-        assert!(simulation.wait_until_complete().await < timeout);
     });
 }
 
@@ -232,7 +218,7 @@ fn honest_sources_replace_two_holders_that_send_new_records_quickly() {
 }
 
 #[test]
-fn honest_sources_replace_a_quorum_that_sends_unrequested_records_quickly() {
+fn honest_sources_replace_many_holders_that_send_unrequested_records_quickly() {
     for mock_count in [3, 8] {
         check_catch_up(
             Behavior::Sign {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use lumen_core::{Record, RecordId};
 use lumen_net::{ByteStream, Connection, MAX_FRAME_BYTES, NetworkSecret, Service, Transport};
+use lumen_quorum::KnownHistories;
 use lumen_sim::{Simulation, run_simulation};
 use rand::RngExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -67,7 +68,7 @@ impl RawClient {
     }
 
     async fn request_record(&self, id: RecordId) -> Vec<u8> {
-        let request = postcard::to_vec(&(0u8, id)).unwrap();
+        let request = postcard::to_vec(&(0u8, id, KnownHistories::default())).unwrap();
         read_response(
             self.open_stream(Service::Read, request.len(), &request)
                 .await,

@@ -1,15 +1,21 @@
 //! Catch-up on home links. All durations are virtual time.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lumen_core::{ChunkState, VerifiedRecord};
+use lumen_core::ranges::get_incomplete_ranges;
+use lumen_core::{Address, AddressRange, ChunkState, PeerId, VerifiedRecord};
 use lumen_net::{Service, encode_batch};
 use lumen_sim::mock_messages::create_direct_request;
-use lumen_sim::{HostKind, LinkProfile, MockPeer, SimulatedPeer, Simulation, run_simulation};
+use lumen_sim::{
+    Direction, HostKind, LinkProfile, MockPeer, SimulatedPeer, Simulation, run_simulation,
+};
 use lumen_store::Origin;
 use tokio::time::{Instant, sleep, timeout_at};
 
 const SOURCE_COUNT: usize = 10;
+/// Of 9 voters.
+const QUORUM_SIZE: usize = 5;
 /// With 4 kB payloads, this many records occupy a home downlink for [`DOWNLINK_TIME`].
 const LARGE_RECORD_COUNT: usize = 12_000;
 const DOWNLINK_TIME: Duration = Duration::from_secs(4);
@@ -22,6 +28,33 @@ pub fn append_records(peers: &[SimulatedPeer], records: &[VerifiedRecord]) {
             .append_records(records, Origin::Replica)
             .unwrap();
     }
+}
+
+/// The voters of `address` that `holder` knows, the proposed ones included.
+pub fn list_voter_ids(holder: &SimulatedPeer, address: Address) -> BTreeSet<PeerId> {
+    let histories = holder.peer().get_voter_histories();
+    let configurations = histories.get(address).iter_configurations();
+    (configurations
+        .flat_map(|it| it.voters())
+        .map(|it| it.peer_id))
+    .collect()
+}
+
+/// Waits until every address has `voter_count` voters and no proposal. Every slice must be the whole ring.
+pub async fn wait_for_voters(simulation: &Simulation, voter_count: usize) {
+    let has_voters = |peer: &SimulatedPeer| {
+        let histories = peer.peer().get_voter_histories();
+        (histories.iter_parts(AddressRange::FULL)).all(|(_, history)| {
+            (history.iter_configurations().map(|it| it.voters().len())).eq([voter_count])
+        })
+    };
+    let is_settled = || simulation.get_online_peers().iter().all(has_voters);
+    (simulation.wait_until(
+        "the voters are installed",
+        Duration::from_secs(60),
+        is_settled,
+    ))
+    .await;
 }
 
 /// A stopped peer, and sources that hold records that it lacks. Every slice is the whole ring.
@@ -50,6 +83,24 @@ impl Fixture {
             sources,
             missing,
         }
+    }
+
+    /// The 9 sources that are voters, in order.
+    fn list_voters(&self) -> Vec<SimulatedPeer> {
+        let voter_ids = list_voter_ids(&self.sources[0], 0);
+        let mut voters = self.sources.clone();
+        voters.retain(|source| voter_ids.contains(&source.peer_id()));
+        assert_eq!((voter_ids.len(), voters.len()), (9, 9));
+        voters
+    }
+
+    /// Puts new records on only the quorum that begins at voter `first_index`, and returns that quorum.
+    fn save_on_quorum(&mut self, first_index: usize, record_count: usize) -> Vec<SimulatedPeer> {
+        let quorum = self.list_voters()[first_index..][..QUORUM_SIZE].to_vec();
+        let records = self.simulation.create_records(record_count, 100);
+        append_records(&quorum, &records);
+        self.missing.extend(records);
+        quorum
     }
 
     /// Gives the sources from `first_index` on a round trip of almost 2 s.
@@ -107,24 +158,32 @@ fn large_difference_fills_the_downlink() {
     });
 }
 
-/// A write quorum of dead holders cannot be told from slow replicas until membership removes them.
 #[test]
-fn dead_neighbors_delay_no_record_and_delay_complete_only_as_a_write_quorum() {
-    for (dead_count, max_duration_seconds) in [(2, 2), (5, 20)] {
+fn dead_neighbors_delay_no_record_and_delay_complete_only_as_a_majority() {
+    for dead_count in [2, 4, 5] {
         run_simulation(2, async |simulation| {
             let fixture = Fixture::create(simulation, 50).await;
-            let dead_sources = fixture.sources.iter().step_by(2).take(dead_count);
-            dead_sources.for_each(SimulatedPeer::kill);
+            let voters = fixture.list_voters();
+            let dead_sources = Vec::from_iter(voters.iter().step_by(2).take(dead_count));
+            dead_sources.iter().for_each(|source| source.kill());
             fixture.returning.start().await;
             let has_records = || fixture.returning.count_missing_records(&fixture.missing) == 0;
             let timeout = Duration::from_secs(2);
             let duration = (fixture.simulation)
                 .wait_until("the peer has the records", timeout, has_records)
                 .await;
-            assert!(
-                duration + fixture.wait_for_catch_up().await
-                    < Duration::from_secs(max_duration_seconds)
+            if dead_count < QUORUM_SIZE {
+                return assert!(duration + fixture.wait_for_catch_up().await < timeout);
+            }
+            sleep(Duration::from_secs(20) - duration).await;
+            assert_eq!(
+                fixture.returning.peer().get_status().state,
+                ChunkState::Partial
             );
+            for source in dead_sources {
+                source.start().await;
+            }
+            assert!(fixture.wait_for_catch_up().await < Duration::from_secs(20));
         });
     }
 }
@@ -207,13 +266,11 @@ fn restart_resumes_from_the_disk() {
 }
 
 #[test]
-fn complete_includes_records_that_only_three_holders_have() {
+fn complete_includes_records_that_only_a_quorum_has() {
     run_simulation(5, async |simulation| {
         let mut fixture = Fixture::create(simulation, 0).await;
-        for holders in fixture.sources.windows(3) {
-            let records = fixture.simulation.create_records(100, 100);
-            append_records(holders, &records);
-            fixture.missing.extend(records);
+        for first_index in 0..QUORUM_SIZE {
+            fixture.save_on_quorum(first_index, 160);
         }
         fixture.returning.start().await;
         assert!(fixture.wait_for_catch_up().await < Duration::from_secs(2));
@@ -263,8 +320,7 @@ fn complete_waits_for_slow_dials_if_few_holders_have_answered() {
     run_simulation(8, async |simulation| {
         let mut fixture = Fixture::create(simulation, 0).await;
         fixture.delay_sources(3);
-        fixture.missing = fixture.simulation.create_records(10, 100);
-        append_records(&fixture.sources[7..], &fixture.missing);
+        fixture.save_on_quorum(4, 10);
         fixture.returning.start().await;
         fixture.wait_for_catch_up().await;
     });
@@ -274,10 +330,9 @@ fn complete_waits_for_slow_dials_if_few_holders_have_answered() {
 fn complete_waits_for_slow_dials_if_the_other_holders_differ() {
     run_simulation(9, async |simulation| {
         let mut fixture = Fixture::create(simulation, 0).await;
-        fixture.delay_sources(7);
-        fixture.missing = fixture.simulation.create_records(40, 100);
-        append_records(&fixture.sources[..3], &fixture.missing[..20]);
-        append_records(&fixture.sources[7..], &fixture.missing[20..]);
+        fixture.delay_sources(4);
+        fixture.save_on_quorum(0, 20);
+        fixture.save_on_quorum(4, 20);
         fixture.returning.start().await;
         fixture.wait_for_catch_up().await;
     });
@@ -287,11 +342,11 @@ fn complete_waits_for_slow_dials_if_the_other_holders_differ() {
 fn complete_includes_records_whose_replicas_are_catching_up_themselves() {
     run_simulation(10, async |simulation| {
         let mut fixture = Fixture::create(simulation, 0).await;
-        let (replicas, others) = fixture.sources.split_at(3);
-        fixture.missing = fixture.simulation.create_records(20, 100);
-        append_records(replicas, &fixture.missing);
+        let replicas = &fixture.save_on_quorum(0, 20);
+        let mut others = fixture.sources.clone();
+        others.retain(|source| replicas.iter().all(|it| it.index() != source.index()));
         replicas.iter().for_each(SimulatedPeer::kill);
-        append_records(others, &fixture.simulation.create_records(500, 4000));
+        append_records(&others, &fixture.simulation.create_records(500, 4000));
         for replica in replicas {
             replica.configure(|config| config.limits.download_bytes_per_second = Some(100_000));
             replica.start().await;
@@ -303,14 +358,13 @@ fn complete_includes_records_whose_replicas_are_catching_up_themselves() {
     });
 }
 
-/// Pushes a record with 3 replicas to a returning peer whose disk cannot store it for 2 s.
+/// Pushes a saved record to a returning peer whose disk cannot store it for 2 s.
 fn assert_complete_includes_unstored_push(impair_disk: fn(&SimulatedPeer)) {
-    // In some seeds the transfer's source is a replica, so the cross-check is not needed.
+    // In some seeds the transfer's source is a replica, so the check is not needed.
     for seed in 0..3 {
         run_simulation(seed, async |simulation| {
             let mut fixture = Fixture::create(simulation, 0).await;
-            fixture.missing = fixture.simulation.create_records(1, 100);
-            append_records(&fixture.sources[..3], &fixture.missing);
+            fixture.save_on_quorum(0, 1);
             let network = MockPeer::start(&fixture.simulation).network;
             let peer = fixture.returning.start().await;
             impair_disk(&fixture.returning);
@@ -347,9 +401,7 @@ fn complete_includes_records_whose_replicas_have_a_slow_network_time() {
     run_simulation(14, async |simulation| {
         let mut fixture = Fixture::create(simulation, 0).await;
         fixture.delay_sources(3);
-        fixture.missing = fixture.simulation.create_records(10, 100);
-        let replicas = &fixture.sources[7..];
-        append_records(replicas, &fixture.missing);
+        let replicas = fixture.save_on_quorum(4, 10);
         // A round trip of over 2 s gives no clock sample, so a restarted replica uses its own clock.
         let link = LinkProfile {
             latency: Duration::from_millis(1100),
@@ -367,14 +419,12 @@ fn complete_includes_records_whose_replicas_have_a_slow_network_time() {
 }
 
 #[test]
-fn cross_check_redials_holders_after_a_change_of_the_own_address() {
+fn check_redials_holders_after_a_change_of_the_own_address() {
     for delay_ms in (400..1000).step_by(100) {
         run_simulation(13, async |simulation| {
             let mut fixture = Fixture::create(simulation, 0).await;
-            for holders in fixture.sources.windows(3) {
-                let records = fixture.simulation.create_records(5, 100);
-                append_records(holders, &records);
-                fixture.missing.extend(records);
+            for first_index in 0..QUORUM_SIZE {
+                fixture.save_on_quorum(first_index, 8);
             }
             fixture.returning.start().await;
             sleep(Duration::from_millis(delay_ms)).await;
@@ -394,8 +444,7 @@ fn requested_round_with_one_holder_completes_nothing() {
     run_simulation(11, async |simulation| {
         let mut fixture = Fixture::create(simulation, 0).await;
         fixture.delay_sources(3);
-        fixture.missing = fixture.simulation.create_records(10, 100);
-        append_records(&fixture.sources[7..], &fixture.missing);
+        fixture.save_on_quorum(4, 10);
         let peer = fixture.returning.start().await;
         sleep(Duration::from_secs(1)).await;
         peer.sync_with_peer(Some(fixture.sources[0].peer_id()))
@@ -422,17 +471,16 @@ fn catch_up_connects_to_few_of_many_holders_that_agree() {
 }
 
 #[test]
-fn shutdown_during_the_cross_check_completes_nothing() {
+fn shutdown_during_the_check_completes_nothing() {
     run_simulation(11, async |simulation| {
-        let fixture = Fixture::create(simulation, 0).await;
+        let mut fixture = Fixture::create(simulation, 0).await;
         fixture.delay_sources(3);
-        let records = fixture.simulation.create_records(10, 100);
-        append_records(&fixture.sources[7..], &records);
+        fixture.save_on_quorum(4, 10);
         let peer = fixture.returning.start().await;
         sleep(Duration::from_secs(1)).await;
         peer.shut_down().await;
         sleep(Duration::from_secs(2)).await;
-        assert!(fixture.returning.count_missing_records(&records) > 0);
+        assert!(fixture.returning.count_missing_records(&fixture.missing) > 0);
         assert_ne!(peer.get_status().state, ChunkState::Complete);
     });
 }
@@ -448,13 +496,12 @@ fn blocked_datagram_port_costs_no_timeout() {
 }
 
 #[test]
-fn complete_waits_for_three_slow_holders_although_all_others_agree() {
+fn complete_waits_for_a_slow_quorum_although_all_others_agree() {
     run_simulation(15, async |simulation| {
         let mut fixture = Fixture::create(simulation, 0).await;
-        fixture.missing = fixture.simulation.create_records(20, 100);
-        append_records(&fixture.sources[7..], &fixture.missing);
+        let replicas = fixture.save_on_quorum(4, 20);
         let set_disk_latency = |latency| {
-            for replica in &fixture.sources[7..] {
+            for replica in &replicas {
                 replica.process().set_disk_latency(latency);
             }
         };
@@ -469,15 +516,14 @@ fn complete_waits_for_three_slow_holders_although_all_others_agree() {
 }
 
 #[test]
-fn cross_check_does_not_rediscover_uploaded_records() {
+fn check_does_not_rediscover_uploaded_records() {
     for hidden_count in [0, 5] {
         run_simulation(16, async |simulation| {
             let mut fixture = Fixture::create(simulation, 0).await;
             fixture.returning.start().await.set_paused(true);
             let exclusive = fixture.simulation.create_records(1000, 100);
             append_records(std::slice::from_ref(&fixture.returning), &exclusive);
-            fixture.missing = fixture.simulation.create_records(hidden_count, 100);
-            append_records(&fixture.sources[..3], &fixture.missing);
+            fixture.save_on_quorum(0, hidden_count);
             let peer = fixture.returning.start().await;
             fixture.wait_for_catch_up().await;
             let discovery_bytes = peer.get_status().sync.discovery_bytes;
@@ -521,4 +567,98 @@ fn range_that_rejoins_the_slice_during_a_pass_gets_the_records_saved_before() {
             assert_eq!(peer.get_status().state, ChunkState::Complete);
         });
     }
+}
+
+#[test]
+fn peer_without_a_quorum_fetches_from_its_side_and_completes_within_a_minute_of_the_heal() {
+    for partition_seconds in [30, 200, 900] {
+        run_simulation(22, async |simulation| {
+            let mut fixture = Fixture::create(simulation, 0).await;
+            let quorum = fixture.save_on_quorum(4, 10);
+            let network = fixture.simulation.network();
+            network.partition_machines(quorum.iter().map(|it| it.machine()), Direction::Both);
+            // No other peer has these, and their holder is no voter.
+            let voter_ids = list_voter_ids(&fixture.sources[0], 0);
+            let holder = (fixture.sources.iter()).find(|it| !voter_ids.contains(&it.peer_id()));
+            let (holder, records) = (holder.unwrap(), fixture.simulation.create_records(5, 100));
+            holder.kill();
+            sleep(Duration::from_secs(30)).await;
+            holder.start().await;
+            append_records(std::slice::from_ref(holder), &records);
+
+            let peer = fixture.returning.start().await;
+            let is_partial = || peer.get_status().state == ChunkState::Partial;
+            let timeout = Duration::from_secs(20);
+            (fixture
+                .simulation
+                .wait_until("the peer is partial", timeout, is_partial))
+            .await;
+            assert_eq!(fixture.returning.count_missing_records(&records), 0);
+            sleep(Duration::from_secs(partition_seconds)).await;
+            assert!(
+                peer.get_status()
+                    .chunks
+                    .iter()
+                    .all(|it| it.state == ChunkState::Partial)
+            );
+            network.heal_partitions();
+            assert!(fixture.wait_until_complete().await < Duration::from_secs(60));
+        });
+    }
+}
+
+/// The dead voter keeps the check running, so the other addresses must not wait for its end.
+#[test]
+fn saved_record_beyond_the_timestamp_limit_delays_only_its_address() {
+    run_simulation(23, async |simulation| {
+        let fixture = Fixture::create(simulation, 50).await;
+        let timestamp = (fixture.simulation.get_true_time()).saturating_add(Duration::from_mins(7));
+        let future =
+            VerifiedRecord::sign(&fixture.simulation.create_key(), timestamp, b"").unwrap();
+        let voters = fixture.list_voters();
+        append_records(&voters[..QUORUM_SIZE], std::slice::from_ref(&future));
+        voters[8].kill();
+        let peer = fixture.returning.start().await;
+        sleep(Duration::from_secs(2)).await;
+        let incomplete_ranges = get_incomplete_ranges(&peer.watch_slice().borrow());
+        assert_eq!(incomplete_ranges, [AddressRange::new(future.address(), 1)]);
+        sleep(Duration::from_secs(100)).await;
+        assert_eq!(peer.get_status().state, ChunkState::Partial);
+        assert_eq!(peer.get_status().sync.records_received, 50);
+        assert!(fixture.wait_until_complete().await < Duration::from_secs(45));
+        assert!(fixture.returning.has_record(future.id()));
+    });
+}
+
+#[test]
+fn own_pending_writes_beyond_the_timestamp_limit_block_no_catch_up_and_no_new_voter() {
+    run_simulation(24, async |simulation| {
+        let peers = simulation.add_peers(5).await;
+        let timestamp = simulation
+            .get_true_time()
+            .saturating_add(Duration::from_hours(24));
+        let future = VerifiedRecord::sign(&simulation.create_key(), timestamp, b"").unwrap();
+        for peer in &peers {
+            let result = peer
+                .peer()
+                .store()
+                .append_records(std::slice::from_ref(&future), Origin::Own);
+            result.unwrap();
+        }
+        let joiner = simulation.add_peer(simulation.allocate_machine()).await;
+        assert!(simulation.wait_until_complete().await < Duration::from_secs(2));
+        // The spread has ended only if the configuration with the dead voter is gone.
+        peers[0].kill();
+        let has_new_voters = || {
+            let voter_ids = list_voter_ids(&joiner, future.address());
+            voter_ids.contains(&joiner.peer_id()) && !voter_ids.contains(&peers[0].peer_id())
+        };
+        (simulation.wait_until(
+            "the voters have changed",
+            Duration::from_secs(60),
+            has_new_voters,
+        ))
+        .await;
+        assert!(!joiner.has_record(future.id()));
+    });
 }

@@ -2,4 +2,3 @@
 
 mod own_records;
 mod reads;
-mod stalling_holders;

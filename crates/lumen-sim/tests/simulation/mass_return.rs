@@ -10,7 +10,7 @@ use lumen_sim::{
 };
 use tokio::time::sleep;
 
-use crate::catch_up::append_records;
+use crate::catch_up::{append_records, list_voter_ids};
 
 fn list_slices(peers: &[SimulatedPeer]) -> Vec<AddressRange> {
     Vec::from_iter(peers.iter().map(|peer| peer.peer().get_status().slice))
@@ -65,7 +65,6 @@ fn slices_do_not_grow_while_the_peers_of_an_outage_return_one_by_one() {
     });
 }
 
-/// After a long outage, each peer also checks its neighbors outside their slices.
 #[test]
 fn discovery_after_a_long_outage_does_not_grow_with_the_stores() {
     run_simulation(5, async |simulation| {
@@ -96,9 +95,13 @@ fn assert_checks_need_no_dial(seed: u64) {
         let peers = simulation.add_peers(12).await;
         sleep(Duration::from_secs(30)).await;
         let records = simulation.create_records(peers.len() / 3, 100);
+        let voter_ids = list_voter_ids(&peers[0], 0);
+        let voters = peers.iter().filter(|it| voter_ids.contains(&it.peer_id()));
+        let voters = Vec::from_iter(voters.cloned());
+        let quorums = Vec::from_iter(voters.windows(voters.len() / 2 + 1));
         peers.iter().for_each(SimulatedPeer::suspend);
-        for (quorum, record) in peers.chunks(3).zip(records.chunks(1)) {
-            append_records(quorum, record);
+        for (voters, record) in quorums.iter().zip(records.chunks(1)) {
+            append_records(voters, record);
         }
         let initial_count = count_sync_dials(&simulation);
         join_all(peers.iter().map(SimulatedPeer::start)).await;
@@ -181,7 +184,10 @@ fn growth_is_abandoned_if_the_holders_return_before_it_is_fetched() {
         let sum_lengths = || -> u64 { list_slices(others).iter().map(|it| it.length()).sum() };
         let initial_length = sum_lengths();
         join_all(absent.iter().map(SimulatedPeer::shut_down)).await;
-        sleep(Duration::from_secs(33)).await;
+        // A range that has lost its quorum delays the growth by 10 minutes.
+        let has_grown = || sum_lengths() > initial_length;
+        (simulation.wait_until("a slice grows", Duration::from_mins(12), has_grown)).await;
+        sleep(Duration::from_secs(3)).await;
         let growth = sum_lengths() - initial_length;
         join_all(absent.iter().map(SimulatedPeer::start)).await;
         sleep(Duration::from_secs(15)).await;

@@ -1,16 +1,24 @@
-//! A responder's limits, tested by a mock initiator that writes frames directly.
+//! A responder's limits and votes, tested by a mock initiator that writes frames directly.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lumen_core::{AddressRange, Record, Timestamp, VerifiedRecord};
+use lumen_core::ranges::subtract_ranges;
+use lumen_core::{Address, AddressRange, Record, Timestamp, VerifiedRecord};
 use lumen_net::{
     MAX_FRAME_BYTES, Network, NetworkOptions, PeerAddress, Service, Stream, encode_batch,
 };
-use lumen_peer::replication::frame::{Batch, Frame, Purpose, Refusal, Request, Response};
+use lumen_peer::replication::frame::{
+    BallotRequest, Batch, Frame, Purpose, Refusal, Request, Response, Selection, Summary,
+};
+use lumen_quorum::KnownHistories;
 use lumen_sim::{SimulatedPeer, Simulation, run_simulation};
+use lumen_sync::{IndexEntry, RegionIndex, Round, RoundInput, RoundOptions};
 use tokio::time::{Instant, sleep};
+
+use crate::catch_up::append_records;
+use crate::own_records::damage_record;
 
 struct MockInitiator {
     network: Arc<Network>,
@@ -59,6 +67,103 @@ impl MockInitiator {
             .await
             .unwrap();
         response.map(|_| stream)
+    }
+
+    /// Runs a round with a ballot from a store with `records`. Returns the number of received records,
+    /// and the addresses without a vote in ascending order.
+    async fn run_voting_round(
+        &self,
+        purpose: Purpose,
+        records: &[VerifiedRecord],
+        timestamp_limit: Timestamp,
+    ) -> (u32, Vec<Address>) {
+        let create_entry = |record: &VerifiedRecord| IndexEntry {
+            id: record.id().prefix(),
+            timestamp: record.timestamp(),
+            location: 0,
+            author_tag: 0,
+        };
+        let mut index = RegionIndex::default();
+        index.insert_batch(&Vec::from_iter(records.iter().map(create_entry)));
+        let range = AddressRange::FULL;
+        let input = RoundInput {
+            index,
+            range,
+            timestamp_limit: Timestamp::MAX,
+            recent_arrivals: Vec::new(),
+        };
+        let options = RoundOptions {
+            salt: 1,
+            excludes_recent_arrivals: false,
+        };
+        let (mut round, message) = Round::initiate(input, options);
+        let request = Request {
+            purpose,
+            is_fallback: false,
+            is_probe: false,
+            is_low_on_space: false,
+            ballot_request: Some(BallotRequest {
+                known_histories: KnownHistories::default(),
+                timestamp_limit,
+            }),
+            range,
+            message: message.into(),
+        };
+        let stream = self.network.open_stream(&self.address, Service::Sync).await;
+        let Stream {
+            mut sender,
+            mut receiver,
+            ..
+        } = stream.unwrap();
+        sender.send_message(&request).await.unwrap();
+        let response: Response = receiver.receive_message(MAX_FRAME_BYTES).await.unwrap();
+        let acceptance = response.unwrap();
+        let (mut frame, mut received_count) = (Frame::Reconciliation(acceptance.message), 0);
+        let summary: Summary = loop {
+            let mut replies = Vec::new();
+            match frame {
+                Frame::Reconciliation(message) => {
+                    let step = round.handle_message(&message).unwrap();
+                    replies.extend(step.message.map(|it| Frame::Reconciliation(it.into())));
+                    if round.is_discovery_finished() {
+                        let describe =
+                            |it: &VerifiedRecord| (it.id().prefix(), it.bytes().len() as u32);
+                        replies.push(match records {
+                            [] => Frame::EndOfRecords,
+                            _ => Frame::Offer(records.iter().map(describe).collect()),
+                        });
+                    }
+                }
+                Frame::Offer(offer) => {
+                    let mut selection = Selection::default();
+                    (0..offer.len()).for_each(|index| selection.requested.insert(index));
+                    replies.push(Frame::Selection(selection));
+                }
+                Frame::Selection(selection) => {
+                    let indices = (0..records.len()).filter(|it| selection.requested.contains(*it));
+                    replies
+                        .extend(indices.map(|index| Frame::Batch(create_batch(&records[index]))));
+                    replies.push(Frame::EndOfRecords);
+                }
+                Frame::Batch(batch) => received_count += batch.record_count,
+                Frame::Summary(summary) => break summary,
+                Frame::EndOfRecords | Frame::Progress => {}
+            }
+            for reply in replies {
+                sender.send_message(&reply).await.unwrap();
+            }
+            frame = receiver.receive_message(MAX_FRAME_BYTES).await.unwrap();
+        };
+        let mut ballot = summary.ballot.or(acceptance.ballot).unwrap();
+        ballot.withhold_votes(summary.unconfirmed_ranges);
+        let withheld_ranges = subtract_ranges(vec![range], ballot.list_voted_ranges());
+        assert!(
+            withheld_ranges.iter().all(|it| it.length() == 1),
+            "{withheld_ranges:?}"
+        );
+        let mut addresses = Vec::from_iter(withheld_ranges.iter().map(|it| it.start()));
+        addresses.sort_unstable();
+        (received_count, addresses)
     }
 
     /// Returns whether the responder confirmed `batch`.
@@ -159,5 +264,78 @@ fn round_that_only_promises_more_records_is_closed() {
             assert!(started_at.elapsed() < Duration::from_secs(60));
             sleep(Duration::from_millis(200)).await;
         }
+    });
+}
+
+fn create_future_record(simulation: &Simulation) -> VerifiedRecord {
+    let timestamp = simulation
+        .get_true_time()
+        .saturating_add(Duration::from_hours(1));
+    VerifiedRecord::sign(&simulation.create_key(), timestamp, b"").unwrap()
+}
+
+#[test]
+fn collect_sends_the_newest_arrival_and_withholds_only_the_votes_of_unsent_records() {
+    run_simulation(4, async |simulation| {
+        let mock = MockInitiator::create(&simulation).await;
+        let mut records = simulation.create_records(5, 100);
+        records.push(create_future_record(&simulation));
+        append_records(std::slice::from_ref(&mock.responder), &records);
+        damage_record(&mock.responder, &records[0]);
+        let arrival = simulation.create_records(1, 100)[0].bytes().clone();
+        let peer = mock.responder.peer();
+        peer.write_records(vec![arrival], Duration::from_millis(100))
+            .await
+            .unwrap();
+
+        let mut expected = [0, 5].map(|index| records[index].address()).to_vec();
+        expected.sort_unstable();
+        let round = mock.run_voting_round(Purpose::Collect, &[], simulation.get_true_time());
+        assert_eq!(round.await, (5, expected));
+    });
+}
+
+#[test]
+fn collect_sends_records_beyond_the_timestamp_limit_of_the_responder() {
+    run_simulation(5, async |simulation| {
+        let mock = MockInitiator::create(&simulation).await;
+        append_records(
+            std::slice::from_ref(&mock.responder),
+            &[create_future_record(&simulation)],
+        );
+        let round = mock.run_voting_round(Purpose::Collect, &[], Timestamp::MAX);
+        assert_eq!(round.await, (1, Vec::new()));
+    });
+}
+
+#[test]
+fn spread_withholds_only_the_votes_of_refused_records() {
+    run_simulation(6, async |simulation| {
+        let mock = MockInitiator::create(&simulation).await;
+        let mut records = simulation.create_records(5, 100);
+        records.push(create_future_record(&simulation));
+        let round = mock.run_voting_round(Purpose::Spread, &records, Timestamp::MAX);
+        assert_eq!(round.await, (0, vec![records[5].address()]));
+        simulation.cut_power(mock.responder.machine());
+        mock.responder.start().await;
+        assert_eq!(mock.responder.count_missing_records(&records[..5]), 0);
+        assert!(!mock.responder.has_record(records[5].id()));
+    });
+}
+
+#[test]
+fn spread_to_a_full_store_withholds_only_the_votes_of_declined_records() {
+    run_simulation(7, async |simulation| {
+        let mock = MockInitiator::create(&simulation).await;
+        mock.responder
+            .configure(|config| config.store.quota_bytes = 1 << 20);
+        let store = mock.responder.start().await.store().clone();
+        while store
+            .append_bulk_replicas(&simulation.create_records(1, 4000))
+            .is_ok()
+        {}
+        let records = simulation.create_records(1, 4000);
+        let round = mock.run_voting_round(Purpose::Spread, &records, Timestamp::MAX);
+        assert_eq!(round.await, (0, vec![records[0].address()]));
     });
 }
