@@ -25,6 +25,7 @@ use crate::summary::RecordTable;
 
 const CONTACTS_FILE: &str = "contacts.state";
 const SLICE_FILE: &str = "slice.state";
+const VOTERS_FILE: &str = "voters.state";
 /// The nice value of the threads that scan the archive while the network forms.
 const SCAN_PRIORITY: i32 = 19;
 
@@ -135,6 +136,7 @@ impl Loader {
         let files = [
             contacts.or_else(|| read_file(CONTACTS_FILE)),
             read_file(SLICE_FILE),
+            read_file(VOTERS_FILE),
         ];
         sleep_until(restart_time).await;
         Ok(files.into_iter().flatten().collect())
