@@ -104,7 +104,8 @@ impl Voting {
                     }
                     for holder in holders {
                         let peer_id = holder.peer_id();
-                        if !tally.has_ballot(peer_id) && stamp_source_ids.insert(peer_id) {
+                        // A voter's ballot covers only the ranges in which it was taken for a voter.
+                        if stamp_source_ids.insert(peer_id) {
                             let stamps = self.request_stamps(holder, tally);
                             let to_event = move |it| Event::StampsReceived(peer_id, it);
                             running.push(stamps.map(to_event).boxed());

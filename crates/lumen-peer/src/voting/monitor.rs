@@ -83,7 +83,9 @@ impl Voting {
 impl MissingQuorum {
     /// The undecided ranges of `tally`.
     pub(crate) fn list_from_tally(tally: &Tally) -> Vec<Self> {
-        let missing_votes = tally.list_missing_votes();
+        let mut missing_votes = tally.list_missing_votes();
+        // A hint can name peers that were replaced long ago.
+        missing_votes.retain(|(_, part)| !tally.histories().get(part.start()).is_empty());
         let describe_range = |range: AddressRange| {
             let voters = missing_votes
                 .iter()
