@@ -14,7 +14,7 @@ use lumen_store::{Origin, compute_author_tag};
 use rand::RngExt;
 use tokio::time::{Instant, sleep};
 
-use crate::reads::get_sorted_ids;
+use crate::reads::{add_voters, get_sorted_ids};
 
 const RECORD_BYTES: u64 = 400;
 
@@ -122,18 +122,18 @@ fn cost_of_each_query_follows_its_result() {
     });
 }
 
-/// The reader's own store is asked first, and each other holder has further records.
+/// The reader's own store is asked first, and each quorum has a voter with further records.
 #[test]
 fn records_that_the_first_holder_lacks_are_listed_from_the_others() {
     for extra_count in [1, 5, 400] {
         run_simulation(2, async |simulation| {
-            let peers = simulation.add_peers(6).await;
+            let peers = add_voters(&simulation, 6).await;
             let archive = create_records(&simulation, 3000);
             store_records(&peers, &archive);
             let mut extra_records = Vec::new();
-            for peer in &peers[1..3] {
+            for replicas in [&peers[1..4], &peers[3..]] {
                 let records = create_records(&simulation, extra_count);
-                store_records(std::slice::from_ref(peer), &records);
+                store_records(replicas, &records);
                 extra_records.extend(records);
             }
             let mut matches = [&archive[..], &extra_records].concat();
@@ -234,7 +234,7 @@ fn record_of_another_author_with_an_equal_tag_is_not_listed() {
 }
 
 #[test]
-fn slow_own_disk_leaves_only_the_range_of_its_unique_record_uncovered() {
+fn pending_write_on_a_slow_own_disk_leaves_the_listing_of_saved_records_whole() {
     run_simulation(6, async |simulation| {
         simulation.set_replication(5);
         let peers = simulation.add_peers(16).await;
@@ -250,8 +250,7 @@ fn slow_own_disk_leaves_only_the_range_of_its_unique_record_uncovered() {
         (reader.store().append_records(&unique_record, Origin::Own)).unwrap();
         let (ids, uncovered_ranges) = list_all_pages(&peers[15], create_query(&[])).await;
         assert_eq!(ids, get_sorted_ids(&records));
-        assert_eq!(uncovered_ranges.len(), 1);
-        assert!(uncovered_ranges[0].contains(unique_record[0].address()));
+        assert_eq!(uncovered_ranges, []);
     });
 }
 

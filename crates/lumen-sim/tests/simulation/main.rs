@@ -27,6 +27,7 @@ mod reads;
 mod recheck;
 mod recovery;
 mod ring_merge;
+mod ring_recovery;
 mod suspend;
 mod sync_stream;
 mod transport;

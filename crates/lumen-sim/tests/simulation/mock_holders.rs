@@ -183,8 +183,11 @@ fn invalid_and_stalled_write_requests_store_nothing_and_block_nobody() {
             let mut stream = open_request(content_bytes).await;
             let _ = stream.sender.send_frame(&body).await;
             let mut response_count = 0;
-            while stream.receiver.receive_frame(MAX_FRAME_BYTES).await.is_ok() {
-                response_count += 1;
+            while let Ok(response) = stream.receiver.receive_message(MAX_FRAME_BYTES).await {
+                // A refusal carries a ballot, and acknowledges no record.
+                let is_refusal = matches!(&response, Response::Acknowledged(list)
+                    if list.iter().all(|it| it.select_indices(&[0]).is_empty()));
+                response_count += usize::from(!is_refusal);
             }
             response_count
         };

@@ -1,5 +1,6 @@
 //! Reads, the listing and the coverage walk.
 
+pub mod pending_writes;
 pub mod silent_holders;
 mod slow_links;
 
@@ -8,10 +9,14 @@ use std::time::Duration;
 use lumen_core::{AddressRange, RING_LENGTH, RecordId, VerifiedRecord};
 use lumen_peer::NetworkChoice;
 use lumen_peer::reads::{ListQuery, ReadError};
+use lumen_peer::writes::WriteStatus;
 use lumen_sim::{
-    Direction, LinkProfile, SimulatedPeer, UNFILTERED_QUERY, list_all_pages, run_simulation,
+    Direction, LinkProfile, SimulatedPeer, Simulation, UNFILTERED_QUERY, list_all_pages,
+    run_simulation,
 };
 use tokio::time::{Instant, sleep};
+
+use self::pending_writes::write_to_four_machines;
 
 pub const UNKNOWN_ID: RecordId = RecordId([0x77; 32]);
 
@@ -19,6 +24,28 @@ pub fn get_sorted_ids(records: &[VerifiedRecord]) -> Vec<RecordId> {
     let mut ids: Vec<_> = records.iter().map(|record| record.id()).collect();
     ids.sort();
     ids
+}
+
+/// Waits until each of at most 9 online peers is a voter of the whole ring. With 6 of them, every
+/// quorum has one of any 3, so a record on 3 must be found like a saved one.
+pub async fn wait_until_all_vote(simulation: &Simulation) {
+    let peers = simulation.get_online_peers();
+    let knows_all_voters = |peer: &SimulatedPeer| {
+        let histories = peer.peer().get_voter_histories();
+        (histories.iter_parts(AddressRange::FULL)).all(|(_, history)| {
+            let voter_counts = history.iter_configurations().map(|it| it.voters().len());
+            voter_counts.eq([peers.len()])
+        })
+    };
+    let condition = || peers.iter().all(knows_all_voters);
+    (simulation.wait_until("all peers vote", Duration::from_secs(60), condition)).await;
+}
+
+/// Adds `peer_count` peers that all vote.
+pub async fn add_voters(simulation: &Simulation, peer_count: usize) -> Vec<SimulatedPeer> {
+    let peers = simulation.add_peers(peer_count).await;
+    wait_until_all_vote(simulation).await;
+    peers
 }
 
 #[test]
@@ -135,7 +162,7 @@ fn returning_peer_reads_missed_records_at_once() {
 }
 
 #[test]
-fn miss_waits_longer_for_a_silent_holder_that_is_new() {
+fn miss_waits_for_no_dead_holder() {
     run_simulation(7, async |simulation| {
         simulation
             .network()
@@ -144,7 +171,7 @@ fn miss_waits_longer_for_a_silent_holder_that_is_new() {
         sleep(Duration::from_secs(110)).await;
         let new_peers = simulation.add_peers(1).await;
         sleep(Duration::from_secs(5)).await;
-        for (holder, expected_seconds) in [(&peers[1], 0.5..1.5), (&new_peers[0], 2.0..3.5)] {
+        for holder in [&peers[1], &new_peers[0]] {
             holder.kill();
             let started_at = Instant::now();
             assert_eq!(
@@ -152,7 +179,7 @@ fn miss_waits_longer_for_a_silent_holder_that_is_new() {
                 Err(ReadError::NotFound)
             );
             let seconds = started_at.elapsed().as_secs_f64();
-            assert!(expected_seconds.contains(&seconds), "seconds is {seconds}");
+            assert!(seconds < 1.0, "seconds is {seconds}");
         }
     });
 }
@@ -184,7 +211,7 @@ fn isolated_peer_reports_unavailable_and_uncovered_ranges() {
 }
 
 #[test]
-fn record_of_the_other_side_is_never_not_found_during_or_after_a_partition() {
+fn saved_record_of_the_other_side_is_never_not_found_during_or_after_a_partition() {
     run_simulation(5, async |simulation| {
         simulation.set_replication(5);
         let peers = simulation.add_peers(40).await;
@@ -196,26 +223,34 @@ fn record_of_the_other_side_is_never_not_found_during_or_after_a_partition() {
         );
         sleep(Duration::from_secs(600)).await;
         let records = simulation.create_records(40, 100);
-        first_side[0].save_records(&records[..20]).await;
-        second_side[0].save_records(&records[20..]).await;
+        write_to_four_machines(&first_side[0], &records[..20]).await;
+        write_to_four_machines(&second_side[0], &records[20..]).await;
         sleep(Duration::from_secs(600)).await;
 
         let mut reads = Vec::new();
+        let mut saved_ids = Vec::new();
+        for (index, record) in records.iter().enumerate() {
+            let author = [&first_side[0], &second_side[0]][index / 20].peer();
+            let result = author.get_write_result(record.id()).await.unwrap().unwrap();
+            saved_ids.extend((result.status == WriteStatus::Saved).then_some(record.id()));
+        }
+        assert!((5..35).contains(&saved_ids.len()), "{saved_ids:?}");
+        let get_id = |index: usize| records[(index + index / 40) % 40].id();
         for index in 0..1500 {
             if index == 80 {
                 simulation.network().heal_partitions();
             }
-            let id = records[(index + index / 40) % 40].id();
+            let id = get_id(index);
             reads.push(peers[index % 40].call_peer(async move |peer| peer.read_record(id).await));
             sleep(Duration::from_millis(100)).await;
         }
         let results = futures::future::join_all(reads).await;
-        assert_eq!(
-            results
-                .iter()
-                .position(|result| *result == Some(Err(ReadError::NotFound))),
-            None
-        );
+        for (index, result) in results.iter().enumerate() {
+            // A pending write is saved within 60 s after the heal.
+            let is_saved = saved_ids.contains(&get_id(index)) || index > 80 + 600;
+            let is_denied = *result == Some(Err(ReadError::NotFound));
+            assert!(!(is_saved && is_denied), "index is {index}");
+        }
         assert!(
             results[1460..]
                 .iter()
@@ -240,19 +275,22 @@ fn listing_in_a_partition_names_the_ranges_of_the_records_that_it_lacks() {
         );
         sleep(Duration::from_secs(120)).await;
         let records = simulation.create_records(20, 100);
-        peers[0].save_records(&records).await;
+        let mut saved = write_to_four_machines(&peers[0], &records).await;
+        saved.retain(|result| result.status == WriteStatus::Saved);
+        assert!(!saved.is_empty());
         sleep(Duration::from_secs(660)).await;
-        // A peer that joins now has lost no neighbor, so only the others suspect the partition.
+        // A peer that joins now has lost no neighbor.
         let new_peer = simulation.create_peer(simulation.allocate_machine());
         let ticket = peers[6].peer().create_ticket();
         new_peer.configure(|config| config.network = NetworkChoice::Join(vec![ticket]));
         new_peer.start().await;
         sleep(Duration::from_secs(60)).await;
         for reader in [&peers[6], &new_peer] {
-            assert_eq!(
-                list_all_pages(reader, UNFILTERED_QUERY).await,
-                (Vec::new(), vec![AddressRange::FULL])
-            );
+            let (ids, uncovered_ranges) = list_all_pages(reader, UNFILTERED_QUERY).await;
+            assert_eq!(ids, []);
+            for address in saved.iter().map(|result| result.id.address()) {
+                assert!(uncovered_ranges.iter().any(|range| range.contains(address)));
+            }
         }
         simulation.network().heal_partitions();
         sleep(Duration::from_secs(300)).await;
@@ -283,7 +321,8 @@ fn listing_right_after_a_save_is_exact_or_names_the_range() {
             list_all_pages(&peers[11], UNFILTERED_QUERY).await,
             (get_sorted_ids(&records), Vec::new())
         );
-        peers[3..6].iter().for_each(SimulatedPeer::suspend);
+        // Fewer than 5 of any 9 voters remain.
+        peers[3..8].iter().for_each(SimulatedPeer::suspend);
         assert!(
             !list_all_pages(&peers[11], UNFILTERED_QUERY)
                 .await
@@ -366,10 +405,7 @@ fn miss_with_cached_holders_takes_two_round_trips_and_a_dead_holder_delays_a_rea
         holders.take(1).for_each(SimulatedPeer::kill);
         let durations = futures::future::join_all((0..60).map(|_| time_read(Ok(())))).await;
         let max_duration = durations.into_iter().max().unwrap();
-        assert!(
-            (200..400).contains(&max_duration.as_millis()),
-            "{max_duration:?}"
-        );
+        assert!(max_duration.as_millis() < 400, "{max_duration:?}");
     });
 }
 

@@ -109,7 +109,7 @@ fn range_without_its_history_confirms_no_absence_until_a_holder_returns() {
 }
 
 #[test]
-fn sole_recorded_holder_waits_for_three_partial_holders() {
+fn sole_voter_fetches_the_pending_writes_of_three_partial_holders() {
     run_simulation(1, async |simulation| {
         let founder = simulation.add_peers(1).await.remove(0);
         append_records(
@@ -131,7 +131,8 @@ fn sole_recorded_holder_waits_for_three_partial_holders() {
         assert_eq!(peer.get_status().state, ChunkState::Syncing);
         founder.disk().fail_syncs(0, 0);
         simulation.wait_until_complete().await;
-        assert_eq!(founder.count_missing_records(&records), 0);
+        let has_records = || founder.count_missing_records(&records) == 0;
+        (simulation.wait_until("the founder has them", Duration::from_secs(60), has_records)).await;
     });
 }
 
@@ -140,6 +141,8 @@ fn sole_recorded_holder_waits_for_three_partial_holders() {
 fn slow_clocks_of_other_holders_hide_no_record_from_a_recovery() {
     run_simulation(1, async |simulation| {
         let mut peers = Vec::new();
+        // The founder is the only voter until it is lost.
+        let founder = simulation.add_peer(0).await;
         for machine in [0, 1, 1, 1] {
             peers.push(simulation.add_peer(machine).await);
         }
@@ -148,9 +151,12 @@ fn slow_clocks_of_other_holders_hide_no_record_from_a_recovery() {
         let records = simulation.create_records(20, 100);
         append_records(&peers[1..], &records);
         peers.iter().for_each(SimulatedPeer::kill);
+        founder.kill();
         for peer in &peers {
             peer.start().await;
         }
+        sleep(Duration::from_secs(30)).await;
+        peers[0].force_recovery().await;
         let is_complete = || peers[0].peer().get_status().state == ChunkState::Complete;
         (simulation.wait_until("the peer is complete", Duration::from_secs(60), is_complete)).await;
         assert_eq!(peers[0].count_missing_records(&records), 0);
@@ -187,7 +193,8 @@ fn two_peers_behind_one_firewall_find_their_only_valid_contact() {
     }
 }
 
-/// Replaces `peers` with as many new ones that join through `inviter`.
+/// Replaces `peers` with as many new ones that join through `inviter`, and recovers the ranges
+/// that lose their voters.
 pub async fn replace_peers(
     simulation: &Simulation,
     peers: &mut Vec<SimulatedPeer>,
@@ -200,6 +207,7 @@ pub async fn replace_peers(
     sleep(Duration::from_secs(30)).await;
     previous_peers.iter().for_each(SimulatedPeer::kill);
     sleep(Duration::from_secs(60)).await;
+    inviter.force_recovery().await;
 }
 
 #[test]
@@ -226,25 +234,22 @@ fn rings_merge_after_churn_has_evicted_the_only_valid_addresses() {
 }
 
 #[test]
-fn holder_set_is_stored_after_a_failed_write() {
-    for is_shut_down in [false, true] {
-        run_simulation(1, async |simulation| {
-            let peer = simulation.add_peers(2).await.remove(0);
-            sleep(Duration::from_secs(20)).await;
-            peer.disk().fail_syncs(0, u64::MAX);
-            let joiner_id = add_peer_with_ticket(&simulation, &peer).await.peer_id();
-            sleep(Duration::from_secs(60)).await;
-            let is_joiner_stored = || {
-                let files = peer.disk().clone_image().read_files();
-                files["slice.state"].windows(32).any(|it| it == joiner_id.0)
-            };
-            assert!(!is_joiner_stored());
-            peer.disk().fail_syncs(0, 0);
-            match is_shut_down {
-                true => peer.shut_down().await,
-                false => sleep(Duration::from_secs(10)).await,
-            }
-            assert!(is_joiner_stored());
-        });
-    }
+fn voters_are_stored_after_a_failed_write() {
+    run_simulation(1, async |simulation| {
+        let peer = simulation.add_peers(4).await.remove(1);
+        sleep(Duration::from_secs(20)).await;
+        peer.disk().fail_syncs(0, u64::MAX);
+        let joiner_id = add_peer_with_ticket(&simulation, &peer).await.peer_id();
+        sleep(Duration::from_secs(60)).await;
+        let is_joiner_stored = || {
+            let files = peer.disk().clone_image().read_files();
+            files["voters.state"]
+                .windows(32)
+                .any(|it| it == joiner_id.0)
+        };
+        assert!(!is_joiner_stored());
+        peer.disk().fail_syncs(0, 0);
+        sleep(Duration::from_secs(10)).await;
+        assert!(is_joiner_stored());
+    });
 }

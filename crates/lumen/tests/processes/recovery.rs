@@ -139,20 +139,13 @@ async fn lowered_disk_quota_shrinks_the_slice_by_handoff() -> Result<()> {
 
 #[tokio::test]
 async fn survivors_of_an_outage_confirm_no_absence_until_an_operator_runs_recover() -> Result<()> {
-    // All 6 must hold every address, because the loss of 2 of 5 holders counts as churn.
     let mut cluster = TestCluster::start_with(6, |spec| spec.replication = 6).await?;
     let records = create_records(0..2);
     save_records(cluster.get_client(0), &records[..1]).await?;
-    let encoded_holders = (cluster.peers.iter())
-        .map(|peer| postcard::to_vec(&(&peer.spec.machine_id, AddressRange::FULL)))
-        .collect::<Result<Vec<_>, _>>()?;
-    poll_until("the holder sets to be stored", TIMEOUT, || async {
-        let has_all_machines = |index| {
-            let state = std::fs::read(cluster.get_data_directory(index).join("slice.state"));
-            let state = state.unwrap_or_default();
-            (encoded_holders.iter()).all(|it| state.windows(it.len()).any(|bytes| bytes == it))
-        };
-        Ok((0..3).all(has_all_machines).then_some(()))
+    poll_until("all 6 machines to be stored as voters", TIMEOUT, || async {
+        Ok((0..3)
+            .all(|index| has_stored_all_voters(&cluster, index))
+            .then_some(()))
     })
     .await?;
     cluster.peers.iter_mut().for_each(PeerProcess::kill);
@@ -178,11 +171,24 @@ async fn survivors_of_an_outage_confirm_no_absence_until_an_operator_runs_recove
     );
     assert_failure(&mut cluster.build_command(0, &["export"]), 4, "");
 
+    let missing_machine = format!("{:?}", cluster.peers[5].spec.machine_id);
+    for arguments in [&["coverage"][..], &["recover", "--dry-run"]] {
+        let output = cluster.build_command(0, arguments).assert().code(4);
+        let text = str::from_utf8(&output.get_output().stdout)?;
+        let line = text
+            .lines()
+            .find(|line| line.starts_with("No quorum: 00000000-ffffffff"));
+        assert!(
+            line.is_some_and(|it| it.contains(&missing_machine)),
+            "{text}"
+        );
+    }
+    let metrics = client.get_bytes("/metrics").await?;
+    assert!(str::from_utf8(&metrics)?.contains("\nlumen_no_quorum_ratio 1\n"));
+
     let text = get_stdout(&mut cluster.build_command(0, &["recover"]));
-    assert!(
-        text.starts_with("100.000% of the ring is complete again"),
-        "{text}"
-    );
+    let summary = "100.0% of the ring has a quorum again, without its voters on 3 machines.";
+    assert!(text.contains(summary), "{text}");
     cluster.wait_until_complete(TIMEOUT).await?;
     poll_until("the absence to be confirmed", TIMEOUT, || async {
         Ok(matches!(client.read_record(absent_id).await, Ok(None)).then_some(()))
@@ -195,4 +201,40 @@ async fn survivors_of_an_outage_confirm_no_absence_until_an_operator_runs_recove
         1
     );
     Ok(())
+}
+
+#[tokio::test]
+async fn recovery_of_a_minority_needs_force_except_for_a_request_without_parameters() -> Result<()>
+{
+    let mut cluster = TestCluster::start(5).await?;
+    save_records(cluster.get_client(0), &create_records(0..20)).await?;
+    // The killed peers must be voters by then.
+    poll_until("all 5 machines to be stored as voters", TIMEOUT, || async {
+        Ok(has_stored_all_voters(&cluster, 0).then_some(()))
+    })
+    .await?;
+    cluster.peers[2..].iter_mut().for_each(PeerProcess::kill);
+    let mut command = cluster.build_command(0, &["recover"]);
+    assert_failure(&mut command, 1, "3 of the 5 neighbors");
+    let client = cluster.get_client(0);
+    assert_ne!(client.measure_coverage().await?.ranges_without_quorum, []);
+
+    let report = client.recover_ring(&Default::default()).await?;
+    assert!(report.was_partition_suspected);
+    assert_eq!(report.completed_ranges, [AddressRange::FULL]);
+    assert_eq!(
+        client.get_recovery_progress().await?.finished_length,
+        RING_LENGTH
+    );
+    let text = get_stdout(&mut cluster.build_command(1, &["recover", "--force"]));
+    assert!(text.contains("nothing to recover"), "{text}");
+    Ok(())
+}
+
+/// Whether the file of the voters of peer `index` names every machine of `cluster`.
+fn has_stored_all_voters(cluster: &TestCluster, index: usize) -> bool {
+    let state = std::fs::read(cluster.get_data_directory(index).join("voters.state"));
+    let state = state.unwrap_or_default();
+    let mut machine_ids = (cluster.peers.iter()).map(|peer| peer.spec.machine_id.as_bytes());
+    machine_ids.all(|id| state.windows(id.len()).any(|bytes| bytes == id))
 }

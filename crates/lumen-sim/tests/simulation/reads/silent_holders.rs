@@ -1,4 +1,4 @@
-//! Which holders without a valid answer a proof may omit.
+//! Voters that stall, are silent or send invalid pages.
 
 use std::time::Duration;
 
@@ -9,8 +9,9 @@ use lumen_sim::mock_messages::create_scan_response;
 use lumen_sim::{
     MockPeer, SimulatedPeer, Simulation, UNFILTERED_QUERY, list_all_pages, run_simulation,
 };
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
+use super::add_voters;
 use crate::catch_up::append_records;
 use crate::listings::create_filter;
 
@@ -21,97 +22,96 @@ fn stall_disks(peers: &[SimulatedPeer]) {
 }
 
 #[test]
-fn stalled_holder_with_a_smaller_different_set_is_not_silent() {
+fn stalled_voter_with_a_smaller_different_set_gives_no_vote() {
     run_simulation(1, async |simulation| {
-        let peers = simulation.add_peers(6).await;
+        let peers = add_voters(&simulation, 6).await;
         let records = simulation.create_records(3, 100);
-        append_records(&peers[..2], &records[..1]);
-        append_records(&peers[2..], &records[1..]);
-        stall_disks(&peers[..2]);
+        append_records(&peers[..3], &records[..1]);
+        append_records(&peers[3..], &records[1..]);
+        stall_disks(&peers[..3]);
         let (ids, uncovered_ranges) = list_all_pages(&peers[5], UNFILTERED_QUERY).await;
-        assert!(
-            ids.contains(&records[0].id()) || !uncovered_ranges.is_empty(),
-            "a whole listing omits the record of a holder that reported a mismatch"
-        );
+        assert_eq!((ids.len(), uncovered_ranges), (2, vec![AddressRange::FULL]));
     });
 }
 
 /// `lumen export` repeats the request for an uncovered range, and keeps only the last result.
 #[test]
-fn repeated_listing_requires_a_holder_that_reported_records() {
+fn repeated_listing_is_never_whole_without_the_voters_that_have_a_record() {
     run_simulation(1, async |simulation| {
-        let peers = simulation.add_peers(6).await;
-        append_records(&peers[..2], &simulation.create_records(1, 100));
-        stall_disks(&peers[..2]);
-        let listing = list_all_pages(&peers[5], UNFILTERED_QUERY).await;
-        assert_eq!(listing, (Vec::new(), vec![AddressRange::FULL]));
-        peers[..2].iter().for_each(SimulatedPeer::suspend);
-        assert_ne!(
+        let peers = add_voters(&simulation, 6).await;
+        append_records(&peers[..3], &simulation.create_records(1, 100));
+        stall_disks(&peers[..3]);
+        let uncovered_listing = (Vec::new(), vec![AddressRange::FULL]);
+        assert_eq!(
             list_all_pages(&peers[5], UNFILTERED_QUERY).await,
-            (Vec::new(), Vec::new()),
-            "the repeated listing is whole without the reported record"
+            uncovered_listing
         );
-        // Membership removes both holders within the first minute.
-        for (minutes, expected) in [(1, vec![AddressRange::FULL]), (9, Vec::new())] {
+        peers[..3].iter().for_each(SimulatedPeer::suspend);
+        // Membership removes the three within the first minute.
+        for minutes in [0, 1, 9] {
             sleep(Duration::from_mins(minutes)).await;
-            let (_, uncovered_ranges) = list_all_pages(&peers[5], UNFILTERED_QUERY).await;
-            assert_eq!(uncovered_ranges, expected);
+            assert_eq!(
+                list_all_pages(&peers[5], UNFILTERED_QUERY).await,
+                uncovered_listing
+            );
         }
     });
 }
 
 #[test]
-fn departed_holder_that_lacked_records_leaves_no_range_uncovered() {
+fn stalled_or_dead_minority_delays_no_listing() {
     run_simulation(1, async |simulation| {
-        let peers = simulation.add_peers(6).await;
+        let peers = add_voters(&simulation, 6).await;
         let records = simulation.create_records(200, 100);
         append_records(&peers[..1], &records[..100]);
         append_records(&peers[1..], &records[1..]);
+        let assert_quick_listing = async |expected_count| {
+            let started_at = Instant::now();
+            let (ids, uncovered_ranges) = list_all_pages(&peers[5], UNFILTERED_QUERY).await;
+            assert_eq!((ids.len(), uncovered_ranges), (expected_count, Vec::new()));
+            assert!(started_at.elapsed() < Duration::from_millis(500));
+        };
         stall_disks(&peers[..1]);
-        assert_ne!(list_all_pages(&peers[5], UNFILTERED_QUERY).await.1, []);
-        peers[0].kill();
-        append_records(&peers[1..], &records[..1]);
+        assert_quick_listing(199).await;
+        peers[..2].iter().for_each(SimulatedPeer::kill);
+        append_records(&peers[2..], &records[..1]);
+        assert_quick_listing(200).await;
         sleep(Duration::from_secs(30)).await;
-        let (ids, uncovered_ranges) = list_all_pages(&peers[5], UNFILTERED_QUERY).await;
-        assert_eq!((ids.len(), uncovered_ranges), (200, Vec::new()));
+        assert_quick_listing(200).await;
     });
 }
 
-/// Two holders return with an old record that no other has, and are silent before their first round.
 #[test]
-fn two_silent_holders_are_required_after_the_third_replica_is_lost() {
+fn three_silent_replicas_are_required_after_the_fourth_is_lost() {
     run_simulation(1, async |simulation| {
-        let peers = simulation.add_peers(7).await;
-        let set_paused =
-            |is_paused| (peers[..2].iter()).for_each(|it| it.peer().set_paused(is_paused));
-        set_paused(true);
+        let peers = add_voters(&simulation, 7).await;
         let records = simulation.create_records(1, 100);
-        append_records(&peers[..2], &records);
-        sleep(Duration::from_mins(10)).await;
-        peers[2].kill();
-        sleep(Duration::from_secs(60)).await;
-        // The disks keep the record from spreading until the reader lists both holders.
-        stall_disks(&peers[..2]);
-        set_paused(false);
-        sleep(Duration::from_secs(10)).await;
-        peers[..2].iter().for_each(SimulatedPeer::suspend);
+        append_records(&peers[..4], &records);
+        peers[3].kill();
+        peers[..3].iter().for_each(SimulatedPeer::suspend);
         let reader = peers[6].peer();
-        let results = tokio::join!(
-            reader.read_record(records[0].id()),
-            list_all_pages(&peers[6], UNFILTERED_QUERY)
-        );
+        let request_both = async || {
+            let reading = reader.read_record(records[0].id());
+            let (result, listing) =
+                tokio::join!(reading, list_all_pages(&peers[6], UNFILTERED_QUERY));
+            (result.map(drop), listing)
+        };
+        for minutes in [0, 1, 10] {
+            sleep(Duration::from_mins(minutes)).await;
+            let listing = (Vec::new(), vec![AddressRange::FULL]);
+            assert_eq!(request_both().await, (Err(ReadError::Unavailable), listing));
+        }
+        peers[0].resume();
+        sleep(Duration::from_secs(60)).await;
         assert_eq!(
-            results,
-            (
-                Err(ReadError::Unavailable),
-                (Vec::new(), vec![AddressRange::FULL])
-            )
+            request_both().await,
+            (Ok(()), (vec![records[0].id()], Vec::new()))
         );
     });
 }
 
 #[test]
-fn silent_holders_with_recent_rounds_are_omitted_after_a_loss() {
+fn silent_minority_is_omitted_after_a_loss() {
     run_simulation(1, async |simulation| {
         let peers = simulation.add_peers(7).await;
         sleep(Duration::from_secs(120)).await;

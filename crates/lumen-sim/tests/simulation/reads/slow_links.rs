@@ -12,7 +12,7 @@ use lumen_store::Origin;
 use tokio::time::{sleep, timeout};
 
 use crate::catch_up::append_records;
-use crate::reads::get_sorted_ids;
+use crate::reads::{add_voters, get_sorted_ids, wait_until_all_vote};
 
 /// The requests that `lumen export` runs at once.
 const CONCURRENT_RANGE_COUNT: u64 = 12;
@@ -212,14 +212,15 @@ fn listing_overtakes_one_slow_holder() {
 }
 
 #[test]
-fn listing_waits_for_the_only_two_holders_of_records_over_a_slow_link() {
+fn listing_waits_for_the_only_three_holders_of_records_over_a_slow_link() {
     run_simulation(4, async |simulation| {
-        let replicas = simulation.add_peers(2).await;
+        let replicas = simulation.add_peers(3).await;
         let others = simulation
-            .add_configured_peers(4, |config| {
+            .add_configured_peers(3, |config| {
                 config.limits.download_bytes_per_second = Some(10_000)
             })
             .await;
+        wait_until_all_vote(&simulation).await;
         let records = simulation.create_records(2500, 500);
         append_records(&replicas, &records);
         assert_listing_is_whole(&others[0], &records).await;
@@ -227,14 +228,15 @@ fn listing_waits_for_the_only_two_holders_of_records_over_a_slow_link() {
 }
 
 #[test]
-fn only_two_holders_of_a_record_are_not_silent_under_an_upload_limit() {
+fn only_three_holders_of_a_record_deliver_it_under_an_upload_limit() {
     run_simulation(5, async |simulation| {
-        let others = simulation.add_peers(4).await;
+        let others = simulation.add_peers(3).await;
         let replicas = simulation
-            .add_configured_peers(2, |config| {
+            .add_configured_peers(3, |config| {
                 config.limits.upload_bytes_per_second = Some(10_000)
             })
             .await;
+        wait_until_all_vote(&simulation).await;
         let records = simulation.create_records(40, 30_000);
         append_records(&replicas, &records);
         assert_eq!(
@@ -248,9 +250,9 @@ fn only_two_holders_of_a_record_are_not_silent_under_an_upload_limit() {
 #[test]
 fn holders_that_report_records_and_never_deliver_leave_the_range_uncovered() {
     run_simulation(6, async |simulation| {
-        let peers = simulation.add_peers(6).await;
-        append_records(&peers[..2], &simulation.create_records(1, 100));
-        for peer in &peers[..2] {
+        let peers = add_voters(&simulation, 6).await;
+        append_records(&peers[..3], &simulation.create_records(1, 100));
+        for peer in &peers[..3] {
             peer.process().set_disk_latency(Duration::from_secs(600));
         }
         let listing = list_all_pages(&peers[5], UNFILTERED_QUERY).await;
@@ -259,18 +261,18 @@ fn holders_that_report_records_and_never_deliver_leave_the_range_uncovered() {
 }
 
 #[test]
-fn slow_holders_are_awaited_after_the_third_replica_is_lost() {
+fn slow_voters_are_awaited_after_the_fourth_replica_is_lost() {
     run_simulation(9, async |simulation| {
         let peers = simulation.add_peers(7).await;
         sleep(Duration::from_secs(120)).await;
-        peers[2].kill();
+        peers[3].kill();
         sleep(Duration::from_secs(60)).await;
         let records = simulation.create_records(1, 100);
-        append_records(&peers[..2], &records);
-        for peer in &peers[..2] {
+        append_records(&peers[..3], &records);
+        for peer in &peers[..3] {
             peer.process().set_disk_latency(Duration::from_secs(3));
         }
-        for reader in peers[3..].iter().cycle().take(8) {
+        for reader in peers[4..].iter().cycle().take(8) {
             let result = reader.peer().read_record(records[0].id()).await;
             assert_eq!(result.err(), None);
         }
@@ -278,12 +280,14 @@ fn slow_holders_are_awaited_after_the_third_replica_is_lost() {
 }
 
 #[test]
-fn holder_that_cannot_read_a_record_prevents_its_absence() {
+fn voter_that_cannot_read_a_record_gives_no_vote() {
     run_simulation(10, async |simulation| {
-        let peers = simulation.add_peers(6).await;
+        let peers = add_voters(&simulation, 6).await;
         let records = simulation.create_records(1, 100);
-        append_records(&peers[..1], &records);
-        (peers[0].disk()).set_unreadable_range("records-0000000.log", 0..usize::MAX);
+        append_records(&peers[..3], &records);
+        for peer in &peers[..3] {
+            (peer.disk()).set_unreadable_range("records-0000000.log", 0..usize::MAX);
+        }
         let result = peers[5].peer().read_record(records[0].id()).await;
         assert_eq!(result, Err(ReadError::Unavailable));
         let listing = list_all_pages(&peers[5], UNFILTERED_QUERY).await;
@@ -291,10 +295,18 @@ fn holder_that_cannot_read_a_record_prevents_its_absence() {
     });
 }
 
-fn store_future_record(simulation: &Simulation, peer: &SimulatedPeer, origin: Origin) -> RecordId {
+/// Stores a record at `peers` that is a day ahead, and matches the filter `1..1`.
+fn store_future_record(
+    simulation: &Simulation,
+    peers: &[SimulatedPeer],
+    origin: Origin,
+) -> RecordId {
     let timestamp = (simulation.get_true_time()).saturating_add(Duration::from_secs(86_400));
-    let records = [VerifiedRecord::sign(&simulation.create_key(), timestamp, b"").unwrap()];
-    (peer.peer().store().append_records(&records, origin)).unwrap();
+    let records =
+        [VerifiedRecord::sign(&simulation.create_key(), timestamp, br#"{"n":1}"#).unwrap()];
+    for peer in peers {
+        (peer.peer().store().append_records(&records, origin)).unwrap();
+    }
     records[0].id()
 }
 
@@ -305,7 +317,7 @@ fn unsaved_records_from_the_future_leave_listings_whole() {
             let peers = simulation.add_peers(9).await;
             let records = simulation.create_records(50, 100);
             peers[0].save_records(&records).await;
-            for peer in &peers[6..] {
+            for peer in peers[6..].chunks(1) {
                 store_future_record(&simulation, peer, origin);
             }
             assert_listing_is_whole(&peers[1], &records).await;
@@ -319,25 +331,52 @@ fn unsaved_records_from_the_future_leave_listings_whole() {
 #[test]
 fn record_that_is_ahead_of_the_reader_is_not_reported_absent() {
     run_simulation(8, async |simulation| {
-        let peers = simulation.add_peers(6).await;
-        let id = store_future_record(&simulation, &peers[0], Origin::Replica);
+        let peers = add_voters(&simulation, 6).await;
+        let id = store_future_record(&simulation, &peers[..3], Origin::Replica);
         let result = peers[5].peer().read_record(id).await;
         assert_eq!(result, Err(ReadError::Unavailable));
+        let listing = list_all_pages(&peers[5], UNFILTERED_QUERY).await;
+        assert_eq!(
+            listing,
+            (Vec::new(), vec![AddressRange::new(id.address(), 1)])
+        );
+    });
+}
+
+/// Every voter has the candidates of the first holder, whose match the reader has omitted.
+#[test]
+fn filtered_listing_names_the_address_of_a_match_that_is_ahead_of_the_reader() {
+    run_simulation(8, async |simulation| {
+        let (reader, _) =
+            start_slow_network(&simulation, (Bottleneck::ReaderLink, 1 << 30), (0, 0)).await;
+        let mut others = simulation.get_peers();
+        others.retain(|peer| peer.index() != reader.index());
+        let slice = reader.peer().get_status().slice;
+        let mut addresses = std::collections::BTreeSet::new();
+        while addresses.iter().all(|address| slice.contains(*address)) {
+            addresses.insert(store_future_record(&simulation, &others, Origin::Replica).address());
+        }
+        let query = ListQuery {
+            filter: crate::listings::create_filter("1..1"),
+            ..UNFILTERED_QUERY
+        };
+        let expected = Vec::from_iter(addresses.into_iter().map(|it| AddressRange::new(it, 1)));
+        assert_eq!(list_all_pages(&reader, query).await, (Vec::new(), expected));
     });
 }
 
 #[test]
 fn filtered_listing_continues_the_short_pages_of_slow_disks() {
     run_simulation(11, async |simulation| {
-        let peers = simulation.add_peers(6).await;
+        let peers = add_voters(&simulation, 6).await;
         let sign_record =
             || VerifiedRecord::sign(&simulation.create_key(), Timestamp(0), br#"{"n":1}"#).unwrap();
         let matches = Vec::from_iter(
             std::iter::repeat_with(sign_record).find(|record| record.address() > 3 << 30),
         );
-        append_records(&peers[..2], &simulation.create_records(1000, 10_000));
-        append_records(&peers[..2], &matches);
-        for peer in &peers[..2] {
+        append_records(&peers[..3], &simulation.create_records(1000, 10_000));
+        append_records(&peers[..3], &matches);
+        for peer in &peers[..3] {
             peer.process().set_disk_latency(Duration::from_millis(700));
         }
         let query = ListQuery {

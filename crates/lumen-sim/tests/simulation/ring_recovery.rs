@@ -1,0 +1,182 @@
+//! `lumen recover`: one peer restores the whole ring after a loss for good.
+
+use std::time::Duration;
+
+use lumen_core::ranges::RangeSet;
+use lumen_core::{RING_LENGTH, VerifiedRecord};
+use lumen_peer::reads::ReadError;
+use lumen_peer::ring_recovery::{RecoveryOptions, RecoveryReport};
+use lumen_sim::{
+    Direction, SimulatedPeer, Simulation, UNFILTERED_QUERY, list_all_pages, run_simulation,
+};
+use tokio::time::sleep;
+
+use crate::reads::pending_writes::write_to_four_machines;
+use crate::reads::{UNKNOWN_ID, add_voters, get_sorted_ids};
+
+const DRY_RUN: RecoveryOptions = RecoveryOptions {
+    is_dry_run: true,
+    is_forced: false,
+};
+
+/// Starts a ring that is larger than a neighborhood, with saved records.
+async fn start_ring(
+    simulation: &Simulation,
+    peer_count: usize,
+) -> (Vec<SimulatedPeer>, Vec<VerifiedRecord>) {
+    simulation.set_replication(5);
+    let peers = simulation.add_peers(peer_count).await;
+    sleep(Duration::from_secs(60)).await;
+    let records = simulation.create_records(200, 100);
+    peers[peer_count - 1].save_records(&records).await;
+    sleep(Duration::from_secs(10)).await;
+    (peers, records)
+}
+
+#[test]
+fn one_peer_recovers_exactly_the_ranges_without_a_quorum() {
+    run_simulation(1, async |simulation| {
+        let (mut peers, mut records) = start_ring(&simulation, 80).await;
+        let lost_peers = peers.split_off(44);
+        let lost_machines =
+            Vec::from_iter((lost_peers.iter()).map(|it| it.peer().get_status().machine_id));
+        lost_peers.iter().for_each(SimulatedPeer::kill);
+        sleep(Duration::from_secs(90)).await;
+        records.retain(|record| peers.iter().any(|peer| peer.has_record(record.id())));
+        let operator = peers[0].peer();
+
+        let preview = operator.recover_ring(DRY_RUN).await.unwrap();
+        let missing = &preview.ranges_without_quorum;
+        let missing_length: u64 = missing.iter().map(|it| it.range.length()).sum();
+        assert!((RING_LENGTH / 10..RING_LENGTH * 9 / 10).contains(&missing_length));
+        let mut machines = missing
+            .iter()
+            .flat_map(|it| &it.missing_machines)
+            .peekable();
+        assert!(machines.peek().is_some());
+        for name in machines {
+            assert!(
+                lost_machines.iter().any(|it| **it == **name),
+                "{name} is online"
+            );
+        }
+        assert_eq!(preview.completed_ranges, []);
+        let (_, uncovered_ranges) = list_all_pages(&peers[1], UNFILTERED_QUERY).await;
+        let uncovered_ranges = RangeSet::from_iter(uncovered_ranges).list_ranges();
+        assert_eq!(
+            uncovered_ranges.iter().map(|it| it.length()).sum::<u64>(),
+            missing_length
+        );
+
+        let report = peers[0].force_recovery().await;
+        assert_eq!(report.completed_ranges, uncovered_ranges);
+        let progress = operator.get_recovery_progress();
+        assert_eq!(
+            [
+                progress.inspected_length,
+                progress.missing_length,
+                progress.finished_length
+            ],
+            [RING_LENGTH, missing_length, missing_length]
+        );
+        for peer in &peers {
+            for (range, history) in peer.peer().get_voter_histories().iter() {
+                let is_restarted = history.branches().keys().any(|it| it.is_recovery);
+                assert!(!is_restarted || uncovered_ranges.iter().any(|it| it.overlaps(range)));
+            }
+        }
+        assert_eq!(peers[1].peer().find_missing_quorums().await, []);
+        let listing = list_all_pages(&peers[1], UNFILTERED_QUERY).await;
+        assert_eq!(listing, (get_sorted_ids(&records), Vec::new()));
+        peers[2]
+            .save_records(&simulation.create_records(200, 100))
+            .await;
+        assert_eq!(peers[0].force_recovery().await, RecoveryReport::default());
+    });
+}
+
+#[test]
+fn side_that_is_cut_off_recovers_only_by_force_and_overwrites_nothing() {
+    run_simulation(2, async |simulation| {
+        let (peers, mut records) = start_ring(&simulation, 24).await;
+        let machines = peers[..4].iter().map(SimulatedPeer::machine);
+        (simulation.network()).partition_machines(machines, Direction::Both);
+        let operator = peers[0].peer();
+        // At first, the view still lists the other side.
+        for seconds in [0, 120] {
+            sleep(Duration::from_secs(seconds)).await;
+            let refusal = operator.recover_ring(RecoveryOptions::default()).await;
+            assert!(refusal.is_err(), "{refusal:?}");
+        }
+        assert!(
+            operator
+                .recover_ring(DRY_RUN)
+                .await
+                .unwrap()
+                .was_partition_suspected
+        );
+        assert_eq!(
+            operator.read_record(UNKNOWN_ID).await,
+            Err(ReadError::Unavailable)
+        );
+
+        assert!(peers[0].force_recovery().await.was_partition_suspected);
+        assert_eq!(
+            operator.read_record(UNKNOWN_ID).await,
+            Err(ReadError::NotFound)
+        );
+        for author in [&peers[0], &peers[4]] {
+            let new_records = simulation.create_records(40, 100);
+            write_to_four_machines(author, &new_records).await;
+            records.extend(new_records);
+        }
+        simulation.network().heal_partitions();
+        sleep(Duration::from_secs(600)).await;
+        for reader in [&peers[1], &peers[5]] {
+            let listing = list_all_pages(reader, UNFILTERED_QUERY).await;
+            assert_eq!(listing, (get_sorted_ids(&records), Vec::new()));
+        }
+    });
+}
+
+#[test]
+fn earlier_churn_does_not_make_a_recovery_need_force() {
+    run_simulation(3, async |simulation| {
+        let peers = add_voters(&simulation, 6).await;
+        for _ in 0..8 {
+            let visitor = simulation.add_peers(1).await.remove(0);
+            sleep(Duration::from_secs(20)).await;
+            visitor.kill();
+            sleep(Duration::from_secs(60)).await;
+        }
+        peers[3..].iter().for_each(SimulatedPeer::kill);
+        let report = peers[0]
+            .peer()
+            .recover_ring(RecoveryOptions::default())
+            .await
+            .unwrap();
+        assert_eq!(
+            (report.was_partition_suspected, report.failures),
+            (false, Vec::new())
+        );
+        let result = peers[1].peer().read_record(UNKNOWN_ID).await;
+        assert_eq!(result, Err(ReadError::NotFound));
+    });
+}
+
+#[test]
+fn paused_peer_reports_that_it_recovered_nothing() {
+    run_simulation(4, async |simulation| {
+        let operator = add_voters(&simulation, 4).await[0].peer();
+        operator.set_paused(true);
+        let options = RecoveryOptions {
+            is_dry_run: false,
+            is_forced: true,
+        };
+        let report = operator.recover_ring(options).await.unwrap();
+        assert_eq!(
+            (report.completed_ranges, report.failures.len()),
+            (Vec::new(), 1)
+        );
+    });
+}
