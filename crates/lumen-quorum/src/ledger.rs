@@ -1,10 +1,15 @@
 //! What a peer stores about voters.
 
+use std::collections::BTreeMap;
+
 use lumen_core::ranges::{RangeSet, split_at_boundaries};
-use lumen_core::{AddressRange, PeerId, RingMap};
+use lumen_core::{AddressRange, IdPrefix, PeerId, RingMap};
 use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, History, HistoryMap, Lineage, StoreId};
+
+/// A further loss counts as one of unknown records.
+const MAX_LOST_RECORD_COUNT: usize = 4096;
 
 /// An epoch for each address that only rises. The default is 0.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -38,6 +43,8 @@ pub struct Ledger {
     pub(crate) dormant_histories: HistoryMap,
     /// The store gives no vote in a configuration up to this epoch. It is never forgotten.
     pub(crate) vote_floors: EpochMap,
+    /// The lost records whose IDs are known, each with the vote floor that holds at its address until it is back.
+    pub(crate) lost_records: BTreeMap<IdPrefix, Epoch>,
     /// The greatest epoch that a proposer has announced.
     pub(crate) reserved_epochs: EpochMap,
 }
@@ -51,6 +58,7 @@ impl Ledger {
             histories: HistoryMap::default(),
             dormant_histories: HistoryMap::default(),
             vote_floors: EpochMap::default(),
+            lost_records: BTreeMap::new(),
             reserved_epochs: EpochMap::default(),
         }
     }
@@ -104,9 +112,21 @@ impl Ledger {
         })
     }
 
+    /// The records that the store must get back before it votes at their addresses.
+    pub fn iter_lost_ids(&self) -> impl Iterator<Item = IdPrefix> {
+        self.lost_records.keys().copied()
+    }
+
+    /// The address of each lost record, with its vote floor.
+    pub(crate) fn iter_lost_records(&self) -> impl Iterator<Item = (AddressRange, Epoch)> {
+        (self.lost_records.iter()).map(|(id, epoch)| (AddressRange::new(id.address(), 1), *epoch))
+    }
+
     /// Whether `history` names this store, but a loss has ended its vote somewhere in `range`.
     pub fn has_lost_vote(&self, range: AddressRange, history: &History) -> bool {
-        let vote_floor = self.vote_floors.get_max_epoch(range);
+        let lost_records = self.iter_lost_records().filter(|it| it.0.overlaps(range));
+        let vote_floor =
+            (lost_records.map(|it| it.1)).fold(self.vote_floors.get_max_epoch(range), Epoch::max);
         history.iter_installed().any(|installed| {
             let admits_floor = |floor| installed.admits_store(self.peer_id, self.store_id, floor);
             admits_floor(0) && !admits_floor(vote_floor)
@@ -141,15 +161,19 @@ impl Ledger {
         has_changed
     }
 
-    /// Gives each part its greatest floor if that costs no vote, which undoes the fragmentation by
-    /// losses of single records.
+    /// Gives each part its greatest floor, those of lost records included, if that costs no vote.
     fn coalesce_vote_floors(&mut self, range: AddressRange) {
         for (part, active, dormant) in self.list_parts(range) {
             let configurations =
                 (active.iter_configurations()).chain(dormant.iter_configurations());
             let min_epoch = configurations.map(|it| it.epoch()).min().unwrap_or(0);
+            let is_obsolete = |id: &IdPrefix, epoch: &mut Epoch| {
+                part.contains(id.address()) && *epoch < min_epoch
+            };
             let max_floor = self.vote_floors.get_max_epoch(part);
             if max_floor < min_epoch {
+                let obsolete = self.lost_records.extract_if(.., is_obsolete);
+                let max_floor = obsolete.map(|it| it.1).fold(max_floor, Epoch::max);
                 self.vote_floors.raise_epoch(part, max_floor);
             }
         }
@@ -176,12 +200,31 @@ impl Ledger {
         }
     }
 
+    /// Like [`Self::record_loss`] for the address of `id`, but only until the record is back.
+    pub(crate) fn record_lost_record(&mut self, id: IdPrefix) {
+        if self.lost_records.len() >= MAX_LOST_RECORD_COUNT {
+            return self.record_loss(AddressRange::FULL);
+        }
+        let maps = [&self.histories, &self.dormant_histories];
+        let epoch = maps.map(|map| map.get(id.address()).get_max_epoch());
+        let epoch = epoch.into_iter().chain(self.lost_records.get(&id).copied());
+        if let Some(epoch @ 1..) = epoch.max() {
+            self.lost_records.insert(id, epoch);
+        }
+    }
+
     /// Forgets the histories in `range`, where none names the store. The floor keeps it from voting
     /// under an earlier history that a stale requester sends.
     pub(crate) fn forget_range(&mut self, range: AddressRange) {
         for (part, active, dormant) in self.list_parts(range) {
             let epochs = active.iter_installed().map(|it| it.epoch());
             (self.vote_floors).raise_epoch(part, epochs.fold(dormant.get_max_epoch(), Epoch::max));
+        }
+        for (id, epoch) in self
+            .lost_records
+            .extract_if(.., |id, _| range.contains(id.address()))
+        {
+            (self.vote_floors).raise_epoch(AddressRange::new(id.address(), 1), epoch);
         }
         self.histories.insert(range, History::default());
         self.dormant_histories.insert(range, History::default());

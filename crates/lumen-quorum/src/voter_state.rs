@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use lumen_core::ranges::{RangeSet, subtract_ranges};
-use lumen_core::{AddressRange, RingMap};
+use lumen_core::{AddressRange, IdPrefix, RingMap};
 
 use crate::ballot::Vote;
 use crate::encoding::{HistoryList, MAX_EPOCH};
@@ -16,6 +16,7 @@ pub struct OpenBallot {
     ranges: Vec<AddressRange>,
     held_range: AddressRange,
     stamps: HistoryMap,
+    loss_count: u64,
 }
 
 /// The voter's side of the protocol.
@@ -113,6 +114,20 @@ impl VoterState {
         self.count_loss(range);
     }
 
+    /// Like [`Self::record_loss`], for one record. Its address has its vote back after [`Self::record_return`].
+    pub fn record_lost_record(&mut self, id: IdPrefix) {
+        self.ledger.record_lost_record(id);
+        self.count_loss(AddressRange::new(id.address(), 1));
+    }
+
+    /// Reports that the store durably has a lost record again.
+    pub fn record_return(&mut self, id: IdPrefix) {
+        if self.ledger.lost_records.remove(&id).is_some() {
+            // Work that began earlier may have missed the record.
+            self.count_loss(AddressRange::new(id.address(), 1));
+        }
+    }
+
     fn count_loss(&mut self, range: AddressRange) {
         self.loss_count += 1;
         self.latest_losses.raise_epoch(range, self.loss_count);
@@ -139,10 +154,12 @@ impl VoterState {
             ranges: ranges.to_vec(),
             held_range: self.held_range,
             stamps: self.stored_ledger.histories.clip_to_ranges(ranges),
+            loss_count: self.loss_count,
         }
     }
 
-    /// Call this after the work is durable. The ballot has a vote where the history has not changed.
+    /// Call this after the work is durable. The ballot has a vote where the history has not changed,
+    /// and no record has been lost meanwhile.
     pub fn close_ballot(&self, open: &OpenBallot, known: &KnownHistories) -> Ballot {
         let (mut votes, mut stamps) = (RingMap::default(), BTreeSet::new());
         let histories = &self.stored_ledger.histories;
@@ -162,6 +179,17 @@ impl VoterState {
                 .flat_map(|part| self.ledger.vote_floors.iter_parts(part));
             for (part, vote_floor) in voted_parts {
                 votes.insert(part, create_vote(Some(vote_floor)));
+            }
+        }
+        for (range, epoch) in self.ledger.iter_lost_records() {
+            votes.update_range(range, |it| {
+                it.vote_floor = it.vote_floor.map(|floor| floor.max(epoch))
+            });
+        }
+        if self.loss_count > open.loss_count {
+            let losses = self.latest_losses.iter_parts(AddressRange::FULL);
+            for (range, _) in losses.filter(|(_, loss_count)| *loss_count > open.loss_count) {
+                votes.update_range(range, |vote| vote.vote_floor = None);
             }
         }
         let votes = votes.iter_range(AddressRange::FULL);

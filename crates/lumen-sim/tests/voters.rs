@@ -169,31 +169,42 @@ fn fast_churn_keeps_every_quorum_and_few_ranges() {
     });
 }
 
-#[test]
-fn damage_at_every_voter_ends_no_quorum() {
-    run_simulation(8, async |simulation| {
+/// Damages one record at each of the first 8 of 9 voters, and expects all votes and records back.
+fn assert_damage_is_repaired(seed: u64, get_record_index: fn(usize) -> usize) {
+    run_simulation(seed, async |simulation| {
         let records = start_ring(&simulation, 9).await;
-        for (index, peer) in (1..).zip(simulation.get_peers()) {
-            sleep(Duration::from_secs(1)).await;
+        sleep(SETTLING_DURATION).await;
+        let peers = simulation.get_peers();
+        for (peer_index, peer) in peers[1..].iter().enumerate() {
             let files = peer.disk().read_files();
             let (name, content) = files.iter().find(|it| it.0.ends_with(".log")).unwrap();
-            let bytes = &records[index].bytes()[..];
+            let bytes = &records[get_record_index(peer_index)].bytes()[..];
             let offset = content
                 .windows(32)
                 .position(|it| it == &bytes[bytes.len() - 32..]);
             peer.disk().flip_bits(name, offset.unwrap() as u64, 1);
         }
-        let scrubs = simulation.get_peers().into_iter().map(|peer| {
+        let scrubs = peers[1..].iter().map(|peer| {
             peer.call_peer(async |peer| peer.scrub_store().await.unwrap().damaged_record_count)
         });
-        assert_eq!(futures::future::join_all(scrubs).await, [Some(1); 9]);
+        assert_eq!(futures::future::join_all(scrubs).await, [Some(1); 8]);
         sleep(SETTLING_DURATION).await;
         assert_settled(&simulation, 9);
-        for peer in simulation.get_peers() {
+        for peer in peers {
             assert_eq!(peer.count_missing_records(&records), 0);
             assert!(peer.peer().find_missing_quorums().await.is_empty());
         }
     });
+}
+
+#[test]
+fn damage_to_different_records_at_most_voters_ends_no_quorum() {
+    assert_damage_is_repaired(8, |peer_index| peer_index);
+}
+
+#[test]
+fn voters_that_refetch_one_damaged_record_have_their_votes_back() {
+    assert_damage_is_repaired(8, |_| 0);
 }
 
 #[test]

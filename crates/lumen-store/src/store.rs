@@ -293,12 +293,18 @@ impl Store {
     /// Damage at unknown addresses gives the whole ring. Damage is listed no later than the
     /// record leaves the index.
     pub fn take_damaged_ranges(&self) -> Vec<AddressRange> {
+        self.take_damage().0
+    }
+
+    /// Like [`Self::take_damaged_ranges`], with the IDs of all lost records unless that is the whole ring.
+    pub fn take_damage(&self) -> (Vec<AddressRange>, Vec<IdPrefix>) {
         if self.catalog.read().damage.unreported_ranges.is_empty() {
-            return Vec::new();
+            return Default::default();
         }
         let damage = &mut self.catalog.write().damage;
         damage.reported_count = damage.finding_count;
-        std::mem::take(&mut damage.unreported_ranges)
+        let ids = std::mem::take(&mut damage.unreported_ids);
+        (std::mem::take(&mut damage.unreported_ranges), ids)
     }
 
     /// The number of findings that [`Self::take_damaged_ranges`] has returned.

@@ -70,7 +70,7 @@ impl Reconfiguration {
         let ranges = RangeSet::from_iter(changes.iter().map(|it| it.range)).list_ranges();
         let mut epoch = self.find_unused_epoch(&ranges).await?;
         for _ in 0..MAX_PROBE_COUNT {
-            let (probe, has_quorum) = self.probe_for_changes(changes, &ranges, epoch).await;
+            let (probe, decided_ranges) = self.probe_for_changes(changes, &ranges, epoch).await;
             if self.has_history_changed(changes) {
                 return None;
             } else if let Some(retry_epoch) = probe.find_retry_epoch() {
@@ -90,11 +90,9 @@ impl Reconfiguration {
                     change.history.add_proposal(&configuration, lineage_id),
                 ))
             };
-            return changes
-                .iter()
-                .map(add_proposal)
-                .collect::<Option<_>>()
-                .filter(|_| has_quorum);
+            // An address without a quorum must not keep its neighbors from replacing their voters.
+            let proposals = HistoryMap::from_iter(changes.iter().filter_map(add_proposal));
+            return Some(proposals.clip_to_ranges(&decided_ranges)).filter(|it| !it.is_empty());
         }
         None
     }
@@ -106,13 +104,13 @@ impl Reconfiguration {
         Some(own_reply.used_epoch + 1)
     }
 
-    /// Reserves `epoch` at the present and the next voters. Also returns whether the present ones have a quorum.
+    /// Reserves `epoch` at the present and the next voters. Also returns where the present ones have a quorum.
     async fn probe_for_changes(
         &self,
         changes: &[Change],
         ranges: &[AddressRange],
         epoch: Epoch,
-    ) -> (Probe, bool) {
+    ) -> (Probe, Vec<AddressRange>) {
         let voting = &self.services.voting;
         let mut tally = voting.create_tally(Rule::Probe, ranges);
         let mut addresses = BTreeMap::<PeerId, Address>::new();
@@ -162,8 +160,8 @@ impl Reconfiguration {
                 Some(reply.ballot)
             }
         };
-        let has_quorum = voting.collect_votes(&mut tally, ask).await;
-        (probe.into_inner(), has_quorum)
+        voting.collect_votes(&mut tally, ask).await;
+        (probe.into_inner(), tally.list_decided_ranges())
     }
 
     /// Runs the spread phase, installs, and tells the holders and the former voters in the background.

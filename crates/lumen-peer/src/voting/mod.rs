@@ -68,12 +68,19 @@ impl Voting {
     /// Locks the state, and first records the store's damage, so that no vote overlooks it.
     fn lock_state(&self) -> MutexGuard<'_, State> {
         let mut state = self.state.lock();
-        let damaged_ranges = self.store.take_damaged_ranges();
+        // A record that is lost again after this is among the damage below, or that of the next call.
+        let lost_ids = state.voter.ledger().iter_lost_ids();
+        for id in Vec::from_iter(lost_ids.filter(|id| self.store.contains_record(id))) {
+            state.voter.record_return(id);
+            self.changes.send_replace(());
+        }
+        let (damaged_ranges, lost_ids) = self.store.take_damage();
         if !damaged_ranges.is_empty() {
-            for range in damaged_ranges {
-                state.voter.record_loss(range);
-                state.damaged_ranges.insert(range);
+            (lost_ids.into_iter()).for_each(|id| state.voter.record_lost_record(id));
+            if damaged_ranges == [AddressRange::FULL] {
+                state.voter.record_loss(AddressRange::FULL);
             }
+            (damaged_ranges.into_iter()).for_each(|range| state.damaged_ranges.insert(range));
             state.damage_count = self.store.get_reported_damage_count();
             self.changes.send_replace(());
         }

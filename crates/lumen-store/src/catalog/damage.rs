@@ -14,6 +14,8 @@ const MAX_DAMAGED_RANGE_COUNT: usize = 1024;
 #[derive(Clone, Default)]
 pub(crate) struct Damage {
     pub unreported_ranges: Vec<AddressRange>,
+    /// The records behind `unreported_ranges`, unless that is the whole ring.
+    pub unreported_ids: Vec<IdPrefix>,
     /// A loss of unknown size counts as one record.
     pub record_count: u64,
     /// Increases with every finding. The log does not record findings, so each requires a snapshot.
@@ -91,6 +93,9 @@ impl Catalog {
             if self.get_location(&id) == Some(location) {
                 self.files.mark_stale(location.file_number());
                 self.damage.add_record(AddressRange::new(id.address(), 1));
+                if self.damage.unreported_ranges != [AddressRange::FULL] {
+                    self.damage.unreported_ids.push(id);
+                }
                 if self.outbox.get(&id).is_some() {
                     self.lost_writes.ids.insert(id, ());
                     if let Some(saved_at) = self.former_save_times.remove(&id) {
