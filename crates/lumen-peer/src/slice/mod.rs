@@ -3,7 +3,6 @@
 mod advertisement;
 mod chunk_table;
 mod handoff;
-mod legacy;
 mod manager;
 mod migration;
 mod persistence;

@@ -174,6 +174,9 @@ impl BatchSender {
                 }
             };
             (self.assign_records(indices.clone(), &coordinators[1..], remaining_count)).await;
+            if self.tally.lock().lack_only_quorum(indices) {
+                request_handle.abort();
+            }
         };
         join3(request.map(drop), hedge, lateness_check).await;
     }

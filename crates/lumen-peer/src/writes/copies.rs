@@ -83,11 +83,15 @@ impl Copies {
         (self.0.get(id)).is_some_and(|entry| entry.parked_at.is_some())
     }
 
-    /// Whether a quorum should start an attempt for the record. The delay doubles each time, because
-    /// the voters may refuse it.
+    pub fn has_parked_record(&self) -> bool {
+        self.0.values().any(|entry| entry.parked_at.is_some())
+    }
+
+    /// Whether a quorum should start an attempt for the record. The delay starts at 0 and doubles
+    /// each time, because the voters may refuse the record.
     pub fn is_due(&self, id: &IdPrefix) -> bool {
         self.0.get(id).is_some_and(|entry| {
-            let delay = HEDGE_DELAY * (1 << entry.parking_count.min(8)) / 4;
+            let delay = HEDGE_DELAY * ((1 << entry.parking_count.clamp(1, 8)) / 2 - 1);
             (entry.parked_at).is_some_and(|time| time.elapsed() >= delay.min(MAX_RETRY_INTERVAL))
         })
     }

@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
@@ -19,7 +18,9 @@ use super::attempt::BatchSender;
 use super::client::is_avoided;
 use super::eligibility::{can_store, has_room, sort_by_seniority};
 use super::message::{Content, Role};
-use super::timing::{ATTEMPT_TIMEOUT, HEDGE_DELAY, SLOW_SAVE_LATENCY, TARGET_SAVE_LATENCY};
+use super::timing::{
+    ATTEMPT_TIMEOUT, HEDGE_DELAY, ROUND_TRIP_TIME, SLOW_SAVE_LATENCY, TARGET_SAVE_LATENCY,
+};
 use crate::holder_selection::{get_saturation_margin, report_failure};
 use crate::membership::PeerRecord;
 
@@ -71,10 +72,9 @@ impl BatchSender {
         let needs_offer = delivery == Delivery::Repeated || !self.batch.is_short();
         let mut unasked = self.rank_recipients(indices, needs_offer);
         let mut unasked_temporary = self.temporary_holders.clone();
-        // A coordinator that has responded has pushed the records.
-        let mut needs_push = writes.config.is_push_enabled
-            && !needs_offer
-            && !(unasked.iter()).any(|peer| self.tally.lock().has_copy(indices[0], peer.peer_id()));
+        // A coordinator that has responded has pushed the records, and the uplink is not congested.
+        let has_response = self.tally.lock().has_acknowledgement();
+        let mut needs_push = writes.config.is_push_enabled && !needs_offer && !has_response;
         let mut requests = FuturesUnordered::<BoxFuture<Event>>::new();
         // The asked peers that have not finished and are not late, and those of them that are silent.
         let (mut awaited, mut silent_ids) = (Vec::<Arc<PeerRecord>>::new(), BTreeSet::new());
@@ -82,7 +82,7 @@ impl BatchSender {
         let mut needs_search = delivery == Delivery::Repeated;
         let started_at = Instant::now();
         let mut asked_at = started_at;
-        let mut first_latency: Option<Duration> = None;
+        let mut first_latency = has_response.then_some(ROUND_TRIP_TIME);
         loop {
             let recipients =
                 self.select_recipients(indices, &mut unasked, &mut unasked_temporary, &awaited);
@@ -125,6 +125,11 @@ impl BatchSender {
                 HEDGE_DELAY + HEDGE_LATENCY_FACTOR * latency
             }) + get_saturation_margin(writes);
             let is_silent = |peer: &Arc<PeerRecord>| silent_ids.contains(&peer.peer_id());
+            let can_park = delivery == Delivery::First
+                && awaited.is_empty()
+                && self.tally.lock().lack_only_quorum(indices);
+            // The voters have had one request's time already if a coordinator has asked them.
+            let parking_delay = hedge_delay * if has_response { 1 } else { 2 };
             let event = tokio::select! {
                 biased;
                 event = requests.next() => event,
@@ -136,6 +141,8 @@ impl BatchSender {
                     }
                     continue;
                 }
+                // A poll finds out sooner than the late requests whether a quorum is possible.
+                () = sleep_until(asked_at + parking_delay), if can_park => None,
             };
             match event {
                 None => return,

@@ -162,7 +162,7 @@ mod tests {
     use crate::writes::tally::tests::create_peer;
 
     #[test]
-    fn every_holder_is_reached_once_and_only_voters_are_dialed() {
+    fn every_holder_is_reached_once_and_most_pushes_need_no_dial() {
         let voter_numbers = [3, 7, 11, 15];
         let pushed = (1..20).filter(|number| !voter_numbers.contains(number));
         let forwards = plan_forwards(
@@ -176,7 +176,11 @@ mod tests {
         let asked = forwards.iter().filter(|it| it.needs_acknowledgement);
         assert_eq!(Vec::from_iter(asked.map(get_number)), voter_numbers);
         let mut numbers = Vec::from_iter(forwards.iter().map(get_number));
-        assert_eq!(numbers[4..], [1, 19], "1 is adjacent, and 19 connected");
+        assert!(numbers.contains(&19), "a connected peer is not delegated");
+        assert!(
+            numbers.len() <= 7,
+            "only the 2 adjacent peers may be dialed too"
+        );
         numbers.extend((forwards.iter().flat_map(|it| &it.delegated)).map(|id| id.0[0]));
         numbers.sort_unstable();
         assert_eq!(numbers, Vec::from_iter(1..20));

@@ -173,6 +173,10 @@ impl Acknowledgement {
         key.verify_message(ACKNOWLEDGEMENT_CONTEXT, digest.as_bytes(), self.signature)
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.bitmap.is_empty()
+    }
+
     /// The acknowledged ones of `request_indices`, which has one element per record sent.
     pub fn select_indices(&self, request_indices: &[usize]) -> Vec<usize> {
         let bits = self

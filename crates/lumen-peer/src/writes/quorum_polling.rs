@@ -27,8 +27,7 @@ const MAX_CONCURRENT_POLL_COUNT: usize = 32;
 pub(super) async fn run_polling_loop(writes: Arc<Writes>) {
     let mut full_poll_at = Instant::now();
     loop {
-        (writes.wait_for_queue(|queue| queue.copies.iter_ids().next())).await;
-        sleep(WAITER_POLL_INTERVAL + get_saturation_margin(&writes)).await;
+        (writes.wait_for_queue(|queue| queue.copies.has_parked_record().then_some(()))).await;
         let is_full_poll = Instant::now() >= full_poll_at;
         let (overdue_ids, due_ids) = list_due_ids(&writes, is_full_poll);
         // The size does not matter to a poll.
@@ -44,6 +43,7 @@ pub(super) async fn run_polling_loop(writes: Arc<Writes>) {
             full_poll_at = Instant::now() + FULL_POLL_INTERVAL;
         }
         enqueue_parked_records(&writes, [ready_ids, overdue_ids].concat()).await;
+        sleep(WAITER_POLL_INTERVAL + get_saturation_margin(&writes)).await;
     }
 }
 

@@ -113,7 +113,10 @@ async fn serve_request(writes: &Writes, mut stream: Stream) -> Result<(), NetErr
     };
     let storing = async move {
         if role.needs_acknowledgement() {
-            let _ = own_sender.unbounded_send(acknowledge_work(writes, header, ids, work).await);
+            let acknowledgement = acknowledge_work(writes, header, ids, work).await;
+            if !acknowledgement.is_empty() {
+                let _ = own_sender.unbounded_send(acknowledgement);
+            }
         } else {
             work.await;
         }

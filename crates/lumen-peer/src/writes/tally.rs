@@ -97,6 +97,16 @@ impl BatchTally {
         self.list_replicas(index, false).len() == REPLICA_COUNT
     }
 
+    /// Whether all records at `indices` are replicated, and some are not saved.
+    pub fn lack_only_quorum(&self, indices: &[usize]) -> bool {
+        indices.iter().any(|&index| !self.is_saved(index))
+            && indices.iter().all(|&index| self.is_replicated(index))
+    }
+
+    pub fn has_acknowledgement(&self) -> bool {
+        !self.signers.is_empty()
+    }
+
     pub fn has_copy(&self, index: usize, peer_id: PeerId) -> bool {
         (self.iter_copies(index, false)).any(|ballot| self.signers[ballot].0.peer_id == peer_id)
     }
