@@ -132,13 +132,17 @@ impl Client {
         &self,
         session: Option<WriteSession>,
         records: &[Bytes],
-        timeout: Duration,
+        timeout: impl Into<lumen_peer::writes::WriteTimeout>,
     ) -> Result<Vec<WriteResult>, ClientError> {
+        let timeout = timeout.into();
         let mut stream = Vec::new();
         for record in records {
             append_to_record_stream(&mut stream, record);
         }
-        let mut path = format!("/v1/records/batch?timeout_ms={}", timeout.as_millis());
+        let mut path = format!("/v1/records/batch?timeout_ms={}", timeout.total.as_millis());
+        if timeout.without_quorum < timeout.total {
+            path += &format!("&quorum_timeout_ms={}", timeout.without_quorum.as_millis());
+        }
         if let Some(WriteSession { session }) = session {
             path += &format!("&session={session}");
         }

@@ -50,7 +50,7 @@ pub struct ErrorResponse {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum WriteStatus {
-    /// On disk at this peer and on 3 other machines.
+    /// On disk at this peer, on 3 other machines, and at a quorum of its voters.
     Saved,
     /// On disk at this peer, which keeps trying to replicate it.
     Pending,
@@ -67,11 +67,18 @@ pub struct WriteResult {
     pub id: RecordId,
     /// How far the write has come.
     pub status: WriteStatus,
-    /// The acknowledging peers other than this one.
+    /// Acknowledging peers on up to 3 other machines. A pending write with 3 lacks only its quorum.
     pub replicas: Vec<Replica>,
     /// Why the record was refused.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<ErrorDetail>,
+}
+
+impl WriteResult {
+    /// Whether the record is on 4 machines, as a pending one can be.
+    pub fn is_replicated(&self) -> bool {
+        self.replicas.len() + 1 >= lumen_peer::REQUIRED_MACHINE_COUNT
+    }
 }
 
 impl From<writes::WriteResult> for WriteResult {

@@ -10,6 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use lumen_core::MIN_RECORD_BYTES;
 use lumen_peer::REQUIRED_MACHINE_COUNT;
+use lumen_peer::writes::WriteTimeout;
 use tokio::sync::mpsc;
 
 use lumen_client::record_file::read_entry;
@@ -19,6 +20,8 @@ use lumen_client::{Client, ClientError, retry_while_overloaded};
 const BATCH_BYTES: usize = 2 << 20;
 const CONCURRENT_BATCH_COUNT: usize = 4;
 const SAVE_TIMEOUT: Duration = Duration::from_secs(120);
+/// Outlasts a change of the voters. Once a record is pending, no later batch waits for a quorum.
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(15);
 /// A batch that waits for its save checks this often whether enough machines remain.
 const MACHINE_CHECK_INTERVAL: Duration = Duration::from_secs(20);
 /// Applies while a save is unlikely, so that an offline peer takes a file at the speed of its disk.
@@ -142,7 +145,15 @@ async fn submit_batch(
     } else {
         OFFLINE_SAVE_TIMEOUT
     };
-    let write_records = |timeout| {
+    let without_quorum = match pending_count.load(Ordering::Relaxed) {
+        0 => QUORUM_TIMEOUT,
+        _ => Duration::ZERO,
+    };
+    let write_records = |total| {
+        let timeout = WriteTimeout {
+            total,
+            without_quorum,
+        };
         retry_while_overloaded(move || {
             client.write_session_records(Some(session), records, timeout)
         })

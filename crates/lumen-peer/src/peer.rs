@@ -244,9 +244,9 @@ impl Peer {
     pub async fn write_records(
         &self,
         records: Vec<Bytes>,
-        timeout: Duration,
+        timeout: impl Into<writes::WriteTimeout>,
     ) -> Result<Vec<WriteResult>, WriteError> {
-        writes::write_records(&self.writes, records, timeout).await
+        writes::write_records(&self.writes, records, timeout.into()).await
     }
 
     /// Waits until a write that has failed with `StoreError::Stalled` can no longer take effect.
@@ -322,6 +322,8 @@ impl Peer {
         status.problems.extend(self.ingest.disk.find_problem());
         status.problems.extend(self.writes.find_problems());
         status.received_record_count = self.ingest.get_received_record_count();
+        status.replicated_write_count =
+            (self.writes.count_replicated_writes()).min(status.pending_write_count);
         status.lost_write_count = self.writes.losses.get_reported_count(&status.store);
         (status.problems).extend(writes::describe_lost_writes(status.lost_write_count));
         status

@@ -43,6 +43,9 @@ pub struct PeerStatus {
     pub received_record_count: u64,
     /// The number of own records that are not yet saved.
     pub pending_write_count: u64,
+    /// Those of them that are on 4 machines, and wait only for a quorum of their voters.
+    #[serde(default)]
+    pub replicated_write_count: u64,
     /// The pending writes that damage has destroyed, until they return or are dismissed.
     #[serde(default)]
     pub lost_write_count: u64,
@@ -99,6 +102,7 @@ pub(crate) fn get_status(
         record_count: store.record_count,
         received_record_count: 0,
         pending_write_count: store.pending_write_count,
+        replicated_write_count: 0,
         lost_write_count: 0,
         neighbor_count: services.membership.get_neighborhood().neighbors.len(),
         reachability,

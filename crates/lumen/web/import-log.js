@@ -19,7 +19,7 @@ export function describeImport(entry) {
   return {
     running: entry.plan ? `Running: ${describeProgress(entry)}.` : `Running: ${entry.phase || "Starting"}…`,
     saved: `${records} saved.${duplicates}`,
-    pending: `${records} published, with up to ${formatCount(entry.pending_count)} pending: on this peer's disk, but not yet on 3 other machines. ` +
+    pending: `${records} published, with up to ${formatCount(entry.pending_count)} pending: on this peer's disk, but not yet saved. “Pending writes” shows what they wait for. ` +
       `Keep the peer running; it saves them when enough machines are online.${duplicates}`,
     refused: `Refused: ${entry.error}`,
     unfinished: `Unfinished: ${describeProgress(entry)}. Continue or dismiss it at the top of the page.`,

@@ -11,6 +11,7 @@ const ERROR_MESSAGES = {
 const WRITE_DESCRIPTIONS = {
   saved: "saved: this peer and 3 other machines have confirmed it",
   pending: "pending: on this peer, but not yet on 3 other machines",
+  replicated: "pending: on 4 machines, and saved once most of its voters are reachable",
   lost: "damaged on this peer before it was saved; the peer fetches this copy",
 };
 
@@ -72,7 +73,7 @@ function renderRecord({ record, write }) {
   const properties = {
     Author: createElement("code", {}, record.author),
     Timestamp: formatTimestamp(record.timestamp_us),
-    ...(write && { "Write status": WRITE_DESCRIPTIONS[write.status] }),
+    ...(write && { "Write status": WRITE_DESCRIPTIONS[write.status === "pending" && write.replicas.length === 3 ? "replicated" : write.status] }),
     Payload: record.payload_text === undefined ? `${size}, shown as Base64` : size,
   };
   const fields = parseFields(record.payload_text);

@@ -57,6 +57,10 @@ function describeCatchUp({ active_source_count: sourceCount, remaining_record_co
 }
 
 function describePendingWrites(status, imports) {
+  if (status.replicated_write_count > 0) {
+    const share = status.replicated_write_count < status.pending_write_count ? formatCount(status.replicated_write_count) : "all";
+    return `${share} on 4 machines, waiting for a quorum of voters`;
+  }
   if (status.pending_write_count > 0) return "not yet on 3 other machines";
   if (status.lost_write_count > 0) return `but ${formatQuantity(status.lost_write_count, "write")} lost to disk damage`;
   const openImport = imports.find(({ state }) => state === "running" || state === "unfinished");

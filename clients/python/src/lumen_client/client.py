@@ -43,7 +43,10 @@ class Replica:
 
 @dataclass(frozen=True)
 class WriteResult:
-    """The state of one write. The peer retries a pending one; a refused one has an `error`."""
+    """The state of one write. The peer retries a pending one; a refused one has an `error`.
+
+    A pending write with 3 `replicas` is on 4 machines, and waits only for a quorum of its voters.
+    """
 
     id: str
     status: Literal["saved", "pending", "refused", "lost"]

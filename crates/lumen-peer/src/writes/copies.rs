@@ -83,6 +83,11 @@ impl Copies {
         (self.0.get(id)).is_some_and(|entry| entry.parked_at.is_some())
     }
 
+    /// Whether an attempt has replicated the record, and not saved it.
+    pub fn lacks_only_quorum(&self, id: &IdPrefix) -> bool {
+        self.0.get(id).is_some_and(|entry| entry.parking_count > 0)
+    }
+
     pub fn has_parked_record(&self) -> bool {
         self.0.values().any(|entry| entry.parked_at.is_some())
     }

@@ -106,6 +106,24 @@ impl WriteResult {
     }
 }
 
+/// How long a request waits for its records to be saved.
+#[derive(Clone, Copy, Debug)]
+pub struct WriteTimeout {
+    /// The limit in any case.
+    pub total: Duration,
+    /// The limit once every unsaved record is on 4 machines and has failed to get its quorum.
+    pub without_quorum: Duration,
+}
+
+impl From<Duration> for WriteTimeout {
+    fn from(total: Duration) -> Self {
+        Self {
+            total,
+            without_quorum: total,
+        }
+    }
+}
+
 /// A whole request failed.
 #[derive(Debug, thiserror::Error)]
 pub enum WriteError {
@@ -197,6 +215,11 @@ impl Writes {
             problems.push(describe_missing_quorum(copies.count_replicated_records()));
         }
         problems
+    }
+
+    /// The pending writes that are known to be on [`REPLICA_COUNT`] other machines.
+    pub fn count_replicated_writes(&self) -> u64 {
+        self.queue.lock().copies.count_replicated_records() as u64
     }
 
     /// Lists the known replicas in those of `results` that are pending.

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout_at};
 use super::grouping::OutgoingRecord;
 use super::queue::{SendQueue, WaiterKey};
 use super::timing::{ROUND_TRIP_TIME, SLOW_SAVE_LATENCY, TARGET_SAVE_LATENCY};
-use super::{MAX_SUBMITTED_BYTES, WriteError, WriteResult, WriteStatus, Writes};
+use super::{MAX_SUBMITTED_BYTES, WriteError, WriteResult, WriteStatus, WriteTimeout, Writes};
 use crate::ingest::{IngestSource, verify_records};
 
 /// Charged against [`MAX_SUBMITTED_BYTES`] for each request and each record, besides their bytes.
@@ -34,9 +34,11 @@ pub(crate) async fn write_payload(
     writes.membership.wait_for_network_time().await;
     let timestamp = timestamp.unwrap_or_else(|| writes.allocate_timestamp());
     match VerifiedRecord::sign(&writes.identity.author_key, timestamp, &payload) {
-        Ok(record) => Ok(write_records(writes, vec![record.bytes().clone()], timeout)
-            .await?
-            .remove(0)),
+        Ok(record) => Ok(
+            write_records(writes, vec![record.bytes().clone()], timeout.into())
+                .await?
+                .remove(0),
+        ),
         Err(error) => Ok(WriteResult::new(
             RecordId::from_record_bytes(&payload),
             WriteStatus::Refused(error),
@@ -49,16 +51,16 @@ pub(crate) async fn write_payload(
 pub(crate) async fn write_records(
     writes: &Arc<Writes>,
     records: Vec<Bytes>,
-    timeout: Duration,
+    timeout: WriteTimeout,
 ) -> Result<Vec<WriteResult>, WriteError> {
     let saving = Box::pin(save_records(writes, records, timeout));
-    writes.ingest.disk.limit_stall(timeout, saving).await
+    writes.ingest.disk.limit_stall(timeout.total, saving).await
 }
 
 async fn save_records(
     writes: &Arc<Writes>,
     records: Vec<Bytes>,
-    timeout: Duration,
+    timeout: WriteTimeout,
 ) -> Result<Vec<WriteResult>, WriteError> {
     let started_at = Instant::now();
     let record_bytes: usize = records
@@ -76,7 +78,7 @@ async fn save_records(
     let _load_permit = (writes.network.load())
         .admit_request(
             records.len(),
-            (timeout / 4).min(2 * SLOW_SAVE_LATENCY),
+            (timeout.total / 4).min(2 * SLOW_SAVE_LATENCY),
             count_backlog,
         )
         .await
@@ -105,8 +107,10 @@ async fn save_records(
             ),
         })
         .collect();
-    let remaining_time = timeout.saturating_sub(started_at.elapsed());
-    let _ = tokio::time::timeout(remaining_time, waiters.wait_until_saved(&mut results)).await;
+    let remaining_time = timeout.total.saturating_sub(started_at.elapsed());
+    let is_quorum_overdue = || started_at.elapsed() >= timeout.without_quorum;
+    let waiting = waiters.wait_until_saved(&mut results, is_quorum_overdue);
+    let _ = tokio::time::timeout(remaining_time, waiting).await;
     for waiter in &mut waiters.remaining {
         if let Ok(replicas) = waiter.receiver.try_recv() {
             results[waiter.result_index].set_saved(replicas);
@@ -231,11 +235,21 @@ impl<'a> Waiters<'a> {
         });
     }
 
+    fn lack_only_quorum(&self) -> bool {
+        let queue = self.writes.queue.lock();
+        (self.remaining.iter())
+            .all(|it| !queue.has_waiter(&it.key) || queue.copies.lacks_only_quorum(&it.key.0))
+    }
+
     /// While a client waits, its records are retried sooner than the rest of the outbox.
-    async fn wait_until_saved(&mut self, results: &mut [WriteResult]) {
+    async fn wait_until_saved(
+        &mut self,
+        results: &mut [WriteResult],
+        is_quorum_overdue: impl Fn() -> bool,
+    ) {
         let mut interval = ROUND_TRIP_TIME;
         let mut enqueue_record: fn(&mut SendQueue, OutgoingRecord) = SendQueue::enqueue_record;
-        while !self.remaining.is_empty() {
+        while !(self.remaining.is_empty() || is_quorum_overdue() && self.lack_only_quorum()) {
             self.writes.update_queue(|queue| {
                 for &Waiter {
                     key, byte_count, ..

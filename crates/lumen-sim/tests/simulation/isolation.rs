@@ -10,6 +10,7 @@ use lumen_sim::{Direction, SimulatedPeer, Simulation, WRITE_TIMEOUT, run_simulat
 use tokio::time::sleep;
 
 use crate::recovery::{add_peer_with_ticket, replace_peers};
+use crate::writes::{HEAL_TIMEOUT, wait_until_outbox_is_empty, write_replicated_records};
 
 /// The smallest network whose sole survivor forms no ring by itself.
 const PEER_COUNT: usize = 9;
@@ -60,6 +61,19 @@ async fn assert_group_saves_writes(simulation: &Simulation, group: &[SimulatedPe
         .await;
 }
 
+/// Asserts that `group` keeps writes on 4 machines, and saves them once the lost voters are abandoned.
+async fn assert_group_saves_writes_after_recovery(
+    simulation: &Simulation,
+    group: &[SimulatedPeer],
+) {
+    let has_joined = || group.iter().all(has_slice);
+    (simulation.wait_until("each peer has a slice", JOIN_TIMEOUT, has_joined)).await;
+    let records = simulation.create_records(8, 100);
+    write_replicated_records(simulation, &group[0], &records, WRITE_TIMEOUT).await;
+    group[0].force_recovery().await;
+    wait_until_outbox_is_empty(simulation, &group[0], HEAL_TIMEOUT).await;
+}
+
 /// Asserts that `group` saves nothing by itself, and that one ticket of `members` delivers its write.
 async fn assert_group_waits_for_ticket(
     simulation: &Simulation,
@@ -71,7 +85,8 @@ async fn assert_group_waits_for_ticket(
     let author = group[1].peer();
     let results = author.write_records(vec![record.bytes().clone()], WRITE_TIMEOUT);
     assert_eq!(results.await.unwrap()[0].status, WriteStatus::Pending);
-    assert!(!group.iter().any(has_slice));
+    // The first peer keeps the ranges in which it is a voter.
+    assert!(!group[1..].iter().any(has_slice));
 
     let ticket = members[0].peer().create_ticket();
     group[0].configure(|config| config.network = NetworkChoice::Join(vec![ticket]));
@@ -159,7 +174,7 @@ fn sole_survivor_of_a_small_network_forms_a_ring_with_its_invitees() {
         let (peer, members) = create_network(&simulation, PEER_COUNT - 1).await;
         members.iter().for_each(SimulatedPeer::kill);
         let group = start_with_invitees(&simulation, peer).await;
-        assert_group_saves_writes(&simulation, &group).await;
+        assert_group_saves_writes_after_recovery(&simulation, &group).await;
     });
 }
 
@@ -171,7 +186,7 @@ fn sole_survivor_of_a_large_network_forms_a_ring_with_a_second_member_or_on_requ
             members.iter().for_each(SimulatedPeer::kill);
             let group = start_with_invitees(&simulation, peer).await;
             sleep(Duration::from_secs(120)).await;
-            assert!(!group.iter().any(has_slice));
+            assert!(!group[1..].iter().any(has_slice));
             if is_requested {
                 let replication = NetworkChoice::DEFAULT_REPLICATION;
                 group[0].configure(|config| config.network = NetworkChoice::New { replication });
@@ -179,7 +194,7 @@ fn sole_survivor_of_a_large_network_forms_a_ring_with_a_second_member_or_on_requ
             } else {
                 members[0].start().await;
             }
-            assert_group_saves_writes(&simulation, &group).await;
+            assert_group_saves_writes_after_recovery(&simulation, &group).await;
         });
     }
 }
@@ -264,7 +279,7 @@ fn two_members_that_share_only_new_peers_form_a_ring() {
             chain[index].configure(|config| config.network = NetworkChoice::Join(vec![ticket]));
             chain[index].start().await;
         }
-        assert_group_saves_writes(&simulation, &chain).await;
+        assert_group_saves_writes_after_recovery(&simulation, &chain).await;
     });
 }
 

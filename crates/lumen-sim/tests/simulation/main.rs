@@ -34,4 +34,5 @@ mod transport;
 mod withdrawal;
 mod write_hedging;
 mod write_obstacles;
+mod write_quorums;
 mod writes;

@@ -5,10 +5,15 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lumen_peer::writes::{WriteError, WriteStatus};
-use lumen_sim::{Direction, PacketFaults, SimulatedPeer, Simulation, run_simulation};
+use lumen_sim::{
+    Direction, PacketFaults, SimulatedPeer, Simulation, WRITE_TIMEOUT, run_simulation,
+};
 use tokio::time::{Instant, sleep};
 
-use crate::writes::{encode_records, write_records};
+use crate::writes::{
+    HEAL_TIMEOUT, encode_records, wait_until_outbox_is_empty, write_records,
+    write_replicated_records,
+};
 
 /// A write takes about 30 datagrams, each counted at 2 of the 30 machines.
 const DATAGRAMS_PER_MACHINE_SECOND: f64 = 65.0;
@@ -28,6 +33,8 @@ async fn add_limited_peers(simulation: &Simulation) -> Vec<SimulatedPeer> {
 struct Outcomes {
     saved_count: u64,
     pending_count: u64,
+    /// Those of `pending_count` that are on 4 machines.
+    replicated_count: u64,
     overloaded_count: u64,
     max_latency: Duration,
 }
@@ -52,9 +59,15 @@ async fn offer_load(
     let mut outcomes = Outcomes::default();
     while let Some((result, latency)) = writes.next().await {
         outcomes.max_latency = outcomes.max_latency.max(latency);
-        match result.map(|mut results| results.remove(0).status) {
-            Ok(WriteStatus::Saved) => outcomes.saved_count += 1,
-            Ok(WriteStatus::Pending) => outcomes.pending_count += 1,
+        match result
+            .as_ref()
+            .map(|it| (&it[0].status, it[0].replicas.len()))
+        {
+            Ok((WriteStatus::Saved, _)) => outcomes.saved_count += 1,
+            Ok((WriteStatus::Pending, replica_count)) => {
+                outcomes.pending_count += 1;
+                outcomes.replicated_count += u64::from(replica_count == 3);
+            }
             Err(WriteError::Overloaded { .. }) => outcomes.overloaded_count += 1,
             other => panic!("unexpected result {other:?}"),
         }
@@ -191,7 +204,9 @@ fn busy_author_is_not_refused_in_a_partition() {
             partition
         );
         assert_eq!(first.overloaded_count, 0);
-        assert_eq!(last.saved_count, 10 * 200);
+        assert_eq!(last.saved_count + last.replicated_count, 10 * 200);
+        simulation.network().heal_partitions();
+        wait_until_outbox_is_empty(&simulation, &peers[0], HEAL_TIMEOUT).await;
     });
 }
 
@@ -274,7 +289,7 @@ fn group_that_merges_under_overload_shrinks_and_becomes_complete() {
         network.partition_machines(0..4, Direction::Both);
         sleep(Duration::from_secs(150)).await;
         let records = simulation.create_records(40, 40);
-        peers[0].save_records(&records).await;
+        write_replicated_records(&simulation, &peers[0], &records, WRITE_TIMEOUT).await;
         for machine in 0..4 {
             let profile = lumen_sim::LinkProfile {
                 latency: Duration::from_millis(700),
@@ -283,6 +298,8 @@ fn group_that_merges_under_overload_shrinks_and_becomes_complete() {
             network.set_link_profile(machine, profile);
         }
         network.heal_partitions();
+        let healed_at = Instant::now();
+        wait_until_outbox_is_empty(&simulation, &peers[0], 3 * HEAL_TIMEOUT).await;
         let has_recovered = |peer: &SimulatedPeer| {
             let status = peer.peer().get_status();
             let mut ids = records.iter().map(|record| record.id());
@@ -293,7 +310,7 @@ fn group_that_merges_under_overload_shrinks_and_becomes_complete() {
         let have_all_recovered = || peers.iter().all(has_recovered);
         (simulation.wait_until(
             "all peers recover",
-            Duration::from_mins(10),
+            Duration::from_mins(10) - healed_at.elapsed(),
             have_all_recovered,
         ))
         .await;

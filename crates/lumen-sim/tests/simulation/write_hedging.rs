@@ -6,8 +6,27 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use lumen_sim::{LinkProfile, SimulatedPeer, run_simulation};
+use lumen_core::VerifiedRecord;
+use lumen_sim::{LinkProfile, SimulatedPeer, Simulation, run_simulation};
 use tokio::time::{Instant, sleep};
+
+use crate::writes::{HEAL_TIMEOUT, wait_until_outbox_is_empty, write_replicated_records};
+
+/// Kills all but 4 of `peers`, and asserts that `records` are on those within `timeout`, and are saved
+/// once the others return.
+async fn check_write_among_killed_holders(
+    simulation: &Simulation,
+    peers: &[SimulatedPeer],
+    records: &[VerifiedRecord],
+    timeout: Duration,
+) {
+    peers[4..].iter().for_each(SimulatedPeer::kill);
+    write_replicated_records(simulation, &peers[0], records, timeout).await;
+    for peer in &peers[4..] {
+        peer.start().await;
+    }
+    wait_until_outbox_is_empty(simulation, &peers[0], HEAL_TIMEOUT).await;
+}
 
 #[test]
 fn coordinator_replaces_failing_holders_by_others_on_their_machines() {
@@ -39,15 +58,8 @@ fn killed_coordinators_do_not_exhaust_an_attempt() {
                 .add_configured_peers(12, |config| config.is_push_enabled = false)
                 .await;
             sleep(Duration::from_secs(20)).await;
-            peers[4..].iter().for_each(SimulatedPeer::kill);
-            let records = simulation.create_records(1, 4000);
-            let started_at = Instant::now();
-            peers[0].save_records(&records).await;
-            let latency = started_at.elapsed();
-            assert!(
-                latency < Duration::from_secs(10),
-                "seed {seed}: latency is {latency:?}"
-            );
+            let (records, timeout) = (simulation.create_records(1, 4000), Duration::from_secs(10));
+            check_write_among_killed_holders(&simulation, &peers, &records, timeout).await;
         });
     }
 }
@@ -58,16 +70,8 @@ fn large_write_reaches_the_holders_behind_killed_delegates() {
         run_simulation(seed, async |simulation| {
             let peers = simulation.add_peers(12).await;
             sleep(Duration::from_secs(200)).await;
-            peers[4..].iter().for_each(SimulatedPeer::kill);
-            let started_at = Instant::now();
-            peers[0]
-                .save_records(&simulation.create_records(8, 4000))
-                .await;
-            let latency = started_at.elapsed();
-            assert!(
-                latency < Duration::from_secs(20),
-                "seed {seed}: latency is {latency:?}"
-            );
+            let (records, timeout) = (simulation.create_records(8, 4000), Duration::from_secs(20));
+            check_write_among_killed_holders(&simulation, &peers, &records, timeout).await;
         });
     }
 }

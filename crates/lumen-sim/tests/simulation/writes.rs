@@ -1,6 +1,6 @@
 //! Writes: the quorum, the outbox, push and the send window.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,11 +8,14 @@ use futures::future::join_all;
 use lumen_core::{RecordError, VerifiedRecord};
 use lumen_peer::writes::{WriteError, WriteResult, WriteStatus};
 use lumen_sim::{
-    Direction, LinkProfile, SimulatedPeer, Simulation, TRAFFIC_CLASS_NAMES, WRITE_TIMEOUT,
-    run_simulation,
+    Direction, LinkProfile, MessageCounts, SimulatedPeer, Simulation, TRAFFIC_CLASS_NAMES,
+    WRITE_TIMEOUT, run_simulation,
 };
 use lumen_store::{Store, StoreOptions, WriteState};
 use tokio::time::{Instant, sleep};
+
+/// Pending writes are saved this soon after a heal or a return.
+pub const HEAL_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub fn encode_records(records: &[VerifiedRecord]) -> Vec<Bytes> {
     records
@@ -34,6 +37,45 @@ pub async fn assert_writes_stay_pending(peer: &SimulatedPeer, records: &[Verifie
     for result in write_records(peer, encode_records(records)).await.unwrap() {
         assert_eq!(result.status, WriteStatus::Pending);
     }
+}
+
+/// Writes `records`, and asserts that within `timeout` each is durable on 4 machines, which its result lists.
+pub async fn write_replicated_records(
+    simulation: &Simulation,
+    author: &SimulatedPeer,
+    records: &[VerifiedRecord],
+    timeout: Duration,
+) -> Vec<WriteResult> {
+    let encoded = encode_records(records);
+    let writing = author.call_peer(async move |peer| peer.write_records(encoded, timeout).await);
+    let results = writing.await.expect("the peer is running").unwrap();
+    let mut stores = BTreeMap::new();
+    for result in &results {
+        let replicas = result.replicas.iter();
+        let replicas = replicas.map(|replica| simulation.find_peer(replica.peer_id).unwrap());
+        let mut machines = BTreeSet::new();
+        for peer in replicas.chain([author.clone()]) {
+            let store = (stores.entry(peer.index())).or_insert_with(|| open_durable_store(&peer));
+            assert!(store.contains_record(&result.id.prefix()), "{result:?}");
+            machines.insert(peer.machine());
+        }
+        assert_eq!(machines.len(), 4, "{result:?}");
+    }
+    results
+}
+
+pub async fn wait_until_outbox_is_empty(
+    simulation: &Simulation,
+    author: &SimulatedPeer,
+    timeout: Duration,
+) {
+    (simulation.wait_until("the outbox is empty", timeout, || is_outbox_empty(author))).await;
+}
+
+/// The traffic of the write service so far.
+pub fn get_write_counts(simulation: &Simulation) -> MessageCounts {
+    let write_class = TRAFFIC_CLASS_NAMES.iter().position(|name| *name == "write");
+    simulation.network().get_message_counts()[write_class.unwrap()]
 }
 
 fn is_outbox_empty(peer: &SimulatedPeer) -> bool {
@@ -99,8 +141,7 @@ fn small_writes_of_idle_and_busy_authors_reach_all_holders_without_a_dial() {
     run_simulation(13, async |simulation| {
         let peers = simulation.add_peers(40).await;
         sleep(Duration::from_secs(60)).await;
-        let write_class = TRAFFIC_CLASS_NAMES.iter().position(|name| *name == "write");
-        let get_counts = || simulation.network().get_message_counts()[write_class.unwrap()];
+        let get_counts = || get_write_counts(&simulation);
         let get_author_datagram_count =
             || simulation.network().get_machine_load(peers[0].machine()).0;
         for (interval_ms, max_author_datagrams_per_write) in [(200, 45), (10, 8)] {
@@ -301,7 +342,7 @@ fn restarted_peer_with_a_wrong_clock_signs_with_network_time() {
 }
 
 #[test]
-fn without_push_only_three_holders_receive_a_write() {
+fn without_push_only_a_quorum_receives_a_write() {
     run_simulation(9, async |simulation| {
         let peers = simulation
             .add_configured_peers(8, |config| config.is_push_enabled = false)
@@ -311,7 +352,8 @@ fn without_push_only_three_holders_receive_a_write() {
             .save_records(&simulation.create_records(1, 100))
             .await[0]
             .id;
-        assert_eq!(peers.iter().filter(|peer| peer.has_record(id)).count(), 4);
+        // The author, and 5 of the 8 voters.
+        assert_eq!(peers.iter().filter(|peer| peer.has_record(id)).count(), 6);
     });
 }
 

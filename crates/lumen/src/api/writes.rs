@@ -51,6 +51,8 @@ pub(super) struct PayloadParameters {
 pub(super) struct BatchParameters {
     /// How long to wait for other peers; by default 30,000.
     timeout_ms: Option<u32>,
+    /// A shorter timeout that applies once every unsaved record is on 4 machines and lacks only a quorum.
+    quorum_timeout_ms: Option<u32>,
     /// Refuse the batch unless this is the current write session.
     session: Option<u32>,
 }
@@ -112,12 +114,17 @@ pub(super) async fn write_batch(
     let (stream, _permit) = read_body(&state, body, MAX_BATCH_BODY_BYTES).await?;
     let BatchParameters {
         timeout_ms,
+        quorum_timeout_ms,
         session,
     } = parameters;
-    let (records, timeout) = (
+    let (records, total) = (
         split_batch(stream)?,
         TimeoutParameters { timeout_ms }.get_timeout(),
     );
+    let timeout = writes::WriteTimeout {
+        total,
+        without_quorum: quorum_timeout_ms.map_or(total, |it| Duration::from_millis(it.into())),
+    };
     let results = match session {
         None => state.peer.write_records(records, timeout).await?,
         Some(session) => write_session_batch(state.clone(), session, records, timeout).await?,
@@ -146,7 +153,7 @@ async fn write_session_batch(
     state: SharedState,
     session: u32,
     records: Vec<Bytes>,
-    timeout: Duration,
+    timeout: writes::WriteTimeout,
 ) -> Result<Vec<writes::WriteResult>, ApiError> {
     let (sender, receiver) = tokio::sync::oneshot::channel();
     // A disk job outlives a disconnect and a timeout, so a task holds the session lock.

@@ -87,3 +87,11 @@ pub(super) fn create_progress_bar(length: u64) -> ProgressBar {
     let style = ProgressStyle::with_template("{msg} {wide_bar} {percent}%, {eta} left");
     ProgressBar::new(length).with_style(style.expect("the template is valid"))
 }
+
+/// Where pending records are, and what they wait for.
+pub(super) fn describe_pending_location(is_replicated: bool) -> &'static str {
+    match is_replicated {
+        true => "on 4 machines, and will be saved once most voters are reachable",
+        false => "on this peer's disk, but not yet on 3 other machines",
+    }
+}

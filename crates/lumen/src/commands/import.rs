@@ -2,7 +2,9 @@
 
 use std::path::PathBuf;
 
-use super::format::{create_progress_bar, escape_control_characters, format_fields};
+use super::format::{
+    create_progress_bar, describe_pending_location, escape_control_characters, format_fields,
+};
 use super::{Context, Outcome};
 use crate::import::{FileSummary, ImportFormat, ImportOptions, ImportResult, run_import};
 
@@ -32,9 +34,13 @@ pub(super) async fn run_command(
         .report
         .filter(|report| report.pending_count > 0 && !options.dry_run)
     {
+        let status = async { anyhow::Ok(context.create_client()?.get_status().await?) }.await;
+        let location = describe_pending_location(
+            status.is_ok_and(|it| it.replicated_write_count == it.pending_write_count),
+        );
         eprintln!(
-            "pending: {} records are on this peer's disk, but not yet on 3 other machines. The peer \
-             keeps trying. `lumen status` shows the cause.",
+            "pending: {} records are {location}. The peer keeps trying. `lumen status` shows the \
+             cause.",
             report.pending_count
         );
         return Ok(Outcome::Incomplete);

@@ -67,7 +67,7 @@ fn describe_state(entry: &ImportEntry) -> String {
     match entry.state {
         ImportState::Running => format!("running: {progress}"),
         ImportState::Pending => format!(
-            "pending: {counts}; up to {} are not yet on 3 other machines",
+            "pending: {counts}; up to {} are not yet saved",
             HumanCount(entry.pending_count)
         ),
         ImportState::Saved => format!("saved: {counts}"),

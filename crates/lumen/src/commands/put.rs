@@ -8,6 +8,7 @@ use bytes::Bytes;
 use lumen_core::{MAX_PAYLOAD_BYTES, Timestamp};
 use tokio::time::{Instant, sleep};
 
+use super::format::describe_pending_location;
 use super::input::{parse_time, read_input};
 use super::{Context, Outcome};
 use crate::api::{WriteResult, WriteStatus};
@@ -54,9 +55,10 @@ pub(super) async fn run_command(
         bail!("the record is refused: {}", error.message);
     }
     if result.status == WriteStatus::Pending {
+        let location = describe_pending_location(result.is_replicated());
         eprintln!(
-            "pending: the record is on this peer's disk, but not yet on 3 other machines. The peer \
-             keeps trying, so do not repeat the command. `lumen status` shows the cause."
+            "pending: the record is {location}. The peer keeps trying, so do not repeat the \
+             command. `lumen status` shows the cause."
         );
         return Ok(Outcome::Incomplete);
     }

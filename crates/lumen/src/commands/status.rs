@@ -57,7 +57,14 @@ fn format_status(status: &PeerStatus) -> String {
         ("Records", HumanCount(status.record_count).to_string()),
         (
             "Pending writes",
-            HumanCount(status.pending_write_count).to_string(),
+            match status.replicated_write_count {
+                0 => HumanCount(status.pending_write_count).to_string(),
+                replicated_count => format!(
+                    "{}, of which {} on 4 machines and waiting for a quorum of voters",
+                    HumanCount(status.pending_write_count),
+                    HumanCount(replicated_count)
+                ),
+            },
         ),
         (
             "Neighbors",

@@ -126,7 +126,7 @@ fn writes_are_saved_within_the_limit_if_every_holder_has_one() {
 }
 
 #[test]
-fn holders_with_slow_downlinks_delay_only_the_first_large_writes() {
+fn holders_with_slow_downlinks_delay_the_copies_of_only_the_first_large_writes() {
     for seed in 0..4 {
         run_simulation(seed, async |simulation| {
             let peers = simulation.add_peers(8).await;
@@ -139,11 +139,16 @@ fn holders_with_slow_downlinks_delay_only_the_first_large_writes() {
             }
             let mut late_count = 0;
             for _ in 0..20 {
-                let started_at = Instant::now();
-                peers[0]
-                    .save_records(&simulation.create_records(1, 65_536))
-                    .await;
-                late_count += usize::from(started_at.elapsed() > Duration::from_secs(6));
+                // The quorum needs 2 slow voters, at which the record takes 6.5 s.
+                let records = simulation.create_records(1, 65_536);
+                let count_replicas = async {
+                    sleep(Duration::from_secs(6)).await;
+                    let result = peers[0].peer().get_write_result(records[0].id()).await;
+                    result.unwrap().unwrap().replicas.len()
+                };
+                let (_, replica_count) =
+                    tokio::join!(peers[0].save_records(&records), count_replicas);
+                late_count += usize::from(replica_count < 3);
                 sleep(Duration::from_secs(15)).await;
             }
             assert!(late_count <= 4, "late_count is {late_count}");

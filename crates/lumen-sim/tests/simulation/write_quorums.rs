@@ -1,0 +1,207 @@
+//! Writes with dead voters or without a quorum: their copies, their traffic, and their save after a heal.
+
+use std::time::Duration;
+
+use lumen_core::{AddressRange, VerifiedRecord};
+use lumen_peer::writes::{WriteStatus, WriteTimeout};
+use lumen_sim::{Direction, LinkProfile, SimulatedPeer, Simulation, WRITE_TIMEOUT, run_simulation};
+use tokio::time::{Instant, sleep};
+
+use crate::writes::{
+    HEAL_TIMEOUT, encode_records, get_write_counts, wait_until_outbox_is_empty,
+    write_replicated_records,
+};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+/// Starts peers on home links, and lets their voters settle.
+async fn start_ring(simulation: &Simulation, peer_count: usize) -> Vec<SimulatedPeer> {
+    (simulation.network()).set_default_link_profile(LinkProfile::HOME);
+    let peers = simulation.add_peers(peer_count).await;
+    sleep(3 * MINUTE).await;
+    peers
+}
+
+fn create_records_in_range(
+    simulation: &Simulation,
+    range: AddressRange,
+    record_count: usize,
+) -> Vec<VerifiedRecord> {
+    let records = std::iter::repeat_with(|| simulation.create_records(1, 300).remove(0));
+    let records = records.filter(|record| range.contains(record.address()));
+    records.take(record_count).collect()
+}
+
+async fn measure_save(author: &SimulatedPeer, records: &[VerifiedRecord]) -> Duration {
+    let started_at = Instant::now();
+    author.save_records(records).await;
+    started_at.elapsed()
+}
+
+#[test]
+fn minority_keeps_its_writes_on_four_machines_cheaply_and_saves_them_after_the_heal() {
+    for (record_count, is_restarted) in [(1, false), (2000, false), (2000, true)] {
+        run_simulation(1, async |simulation| {
+            let author = &start_ring(&simulation, 9).await[0];
+            (simulation.network()).partition_machines(0..4, Direction::Both);
+            let records = simulation.create_records(record_count, 1000);
+            let results =
+                write_replicated_records(&simulation, author, &records, WRITE_TIMEOUT).await;
+            assert!(results.iter().all(|it| it.status == WriteStatus::Pending));
+            let result = author.peer().get_write_result(results[0].id).await;
+            assert_eq!(result.unwrap().as_ref(), Some(&results[0]));
+            if is_restarted {
+                author.start().await;
+            }
+            sleep(MINUTE).await;
+            let status = author.peer().get_status();
+            assert_eq!(status.replicated_write_count, record_count as u64);
+            assert!((status.problems.iter()).any(|it| it.code == "writes_await_quorum"));
+
+            sleep(10 * MINUTE).await;
+            let initial_counts = get_write_counts(&simulation);
+            sleep(10 * MINUTE).await;
+            // One body per record would take about 3 datagrams for its 3 copies.
+            let datagram_count =
+                get_write_counts(&simulation).datagram_count - initial_counts.datagram_count;
+            assert!(
+                datagram_count <= 12 + record_count as u64 / 2,
+                "{datagram_count}"
+            );
+
+            simulation.network().heal_partitions();
+            wait_until_outbox_is_empty(&simulation, author, HEAL_TIMEOUT).await;
+            let status = author.peer().get_status();
+            assert_eq!(status.replicated_write_count, 0);
+            assert!((status.problems.iter()).all(|it| it.code != "writes_await_quorum"));
+        });
+    }
+}
+
+#[test]
+fn request_with_a_quorum_timeout_ends_once_its_records_are_on_four_machines() {
+    run_simulation(7, async |simulation| {
+        let peer = start_ring(&simulation, 9).await[0].peer();
+        let timeout = WriteTimeout {
+            total: 10 * MINUTE,
+            without_quorum: Duration::ZERO,
+        };
+        for expected in [WriteStatus::Saved, WriteStatus::Pending] {
+            let records = encode_records(&simulation.create_records(5000, 300));
+            let started_at = Instant::now();
+            for result in peer.write_records(records, timeout).await.unwrap() {
+                assert_eq!((&result.status, result.replicas.len()), (&expected, 3));
+            }
+            assert!(started_at.elapsed() < Duration::from_secs(10));
+            (simulation.network()).partition_machines(0..4, Direction::Both);
+            sleep(MINUTE).await;
+        }
+    });
+}
+
+#[test]
+fn pending_write_gets_another_copy_after_a_replica_has_failed() {
+    run_simulation(2, async |simulation| {
+        let mut peers = start_ring(&simulation, 9).await;
+        peers.push(simulation.add_peers(1).await.remove(0));
+        // The last peer is no voter, so 4 of 9 voters remain.
+        peers.drain(4..9).for_each(|peer| peer.kill());
+        let (author, records) = (&peers[0], simulation.create_records(1, 100));
+        let results = write_replicated_records(&simulation, author, &records, WRITE_TIMEOUT).await;
+        assert_eq!(results[0].status, WriteStatus::Pending);
+        let failed_id = results[0].replicas[0].peer_id;
+        simulation.find_peer(failed_id).unwrap().kill();
+        sleep(6 * MINUTE).await;
+        let result = author.peer().get_write_result(records[0].id()).await;
+        let replicas = result.unwrap().unwrap().replicas;
+        assert_eq!(replicas.len(), 3);
+        assert!(replicas.iter().all(|it| it.peer_id != failed_id));
+    });
+}
+
+#[test]
+fn write_without_a_reachable_holder_goes_to_other_peers_which_hand_it_off() {
+    run_simulation(3, async |simulation| {
+        simulation.set_replication(5);
+        let peers = start_ring(&simulation, 40).await;
+        let records = simulation.create_records(1, 300);
+        let (holders, others): (Vec<_>, Vec<_>) = (peers.iter())
+            .partition(|peer| (peer.peer().get_status().slice).contains(records[0].address()));
+        let machines = holders.iter().map(|peer| peer.machine());
+        (simulation.network()).partition_machines(machines, Direction::Both);
+        let (author, others) = others.split_first().unwrap();
+        let results = write_replicated_records(&simulation, author, &records, WRITE_TIMEOUT).await;
+        assert_eq!(results[0].status, WriteStatus::Pending);
+
+        author.kill();
+        simulation.network().heal_partitions();
+        let is_handed_off = || {
+            let is_held = |peer: &&SimulatedPeer| {
+                let is_holder = (peer.peer().get_status().slice).contains(records[0].address());
+                peer.has_record(records[0].id()) == is_holder
+            };
+            holders.iter().chain(others).all(is_held)
+        };
+        (simulation.wait_until("only holders have it", 10 * MINUTE, is_handed_off)).await;
+    });
+}
+
+#[test]
+fn dead_voters_delay_no_small_write_and_no_large_one_for_long() {
+    run_simulation(4, async |simulation| {
+        let peers = start_ring(&simulation, 9).await;
+        peers[6..].iter().for_each(SimulatedPeer::kill);
+        let latency = measure_save(&peers[0], &simulation.create_records(1, 300)).await;
+        assert!(latency < Duration::from_millis(120), "{latency:?}");
+        // Each dead coordinator takes up to 0.8 s.
+        let latency = measure_save(&peers[1], &simulation.create_records(1, 30_000)).await;
+        assert!(latency < Duration::from_secs(3), "{latency:?}");
+    });
+}
+
+#[test]
+fn author_without_a_history_saves_in_one_round_trip_with_one_datagram_per_request() {
+    run_simulation(5, async |simulation| {
+        let peers = start_ring(&simulation, 40).await;
+        // These addresses are outside the author's slice, and need no look-up.
+        let range = AddressRange::new(peers[0].peer_id().position().wrapping_sub(1 << 27), 1 << 26);
+        let record = create_records_in_range(&simulation, range, 1).remove(0);
+        let histories = peers[0].peer().get_voter_histories();
+        assert!(histories.get(record.address()).is_empty());
+        let initial_count = get_write_counts(&simulation).datagram_count;
+        let latency = measure_save(&peers[0], std::slice::from_ref(&record)).await;
+        assert!(latency < Duration::from_millis(120), "{latency:?}");
+        sleep(Duration::from_secs(2)).await;
+        let holder_count = peers[1..].iter().filter(|it| it.has_record(record.id()));
+        let response_count = get_write_counts(&simulation).datagram_count
+            - initial_count
+            - holder_count.count() as u64;
+        assert!((9..=11).contains(&response_count), "{response_count}");
+    });
+}
+
+#[test]
+fn writes_are_saved_while_every_voter_is_replaced() {
+    run_simulation(6, async |simulation| {
+        let mut peers = start_ring(&simulation, 10).await;
+        let author = peers.pop().unwrap();
+        let replace_voters = async {
+            for voter in &peers {
+                simulation.add_peers(1).await;
+                voter.shut_down().await;
+            }
+        };
+        let write_records = async {
+            for record_count in [1, 20].into_iter().cycle() {
+                let latency =
+                    measure_save(&author, &simulation.create_records(record_count, 300)).await;
+                assert!(latency < Duration::from_secs(3), "{latency:?}");
+            }
+        };
+        tokio::select! {
+            biased;
+            () = replace_voters => {}
+            () = write_records => {}
+        }
+    });
+}
