@@ -29,6 +29,8 @@ use lumen_core::ranges::{clip_chunks, merge_ranges, subtract_ranges};
 /// This many records of the usual size fit a short stream, and one sketch finds them.
 pub(super) const MAX_SHORT_ROUND_COUNT_DIFFERENCE: usize = 48;
 const EXPECTED_PROBE_RESPONSE_BYTES: usize = 600;
+/// The same with a ballot for the few dozen voter histories of a slice.
+const EXPECTED_BALLOT_RESPONSE_BYTES: usize = 1800;
 /// The offer of this many records fits in a request.
 pub(crate) const MAX_PROBE_RECORD_COUNT: usize = 768;
 
@@ -186,7 +188,10 @@ impl Initiator<'_> {
         let (network, address) = (&self.replication.network, &self.peer.address);
         let progress = self.monitor.create_request_progress();
         let exchange = async {
-            let response_bytes = EXPECTED_PROBE_RESPONSE_BYTES;
+            let response_bytes = match request.ballot_request {
+                Some(_) => EXPECTED_BALLOT_RESPONSE_BYTES,
+                None => EXPECTED_PROBE_RESPONSE_BYTES,
+            };
             let datagram_request = network.try_datagram_request(
                 address,
                 Service::Sync,

@@ -5,8 +5,9 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use lumen_core::{AddressRange, IdPrefix};
-use lumen_net::NetError;
+use lumen_net::{NetError, Priority};
 use lumen_quorum::{Ballot, KnownHistories};
 
 use super::frame::{BallotRequest, Purpose};
@@ -34,6 +35,7 @@ pub(crate) async fn run_collect_round(
         range,
         purpose: Purpose::Collect,
         omitted_ids: Vec::new(),
+        priority: None,
     };
     round.request_ballot(known_histories).await
 }
@@ -51,6 +53,7 @@ pub(crate) async fn run_spread_round(
         range,
         purpose: Purpose::Spread,
         omitted_ids: Vec::new(),
+        priority: None,
     };
     round.request_ballot(known_histories).await
 }
@@ -62,6 +65,8 @@ pub(super) struct VotingRound<'a> {
     pub purpose: Purpose,
     /// Own records that `peer` probably lacks, and that the probe of a collect thus leaves out.
     pub omitted_ids: Vec<IdPrefix>,
+    /// For the load permit of the work after the probe. A dead voter thus holds none.
+    pub priority: Option<Priority>,
 }
 
 impl VotingRound<'_> {
@@ -88,9 +93,10 @@ impl VotingRound<'_> {
         request: &BallotRequest,
     ) -> Result<RoundOutcome, SyncError> {
         let permits = &self.replication.large_collect_permits;
-        let mut permit = None;
+        let (mut load_permit, mut permit) = (None, None);
         loop {
-            // A round's deadline counts from the creation of its monitor.
+            // Each wait for a permit starts anew, because the rounds that run meanwhile usually fetch the
+            // difference, and a deadline counts from the creation of the monitor.
             let monitor = RoundMonitor::new();
             let initiator = Initiator {
                 replication: self.replication,
@@ -108,6 +114,14 @@ impl VotingRound<'_> {
                         missing_count,
                     } => (count_difference, missing_count),
                 };
+            if let Some(priority) = self.priority.filter(|_| load_permit.is_none()) {
+                let acquire_permit = || self.replication.network.load().acquire_permit(priority);
+                load_permit = acquire_permit().now_or_never();
+                if load_permit.is_none() {
+                    load_permit = Some(acquire_permit().await);
+                    continue;
+                }
+            }
             let mut is_large_download = missing_count > MAX_SHORT_ROUND_COUNT_DIFFERENCE;
             if count_difference <= MAX_SHORT_ROUND_COUNT_DIFFERENCE
                 && self
@@ -123,7 +137,6 @@ impl VotingRound<'_> {
             if is_large_download && self.purpose == Purpose::Collect && permit.is_none() {
                 permit = permits.try_acquire().ok();
                 if permit.is_none() {
-                    // The rounds that run meanwhile usually fetch the difference.
                     permit = permits.acquire().await.ok();
                     continue;
                 }

@@ -662,3 +662,34 @@ fn own_pending_writes_beyond_the_timestamp_limit_block_no_catch_up_and_no_new_vo
         assert!(!joiner.has_record(future.id()));
     });
 }
+
+/// The load controller takes these round trips for saturation, and allows one round at a time.
+#[test]
+fn check_probes_distant_voters_at_once() {
+    run_simulation(25, async |simulation| {
+        let fixture = Fixture::create(simulation.clone(), 0).await;
+        fixture.delay_sources(0);
+        let joiner = simulation.add_peer(simulation.allocate_machine()).await;
+        let has_records = || joiner.peer().get_status().record_count == 2000;
+        (simulation.wait_until("the transfer ends", Duration::from_secs(60), has_records)).await;
+        assert!(simulation.wait_until_complete().await < Duration::from_secs(4));
+    });
+}
+
+#[test]
+fn transfer_waits_if_the_dial_to_every_source_is_late() {
+    run_simulation(26, async |simulation| {
+        let _fixture = Fixture::create(simulation.clone(), 0).await;
+        let joiner = simulation.add_peer(simulation.allocate_machine()).await;
+        let mut slices = joiner.peer().watch_slice();
+        drop(slices.wait_for(|slice| !slice.range().is_empty()).await);
+        (simulation.network()).partition_machines([joiner.machine()], Direction::Both);
+        sleep(Duration::from_secs(2)).await;
+        simulation.network().heal_partitions();
+        simulation.wait_until_complete().await;
+        // In a check, each of several voters would offer all 2,000 records.
+        let status = joiner.peer().get_status();
+        assert_eq!(status.record_count, 2000);
+        assert!(status.sync.discovery_bytes < 20_000, "{:?}", status.sync);
+    });
+}

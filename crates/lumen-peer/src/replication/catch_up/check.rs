@@ -91,13 +91,9 @@ impl Check {
             peer: &peer,
             range,
             purpose: Purpose::Collect,
+            priority: Some(Priority::CatchUp),
             omitted_ids: Vec::from_iter(uploaded_ids.filter(|id| range.contains(id.address()))),
         };
-        let _permit = replication
-            .network
-            .load()
-            .acquire_permit(Priority::CatchUp)
-            .await;
         round.request_ballot(known_histories).await.ok()
     }
 }

@@ -17,8 +17,8 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
-use lumen_core::ranges::subtract_ranges;
-use lumen_core::{AddressRange, ChunkState, MAX_RECORD_BYTES};
+use lumen_core::ranges::{get_incomplete_ranges, subtract_ranges};
+use lumen_core::{AddressRange, MAX_RECORD_BYTES};
 use lumen_net::Task;
 use lumen_store::StoreError;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -47,6 +47,8 @@ struct CatchUp {
     /// The ranges whose latest check has failed, until `retry`.
     delayed_ranges: Vec<AddressRange>,
     retry: Option<Retry>,
+    /// The ranges whose `retry` has come. An attempt with any other range resets `backoff`.
+    retried_ranges: Vec<AddressRange>,
     backoff: Backoff,
 }
 
@@ -58,6 +60,7 @@ struct Retry {
 }
 
 pub(super) async fn run_catch_up_loop(replication: Arc<Replication>) {
+    let mut slice_changes = replication.slice.watch_slice();
     let mut duty_changes = replication.slice.watch_duties();
     let mut neighborhood_changes = replication.membership.watch_neighborhood();
     let mut history_changes = replication.voting.watch_changes();
@@ -68,6 +71,7 @@ pub(super) async fn run_catch_up_loop(replication: Arc<Replication>) {
         checked_ranges: Vec::new(),
         delayed_ranges: Vec::new(),
         retry: None,
+        retried_ranges: Vec::new(),
         backoff: Backoff::default(),
     };
     let mut store_backoff = Backoff::default();
@@ -85,9 +89,11 @@ pub(super) async fn run_catch_up_loop(replication: Arc<Replication>) {
             biased;
             Some(ranges) = catch_up.checks.next() => catch_up.finish_attempt(ranges),
             Some(()) = OptionFuture::from(retry_time.map(sleep_until)) => {
-                (catch_up.delayed_ranges, catch_up.retry) = Default::default();
+                catch_up.retried_ranges = std::mem::take(&mut catch_up.delayed_ranges);
+                catch_up.retry = None;
             }
             Ok(()) = duty_changes.changed() => catch_up.advance_retry(),
+            Ok(()) = slice_changes.changed(), if retry_time.is_some() => catch_up.advance_retry(),
             Ok(()) = history_changes.changed(), if retry_time.is_some() => catch_up.advance_retry(),
             Ok(()) = neighborhood_changes.changed(), if retry_time.is_some() => catch_up.advance_retry(),
             else => return,
@@ -115,12 +121,12 @@ impl CatchUp {
         if ranges.is_empty() {
             return Ok(());
         }
-        let slice = replication.slice.get_slice();
-        if (ranges.iter()).any(|it| slice.get_lowest_state(*it) == Some(ChunkState::Syncing)) {
+        if !subtract_ranges(ranges.clone(), std::mem::take(&mut self.retried_ranges)).is_empty() {
             self.backoff = Backoff::default();
         }
         // Every round would only find the same records that do not fit.
         if replication.store.get_bulk_room_bytes() < MAX_RECORD_BYTES as u64
+            && get_incomplete_ranges(&replication.slice.get_slice()).is_empty()
             && replication.slice.has_room_shortage(FULL_STORE_RETRY_DELAY)
         {
             return Err(StoreError::Full);

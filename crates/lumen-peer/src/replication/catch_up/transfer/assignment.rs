@@ -24,6 +24,9 @@ const MAX_ROUNDS_PER_SOURCE: usize = MAX_SERVED_ROUNDS_PER_PEER - 4;
 const MOVE_MARGIN: Duration = Duration::from_millis(30);
 /// After this, units move only to sources that have had none. Too much is then in flight.
 const START_PERIOD: Duration = Duration::from_secs(1);
+/// A unit without any other source awaits a dial for this many hedge delays. The check then fetches
+/// its records, which costs an offer from each voter.
+const MAX_DIAL_WAIT_FACTOR: u32 = 10;
 
 impl Transfer<'_> {
     /// Once a source has lost a round, others may be as bad. Trying them in turn would cost a
@@ -95,6 +98,11 @@ impl Transfer<'_> {
                     Link::Connected { .. } => self.start_round(unit, source),
                     Link::Dialing { .. } => is_waiting_for_dial = true,
                 }
+            } else {
+                let max_age = MAX_DIAL_WAIT_FACTOR * self.sources.get_hedge_delay();
+                is_waiting_for_dial |= filter_candidates(sources, unit).any(|source| {
+                    matches!(source.link, Link::Dialing { started_at } if started_at.elapsed() < max_age)
+                });
             }
             unassigned.extend(range.subtract(unit));
         }
