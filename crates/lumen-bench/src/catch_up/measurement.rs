@@ -89,7 +89,8 @@ pub async fn measure_catch_up(fixture: &mut Fixture, run: Run) -> anyhow::Result
         Disturbance::EqualCounts => fixture.add_exclusive_records(peer_index, case)?,
         _ => Default::default(),
     };
-    let has_churn_event = run.index % RUNS_PER_CHURN_EVENT == RUNS_PER_CHURN_EVENT - 1;
+    let has_churn_event = disturbance == Disturbance::SourceReplaced
+        || run.index % RUNS_PER_CHURN_EVENT == RUNS_PER_CHURN_EVENT - 1;
     let restarted_source = has_churn_event.then_some(fixture.offline_index);
     if has_churn_event {
         fixture.offline_index = get_next_source_index(fixture);

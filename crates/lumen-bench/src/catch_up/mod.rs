@@ -41,6 +41,8 @@ enum Case {
 enum Disturbance {
     /// Only the usual writes and churn
     None,
+    /// A source is killed at the start and another returns, which otherwise happens in one run of five
+    SourceReplaced,
     /// The source that has sent the most is killed halfway
     SourceDies,
     /// One source has a twentieth of the uplink
