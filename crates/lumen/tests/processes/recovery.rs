@@ -41,8 +41,8 @@ async fn peer_that_starts_offline_takes_writes_and_saves_them_later() -> Result<
 }
 
 #[tokio::test]
-async fn new_peers_without_a_member_save_their_writes_once_one_restarts_with_new_network()
--> Result<()> {
+async fn new_peers_without_a_member_save_their_writes_after_new_network_and_recover() -> Result<()>
+{
     let mut cluster = TestCluster::start(1).await?;
     let mut ticket = cluster.create_ticket().await?;
     cluster.peers[0].kill();
@@ -77,8 +77,11 @@ async fn new_peers_without_a_member_save_their_writes_once_one_restarts_with_new
     peer.spec.ticket = None;
     peer.spec.extra_arguments.push("--new-network".into());
     peer.restart().await?;
-    let result = wait_until_saved(cluster.get_client(2), result.id).await?;
-    assert_eq!(result.replicas.len(), 3);
+    poll_until("the write to have 3 replicas", TIMEOUT, || async {
+        let current = cluster.get_client(2).get_write_result(result.id).await?;
+        Ok(current.filter(|it| it.replicas.len() == 3))
+    })
+    .await?;
     assert_readable(cluster.get_client(4), &records).await?;
     // The former member can have any record, so the new ring must not confirm an absence.
     let absent_id = compute_id(&create_records(1..2)[0]);
@@ -88,6 +91,17 @@ async fn new_peers_without_a_member_save_their_writes_once_one_restarts_with_new
         .await
         .unwrap_err();
     assert_eq!(error.code(), Some("unavailable"));
+
+    cluster.build_command(1, &["recover"]).assert().success();
+    let result = wait_until_saved(cluster.get_client(2), result.id).await?;
+    assert!(result.replicas.len() >= 3);
+    assert!(
+        cluster
+            .get_client(4)
+            .read_record(absent_id)
+            .await?
+            .is_none()
+    );
     Ok(())
 }
 
