@@ -106,14 +106,16 @@ def test_argument_of_another_type_is_named():
 
 
 def test_recovery_is_a_dry_run_or_forced_only_on_request(tmp_path):
-    with start_cluster(tmp_path, 5) as directories:
-        with Client.from_data_directory(directories[0]) as client:
-            assert client.write_record(AuthorKey.generate().sign_record(b"")).status == "saved"
-            assert client.recover_ring()["ranges_without_quorum"] == []
-            run_lumen(directories[0], "pause")
-            report = client.recover_ring(dry_run=True)
-            assert report["ranges_without_quorum"][0]["range"]["length"] == 2**32
-            assert (report["completed_ranges"], report["failures"]) == ([], [])
-            with pytest.raises(LumenError, match="partition_suspected"):
-                client.recover_ring()
-            assert len(client.recover_ring(force=True)["failures"]) == 1
+    with (
+        start_cluster(tmp_path, 5) as directories,
+        Client.from_data_directory(directories[0]) as client,
+    ):
+        assert client.write_record(AuthorKey.generate().sign_record(b"")).status == "saved"
+        assert client.recover_ring()["ranges_without_quorum"] == []
+        run_lumen(directories[0], "pause")
+        report = client.recover_ring(dry_run=True)
+        assert report["ranges_without_quorum"][0]["range"]["length"] == 2**32
+        assert (report["completed_ranges"], report["failures"]) == ([], [])
+        with pytest.raises(LumenError, match="partition_suspected"):
+            client.recover_ring()
+        assert len(client.recover_ring(force=True)["failures"]) == 1
