@@ -2,14 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use lumen_core::{Address, PeerId, Timestamp};
 use lumen_net::{PeerAddress, Ticket};
 use serde::{Deserialize, Serialize};
 
-use crate::network_time::ClockErrors;
-use crate::partition::{Dismissals, MachinePositions, ReportedLoss, ReturnCounts, Suspicion};
 use crate::public_contacts::{FIRST_PUBLIC_SEEDS, PublicContacts};
 use crate::record::truncate_address;
 use crate::routing::get_ring_distance;
@@ -42,28 +39,11 @@ pub(super) struct Contacts {
     pub from_tickets: Vec<PeerAddress>,
     /// Neighbors that went offline without an announcement, newest first.
     pub lost: Vec<PeerAddress>,
-    /// Neighbors lost in a suspected partition. Ordinary churn does not evict them.
+    /// Neighbors of a mass loss. Ordinary churn does not evict them.
     pub partitioned: Vec<PeerAddress>,
     pub relay_urls: Vec<String>,
-    /// The machines that were neighbors at `updated_at`.
-    /// Each is expected in every known range that contains its position.
-    pub expected_machines: MachinePositions,
-    /// A suspected partition, with its remaining lifetime at `updated_at`.
-    pub suspicion: Option<(Suspicion, Duration)>,
     /// The network time at which the neighborhood was last known.
     pub updated_at: Timestamp,
-    /// Stored after the other fields, from version 3 of the file on.
-    #[serde(skip)]
-    pub clock_errors: ClockErrors,
-    /// Stored after `clock_errors`.
-    #[serde(skip)]
-    pub dismissed_machines: Dismissals,
-    /// Stored after `dismissed_machines`, with their ages at `updated_at`.
-    #[serde(skip)]
-    pub recent_losses: Vec<ReportedLoss>,
-    /// Stored last. A file can end before it.
-    #[serde(skip)]
-    pub return_counts: ReturnCounts,
     /// The latest public socket address of this peer.
     pub own_socket_address: Option<SocketAddr>,
     /// The time online minus the time offline at that address, at `updated_at`.
@@ -81,18 +61,6 @@ fn prepend_addresses(list: &mut Vec<PeerAddress>, newest: Vec<PeerAddress>, max_
 }
 
 impl Contacts {
-    /// Whether several present or former neighbors have `position`, so that it identifies none of them.
-    pub fn is_position_shared(&self, position: Address) -> bool {
-        let mut peer_ids = (self
-            .neighbors
-            .iter()
-            .chain(&self.lost)
-            .chain(&self.partitioned))
-        .map(|address| address.peer_id)
-        .filter(|peer_id| peer_id.position() == position);
-        (peer_ids.next()).is_some_and(|first_id| peer_ids.any(|peer_id| peer_id != first_id))
-    }
-
     pub fn add_ticket(&mut self, ticket: &Ticket, own_id: PeerId) {
         // A later ticket can list an older address, so it does not replace the stored one.
         let addresses = (ticket.contacts.iter())
@@ -128,7 +96,7 @@ impl Contacts {
         }
     }
 
-    /// At most [`MAX_LOST_CONTACTS`] lost neighbors, those of the latest suspected partition first.
+    /// At most [`MAX_LOST_CONTACTS`] lost neighbors, those of the latest mass loss first.
     pub fn list_lost(&self) -> Vec<PeerAddress> {
         let mut addresses = [&self.lost[..], &self.partitioned[..]].concat();
         let newest = self.partitioned.iter().take(MAX_LOST_CONTACTS / 2);

@@ -189,14 +189,6 @@ async fn search_range(
     if let Some(answer) = answer {
         responder_ids.insert(0, answer.responder_id);
         responder_ids.truncate(MAX_QUERY_COUNT);
-        membership.update_state(|state| {
-            for departure in search.departures {
-                state.partition.record_departure(departure, state.now);
-            }
-            if !state.is_discovered && known_range.is_empty() {
-                state.partition.received_report = Some(search.losses);
-            }
-        });
         return Some((answer.range, answer.entries));
     }
     let gap = find_unclaimed_range(target, known_range, &search.claimed_ranges)?;
@@ -217,7 +209,7 @@ async fn search_range(
 }
 
 /// Whether responses from peers without a ring indicate that no ring exists. A second ring would
-/// save records whose absence the first one confirms. A peer that never joined is no evidence: its
+/// have no quorum until the two meet. A peer that never joined is no evidence: its
 /// ticket may come from this peer, and list the same outdated contacts.
 fn may_form_ring(state: &State) -> bool {
     state.contacts.has_joined()

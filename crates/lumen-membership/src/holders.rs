@@ -11,7 +11,7 @@ use super::message::{Query, Scope};
 use super::search::Search;
 use super::server::restrict_to_radius;
 use super::timing::{REFRESH_INTERVAL, REQUEST_TIMEOUT};
-use super::{Membership, Neighborhood, PeerRecord};
+use super::{Membership, PeerRecord};
 
 const MAX_QUERY_COUNT: usize = 32;
 /// The bound on the peer records in the cache, about 3 MB.
@@ -55,8 +55,8 @@ type SearchLock = tokio::sync::Mutex<()>;
 
 #[derive(Default)]
 pub(super) struct HolderCache {
-    /// The [`get_cache_generation`] in which the results were received.
-    generation: u64,
+    /// The epoch in which the results were received.
+    epoch: u64,
     /// Results with the times of their arrival, newest first.
     results: VecDeque<(Instant, Arc<Holders>)>,
     /// Keyed by the first address of a cell.
@@ -68,11 +68,11 @@ impl HolderCache {
     fn get_result(
         &mut self,
         address: Address,
-        generation: u64,
+        epoch: u64,
         min_time: Option<Instant>,
     ) -> Option<Arc<Holders>> {
-        if self.generation < generation {
-            self.generation = generation;
+        if self.epoch < epoch {
+            self.epoch = epoch;
             self.results.clear();
         }
         self.expire_results();
@@ -119,12 +119,6 @@ impl HolderCache {
     }
 }
 
-/// Increases with each epoch, and when a merge starts and settles. Earlier results lack the holders
-/// of the other ring, which would then miss every push.
-fn get_cache_generation(neighborhood: &Neighborhood) -> u64 {
-    neighborhood.epoch + 2 * neighborhood.merge_count - u64::from(neighborhood.is_merging)
-}
-
 impl Membership {
     /// Finds the holders of `address`, within 8 s. Concurrent look-ups of one range share work.
     pub async fn find_holders(
@@ -157,7 +151,7 @@ impl Membership {
         let get_cached = || {
             self.cache
                 .lock()
-                .get_result(address, get_cache_generation(&neighborhood), min_time)
+                .get_result(address, neighborhood.epoch, min_time)
         };
         if let Some(holders) = get_cached() {
             return Ok(holders);

@@ -7,18 +7,17 @@
 mod client;
 mod clock_probes;
 mod contacts;
+mod contacts_migration;
 mod discovery;
 mod environment;
 mod extent;
 mod holders;
 mod links;
 mod maintenance;
-mod merge_detector;
+mod mass_loss;
 mod message;
-mod missing_machines;
 mod network_time;
 mod pacing;
-mod partition;
 mod pause_detector;
 mod persistence;
 mod probe_scheduler;
@@ -33,7 +32,6 @@ mod state;
 mod tests;
 mod tickets;
 mod timing;
-mod unreached_holders;
 mod view;
 
 use std::collections::BTreeSet;
@@ -68,12 +66,6 @@ pub struct Neighborhood {
     /// Increases whenever this peer may have missed writes while it kept running: after a suspend,
     /// a pause or isolation. Every chunk then returns to `syncing`.
     pub epoch: u64,
-    /// The number of merges with another ring. A merge starts no epoch.
-    pub merge_count: u64,
-    /// Peers of another ring are still appearing, so `neighbors` may lack some of them.
-    pub is_merging: bool,
-    /// For each merge of the last 10 minutes, at most 4, the peers from the other ring.
-    pub merged_rings: Vec<BTreeSet<PeerId>>,
     /// False from the start of an epoch until a look-up of the own position has finished; stays
     /// false while contacts are stored but none answers. True for a peer that never had a contact.
     pub is_known: bool,
@@ -87,11 +79,6 @@ pub struct Neighborhood {
     pub neighbors: Vec<Arc<PeerRecord>>,
     /// The `neighbors` that failed a probe and have not yet refuted that.
     pub suspected_ids: BTreeSet<PeerId>,
-    /// The peers that acknowledged writes shortly before their departure, and did not reach this one.
-    pub separated_departure_ids: BTreeSet<PeerId>,
-    /// Over a quarter of the neighbor machines, and at least 4, were lost within 5 minutes, and
-    /// they have not returned. It ends after an hour, unless half are missing and no merge followed.
-    pub is_partition_suspected: bool,
 }
 
 /// The settings of [`Membership`].
@@ -141,7 +128,6 @@ pub struct Membership {
     clocks_probed_at: tokio::sync::Mutex<Option<Instant>>,
     /// Locked while clocks are sampled before a refusal.
     clocks_resampled_at: tokio::sync::Mutex<Option<Instant>>,
-    acknowledgement_state: Mutex<unreached_holders::AcknowledgementState>,
     tasks: Mutex<Vec<Task<()>>>,
 }
 
@@ -232,7 +218,6 @@ impl Membership {
             contacts_file_lock: Arc::default(),
             clocks_probed_at: Default::default(),
             clocks_resampled_at: Default::default(),
-            acknowledgement_state: Mutex::default(),
             tasks: Mutex::default(),
         });
         persistence::offer_forwarders(&membership).await;
@@ -240,7 +225,6 @@ impl Membership {
         *membership.tasks.lock() = vec![
             executor.spawn_task(discovery::run_discovery_loop(membership.clone())),
             executor.spawn_task(maintenance::run_maintenance_loop(membership.clone())),
-            executor.spawn_task(missing_machines::run_lookup_loop(membership.clone())),
             executor.spawn_task(persistence::run_persistence_loop(
                 membership.clone(),
                 has_new_ticket,
@@ -358,13 +342,6 @@ impl Membership {
         });
     }
 
-    /// Publishes an own record with `wire_revision`, so that a mock peer can stand for an earlier release.
-    pub fn set_wire_revision(&self, wire_revision: u16) {
-        self.update_state(|state| {
-            state.update_own_record(|record| record.wire_revision = wire_revision)
-        });
-    }
-
     /// Publishes a new own record if `target_range` changed.
     pub fn advertise_target_range(&self, target_range: AddressRange) {
         self.update_state(|state| {
@@ -431,66 +408,10 @@ impl Membership {
         self.get_timestamp_limit().saturating_sub(start.elapsed())
     }
 
-    /// The latest timestamp that a saved record can have. Other peers' network times can be ahead of the
-    /// own, and by any amount while the own is unconfirmed.
-    pub fn get_max_saved_timestamp(&self) -> Timestamp {
-        match self.update_state(|state| state.time.is_confirmed()) {
-            true => (self.get_timestamp_limit()).saturating_add(lumen_core::MAX_FUTURE_OFFSET),
-            false => Timestamp::MAX,
-        }
-    }
-
     /// The latest admissible timestamp.
     pub fn get_timestamp_limit(&self) -> Timestamp {
         self.get_network_time()
             .saturating_add(lumen_core::MAX_FUTURE_OFFSET)
-    }
-
-    /// Ends a suspected partition, because the operator knows that the lost machines are gone.
-    pub async fn dismiss_suspicion(&self) {
-        self.update_state(|state| {
-            state.partition.dismiss_suspicion();
-            (state.contacts.suspicion, state.has_changed) = (None, true);
-            state.contacts.expected_machines.clear();
-        });
-        persistence::write_contacts(self).await;
-    }
-
-    /// Counts the machines of the offline `peers` as lost, also if they have announced their departure.
-    pub fn report_lost_peers(&self, peers: &[(PeerId, Arc<str>)]) {
-        self.update_state(|state| {
-            let known_range = state.view.known_range();
-            let online = (state.iter_online()).filter(|it| known_range.contains(it.position));
-            let online_machines = BTreeSet::from_iter(online.map(|member| member.machine));
-            let mut lost = partition::MachinePositions::from_iter((peers.iter()).map(
-                |(peer_id, machine_id)| {
-                    (MachineHash::from_machine_id(machine_id), peer_id.position())
-                },
-            ));
-            lost.retain(|machine, _| !online_machines.contains(machine));
-            let neighbor_count = online_machines.len().saturating_sub(1) + lost.len();
-            state.has_changed |= state
-                .partition
-                .record_losses(lost, neighbor_count, state.now);
-        });
-    }
-
-    /// The machines behind the suspected partition.
-    pub fn list_missing_machines(&self) -> Vec<MachineHash> {
-        let missing =
-            self.update_state(|state| state.partition.list_missing_outside(AddressRange::EMPTY));
-        missing.into_keys().collect()
-    }
-
-    /// Like [`Self::dismiss_suspicion`], but only for `machines`.
-    pub async fn dismiss_machines(&self, machines: &[MachineHash]) {
-        self.update_state(|state| {
-            state.partition.dismiss_machines(machines);
-            state.contacts.suspicion = state.partition.export_suspicion(state.now);
-            state.has_changed = true;
-            (state.contacts.expected_machines).retain(|machine, _| !machines.contains(machine));
-        });
-        persistence::write_contacts(self).await;
     }
 
     /// Starts a new epoch and learns the neighborhood again, as after a restart.
@@ -498,13 +419,12 @@ impl Membership {
         self.update_state(State::restart_discovery);
     }
 
-    /// Stores the contacts and tells every neighbor that this peer goes offline, within 9 s.
+    /// Stores the contacts and tells every neighbor that this peer goes offline, within 1 s.
     /// Links that shut down at the same time would forward nothing.
     pub async fn announce_departure(&self) {
-        let unreached_positions = Box::pin(self.list_unreached_positions()).await;
         self.tasks.lock().clear();
         let (entry, link_ids, mut addresses) = self.update_state(|state| {
-            state.unreached_positions = Some(unreached_positions);
+            state.has_departed = true;
             state.update_own_record(|_| {});
             let members = state.view.iter_online();
             (

@@ -7,7 +7,6 @@ use lumen_core::{Address, AddressRange, PeerId, Timestamp};
 use lumen_net::PeerAddress;
 use serde::{Deserialize, Serialize};
 
-use super::partition::{Departure, LossReport};
 use super::record::{Fingerprint, MachineHash, PeerRecord, SignedRecord};
 use super::routing::get_ring_distance;
 
@@ -94,8 +93,6 @@ pub(super) enum Request {
     Probe,
     /// Not answered.
     ProbeReply,
-    /// Answered by [`Reply::Losses`].
-    Losses,
 }
 
 impl Request {
@@ -107,7 +104,7 @@ impl Request {
             Self::Nearest(_) => REFERRAL_BYTES / 2,
             Self::Push(_) | Self::Unsubscribe | Self::Probe | Self::ProbeReply => 0,
             Self::Compare { .. } => DIFFERENCE_BYTES,
-            Self::Sample(_) | Self::LostContacts | Self::Losses => PEER_LIST_BYTES,
+            Self::Sample(_) | Self::LostContacts => PEER_LIST_BYTES,
             Self::Query(Query { target, scope }) => {
                 let distance = get_ring_distance(responder_id.position(), *target);
                 match scope {
@@ -145,10 +142,6 @@ pub(super) enum Reply {
     Found {
         range: AddressRange,
         entries: Vec<Entry>,
-        departures: Vec<Departure>,
-        /// Empty unless the query excludes no range.
-        #[serde(default)]
-        losses: LossReport,
     },
     Referral {
         responder: Entry,
@@ -165,7 +158,6 @@ pub(super) enum Reply {
     },
     /// The former neighbors that the responder still probes.
     LostContacts(Vec<PeerAddress>),
-    Losses(LossReport),
 }
 
 pub(super) fn create_unexpected_reply_error() -> lumen_net::NetError {

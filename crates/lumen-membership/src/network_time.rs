@@ -7,7 +7,7 @@
 //!
 //! A peer samples only the few machines to which it sends requests, and small samples give
 //! neighbors different medians. So each entry of the view relays its peer's clock, and network time
-//! is the median of the whole view. One peer can forge every clock that it relays, so that median
+//! is the median of the online machines in the view. One peer can forge every clock that it relays, so that median
 //! is clamped to the middle half of the own samples.
 
 use std::cmp::Reverse;
@@ -15,17 +15,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lumen_core::Timestamp;
-use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::partition::MachinePositions;
 use super::pause_detector::PauseDetector;
 use super::record::MachineHash;
-use super::timing::{EVENT_LIFETIME, REQUEST_TIMEOUT, SLOW_ROUND_TRIP, SUSPICION_TIMEOUT};
+use super::timing::{REQUEST_TIMEOUT, SLOW_ROUND_TRIP, SUSPICION_TIMEOUT};
 
 const MAX_SAMPLES: usize = 64;
-/// Samples expire only while more than this many remain.
-const MIN_RETAINED_SAMPLES: usize = 8;
 /// The samples that writes await after a jump. With the own clock, they outvote two wrong clocks.
 const SAMPLES_AFTER_JUMP: usize = 4;
 
@@ -58,14 +54,6 @@ fn find_median(sorted_offsets: &[i64], own_offset: i64) -> Option<i64> {
     (middle > 0).then(|| own_offset.clamp(sorted_offsets[middle - 1], sorted_offsets[middle]))
 }
 
-/// How far each clock was ahead of network time. The remaining clocks can thus continue network time
-/// when a restart, a jump or a new epoch has discarded the clocks behind a partition.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct ClockErrors {
-    own_us: i64,
-    by_machine_us: BTreeMap<MachineHash, i64>,
-}
-
 struct Sample {
     offset_us: i64,
     taken_at: Instant,
@@ -88,7 +76,7 @@ pub(super) struct NetworkTime {
     samples: BTreeMap<MachineHash, Sample>,
     /// The offsets of `samples`, in ascending order.
     sample_offsets_us: Vec<i64>,
-    /// The clocks of the other machines in the view, and of those behind a suspected partition.
+    /// The clocks of the other machines in the view.
     view_clocks: Vec<(MachineHash, ClockReading)>,
     /// The offsets of `view_clocks`, in ascending order.
     view_offsets_us: Vec<i64>,
@@ -96,20 +84,10 @@ pub(super) struct NetworkTime {
     last_jump_at: Instant,
     jump: Option<Jump>,
     pub pause_detector: PauseDetector,
-    /// From before the start, or from when the clocks were last discarded.
-    earlier_errors: ClockErrors,
-    /// The offset of network time then. Only a clock that was reset since can be behind it.
-    earlier_offset_us: i64,
-    /// Whether `view_clocks` lacks a machine that is behind a suspected partition.
-    has_lost_votes: bool,
 }
 
 impl NetworkTime {
-    pub fn new(
-        wall_time: Timestamp,
-        (earlier_time, earlier_errors): (Timestamp, ClockErrors),
-        now: Instant,
-    ) -> Self {
+    pub fn new(wall_time: Timestamp, now: Instant) -> Self {
         Self {
             origin: now,
             own_offset_us: wall_time.0,
@@ -120,9 +98,6 @@ impl NetworkTime {
             last_jump_at: now,
             jump: None,
             pause_detector: PauseDetector::default(),
-            earlier_errors,
-            earlier_offset_us: earlier_time.0,
-            has_lost_votes: false,
         }
     }
 
@@ -142,7 +117,6 @@ impl NetworkTime {
             .saturating_add(self.pause_detector.poll_pause(now).unwrap_or_default());
         if length >= SLOW_ROUND_TRIP {
             if self.has_median() && !self.is_uncertain(now) {
-                self.retain_clock_errors();
                 self.jump = Some(Jump {
                     min_offset_us: self.compute_median_us(),
                     deadline: now + SUSPICION_TIMEOUT,
@@ -210,12 +184,8 @@ impl NetworkTime {
                 round_trip_time,
             },
         );
-        while self.samples.len() > MIN_RETAINED_SAMPLES
-            && let Some((&oldest, sample)) = self
-                .samples
-                .iter()
-                .min_by_key(|(_, sample)| sample.taken_at)
-            && (self.samples.len() > MAX_SAMPLES || now - sample.taken_at > 3 * EVENT_LIFETIME)
+        if self.samples.len() > MAX_SAMPLES
+            && let Some((&oldest, _)) = self.samples.iter().min_by_key(|it| it.1.taken_at)
         {
             self.samples.remove(&oldest);
         }
@@ -229,36 +199,24 @@ impl NetworkTime {
         self.sample_offsets_us.sort_unstable();
     }
 
-    /// Replaces the clocks of the view's other machines, except for those of `missing_machines`.
-    /// The newest reading of each machine counts.
+    /// Keeps the samples whose machine and age satisfy `is_retained`.
+    pub fn retain_samples(
+        &mut self,
+        now: Instant,
+        is_retained: impl Fn(&MachineHash, Duration) -> bool,
+    ) {
+        (self.samples).retain(|machine, sample| is_retained(machine, now - sample.taken_at));
+        self.sort_sample_offsets();
+    }
+
+    /// Replaces the clocks of the view's other machines. The newest reading of each machine counts.
     pub fn set_view_clocks(
         &mut self,
         clocks: impl IntoIterator<Item = (MachineHash, ClockReading)>,
-        missing_machines: &MachinePositions,
     ) {
-        let retained = (self.view_clocks.drain(..))
-            .filter(|(machine, _)| missing_machines.contains_key(machine));
-        let mut clocks = Vec::from_iter(retained.chain(clocks));
+        let mut clocks = Vec::from_iter(clocks);
         clocks.sort_unstable_by_key(|(machine, reading)| (*machine, Reverse(reading.read_at)));
         clocks.dedup_by_key(|(machine, _)| *machine);
-        self.has_lost_votes = (missing_machines.keys()).any(|missing| {
-            clocks
-                .binary_search_by_key(missing, |(machine, _)| *machine)
-                .is_err()
-        });
-        // A missing machine cannot be sampled again, so a sample from before its step is dropped.
-        for &(machine, reading) in &clocks {
-            let is_outdated = |sample: &Sample| {
-                sample.taken_at < reading.read_at
-                    && sample.offset_us.abs_diff(self.get_offset_us(reading)) > RELAY_TOLERANCE_US
-            };
-            if missing_machines.contains_key(&machine)
-                && self.samples.get(&machine).is_some_and(is_outdated)
-            {
-                self.samples.remove(&machine);
-                self.sort_sample_offsets();
-            }
-        }
         let readings = clocks.iter().map(|(_, reading)| *reading);
         let mut offsets = Vec::from_iter(readings.map(|reading| self.get_offset_us(reading)));
         offsets.sort_unstable();
@@ -317,83 +275,7 @@ impl NetworkTime {
             })
     }
 
-    /// Call this before discarding the view's clocks.
-    pub fn retain_clock_errors(&mut self) {
-        if self.has_median() && self.jump.is_none() {
-            (self.earlier_offset_us, self.earlier_errors) =
-                (self.compute_median_us(), self.compute_clock_errors());
-        }
-    }
-
-    /// The present errors, or the earlier ones until enough machines are sampled.
-    pub fn compute_clock_errors(&self) -> ClockErrors {
-        if !self.has_median() || self.jump.is_some() {
-            return self.earlier_errors.clone();
-        }
-        let median_us = self.compute_median_us();
-        let relayed =
-            (self.view_clocks.iter()).map(|(machine, it)| (*machine, self.get_offset_us(*it)));
-        let sampled = (self.samples.iter()).map(|(machine, it)| (*machine, it.offset_us));
-        ClockErrors {
-            own_us: self.own_offset_us.saturating_sub(median_us),
-            by_machine_us: (relayed.chain(sampled))
-                .map(|(machine, offset_us)| (machine, offset_us.saturating_sub(median_us)))
-                .collect(),
-        }
-    }
-
-    /// The median of the own and the sampled clocks, each without its earlier error. Clocks that
-    /// were reset vote like the slowest other one, if there are two others.
-    fn find_corrected_median_us(&self) -> Option<i64> {
-        let errors = &self.earlier_errors;
-        let mut offsets = Vec::from_iter(self.samples.iter().filter_map(|(machine, sample)| {
-            Some(
-                sample
-                    .offset_us
-                    .saturating_sub(*errors.by_machine_us.get(machine)?),
-            )
-        }));
-        offsets.push(self.own_offset_us.saturating_sub(errors.own_us));
-        offsets.sort_unstable();
-        let min_offset_us = self
-            .earlier_offset_us
-            .saturating_sub_unsigned(RELAY_TOLERANCE_US);
-        let reset_count = offsets.partition_point(|offset_us| *offset_us < min_offset_us);
-        let min_index = if offsets.len() - reset_count >= 2 {
-            reset_count
-        } else {
-            0
-        };
-        (offsets.len() > 2).then(|| offsets[min_index.max((offsets.len() - 1) / 2)])
-    }
-
-    /// The time since the network time `start`, which precedes the start or the latest jump. Clocks
-    /// that were already fast then do not lengthen it.
-    pub fn measure_downtime(&self, start: Timestamp, now: Instant) -> Duration {
-        let corrected_time = self
-            .find_corrected_median_us()
-            .map_or(Timestamp::MAX, |offset_us| {
-                Timestamp(offset_us.saturating_add(self.get_elapsed_us(now)))
-            });
-        self.get_time(now)
-            .min(corrected_time)
-            .saturating_duration_since(start)
-    }
-
     fn compute_median_us(&self) -> i64 {
-        let (median_us, own_us) = (self.compute_present_median_us(), self.own_offset_us);
-        if self.has_lost_votes
-            && let Some(corrected_us) = self.find_corrected_median_us()
-            && corrected_us.abs_diff(median_us) > RELAY_TOLERANCE_US
-            && let [lowest_us, .., highest_us] = self.sample_offsets_us[..]
-        {
-            // If no clock is near it, the wrong ones have probably been set right since.
-            return corrected_us.clamp(lowest_us.min(own_us), highest_us.max(own_us));
-        }
-        median_us
-    }
-
-    fn compute_present_median_us(&self) -> i64 {
         let (offsets, own_offset_us) = (&self.sample_offsets_us, self.own_offset_us);
         let sample_median_us = find_median(offsets, own_offset_us).unwrap_or(own_offset_us);
         let outlier_count = offsets.len() / SAMPLES_PER_OUTLIER;
@@ -431,7 +313,7 @@ mod tests {
 
     /// Network time 0 from 20 correct samples, at a peer whose own clock is at `own_us`.
     fn create_sampled_time(own_us: i64, now: Instant) -> NetworkTime {
-        let mut time = NetworkTime::new(Timestamp(own_us), Default::default(), now);
+        let mut time = NetworkTime::new(Timestamp(own_us), now);
         (0..20).for_each(|index| add_sample(&mut time, index, 0, now));
         time
     }
@@ -439,7 +321,7 @@ mod tests {
     fn add_sample(time: &mut NetworkTime, machine_index: usize, clock_us: i64, now: Instant) {
         let machine = MachineHash::from_machine_id(&machine_index.to_string());
         time.add_sample(machine, Timestamp(clock_us), now, now);
-        time.set_view_clocks([], &MachinePositions::new());
+        time.set_view_clocks([]);
     }
 
     /// Each combination of a suspend, an own clock error before and after it, and one wrong sample.
@@ -463,17 +345,6 @@ mod tests {
                 assert!(!time.is_uncertain(now));
             }
         }
-    }
-
-    #[test]
-    fn reset_clock_gives_fast_clocks_no_majority() {
-        let now = Instant::now();
-        let errors = create_sampled_time(0, now).compute_clock_errors();
-        let mut time = NetworkTime::new(Timestamp(0), (Timestamp(0), errors), now);
-        for (index, clock_us) in [-HOUR_US, HOUR_US, HOUR_US].into_iter().enumerate() {
-            add_sample(&mut time, index, clock_us, now);
-        }
-        assert_eq!(time.find_corrected_median_us(), Some(0));
     }
 
     #[test]

@@ -2,113 +2,36 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use lumen_core::{PeerId, Timestamp};
-use lumen_net::{PeerAddress, PeerAddressV1};
-use lumen_store::StoreError;
-use serde::Deserialize;
+use lumen_core::PeerId;
+use lumen_net::PeerAddress;
+use lumen_store::{StateFiles, StoreError};
 use tokio::time::{sleep, timeout};
 
 use crate::contacts::Contacts;
-use crate::partition::{MachinePositions, Suspicion};
-use crate::public_contacts::{FIRST_PUBLIC_SEEDS, PublicContact};
+use crate::contacts_migration::{ContactsV1, ContactsV2};
+use crate::public_contacts::FIRST_PUBLIC_SEEDS;
 use crate::timing::{EVENT_LIFETIME, TICK_INTERVAL};
 use crate::{Environment, Membership, Neighborhood};
 
 const CONTACTS_FILE: &str = "contacts";
-const FORMAT_VERSION: u16 = 3;
-
-/// The value of a contacts file of version 1.
-#[derive(Deserialize)]
-struct ContactsV1 {
-    neighbors: Vec<PeerAddressV1>,
-    distant: Vec<PeerAddressV1>,
-    from_tickets: Vec<PeerAddressV1>,
-    reachable: Vec<PeerAddressV1>,
-    lost: Vec<PeerAddressV1>,
-    partitioned: Vec<PeerAddressV1>,
-    relay_urls: Vec<String>,
-    expected_machines: MachinePositions,
-    /// The missing machines, the original number of machines, and the remaining lifetime.
-    suspicion: Option<(MachinePositions, usize, Duration)>,
-    updated_at: Timestamp,
-}
-
-impl From<ContactsV1> for Contacts {
-    fn from(stored: ContactsV1) -> Self {
-        let convert = |list: Vec<_>| Vec::from_iter(list.into_iter().map(PeerAddress::from));
-        let mut contacts = Self {
-            neighbors: convert(stored.neighbors),
-            from_tickets: convert(stored.from_tickets),
-            lost: convert(stored.lost),
-            partitioned: convert(stored.partitioned),
-            relay_urls: stored.relay_urls,
-            expected_machines: stored.expected_machines,
-            suspicion: stored.suspicion.map(
-                |(missing_machines, original_machine_count, lifetime)| {
-                    (
-                        Suspicion {
-                            missing_machines,
-                            original_machine_count,
-                            has_merged: false,
-                        },
-                        lifetime,
-                    )
-                },
-            ),
-            updated_at: stored.updated_at,
-            ..Self::default()
-        };
-        // These 32 addresses fit in one bucket, so the own position does not matter.
-        let public =
-            (stored.reachable.into_iter().chain(stored.distant)).map(|address| PublicContact {
-                address: address.into(),
-                uptime_seconds: 0,
-                seen_at: stored.updated_at,
-            });
-        (contacts.public).insert_contacts(public, 0, stored.updated_at);
-        contacts
-    }
-}
-
-/// The last value of a file, or the default if the file ends before it.
-struct OptionalSuffix<T>(T);
-
-impl<'de, T: Deserialize<'de> + Default> Deserialize<'de> for OptionalSuffix<T> {
-    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Ok(Self(T::deserialize(deserializer).unwrap_or_default()))
-    }
-}
+const FORMAT_VERSION: u16 = 4;
 
 pub(super) async fn read_contacts(environment: &Environment) -> Result<Contacts, StoreError> {
-    let read = environment.run_state_file_job(move |files| {
-        match files.read_value(CONTACTS_FILE, FORMAT_VERSION) {
-            Err(StoreError::UnsupportedVersion { version: 1, .. }) => {
-                let stored = files.read_value::<ContactsV1>(CONTACTS_FILE, 1)?;
-                Ok(stored.map(Contacts::from))
-            }
-            Err(StoreError::UnsupportedVersion { version: 2, .. }) => {
-                files.read_value(CONTACTS_FILE, 2)
-            }
-            result => Ok(result?.map(
-                |(
-                    contacts,
-                    clock_errors,
-                    dismissed_machines,
-                    recent_losses,
-                    OptionalSuffix(return_counts),
-                )| Contacts {
-                    return_counts,
-                    recent_losses,
-                    dismissed_machines,
-                    clock_errors,
-                    ..contacts
-                },
-            )),
+    let read_file = |files: StateFiles| match files.read_value(CONTACTS_FILE, FORMAT_VERSION) {
+        Err(StoreError::UnsupportedVersion { version: 1, .. }) => {
+            Ok((files.read_value::<ContactsV1>(CONTACTS_FILE, 1)?).map(Contacts::from))
         }
-    });
-    Ok(read.await?.unwrap_or_default())
+        Err(StoreError::UnsupportedVersion {
+            version: version @ (2 | 3),
+            ..
+        }) => Ok((files.read_value::<ContactsV2>(CONTACTS_FILE, version)?).map(Contacts::from)),
+        result => result,
+    };
+    Ok(environment
+        .run_state_file_job(read_file)
+        .await?
+        .unwrap_or_default())
 }
 
 /// Calls [`try_write_contacts`] and logs a failure.
@@ -131,17 +54,7 @@ pub async fn try_write_contacts(membership: &Membership) -> Result<(), StoreErro
     }
     let write = membership.environment.run_state_file_job(move |files| {
         let _guard = guard;
-        files.write_value(
-            CONTACTS_FILE,
-            FORMAT_VERSION,
-            &(
-                &contacts,
-                &contacts.clock_errors,
-                &contacts.dismissed_machines,
-                &contacts.recent_losses,
-                &contacts.return_counts,
-            ),
-        )
+        files.write_value(CONTACTS_FILE, FORMAT_VERSION, &contacts)
     });
     write.await
 }
@@ -155,11 +68,10 @@ pub(super) async fn repair_contacts(membership: &Membership) {
 }
 
 /// Writes the contacts periodically, and as soon as the file differs from the view in over a fifth of
-/// the neighbors. After a restart, their addresses are the way back, and their absence is a loss.
+/// the neighbors. After a restart, their addresses are the way back.
 pub(super) async fn run_persistence_loop(membership: Arc<Membership>, has_new_ticket: bool) {
     let mut changes = membership.watch_neighborhood();
     let mut written_addresses: BTreeMap<PeerId, PeerAddress> = BTreeMap::new();
-    let mut was_partition_suspected = false;
     if has_new_ticket {
         write_contacts(&membership).await;
     }
@@ -183,10 +95,7 @@ pub(super) async fn run_persistence_loop(membership: Arc<Membership>, has_new_ti
                     > count
             };
             // After an outage, only the public ones can be contacted.
-            current.is_known
-                && (has_changed(|_| true)
-                    || has_changed(|address| address.is_public)
-                    || current.is_partition_suspected != was_partition_suspected)
+            current.is_known && (has_changed(|_| true) || has_changed(|address| address.is_public))
         };
         tokio::select! {
             biased;
@@ -197,7 +106,6 @@ pub(super) async fn run_persistence_loop(membership: Arc<Membership>, has_new_ti
         written_addresses = (neighborhood.neighbors.iter())
             .map(|peer| (peer.peer_id(), peer.address.clone()))
             .collect();
-        was_partition_suspected = neighborhood.is_partition_suspected;
         write_contacts(&membership).await;
         offer_forwarders(&membership).await;
         sleep(TICK_INTERVAL).await;
@@ -222,26 +130,5 @@ pub(super) async fn offer_forwarders(membership: &Membership) {
     transport.offer_introducers(&candidates);
     if !relay_urls.is_empty() {
         transport.add_relays(&relay_urls).await;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Release 0.1.0 wrote the file in a network of three peers with a relay.
-    #[test]
-    fn contacts_of_version_1_keep_their_addresses_and_relay() {
-        let file = include_bytes!("../tests/data/contacts-version-1.state");
-        let (stored, _) = postcard::take_from_bytes::<ContactsV1>(&file[2..]).unwrap();
-        let contacts = Contacts::from(stored);
-        let seeds = contacts.list_seeds(0, usize::MAX);
-        let mut ports = Vec::from_iter(seeds.iter().map(|seed| seed.socket_addresses[0].port()));
-        ports.sort_unstable();
-        assert_eq!(ports, [33564, 43954]);
-        assert!(contacts.relay_urls[0].starts_with("https://127.0.0.1:40441/#1"));
-        assert_eq!(contacts.from_tickets[0].relay_urls, contacts.relay_urls);
-        assert_eq!(contacts.expected_machines.len(), 2);
-        assert!(contacts.has_joined() && contacts.public.iter().count() > 0);
     }
 }

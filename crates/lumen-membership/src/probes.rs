@@ -58,13 +58,12 @@ pub(super) fn start_probes(membership: &Arc<Membership>) {
 
 fn select_probes(membership: &Membership, state: &mut State) -> Vec<Probe> {
     // During a merge, the links already deliver the view that a look-up would fetch.
-    if !state.is_discovered || state.merge.is_merging {
+    if !state.is_discovered || state.is_merging() {
         return Vec::new();
     }
     let (now, known_range) = (state.now, state.view.known_range());
     // A few peers that are cut off from a large ring first form several small rings.
-    let is_in_small_group =
-        state.partition.is_partition_suspected() && known_range == AddressRange::FULL;
+    let is_in_small_group = state.mass_losses.is_recent(now) && known_range == AddressRange::FULL;
     if !std::mem::replace(&mut state.was_in_small_group, is_in_small_group) && is_in_small_group {
         state.probes.request_burst();
     }

@@ -86,12 +86,6 @@ pub(super) struct SignedContent {
     pub record: Arc<PeerRecord>,
     /// The peer announces that it goes offline.
     pub has_departed: bool,
-    /// In a departure: the fellow holders that did not answer, and may lack the peer's latest writes.
-    #[serde(default)]
-    pub unreached_positions: Vec<Address>,
-    /// In a departure: other machines have confirmed all of the peer's records.
-    #[serde(default)]
-    pub has_left: bool,
 }
 
 /// A peer record with the signature of the peer that it describes.
@@ -110,22 +104,11 @@ impl std::ops::Deref for SignedRecord {
 }
 
 impl SignedRecord {
-    /// With `unreached_positions`, the record announces a departure.
-    pub fn sign_record(
-        key: &SecretKey,
-        record: PeerRecord,
-        unreached_positions: Option<Vec<Address>>,
-    ) -> Self {
+    pub fn sign_record(key: &SecretKey, record: PeerRecord, has_departed: bool) -> Self {
         let content = SignedContent {
             record: Arc::new(record),
-            has_departed: unreached_positions.is_some(),
-            unreached_positions: unreached_positions.unwrap_or_default(),
-            has_left: false,
+            has_departed,
         };
-        Self::sign_content(key, content)
-    }
-
-    pub fn sign_content(key: &SecretKey, content: SignedContent) -> Self {
         let content = Encoded::new(content).expect("a peer record is serializable");
         Self {
             signature: key.sign_message(SIGNATURE_CONTEXT, content.as_bytes()),

@@ -11,7 +11,6 @@ use rand::RngExt;
 use tokio::time::sleep;
 
 use super::message::{Entry, Query, Reply, Request, Response, Scope};
-use super::partition::{Departure, LossReport};
 use super::record::{create_connected_address, is_address_bounded};
 use super::routing::{MAX_REFERRAL_CONTACTS, get_ring_distance, rank_candidate, select_nearest};
 use super::server::MAX_NEAREST_CONTACTS;
@@ -76,9 +75,6 @@ pub(super) struct Search<'a> {
     pub referrers: Vec<Referrer>,
     /// The known ranges of all responders, also of seeds whose query then failed.
     pub claimed_ranges: Vec<AddressRange>,
-    /// Those that came with the answer to [`Scope::View`].
-    pub departures: Vec<Departure>,
-    pub losses: LossReport,
 }
 
 impl<'a> Search<'a> {
@@ -108,8 +104,6 @@ impl<'a> Search<'a> {
             asks_requesters: false,
             referrers: Vec::new(),
             claimed_ranges: Vec::new(),
-            departures: Vec::new(),
-            losses: LossReport::default(),
         }
     }
 
@@ -274,18 +268,12 @@ impl<'a> Search<'a> {
                     records,
                 });
             }
-            Reply::Found {
-                range,
-                entries,
-                departures,
-                losses,
-            } if !expects_holders => {
+            Reply::Found { range, entries } if !expects_holders => {
                 let is_valid = range.contains(self.query.target)
                     && entries.len() <= MAX_MEMBERS + 1
                     && entries
                         .iter()
                         .all(|entry| entry.signed.verify_record().is_ok());
-                (self.departures, self.losses) = (departures, losses);
                 return is_valid.then_some(Answer {
                     responder_id,
                     range,

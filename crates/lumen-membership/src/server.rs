@@ -63,7 +63,6 @@ pub(super) fn handle_request(
             return Ok(None);
         }
         Request::LostContacts => Reply::LostContacts(state.contacts.list_lost()),
-        Request::Losses => Reply::Losses(state.partition.create_report(state.now)),
         Request::Query(query) => answer_query(state, query),
         Request::Sample(range) => {
             let routes = select_spread(state.iter_routes(), range, MAX_SAMPLE_CONTACTS);
@@ -168,13 +167,6 @@ fn answer_query(state: &mut State, query: Query) -> Reply {
                     })
                     .map(|member| member.to_entry(state.now))
                     .collect(),
-                departures: (state.partition.iter_departures(state.now))
-                    .filter(|departure| !excluded_range.contains(departure.position))
-                    .collect(),
-                losses: match excluded_range.is_empty() {
-                    true => state.partition.create_report(state.now),
-                    false => Default::default(),
-                },
             };
             let shorter_ranges = [3, 4, 6].map(|divisor| {
                 restrict_to_radius(known_range, query.target, known_range.length() / divisor)

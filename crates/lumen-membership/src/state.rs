@@ -3,23 +3,20 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lumen_core::{Address, AddressRange, PeerId, SecretKey, Timestamp};
+use lumen_core::{AddressRange, PeerId, SecretKey, Timestamp};
 use lumen_net::{NetError, PeerAddress};
 use tokio::time::Instant;
 
 use super::contacts::Contacts;
 use super::links::Links;
-use super::merge_detector::MergeDetector;
+use super::mass_loss::MassLossDetector;
 use super::message::{Contact, Entry};
 use super::network_time::{ClockReading, NetworkTime};
-use super::partition::{
-    Departure, Dismissal, Dismissals, MAX_COMPARABLE_FILE_AGE, MachinePositions, PartitionDetector,
-};
 use super::probe_scheduler::ProbeScheduler;
 use super::public_contacts::PublicContact;
-use super::record::{MachineHash, SignedContent, SignedRecord, is_address_bounded};
+use super::record::{MachineHash, SignedRecord, is_address_bounded};
 use super::routing::{Route, RoutingTable};
-use super::timing::DETECTION_TIME;
+use super::timing::{DETECTION_TIME, HEARTBEAT_INTERVAL};
 use super::view::{JOINING_PERIOD, Liveness, Member, Novelty, Transition, Uptime, View};
 use super::{Neighborhood, PeerRecord, extent};
 
@@ -42,19 +39,18 @@ pub(super) struct State {
     peer_key: SecretKey,
     pub replication: u8,
     pub own: Member,
-    /// `Some` if further own records announce a departure.
-    pub unreached_positions: Option<Vec<Address>>,
-    /// See [`SignedContent::has_left`].
-    pub has_left: bool,
+    /// Whether further own records announce a departure.
+    pub has_departed: bool,
     pub view: View,
     pub links: Links,
     pub table: RoutingTable<PeerAddress>,
     pub contacts: Contacts,
     pub time: NetworkTime,
-    pub partition: PartitionDetector,
-    pub merge: MergeDetector,
+    pub mass_losses: MassLossDetector,
+    /// When a peer that is past its joining period last appeared in the view, as those of another ring do.
+    established_arrival_at: Option<Instant>,
     pub probes: ProbeScheduler,
-    /// Whether, at the last probe, a suspected partition had left less than one known range.
+    /// Whether, at the last probe, a mass loss had left less than one known range.
     pub was_in_small_group: bool,
     /// The sender of the latest probe, until a discovery asks it.
     pub prober_id: Option<PeerId>,
@@ -94,7 +90,7 @@ impl State {
             read_at: now,
         };
         let own = Member::new(
-            SignedRecord::sign_record(&peer_key, record, None),
+            SignedRecord::sign_record(&peer_key, record, false),
             now + JOINING_PERIOD,
             ClockReading {
                 time: wall_time,
@@ -111,16 +107,11 @@ impl State {
             links: Links::default(),
             table: RoutingTable::new(own.position),
             own,
-            unreached_positions: None,
-            has_left: false,
-            time: NetworkTime::new(
-                wall_time,
-                (contacts.updated_at, contacts.clock_errors.clone()),
-                now,
-            ),
-            partition: PartitionDetector::new(contacts.return_counts.clone()),
+            has_departed: false,
+            time: NetworkTime::new(wall_time, now),
+            mass_losses: MassLossDetector::default(),
             contacts,
-            merge: MergeDetector::default(),
+            established_arrival_at: None,
             probes: ProbeScheduler::default(),
             was_in_small_group: false,
             prober_id: None,
@@ -191,30 +182,42 @@ impl State {
             && let Some(reading) = self.time.add_sample(machine, clock, sent_at, self.now)
         {
             self.view.set_member_clock(peer_id, reading);
+            if self.is_discovered {
+                self.remove_departed_samples();
+            }
             self.update_view_clocks();
         }
     }
 
-    /// Passes the clocks of the members to network time. Failed ones keep their vote, or each side of
-    /// a partition would have its own median, and refuse the other's records after the heal.
+    /// Ends the votes of the machines that are not known to be online. This follows only a response, so
+    /// an isolated peer continues the network time that it had.
+    fn remove_departed_samples(&mut self) {
+        let online_machines = BTreeSet::from_iter(self.view.iter_online().map(|it| it.machine));
+        let offline_members = self
+            .view
+            .iter()
+            .filter(|it| it.liveness == Liveness::Offline);
+        let offline_machines = BTreeSet::from_iter(offline_members.map(|it| it.machine));
+        self.time.retain_samples(self.now, |machine, age| {
+            online_machines.contains(machine)
+                || age < DETECTION_TIME && !offline_machines.contains(machine)
+        });
+    }
+
+    /// Passes the clocks of the online members to network time.
     pub fn update_view_clocks(&mut self) {
-        let clocks = (self.view.iter())
+        let clocks = (self.view.iter_online())
             .filter(|member| member.machine != self.own.machine)
             .map(|member| (member.machine, member.clock));
-        let missing_machines = self.partition.list_missing_outside(AddressRange::EMPTY);
-        self.time.set_view_clocks(clocks, &missing_machines);
+        self.time.set_view_clocks(clocks);
     }
 
     /// Starts an epoch with an empty view.
     pub fn restart_discovery(&mut self) {
         self.update_contacts();
-        if self.is_discovered {
-            self.time.retain_clock_errors();
-        }
         self.view = View::new(self.own.position);
         self.table = RoutingTable::new(self.own.position);
         self.links = Links::default();
-        self.partition.start_epoch();
         self.update_view_clocks();
         self.epoch += 1;
         self.jump_sum = Duration::ZERO;
@@ -251,58 +254,18 @@ impl State {
         Vec::from_iter(self.ringless_member_ids.iter().copied().chain(own_id))
     }
 
-    /// Marks the neighborhood as known. Remembered neighbors that are absent from it count as lost,
-    /// so that a restart or a short suspend does not hide a partition.
+    /// Marks the neighborhood as known. Remembered neighbors that are absent from it count as lost.
     pub fn finish_discovery(&mut self) {
         self.is_discovered = true;
         self.discovered_at = self.now;
         self.has_changed = true;
         self.ringless_member_ids.clear();
-        let downtime = self
-            .time
-            .measure_downtime(self.contacts.updated_at, self.now);
-        self.partition
-            .restore_suspicion(self.contacts.suspicion.take(), downtime, self.now);
-        let mut stored_losses = std::mem::take(&mut self.contacts.recent_losses);
-        let mut missing = std::mem::take(&mut self.contacts.expected_machines);
-        missing.retain(|_, position| self.view.known_range().contains(*position));
-        for departure in self.partition.iter_departures(self.now) {
-            missing.remove(&departure.machine);
-        }
-        let expected_count = missing.len();
-        for member in self.view.iter_online() {
-            (self.partition).record_return(member.machine, member.position, &self.contacts);
-            let is_other_peer = |position: Address| {
-                position != member.position || self.contacts.is_position_shared(position)
-            };
-            missing.retain(|_, position| is_other_peer(*position));
-            stored_losses.retain(|it| it.machine != member.machine && is_other_peer(it.position));
-        }
-        for machine in self.list_machines(self.view.iter_online()).into_keys() {
-            missing.remove(&machine);
-        }
-        let is_short_downtime = downtime <= MAX_COMPARABLE_FILE_AGE;
-        let is_mass_loss = is_short_downtime
-            && (self.partition).record_missed_losses(
-                missing,
-                expected_count,
-                stored_losses,
-                downtime,
-                self.now,
-            );
-        let online_machines = self.iter_online().map(|member| member.machine).collect();
-        let dismissed_machines = std::mem::take(&mut self.contacts.dismissed_machines);
-        if is_short_downtime {
-            self.partition.restore_dismissals(dismissed_machines);
-        }
-        (self.partition).adopt_report(&online_machines, self.now);
         let absent = self
             .contacts
             .neighbors
             .iter()
             .filter(|address| self.is_unlisted(address.peer_id));
-        self.contacts
-            .add_lost(absent.cloned().collect(), is_mass_loss);
+        self.contacts.add_lost(absent.cloned().collect(), false);
     }
 
     /// Whether `peer_id` is positioned in the known range without being online in the view.
@@ -311,11 +274,14 @@ impl State {
     }
 
     /// The other machines of those `members` that are positioned in the known range.
-    fn list_machines<'a>(&self, members: impl Iterator<Item = &'a Member>) -> MachinePositions {
+    fn list_machines<'a>(
+        &self,
+        members: impl Iterator<Item = &'a Member>,
+    ) -> BTreeSet<MachineHash> {
         members
             .filter(|member| member.machine != self.own.machine)
             .filter(|member| self.view.known_range().contains(member.position))
-            .map(|member| (member.machine, member.position))
+            .map(|member| member.machine)
             .collect()
     }
 
@@ -332,12 +298,6 @@ impl State {
         let routes = self.iter_routes().map(|route| self.convert_route(route));
         self.store_public_contacts(routes.collect());
         self.contacts.own_uptime_seconds = self.own.uptime.get_seconds(self.now);
-        self.contacts.expected_machines = self.list_machines(self.view.iter_online());
-        self.contacts.suspicion = self.partition.export_suspicion(self.now);
-        self.contacts.dismissed_machines = self.partition.get_dismissed_machines().clone();
-        self.contacts.recent_losses = self.partition.export_losses(self.now);
-        self.contacts.return_counts = self.partition.return_counts.clone();
-        self.contacts.clock_errors = self.time.compute_clock_errors();
         self.contacts.updated_at = self.time.get_time(self.now);
     }
 
@@ -369,13 +329,7 @@ impl State {
         let mut record = PeerRecord::clone(&self.own.signed.record);
         change(&mut record);
         record.version = record.version.saturating_add(1);
-        let content = SignedContent {
-            record: record.into(),
-            has_departed: self.unreached_positions.is_some(),
-            unreached_positions: self.unreached_positions.clone().unwrap_or_default(),
-            has_left: self.has_left,
-        };
-        let signed = SignedRecord::sign_content(&self.peer_key, content);
+        let signed = SignedRecord::sign_record(&self.peer_key, record, self.has_departed);
         self.own = Member::new(
             signed,
             self.own.established_at,
@@ -447,7 +401,6 @@ impl State {
         }
         // These changes follow a failure, which may have broken links too.
         let is_urgent = has_moved
-            || !entry.signed.unreached_positions.is_empty()
             || previous
                 .is_some_and(|old| entry.is_suspected || old.liveness == Liveness::Suspected);
         let forward_entry = |links: &mut Links, member: &Member| match source {
@@ -469,59 +422,21 @@ impl State {
         self.has_changed = true;
         self.table.remove_route(member.position);
         if member.is_online() {
-            (self.partition).record_return(member.machine, member.position, &self.contacts);
             self.contacts.record_return(&member.signed.record.address);
         }
         forward_entry(&mut self.links, &member);
-        if !member.is_online() {
-            self.record_departure(&member);
-        }
-        if matches!(source, Source::Peer(_)) && transition == Transition::CameOnline {
-            self.detect_merge(&member);
+        if matches!(source, Source::Peer(_))
+            && transition == Transition::CameOnline
+            && member.established_at <= self.now
+        {
+            self.established_arrival_at = Some(self.now);
         }
         Ok(())
     }
 
-    /// Applies if the offline `member` has announced its departure, and was the last on its machine.
-    fn record_departure(&mut self, member: &Member) {
-        if member.signed.has_departed
-            && (self.view.iter_online()).all(|other| other.machine != member.machine)
-        {
-            let departure = Departure {
-                machine: member.machine,
-                position: member.position,
-                age_seconds: 0,
-            };
-            self.partition.record_departure(departure, self.now);
-            if (self.view.iter()).all(|it| it.machine != member.machine || it.signed.has_left) {
-                let dismissal = Dismissal {
-                    position: member.position,
-                    has_left: true,
-                };
-                self.adopt_dismissals([(member.machine, dismissal)].into());
-            }
-        }
-    }
-
-    /// Stops waiting for those of `machines` that are offline.
-    pub fn adopt_dismissals(&mut self, mut machines: Dismissals) {
-        for member in self.iter_online() {
-            machines.remove(&member.machine);
-        }
-        self.has_changed |= !machines.is_empty();
-        self.partition.adopt_dismissals(machines);
-    }
-
-    fn detect_merge(&mut self, arrived: &Member) {
-        if self.is_discovered
-            && arrived.established_at <= self.now
-            && self.view.known_range().contains(arrived.position)
-        {
-            self.merge.record_arrival(arrived, self.now);
-            if self.merge.is_merging {
-                self.partition.record_merge();
-            }
-        }
+    /// Whether peers of another ring seem to be appearing in the view.
+    pub fn is_merging(&self) -> bool {
+        (self.established_arrival_at).is_some_and(|time| self.now - time < HEARTBEAT_INTERVAL)
     }
 
     /// Starts the suspicion timeout of `peer_id` and reports it, so that the peer can refute it.
@@ -537,20 +452,17 @@ impl State {
     /// Applies every timeout that has expired.
     pub fn expire_timers(&mut self) {
         let now = self.now;
-        self.has_changed |= self.merge.expire_timers(now);
-        self.has_changed |= self.partition.expire_suspicion(now);
         let failed_members = self.view.expire_members(now);
         if failed_members.is_empty() {
             return;
         }
         self.has_changed = true;
-        (failed_members.iter()).for_each(|member| self.record_departure(member));
         let remaining = self.list_machines(self.view.iter_online());
-        let mut lost =
-            self.list_machines(failed_members.iter().filter(|it| !it.signed.has_departed));
-        lost.retain(|machine, _| !remaining.contains_key(machine));
-        let machine_count = remaining.len() + lost.len();
-        let is_mass_loss = self.partition.record_losses(lost, machine_count, now);
+        let lost = self.list_machines(failed_members.iter().filter(|it| !it.signed.has_departed));
+        let lost_count = lost.difference(&remaining).count();
+        let is_mass_loss = self
+            .mass_losses
+            .record_losses(lost_count, remaining.len(), now);
         let addresses = failed_members
             .iter()
             .map(|member| member.signed.record.address.clone());
@@ -573,9 +485,6 @@ impl State {
             return;
         }
         self.table.set_known_length(range.length());
-        if self.is_discovered {
-            self.partition.restrict_range(range);
-        }
         if range == self.view.known_range() {
             return;
         }
@@ -594,9 +503,6 @@ impl State {
     pub fn build_neighborhood(&self) -> Neighborhood {
         Neighborhood {
             epoch: self.epoch,
-            merge_count: self.merge.merge_count,
-            is_merging: self.merge.is_merging,
-            merged_rings: self.merge.list_merged_rings(),
             is_known: self.is_discovered,
             known_range: self.view.known_range(),
             neighbors: self
@@ -608,11 +514,6 @@ impl State {
                 .filter(|member| member.has_failed())
                 .map(Member::peer_id)
                 .collect(),
-            separated_departure_ids: (self.view.iter())
-                .filter(|it| it.signed.unreached_positions.contains(&self.own.position))
-                .map(Member::peer_id)
-                .collect(),
-            is_partition_suspected: self.partition.is_partition_suspected(),
         }
     }
 

@@ -36,7 +36,7 @@ fn create_record(index: usize, version: u64) -> PeerRecord {
 
 fn sign_entry(key_index: usize, record: PeerRecord) -> Entry {
     Entry {
-        signed: SignedRecord::sign_record(&create_key(key_index), record, None),
+        signed: SignedRecord::sign_record(&create_key(key_index), record, false),
         is_suspected: false,
         seconds_until_established: 30,
         clock: Timestamp(0),
@@ -73,7 +73,7 @@ fn forged_and_oversized_records_are_refused() {
     let mut state = create_state();
     let mut forged_departure = create_entry(2, 1, false);
     forged_departure.signed.content =
-        SignedRecord::sign_record(&create_key(2), create_record(2, 1), Some(Vec::new())).content;
+        SignedRecord::sign_record(&create_key(2), create_record(2, 1), true).content;
     let mut many_addresses = create_record(2, 1);
     many_addresses.address.socket_addresses = vec![([127, 0, 0, 1], 1).into(); 17];
     let long_machine_id = PeerRecord {

@@ -22,5 +22,5 @@ pub(super) const DETECTION_TIME: Duration = SUSPICION_TIMEOUT.saturating_mul(2);
 pub(super) const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
 /// How long an event counts as recent: a loss, a tombstone, or a write of the contacts file.
 pub(super) const EVENT_LIFETIME: Duration = Duration::from_secs(300);
-/// How long an unconfirmed assumption holds: a route, or a suspected partition.
+/// How long an unconfirmed assumption holds, such as a route.
 pub(super) const ASSUMPTION_LIFETIME: Duration = Duration::from_secs(3600);

@@ -59,8 +59,6 @@ pub(super) struct Member {
     pub changed_at: Instant,
     /// The end of the peer's [`JOINING_PERIOD`].
     pub established_at: Instant,
-    /// When the peer last went from online to offline in this view.
-    pub went_offline_at: Option<Instant>,
     /// The longest [`View::queuing_delay`] while the peer has been suspected.
     max_queuing_delay: Duration,
 }
@@ -83,7 +81,6 @@ impl Member {
             clock,
             uptime,
             established_at,
-            went_offline_at: None,
             max_queuing_delay: Duration::ZERO,
         }
     }
@@ -250,14 +247,10 @@ impl View {
             read_at: now,
         };
         let mut member = Member::new(entry.signed, now + until_established, clock, uptime);
-        member.went_offline_at = previous.and_then(|member| member.went_offline_at);
         // A suspected entry never brings a peer online. Otherwise two views whose timeouts expire
         // at different times could revive a dead peer in each other indefinitely.
         if !member.is_relevant_to(self.known_range) {
             member.liveness = Liveness::OutOfRange;
-        } else if was_online && !member.signed.unreached_positions.is_empty() {
-            // Until the unreached holders have this record, a new holder must not catch up from them alone.
-            member.liveness = Liveness::Suspected;
         } else if member.signed.has_departed || (entry.is_suspected && !was_online) {
             member.liveness = Liveness::Offline;
         } else if entry.is_suspected {
@@ -269,9 +262,6 @@ impl View {
             (true, false) => Transition::WentOffline,
             (false, false) => Transition::StayedOffline,
         };
-        if transition == Transition::WentOffline {
-            member.went_offline_at = Some(now);
-        }
         self.members.insert(key, Box::new(member.clone()));
         (transition, member)
     }
@@ -301,7 +291,6 @@ impl View {
             {
                 member.liveness = Liveness::Offline;
                 member.changed_at = now;
-                member.went_offline_at = Some(now);
                 failed_members.push(Member::clone(member));
             }
             member.is_online() || now < member.changed_at + EVENT_LIFETIME

@@ -14,7 +14,7 @@ use crate::NetError;
 
 /// Counts the compatible additions to the current wire version. Each peer announces its revision in
 /// its peer record, and supports everything up to it.
-pub const WIRE_REVISION: u16 = 1;
+pub const WIRE_REVISION: u16 = 0;
 
 const FORMAT: Slim = Slim::new().with_header(false);
 

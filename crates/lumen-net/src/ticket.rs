@@ -142,37 +142,17 @@ enum BodyRoute {
 enum BodyRelay {
     /// An index into [`Body::relay_urls`].
     Listed(usize),
-    /// A URL, or the result of [`encode_compact_relay`].
+    /// A URL, or the input of [`decode_compact_relay`].
     Url(String),
-    /// Release 0.2.0 cannot read this form, so it is only for two URLs that fit in no other.
+    /// A shorter form, for a contact with several relays.
     Packed {
         authority: String,
         key: [[u8; 16]; 2],
     },
 }
 
-/// Encodes the key, IPv4 address and port of the relay URL `text` in 44 ASCII characters, which
-/// release 0.2.0 skips as an invalid URL. Each 7 bytes become their low bits and a byte of their high bits.
-fn encode_compact_relay(text: &str) -> Option<String> {
-    let url: RelayUrl = text.parse().ok()?;
-    let address: SocketAddrV4 = url.authority().parse().ok()?;
-    let fields = (
-        url.get_key(),
-        address.ip().octets(),
-        address.port().to_be_bytes(),
-    );
-    let mut compact = String::new();
-    for chunk in postcard::to_vec(&fields).ok()?.chunks(7) {
-        compact.extend(chunk.iter().map(|byte| char::from(byte & 0x7f)));
-        compact.push(char::from(
-            chunk
-                .iter()
-                .rfold(0, |bits: u8, byte| (bits << 1) | (byte >> 7)),
-        ));
-    }
-    (url.to_string() == text).then_some(compact)
-}
-
+/// Decodes the key, IPv4 address and port of a relay from the 44 ASCII characters that earlier tickets
+/// have. Each 7 bytes are their low bits and a byte of their high bits.
 fn decode_compact_relay(compact: &str) -> Option<String> {
     let mut bytes = Vec::new();
     for chunk in compact.as_bytes().chunks(8) {
@@ -183,18 +163,7 @@ fn decode_compact_relay(compact: &str) -> Option<String> {
     }
     let (key, ip, port): (_, [u8; 4], _) = postcard::from_bytes_exact(&bytes).ok()?;
     let address = SocketAddr::from((ip, u16::from_be_bytes(port)));
-    let text = RelayUrl::from_key(&address.to_string(), key)?.to_string();
-    (encode_compact_relay(&text)? == compact).then_some(text)
-}
-
-/// The two relays of `address` in a form of which release 0.2.0 uses the first, if that fits.
-fn encode_relay_pair(address: &PeerAddress) -> Option<Vec<BodyRelay>> {
-    let [first, second] = &address.relay_urls[..] else {
-        return None;
-    };
-    let has_ipv4 = address.socket_addresses.first()?.is_ipv4();
-    let texts = [first.clone(), encode_compact_relay(second)?];
-    (has_ipv4 && first.len() <= MAX_PLAIN_URL_BYTES).then(|| texts.map(BodyRelay::Url).into())
+    Some(RelayUrl::from_key(&address.to_string(), key)?.to_string())
 }
 
 impl From<&Ticket> for Body {
@@ -219,11 +188,11 @@ impl From<&Ticket> for Body {
                 (introducers, relay_urls) => BodyRoute::Other {
                     is_public: address.is_public,
                     introducers: introducers.to_vec(),
-                    relays: encode_relay_pair(address).unwrap_or_else(|| {
-                        let urls = relay_urls.iter();
-                        urls.map(|url| encode_relay(url, relay_urls.len()))
-                            .collect()
-                    }),
+                    relays: Vec::from_iter(
+                        relay_urls
+                            .iter()
+                            .map(|url| encode_relay(url, relay_urls.len())),
+                    ),
                 },
             },
         };

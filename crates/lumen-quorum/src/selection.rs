@@ -17,7 +17,8 @@ pub enum Fitness {
     Ready,
     /// Like `Ready`, but it is catching up or suspected. It can stay a voter, and cannot become one.
     Pending,
-    /// It is shutting down, or has just gone offline. It is replaced, but not just dropped.
+    /// It is shutting down, or has just gone offline. Without a successor, it is dropped only
+    /// beside another such voter.
     Stopping,
     /// It holds the address, which is outside its target range.
     Surplus,
@@ -71,13 +72,22 @@ pub fn choose_voters(candidates: &[Candidate]) -> Vec<&Candidate> {
     let mut machine_ids = BTreeSet::new();
     ranked.retain(|candidate| machine_ids.insert(&candidate.machine_id));
 
+    // One stopping voter may be restarting. Several would use up the quorum, unless the whole ring stops.
+    let count_peers =
+        |is_counted: fn(&Candidate) -> bool| ranked.iter().filter(|it| is_counted(it)).count();
+    let keeps_stopping_voters =
+        count_peers(|it| matches!(it.fitness, Fitness::Stopping | Fitness::Offline)) <= 1
+            || count_peers(|it| it.fitness <= Fitness::Pending) < MIN_VOTER_COUNT;
     // A surplus voter stays until its successor has caught up.
     let lasting_machine_ids = BTreeSet::from_iter(candidates.iter().filter_map(|candidate| {
         let is_lasting = candidate.fitness <= Fitness::Pending
-            || candidate.is_voter && candidate.fitness == Fitness::Stopping;
+            || keeps_stopping_voters
+                && candidate.is_voter
+                && candidate.fitness == Fitness::Stopping;
         is_lasting.then_some(&candidate.machine_id)
     }));
-    let usable_count = ranked.iter().filter(|it| get_rank(it) <= Some(3)).count();
+    let max_rank = Some(2 + i32::from(keeps_stopping_voters));
+    let usable_count = ranked.iter().filter(|it| get_rank(it) <= max_rank).count();
     let voter_count = usable_count.min(lasting_machine_ids.len());
     ranked.truncate(voter_count.clamp(MIN_VOTER_COUNT, MAX_VOTER_COUNT));
     if ranked

@@ -139,6 +139,18 @@ fn clean_shutdown_does_not_shrink_a_configuration() {
 }
 
 #[test]
+fn half_of_the_voters_can_shut_down_one_after_another() {
+    run_simulation(5, async |simulation| {
+        let records = start_ring(&simulation, 8).await;
+        let peers = simulation.get_peers();
+        for peer in &peers[4..] {
+            peer.shut_down().await;
+        }
+        assert_exact_reads(&simulation, &peers[0], &records).await;
+    });
+}
+
+#[test]
 fn restarted_voters_are_named_anew() {
     run_simulation(6, async |simulation| {
         let records = start_ring(&simulation, 24).await;

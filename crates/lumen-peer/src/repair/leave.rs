@@ -101,7 +101,6 @@ impl Repair {
                 *has_left |= progress == LeaveProgress::default();
                 if *has_left {
                     departure.state.lock().is_finished = true;
-                    self.membership.record_leave();
                     return LeaveProgress::default();
                 } else if has_timed_out || is_handed_off {
                     return progress;

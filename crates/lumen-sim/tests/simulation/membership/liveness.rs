@@ -7,7 +7,7 @@ use lumen_sim::Direction;
 use lumen_sim::PacketFaults;
 use lumen_sim::scale::MembershipRing;
 
-use super::{REPLICATION, create_ring, get_epoch, is_partition_suspected, run_test, sleep_seconds};
+use super::{REPLICATION, create_ring, get_epoch, run_test, sleep_seconds};
 
 #[test]
 fn join_and_departure_are_known_within_two_seconds() {
@@ -29,7 +29,7 @@ fn failure_is_known_within_thirty_seconds() {
         ring.peers[7].process.kill();
         ring.wait_until_exact(Duration::from_secs(30)).await;
         for peer in ring.list_online_peers() {
-            assert_eq!((get_epoch(peer), is_partition_suspected(peer)), (0, false));
+            assert_eq!(get_epoch(peer), 0);
         }
     });
 }

@@ -30,16 +30,8 @@ async fn sleep_seconds(seconds: u64) {
     tokio::time::sleep(Duration::from_secs(seconds)).await;
 }
 
-fn get_merge_count(peer: &MembershipPeer) -> u64 {
-    peer.membership.get_neighborhood().merge_count
-}
-
 fn get_epoch(peer: &MembershipPeer) -> u64 {
     peer.membership.get_neighborhood().epoch
-}
-
-fn is_partition_suspected(peer: &MembershipPeer) -> bool {
-    peer.membership.get_neighborhood().is_partition_suspected
 }
 
 /// Runs `body` with seed 1, or with the seed in `LUMEN_TEST_SEED`.

@@ -6,7 +6,7 @@ use lumen_core::Timestamp;
 use lumen_sim::scale::{MembershipPeer, MembershipRing};
 use lumen_sim::{Direction, LinkProfile};
 
-use super::{DAY_US, create_ring, get_epoch, is_partition_suspected, run_test, sleep_seconds};
+use super::{DAY_US, create_ring, get_epoch, run_test, sleep_seconds};
 
 #[track_caller]
 fn assert_network_time(peer: &MembershipPeer, expected: Timestamp) {
@@ -137,9 +137,8 @@ fn every_peer_has_the_median_of_all_clocks_also_after_steps() {
     });
 }
 
-/// Otherwise the faster side saves records that P4 forbids to everybody for minutes after the heal.
 #[test]
-fn both_sides_of_a_long_partition_keep_the_median_of_all_clocks() {
+fn each_side_of_a_partition_has_the_median_of_its_own_clocks() {
     const SLOW_US: i64 = -240_000_000;
     run_test(async |simulation| {
         let ring = create_ring(&simulation, 14).await;
@@ -150,10 +149,11 @@ fn both_sides_of_a_long_partition_keep_the_median_of_all_clocks() {
         }
         sleep_seconds(60).await;
         (simulation.network()).partition_machines(machines[..7].to_vec(), Direction::Both);
+        sleep_seconds(30).await;
         for _ in 0..60 {
             sleep_seconds(30).await;
-            let expected_us = simulation.get_true_time().0 + SLOW_US;
-            for peer in &ring.peers {
+            for (index, peer) in ring.peers.iter().enumerate() {
+                let expected_us = simulation.get_true_time().0 + SLOW_US * i64::from(index >= 7);
                 let error_us = peer.membership.get_network_time().0 - expected_us;
                 assert!(error_us.abs() < 1_000_000, "the error is {error_us} us");
             }
@@ -195,57 +195,37 @@ fn short_suspends_add_up_to_an_epoch() {
 }
 
 #[test]
-fn restarts_beside_wrong_clocks_keep_network_time_and_the_suspicion() {
-    for offset_us in [DAY_US, -DAY_US] {
+fn departed_machines_have_no_vote() {
+    for (offset_us, is_announced) in [(DAY_US, true), (-DAY_US, true), (DAY_US, false)] {
         run_test(async |simulation| {
-            let mut ring = create_ring(&simulation, 11).await;
-            let machines = Vec::from_iter(ring.peers[..3].iter().map(|peer| peer.setup.machine));
-            let set_offsets = |offset_us| {
-                (machines[1..].iter())
-                    .for_each(|it| simulation.get_clock(*it).set_offset_us(offset_us));
-            };
-            set_offsets(offset_us);
-            sleep_seconds(60).await;
-            (simulation.network()).partition_machines(machines.clone(), Direction::Both);
-            sleep_seconds(60).await;
-            // The second pass follows a correction of both wrong clocks.
-            for _ in 0..2 {
-                for index in [0, 1, 2, 0] {
-                    let peer = ring.restart_peer(index).await;
-                    peer.wait_until_known().await;
-                    sleep_seconds(20).await;
-                    assert!(
-                        is_partition_suspected(&peer),
-                        "peer {index}, offset_us {offset_us}"
-                    );
-                    assert_network_time(&peer, simulation.get_true_time());
+            let mut ring = create_ring(&simulation, 4).await;
+            for _ in 0..10 {
+                let machine = simulation.allocate_machine();
+                simulation.get_clock(machine).set_offset_us(offset_us);
+                let peer = ring.add_peer(machine).await;
+                sleep_seconds(8).await;
+                if is_announced {
+                    peer.membership.announce_departure().await;
                 }
-                set_offsets(0);
-                sleep_seconds(60).await;
+                peer.process.kill();
+                sleep_seconds(if is_announced { 0 } else { 25 }).await;
+                for peer in &ring.peers[..4] {
+                    assert_network_time(peer, simulation.get_true_time());
+                }
             }
         });
     }
 }
 
 #[test]
-fn clocks_that_a_restart_resets_in_a_partition_do_not_move_network_time() {
+fn isolated_peer_with_a_wrong_clock_continues_network_time() {
     run_test(async |simulation| {
-        let mut ring = create_ring(&simulation, 10).await;
-        let machines = Vec::from_iter(ring.peers[..4].iter().map(|peer| peer.setup.machine));
+        let ring = create_ring(&simulation, 8).await;
+        let machine = ring.peers[0].setup.machine;
+        simulation.get_clock(machine).set_offset_us(DAY_US);
         sleep_seconds(60).await;
-        (simulation.network()).partition_machines(machines.clone(), Direction::Both);
-        sleep_seconds(60).await;
-        ring.peers[..4].iter().for_each(|peer| peer.process.kill());
-        for machine in &machines[..2] {
-            simulation.get_clock(*machine).set_offset_us(-30 * DAY_US);
-        }
-        let mut peers = Vec::new();
-        for index in 0..4 {
-            peers.push(ring.restart_peer(index).await);
-        }
-        sleep_seconds(90).await;
-        for peer in &peers {
-            assert_network_time(peer, simulation.get_true_time());
-        }
+        (simulation.network()).partition_machines([machine], Direction::Both);
+        sleep_seconds(1800).await;
+        assert_network_time(&ring.peers[0], simulation.get_true_time());
     });
 }

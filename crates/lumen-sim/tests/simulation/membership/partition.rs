@@ -1,13 +1,11 @@
-//! Partitions, their suspicion, and ring merges.
+//! Partitions and ring merges.
 
 use std::time::Duration;
 
 use lumen_sim::Direction;
 use lumen_sim::scale::{MembershipPeer, wait_until_exact};
 
-use super::{
-    create_ring, get_epoch, get_merge_count, is_partition_suspected, run_test, sleep_seconds,
-};
+use super::{create_ring, get_epoch, run_test, sleep_seconds};
 
 const MERGE_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -25,20 +23,11 @@ fn check_partition(
         let machines = minority.iter().map(|peer| peer.setup.machine);
         simulation.network().partition_machines(machines, direction);
         sleep_seconds(60).await;
-        assert!(minority.iter().all(|peer| is_partition_suspected(peer)));
         wait_until_exact(majority, MERGE_TIMEOUT).await;
         wait_until_exact(minority, MERGE_TIMEOUT).await;
         sleep_seconds(duration_seconds).await;
-        let merge_counts: Vec<_> = minority.iter().map(|peer| get_merge_count(peer)).collect();
         simulation.network().heal_partitions();
         ring.wait_until_exact(MERGE_TIMEOUT).await;
-        assert!(
-            minority
-                .iter()
-                .zip(merge_counts)
-                .all(|(peer, count)| get_merge_count(peer) > count)
-        );
-        assert!(!ring.peers.iter().any(is_partition_suspected));
     });
 }
 
@@ -58,36 +47,6 @@ fn rings_merge_after_a_partition_longer_than_every_timeout() {
 }
 
 #[test]
-fn suspicion_survives_a_restart_and_ends_after_an_hour() {
-    run_test(async |simulation| {
-        let mut ring = create_ring(&simulation, 12).await;
-        ring.peers[7..].iter().for_each(|peer| peer.process.kill());
-        sleep_seconds(60).await;
-        ring.restart_peer(2).await.wait_until_known().await;
-        sleep_seconds(3000).await;
-        ring.restart_peer(2).await.wait_until_known().await;
-        assert!(ring.peers[..7].iter().all(is_partition_suspected));
-        sleep_seconds(700).await;
-        assert!(!ring.peers[..7].iter().any(is_partition_suspected));
-    });
-}
-
-#[test]
-fn loss_of_half_of_the_machines_stays_suspected_until_it_is_dismissed() {
-    run_test(async |simulation| {
-        let mut ring = create_ring(&simulation, 12).await;
-        ring.peers[6..].iter().for_each(|peer| peer.process.kill());
-        sleep_seconds(2 * 3600).await;
-        ring.restart_peer(2).await.wait_until_known().await;
-        assert!(ring.peers[..6].iter().all(is_partition_suspected));
-        ring.peers[2].membership.dismiss_suspicion().await;
-        assert!(!is_partition_suspected(&ring.peers[2]));
-        ring.restart_peer(2).await.wait_until_known().await;
-        assert!(!is_partition_suspected(&ring.peers[2]));
-    });
-}
-
-#[test]
 fn isolated_peer_starts_an_epoch_and_its_neighbors_do_not() {
     run_test(async |simulation| {
         let ring = create_ring(&simulation, 60).await;
@@ -101,15 +60,8 @@ fn isolated_peer_starts_an_epoch_and_its_neighbors_do_not() {
         sleep_seconds(400).await;
         simulation.network().heal_partitions();
         ring.wait_until_exact(Duration::from_secs(45)).await;
-        assert_eq!(
-            (get_epoch(isolated), is_partition_suspected(isolated)),
-            (1, false)
-        );
-        assert!(
-            others
-                .iter()
-                .all(|peer| (get_epoch(peer), get_merge_count(peer)) == (0, 0))
-        );
+        assert_eq!(get_epoch(isolated), 1);
+        assert!(others.iter().all(|peer| get_epoch(peer) == 0));
     });
 }
 
@@ -128,7 +80,7 @@ fn one_ticket_merges_two_rings_that_never_met() {
 }
 
 #[test]
-fn repeated_short_partitions_are_merges_and_start_no_epoch() {
+fn repeated_short_partitions_start_no_epoch() {
     run_test(async |simulation| {
         let ring = create_ring(&simulation, 16).await;
         for _ in 0..3 {
@@ -140,11 +92,7 @@ fn repeated_short_partitions_are_merges_and_start_no_epoch() {
             simulation.network().heal_partitions();
             ring.wait_until_exact(MERGE_TIMEOUT).await;
         }
-        assert!(
-            ring.peers
-                .iter()
-                .all(|peer| (get_epoch(peer), get_merge_count(peer)) == (0, 3))
-        );
+        assert!(ring.peers.iter().all(|peer| get_epoch(peer) == 0));
     });
 }
 
@@ -170,24 +118,7 @@ fn ticket_merges_the_former_ring_although_the_new_ring_answers_first() {
 }
 
 #[test]
-fn suspicion_outlasts_a_contact_sweep_if_only_new_peers_appear_on_the_lost_machines() {
-    run_test(async |simulation| {
-        let mut ring = create_ring(&simulation, 12).await;
-        ring.peers[6..].iter().for_each(|peer| peer.process.kill());
-        sleep_seconds(60).await;
-        for index in 6..12 {
-            ring.add_peer(ring.peers[index].setup.machine).await;
-        }
-        ring.wait_until_exact(Duration::from_secs(10)).await;
-        tokio::time::sleep(MERGE_TIMEOUT).await;
-        assert!(ring.peers[..6].iter().all(is_partition_suspected));
-        sleep_seconds(40).await;
-        assert!(!ring.peers[..6].iter().any(is_partition_suspected));
-    });
-}
-
-#[test]
-fn suspicion_outlasts_joins_on_the_own_side_and_ends_with_the_heal() {
+fn rings_merge_after_many_joins_on_one_side() {
     run_test(async |simulation| {
         let mut ring = create_ring(&simulation, 15).await;
         let machines = ring.peers[10..].iter().map(|peer| peer.setup.machine);
@@ -196,22 +127,19 @@ fn suspicion_outlasts_joins_on_the_own_side_and_ends_with_the_heal() {
         let other_side = ring.peers.split_off(10);
         ring.add_peers(120, Duration::from_secs(30)).await;
         ring.wait_until_exact(MERGE_TIMEOUT).await;
-        assert!(ring.peers[..10].iter().all(is_partition_suspected));
 
         simulation.network().heal_partitions();
         ring.peers.extend(other_side);
-        let is_resolved = || !ring.peers.iter().any(is_partition_suspected);
-        (simulation.wait_until("no suspicion", Duration::from_mins(3), is_resolved)).await;
+        ring.wait_until_exact(Duration::from_mins(3)).await;
     });
 }
 
 #[test]
-fn peers_that_return_under_other_machine_ids_are_not_missing() {
+fn peers_that_return_under_other_machine_ids_are_listed() {
     run_test(async |simulation| {
         let mut ring = create_ring(&simulation, 12).await;
         ring.peers[3..].iter().for_each(|peer| peer.process.kill());
         sleep_seconds(60).await;
-        assert!(ring.peers[..3].iter().all(is_partition_suspected));
         for index in 3..12 {
             let setup = &mut ring.peers[index].setup;
             setup.machine = simulation.allocate_machine();
@@ -219,6 +147,5 @@ fn peers_that_return_under_other_machine_ids_are_not_missing() {
             ring.restart_peer(index).await;
         }
         ring.wait_until_exact(MERGE_TIMEOUT).await;
-        assert!(!ring.peers.iter().any(is_partition_suspected));
     });
 }

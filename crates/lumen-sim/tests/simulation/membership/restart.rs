@@ -5,10 +5,7 @@ use std::time::Duration;
 use lumen_sim::scale::{MembershipPeer, wait_until_exact};
 use lumen_sim::{Direction, Simulation, run_simulation};
 
-use super::{
-    DAY_US, create_ring, get_epoch, get_merge_count, is_partition_suspected, run_test,
-    sleep_seconds,
-};
+use super::{DAY_US, create_ring, get_epoch, run_test, sleep_seconds};
 
 #[test]
 fn neighborhood_is_known_in_five_round_trips_with_half_the_contacts_gone() {
@@ -16,16 +13,11 @@ fn neighborhood_is_known_in_five_round_trips_with_half_the_contacts_gone() {
         let mut ring = create_ring(&simulation, 120).await;
         ring.peers[..60].iter().for_each(|peer| peer.process.kill());
         sleep_seconds(700).await;
-        // Only the outdated contacts could then make a restarted peer suspect a partition.
-        for peer in &ring.peers[60..] {
-            peer.membership.dismiss_suspicion().await;
-        }
         for index in 0..10 {
             let peer = ring.restart_peer(index).await;
             let duration = peer.wait_until_known().await;
             assert!(duration < Duration::from_millis(450), "took {duration:?}");
             assert!(peer.network.get_connected_peers().len() >= 4);
-            assert!(!is_partition_suspected(&peer));
             ring.wait_until_exact(Duration::from_secs(2)).await;
         }
     });
@@ -81,7 +73,6 @@ fn whole_network_restarts_without_its_founder() {
             ring.restart_peer(index).await;
         }
         ring.wait_until_exact(Duration::from_secs(30)).await;
-        assert!(!ring.peers[1..].iter().any(is_partition_suspected));
     });
 }
 
@@ -102,11 +93,6 @@ fn stale_peers_that_first_see_only_each_other_find_the_ring() {
         sleep_seconds(60).await;
         simulation.network().heal_partitions();
         ring.wait_until_exact(Duration::from_secs(120)).await;
-        assert!(
-            ring.peers[20..]
-                .iter()
-                .all(|peer| get_merge_count(peer) > 0)
-        );
     });
 }
 
@@ -214,28 +200,7 @@ async fn depart_peers(peers: &[MembershipPeer]) {
 }
 
 #[test]
-fn announced_departures_cause_no_suspicion_after_a_crash() {
-    // Whether the peer crashes before the departures, and the time from them to its restart.
-    for (has_crashed, delay_seconds) in [(false, 0), (false, 30), (true, 30), (true, 400)] {
-        run_test(async |simulation| {
-            let mut ring = create_ring(&simulation, 14).await;
-            if has_crashed {
-                ring.peers[1].process.kill();
-            }
-            depart_peers(&ring.peers[8..]).await;
-            sleep_seconds(delay_seconds).await;
-            // The peers that answer have themselves learned of the departures from others.
-            for index in (0..8).filter(|index| has_crashed && *index != 1) {
-                ring.restart_peer(index).await.wait_until_known().await;
-            }
-            ring.restart_peer(1).await.wait_until_known().await;
-            assert!(!ring.peers[..8].iter().any(is_partition_suspected));
-        });
-    }
-}
-
-#[test]
-fn announced_departures_cause_no_suspicion_after_a_crash_of_all_other_peers() {
+fn two_peers_form_a_ring_after_departures_and_a_crash() {
     run_test(async |simulation| {
         let mut ring = create_ring(&simulation, 7).await;
         depart_peers(&ring.peers[2..]).await;
@@ -245,24 +210,6 @@ fn announced_departures_cause_no_suspicion_after_a_crash_of_all_other_peers() {
             ring.restart_peer(index).await;
         }
         ring.wait_until_exact(Duration::from_secs(30)).await;
-        assert!(!ring.peers[..2].iter().any(is_partition_suspected));
-    });
-}
-
-#[test]
-fn machines_that_departed_returned_and_failed_during_a_downtime_are_losses() {
-    run_test(async |simulation| {
-        let mut ring = create_ring(&simulation, 14).await;
-        ring.peers[1].process.kill();
-        depart_peers(&ring.peers[8..]).await;
-        for index in 8..14 {
-            ring.restart_peer(index).await;
-        }
-        sleep_seconds(30).await;
-        ring.peers[8..].iter().for_each(|peer| peer.process.kill());
-        sleep_seconds(60).await;
-        ring.restart_peer(1).await.wait_until_known().await;
-        assert!(is_partition_suspected(&ring.peers[1]));
     });
 }
 
