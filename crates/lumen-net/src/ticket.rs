@@ -1,7 +1,7 @@
 //! Tickets and their text form.
 
 use std::fmt;
-use std::net::{SocketAddr, SocketAddrV4};
+use std::net::SocketAddr;
 use std::str::FromStr;
 
 use data_encoding::BASE32_DNSSEC;
@@ -22,8 +22,6 @@ const MAX_BASE58_BYTES: usize = 4 << 10;
 const TARGET_TEXT_BYTES: usize = 300;
 /// Bounds the work of [`Ticket::from_candidates`].
 const MAX_CANDIDATES: usize = 16;
-/// The longest URL that fits in a ticket beside an IPv4 socket address and a compact relay.
-const MAX_PLAIN_URL_BYTES: usize = 82;
 
 /// What a new peer needs to join. `Display` and `FromStr` give its versioned text form.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -327,4 +325,14 @@ fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
         return None;
     }
     postcard::from_bytes_exact(body).ok()
+}
+
+#[test]
+fn compact_relay_of_an_earlier_ticket_is_decoded() {
+    let compact = "HHHHHHH\x7fHHHHHHH\x7fHHHHHHH\x7fHHHHHHH\x7fHHHHF3d\x1fH\x1e\x24\x05";
+    let url: RelayUrl = decode_compact_relay(compact).unwrap().parse().unwrap();
+    assert_eq!(
+        (url.authority(), url.get_key()),
+        ("198.51.100.200:7844", [[200; 16]; 2])
+    );
 }

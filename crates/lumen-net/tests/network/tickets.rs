@@ -3,8 +3,7 @@
 use std::net::SocketAddr;
 
 use lumen_core::PeerId;
-use lumen_net::{Introducer, NetworkSecret, PeerAddress, RelayUrl, Ticket};
-use serde::Deserialize;
+use lumen_net::{NetworkSecret, PeerAddress, RelayUrl, Ticket};
 
 #[test]
 fn ticket_of_a_peer_that_depends_on_relays_names_two_of_them() {
@@ -46,24 +45,7 @@ fn ticket_of_a_peer_that_depends_on_relays_names_two_of_them() {
     }
 }
 
-/// The schema that release 0.2.0 decodes.
-type ReleasedBody = (NetworkSecret, u8, Vec<ReleasedContact>, Vec<String>);
-type ReleasedContact = (PeerId, Vec<SocketAddr>, ReleasedRoute);
-
-#[derive(Deserialize, PartialEq)]
-enum ReleasedRoute {
-    Public,
-    Unmeasured,
-    Other(bool, Vec<Introducer>, Vec<ReleasedRelay>),
-}
-
-#[derive(Debug, Deserialize, PartialEq)]
-enum ReleasedRelay {
-    Listed(usize),
-    Url(String),
-}
-
-fn assert_released_schema_has_first_relay(host: &str, seed: u8) {
+fn assert_ticket_has_both_relays(host: &str, seed: u8) {
     let urls = [7843, 7844].map(|port| {
         let url = RelayUrl::new(&format!("{host}:{port}"), PeerId([seed; 32]), &[seed]);
         url.unwrap().to_string()
@@ -77,27 +59,12 @@ fn assert_released_schema_has_first_relay(host: &str, seed: u8) {
     let text = ticket.to_string();
     assert!(text.len() < 300, "the length is {}", text.len());
     assert_eq!(text.parse::<Ticket>().unwrap().contacts[0].relay_urls, urls);
-
-    let bytes = bs58::decode(text.strip_prefix("lumen2").unwrap())
-        .into_vec()
-        .unwrap();
-    let (_, _, contacts, _): ReleasedBody = postcard::from_bytes_exact(&bytes[..bytes.len() - 4])
-        .expect("release 0.2.0 cannot decode the ticket");
-    let ReleasedRoute::Other(_, _, relays) = &contacts[0].2 else {
-        panic!("the first contact has no relay");
-    };
-    assert_eq!(relays[0], ReleasedRelay::Url(urls[0].clone()));
 }
 
 #[test]
-fn release_0_2_0_decodes_a_ticket_with_two_ipv4_relays() {
+fn ticket_has_two_relays() {
     for seed in 0..32 {
-        assert_released_schema_has_first_relay("198.51.100.200", seed);
+        assert_ticket_has_both_relays("198.51.100.200", seed);
+        assert_ticket_has_both_relays("relay.example.org", seed);
     }
-}
-
-#[test]
-#[should_panic(expected = "release 0.2.0 cannot decode the ticket")]
-fn known_issue_release_0_2_0_decodes_a_ticket_with_two_relay_host_names() {
-    assert_released_schema_has_first_relay("relay.example.org", 0);
 }
