@@ -1,7 +1,5 @@
 //! The relays in a new ticket.
 
-use std::net::SocketAddr;
-
 use lumen_core::PeerId;
 use lumen_net::{NetworkSecret, PeerAddress, RelayUrl, Ticket};
 

@@ -62,7 +62,7 @@ impl Reconfiguration {
         reconfiguration
     }
 
-    /// Asks to be replaced as a voter, and waits briefly wherever a successor exists.
+    /// Asks to be replaced as a voter, and waits briefly wherever the others can do without it.
     pub async fn hand_over_votes(&self) {
         self.slice.set_stopping();
         let has_successor = || {
@@ -71,6 +71,10 @@ impl Reconfiguration {
             view.is_some_and(|view| self.planner.lock().has_successor(&view, &ledger))
         };
         let handover = async {
+            // Voters that stop at the same time learn of each other meanwhile.
+            if !(self.services.membership.get_neighborhood().neighbors).is_empty() {
+                sleep(PLANNING_INTERVAL).await;
+            }
             while has_successor() {
                 sleep(PLANNING_INTERVAL / 4).await;
             }

@@ -115,7 +115,7 @@ impl Planner {
         }
     }
 
-    /// Whether another peer can take over a vote of this one.
+    /// Whether the next voters of some range that names this peer omit it.
     pub fn has_successor(&self, view: &VoterView, ledger: &Ledger) -> bool {
         let changes = self.list_changes(view, ledger, &ledger.list_named_ranges());
         changes.iter().any(|change| {
