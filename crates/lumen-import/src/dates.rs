@@ -1,5 +1,6 @@
 //! Parses the usual spellings of a date with an optional time and zone.
 
+use std::borrow::Cow;
 use std::ops::RangeInclusive;
 
 use jiff::civil::{Date, DateTime, Time};
@@ -15,15 +16,13 @@ const TIME_FORMATS: [&str; 4] = ["%H:%M:%S%.f", "%H:%M", "%I:%M:%S %p", "%I:%M %
 const OFFSET_FORMATS: [&str; 3] = ["%:z", "%z", "%:::z"];
 /// The offsets that time zones have.
 const OFFSET_SECONDS: RangeInclusive<i32> = -12 * 3600..=14 * 3600;
-const WEEKDAYS: [&str; 7] = [
-    "monday",
-    "tuesday",
-    "wednesday",
-    "thursday",
-    "friday",
-    "saturday",
-    "sunday",
-];
+const WEEKDAYS: &str = "monday tuesday wednesday thursday friday saturday sunday";
+/// Collections write months as Roman numerals, as in `14.VI.1987`.
+const ROMAN_MONTHS: &str = "I II III IV V VI VII VIII IX X XI XII";
+const MONTHS: &str = "Jan Feb Mar Apr May Jun Jul Aug Sep Oct Nov Dec";
+const DATE_SEPARATORS: [char; 3] = ['-', '/', '.'];
+/// Each stands for one unknown digit.
+const UNKNOWN_DIGITS: [char; 5] = ['?', 'X', 'x', 'u', '_'];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DateError<'a> {
@@ -36,7 +35,7 @@ pub enum DateError<'a> {
     OffsetOrRange,
 }
 
-/// A year, a month, a day or an ISO 8601 interval stands for its start.
+/// A year, a month, a day, a date with unknown parts or an ISO 8601 interval stands for its start.
 pub fn parse_timestamp<'a>(
     text: &'a str,
     order: DateOrder,
@@ -138,11 +137,9 @@ fn is_meridiem(word: &str) -> bool {
 /// Also returns the text after the time.
 fn parse_local_time(text: &str, order: DateOrder) -> Option<(DateTime, &str)> {
     let (date_text, time, zone_text) = split_time(text)?;
-    let date = parse_date(date_text, order)?;
-    Some((
-        date.to_datetime(time.unwrap_or(Time::midnight())),
-        zone_text,
-    ))
+    let (date, is_day_known) = parse_partial_date(date_text, order)?;
+    let time = time.filter(|_| is_day_known).unwrap_or(Time::midnight());
+    Some((date.to_datetime(time), zone_text))
 }
 
 /// An abbreviation such as `CST` has several meanings, so it counts only if `default_zone` uses it.
@@ -203,55 +200,153 @@ pub fn parse_zone(text: &str, default_zone: &TimeZone) -> Option<TimeZone> {
     (suffix == word || !name.contains(is_digit) && !is_meridiem(name)).then_some(zone)
 }
 
-fn parse_date(text: &str, order: DateOrder) -> Option<Date> {
+fn is_year(part: &str) -> bool {
+    part.len() == 4 && part.trim_end_matches(UNKNOWN_DIGITS).chars().all(is_digit)
+}
+
+/// Whether the day or month `part` is a placeholder, such as `00`, `99`, `??` or `XX`.
+fn is_unknown_part(part: &str) -> bool {
+    matches!(part, "0" | "00" | "99" | "?")
+        || matches!(part.len(), 2 | 3) && part.trim_matches(UNKNOWN_DIGITS).is_empty()
+}
+
+/// Whether `text` is a date whose year is a placeholder, as in `0000-06-14` and `??/??/????`.
+pub fn has_unknown_year(text: &str) -> bool {
+    let is_unknown = |part: &&str| {
+        matches!(*part, "0000" | "9999") || is_year(part) && !part.starts_with(is_digit)
+    };
+    text == "00000000" || split_date(text).iter().take(3).any(is_unknown)
+}
+
+/// Returns the first day that `text` can mean, and whether it has no placeholder.
+fn parse_partial_date(text: &str, order: DateOrder) -> Option<(Date, bool)> {
     let mut parts = split_date(text);
-    let is_year = |part: &str| part.len() == 4 && part.bytes().all(|byte| byte.is_ascii_digit());
     if parts.len() == 4 && is_weekday(parts[0]) {
         parts.remove(0);
     }
-    let formats: &[&str] = match parts[..] {
+    match parts[..] {
         // No month is 18, 19 or 20, so these digits are a century.
-        [compact] if compact.len() == 8 => match (compact.get(4..6)?, order) {
-            ("18" | "19" | "20", DateOrder::DayFirst) => &["%d%m%Y"],
-            ("18" | "19" | "20", DateOrder::MonthFirst) => &["%m%d%Y"],
-            _ => &["%Y%m%d"],
-        },
+        [digits] if digits.len() == 8 && digits.is_ascii() => {
+            parts = match &digits[4..6] {
+                "18" | "19" | "20" => vec![&digits[..2], &digits[2..4], &digits[4..]],
+                _ => vec![&digits[..4], &digits[4..6], &digits[6..]],
+            }
+        }
         // One dot makes a decimal number, such as a spreadsheet's serial date.
-        [_, _] if text.contains(['.', ',']) => return None,
-        [year, day]
-            if is_year(year)
-                && day.len() == 3
-                && day.starts_with(is_digit)
-                && text.contains('-') =>
-        {
-            &["%Y %j"]
+        [_, _] if text.replace(',', ".").parse::<f64>().is_ok() => return None,
+        [year, day] if is_year(year) && day.len() == 3 && day.chars().all(is_digit) => {
+            return Some((Date::strptime("%Y-%j", text).ok()?, true));
         }
+        // As in `1987---14` and `14//1987`.
+        [first, last]
+            if text
+                .trim_matches(DATE_SEPARATORS)
+                .matches(DATE_SEPARATORS)
+                .count()
+                > 1 =>
+        {
+            parts = vec![first, "?", last]
+        }
+        [month, year] if is_year(year) => parts = vec![year, month],
+        // A negative number is no year.
+        [year, ..] if is_year(year) && !text.starts_with(year) => return None,
+        _ => {}
+    }
+    if is_year(parts.first()?) && parts.len() < 3 {
+        parts.resize(3, "1");
+    }
+    let parse_with_substitute = |substitute: &'static str| {
+        let parts = parts.iter().map(|&part| {
+            let mut months = std::iter::zip(ROMAN_MONTHS.split(' '), MONTHS.split(' '));
+            match part {
+                _ if is_unknown_part(part) => substitute.into(),
+                _ if !part.contains(char::is_alphabetic) && !part.contains(UNKNOWN_DIGITS) => {
+                    part.into()
+                }
+                _ if is_year(part) && part.starts_with(is_digit) => {
+                    part.replace(UNKNOWN_DIGITS, substitute).into()
+                }
+                _ => (months.find(|(numeral, _)| numeral.eq_ignore_ascii_case(part)))
+                    .map_or(part, |(_, name)| name)
+                    .into(),
+            }
+        });
+        parse_date(&Vec::from_iter(parts), order)
+    };
+    if !parts
+        .iter()
+        .any(|part| is_unknown_part(part) || is_year(part) && part.ends_with(UNKNOWN_DIGITS))
+    {
+        return Some((parse_with_substitute("")?, true));
+    }
+    // The fields that differ between two substitutes are unknown. Months 1 and 3 have every day.
+    let (date, other_date) = (parse_with_substitute("1")?, parse_with_substitute("3")?);
+    let start = if date.year() != other_date.year() {
+        // A digit that is 1 in `date` and 3 in `other_date` becomes 0.
+        Date::new(date.year() - (other_date.year() - date.year()) / 2, 1, 1).ok()?
+    } else if date.month() != other_date.month() {
+        date.first_of_year()
+    } else {
+        date.first_of_month()
+    };
+    Some((start, false))
+}
+
+fn parse_date(parts: &[Cow<str>], order: DateOrder) -> Option<Date> {
+    let text = parts.join(" ");
+    let formats: &[&str] = match parts {
         [year, week, _] if is_year(year) && week.starts_with('W') => &["%G W%V %u"],
-        [year, ..] if is_year(year) && parts.len() <= 3 && text.starts_with(year) => {
-            parts.resize(3, "1");
-            &YEAR_FIRST_FORMATS
-        }
+        [year, _, _] if is_year(year) => &YEAR_FIRST_FORMATS,
         [_, _, year] if !is_year(year) => return None,
-        [first, second, _]
-            if [first, second]
-                .iter()
-                .any(|part| part.contains(char::is_alphabetic)) =>
-        {
-            &MONTH_NAME_FORMATS
-        }
+        [_, _, _] if text.contains(char::is_alphabetic) => &MONTH_NAME_FORMATS,
         [_, _, _] if order == DateOrder::DayFirst => &["%d %m %Y"],
         [_, _, _] => &["%m %d %Y"],
         _ => return None,
     };
-    parse_any_format(formats, &parts.join(" "))?.to_date().ok()
+    parse_any_format(formats, &text)?.to_date().ok()
+}
+
+/// Rewrites the date at the start of `text` as year, month and day, if it has the fields of `format`, an
+/// archive's `dateFormat` such as `DD/MM/YYYY`. That is only a hint, so other dates give `None`.
+pub fn apply_date_format(text: &str, format: &str) -> Option<String> {
+    let format = format.to_ascii_uppercase();
+    let mut fields = Vec::from_iter(['Y', 'M', 'D'].map(|field| (format.find(field), field)));
+    fields.retain(|(offset, _)| offset.is_some());
+    fields.sort_unstable();
+    let text = strip_interval_end(text);
+    let (date, suffix) = text.split_at(text.find([' ', 'T']).unwrap_or(text.len()));
+    let (mut remainder, mut values) = (date, [None; 3]);
+    for (_, field) in fields {
+        let length = if field == 'Y' { 4 } else { 2 };
+        let value;
+        (value, remainder) = match date.contains(DATE_SEPARATORS) {
+            true => remainder
+                .split_once(DATE_SEPARATORS)
+                .unwrap_or((remainder, "")),
+            false => remainder.split_at_checked(length)?,
+        };
+        let is_valid = match field {
+            // Otherwise the ISO date 20120112 would be in the year 112 under DDMMYYYY.
+            'Y' => is_year(value) && ("15".."21").contains(&value),
+            _ => is_unknown_part(value) || value.len() <= length && value.parse::<u8>().is_ok(),
+        };
+        values["YMD".find(field)?] = Some(is_valid.then_some(value)?);
+    }
+    let [year, month, day] = values;
+    remainder.is_empty().then_some(format!(
+        "{}-{}-{}{suffix}",
+        year?,
+        month?,
+        day.unwrap_or("1")
+    ))
 }
 
 pub fn is_weekday(text: &str) -> bool {
-    let starts_name = |name: &&str| {
+    let starts_name = |name: &str| {
         name.get(..text.len())
             .is_some_and(|prefix| prefix.eq_ignore_ascii_case(text))
     };
-    text.len() >= 3 && WEEKDAYS.iter().any(starts_name)
+    text.len() >= 3 && WEEKDAYS.split(' ').any(starts_name)
 }
 
 fn split_date(text: &str) -> Vec<&str> {

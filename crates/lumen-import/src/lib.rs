@@ -6,6 +6,7 @@
 
 mod booleans;
 mod columns;
+mod coordinates;
 mod dates;
 mod duplicates;
 mod formats;

@@ -28,6 +28,12 @@ pub struct ImportOptions {
     /// What to do with rows that have no date in the timestamp column
     #[arg(long, value_name = "ACTION")]
     pub undated_rows: Option<UndatedRows>,
+    /// What to do with rows that have a latitude beyond 90 or a longitude beyond 180 degrees
+    #[arg(long, value_name = "ACTION")]
+    pub invalid_coordinates: Option<InvalidCoordinates>,
+    /// What to do with text that a workbook's number format adds to a value, as in 7 g
+    #[arg(long, value_name = "ACTION")]
+    pub cell_labels: Option<CellLabels>,
     /// What to do with private or hidden columns and with contact details; by default the import asks
     #[arg(long, value_name = "ACTION")]
     pub private_columns: Option<PrivateColumns>,
@@ -105,6 +111,8 @@ impl ImportOptions {
             date_order,
             time_zone,
             undated_rows,
+            invalid_coordinates,
+            cell_labels,
             private_columns,
             private_rows,
             drop_columns,
@@ -125,6 +133,8 @@ impl ImportOptions {
             ("date_order", date_order.is_some(), ROWS),
             ("time_zone", time_zone.is_some(), ROWS),
             ("undated_rows", undated_rows.is_some(), ROWS),
+            ("invalid_coordinates", invalid_coordinates.is_some(), ROWS),
+            ("cell_labels", cell_labels.is_some(), &[Xlsx]),
             (
                 "private_columns",
                 *private_columns == Some(PrivateColumns::Drop),
@@ -282,6 +292,26 @@ pub enum UndatedRows {
     Skip,
     /// Give them the time of publication
     SigningTime,
+}
+
+/// The treatment of rows with a latitude or longitude that is out of range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum InvalidCoordinates {
+    /// Do not publish them
+    Skip,
+    /// Publish them unchanged
+    Publish,
+}
+
+/// The treatment of text that a number format displays before or after a value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum CellLabels {
+    /// Publish only the value, as in 7
+    Drop,
+    /// Publish the value with the text, as in 7 g
+    Include,
 }
 
 /// The treatment of rows that are marked private or are hidden.

@@ -9,14 +9,18 @@ use lumen_core::{MAX_PAYLOAD_BYTES, RecordError, Timestamp};
 use lumen_query::{Members, encode_object};
 
 use super::columns::{Column, check_column_count, check_column_names};
+use super::coordinates::CoordinateFilter;
 use super::duplicates::LegacyCells;
 use super::json_filter::{JsonFilter, Value};
 use super::locations::RowLocations;
-use super::privacy::{PrivacyFilter, RowFindings, has_annotation_mark, has_row_mark};
+use super::privacy::{PrivacyFilter, RowFindings, find_row_mark, has_annotation_mark};
 use super::row_errors::RowErrors;
 use super::selection::Selection;
 use super::timestamps::TimestampCollector;
-use super::{FileSummary, ImportOptions, Question, SOURCE_COLUMN, TableSummary, ValidatedFile};
+use super::{
+    FileSummary, ImportOptions, InvalidCoordinates, Question, SOURCE_COLUMN, TableSummary,
+    ValidatedFile,
+};
 use lumen_client::record_file::write_entry;
 
 /// The relation of the next row to others in a Darwin Core Archive, by the hash of a core row's ID.
@@ -33,6 +37,7 @@ pub struct RowCollector<'a> {
     pub selection: Selection<'a>,
     pub privacy: PrivacyFilter<'a>,
     pub timestamps: TimestampCollector<'a>,
+    coordinates: CoordinateFilter,
     /// Why all rows of the current table are private.
     pub table_mark: Option<String>,
     /// Why the next row is private, apart from its cells.
@@ -57,6 +62,7 @@ impl<'a> RowCollector<'a> {
             locations: RowLocations::new(),
             privacy: PrivacyFilter::new(options),
             timestamps: TimestampCollector::new(options)?,
+            coordinates: CoordinateFilter::default(),
             table_mark: None,
             row_mark: None,
             row_link: None,
@@ -184,7 +190,7 @@ impl<'a> RowCollector<'a> {
     /// Takes from a core row that is not published what its extension rows inherit.
     pub fn add_omitted_core_row(&mut self, cells: Vec<(&str, &str)>) -> anyhow::Result<()> {
         let mut findings = RowFindings::default();
-        findings.mark = has_row_mark(&cells).then(String::new);
+        findings.mark = find_row_mark(cells.iter().copied());
         self.link_row(&mut findings, &cells).map(drop)
     }
 
@@ -238,6 +244,11 @@ impl<'a> RowCollector<'a> {
         let describe_row = || self.locations.describe_current_line(line_number);
         let values = cells.iter().filter(|(_, text)| !text.trim().is_empty());
         if !self.privacy.filter_row(findings, describe_row) || values.clone().next().is_none() {
+            return Ok(());
+        }
+        if !self.coordinates.check_row(cells, describe_row)
+            && self.options.invalid_coordinates == Some(InvalidCoordinates::Skip)
+        {
             return Ok(());
         }
         if let Some(source) = self.options.source.as_deref() {
@@ -301,6 +312,10 @@ impl<'a> RowCollector<'a> {
         let notes = &mut self.summary.notes;
         notes.extend(self.selection.check_matches(&table_names)?);
         notes.extend(self.privacy.check_choices()?);
+        notes.extend(
+            self.coordinates
+                .check_choice(self.options.invalid_coordinates)?,
+        );
         self.summary.dropped_columns = Vec::from_iter(self.privacy.dropped_columns);
         if self.summary.format != super::ImportFormat::Records {
             notes.push(self.timestamps.describe_source());

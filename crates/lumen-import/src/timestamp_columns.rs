@@ -9,7 +9,7 @@ use jiff::tz::TimeZone;
 use lumen_query::Members;
 
 use super::columns::Column;
-use super::dates::{parse_timestamp, parse_zone, split_time, strip_interval_end};
+use super::dates::{has_unknown_year, parse_timestamp, parse_zone, split_time, strip_interval_end};
 use super::json_filter::is_nested;
 use super::vocabulary::{is_listed, is_missing_value, split_words};
 use super::{DateOrder, Question, QuestionKind};
@@ -187,9 +187,8 @@ pub fn join_cells(
             .filter(|digits| digits.len() <= 4)
             .unwrap_or(text);
         if is_missing_value(text)
-            || ["unknown", "0000-00-00"]
-                .iter()
-                .any(|label| text.eq_ignore_ascii_case(label))
+            || text.eq_ignore_ascii_case("unknown")
+            || index == 0 && (has_unknown_year(text) || column.part == Part::Year && text == "0")
         {
             lacks_part = true;
             continue;

@@ -4,7 +4,7 @@ use anyhow::{Context, bail, ensure};
 use jiff::tz::TimeZone;
 use lumen_core::Timestamp;
 
-use super::dates::{DateError, parse_timestamp, parse_unambiguous_timestamp};
+use super::dates::{DateError, apply_date_format, parse_timestamp, parse_unambiguous_timestamp};
 use super::locations::RowLocations;
 use super::timestamp_columns::{TimestampColumn, join_cells, parse_columns};
 use super::vocabulary::{is_listed, split_words};
@@ -27,12 +27,8 @@ pub struct TimestampCollector<'a> {
     date_column: Option<String>,
     /// The orders under which every row so far has a date, each with the resulting timestamps.
     interpretations: Vec<(DateOrder, Vec<Option<Timestamp>>)>,
-    /// The order that an archive declares for its core. It breaks a tie in tables that declare none.
-    pub declared_order: Option<DateOrder>,
-    /// The order that an archive declares for the current table.
-    pub table_order: Option<DateOrder>,
-    /// The declared order of the current row's date, which an extension row can inherit.
-    row_order: Option<DateOrder>,
+    /// The `dateFormat` of the current table of an archive.
+    pub date_format: Option<String>,
     /// The first cell whose value depends on the order.
     ambiguous_cell: Option<String>,
     undated_count: usize,
@@ -58,9 +54,7 @@ impl<'a> TimestampCollector<'a> {
                 .filter(is_allowed)
                 .map(|order| (order, Vec::new()))
                 .collect(),
-            declared_order: None,
-            table_order: None,
-            row_order: None,
+            date_format: None,
             ambiguous_cell: None,
             undated_count: 0,
             first_undated_row: None,
@@ -90,11 +84,24 @@ impl<'a> TimestampCollector<'a> {
                 .map(|(name, _)| name.to_string());
         }
         let text = join_cells(&mut self.columns, cells, &self.time_zone)?;
-        self.row_order = if text.is_empty() {
-            self.declared_order
-        } else {
-            self.table_order
+        let format = (self.date_format.as_deref()).filter(|_| self.options.date_order.is_none());
+        let Some(iso_text) = format.and_then(|format| apply_date_format(&text, format)) else {
+            return Ok(text);
         };
+        let is_valid = |text: &str, order| {
+            parse_timestamp(text, order, &self.time_zone) != Err(DateError::Malformed)
+        };
+        if is_valid(&iso_text, DateOrder::DayFirst) {
+            return Ok(iso_text);
+        }
+        // A compact ISO date, such as 20240131, has the length of any compact format.
+        ensure!(
+            !text.contains(['-', '/', '.'])
+                && DATE_ORDERS.iter().all(|&order| is_valid(&text, order))
+                || !DATE_ORDERS.iter().any(|&order| is_valid(&text, order)),
+            "{}: {text:?} has another order of day and month than dateFormat. Correct it, or pass --date-order",
+            self.describe_columns()
+        );
         Ok(text)
     }
 
@@ -120,15 +127,6 @@ impl<'a> TimestampCollector<'a> {
         }
         let mut values =
             DATE_ORDERS.map(|order| parse_unambiguous_timestamp(text, order, &self.time_zone));
-        if let (Some(order), None) = (self.row_order, self.options.date_order) {
-            ensure!(
-                values[order as usize] != Err(DateError::Malformed)
-                    || values.iter().all(Result::is_err),
-                "{}: {text:?} has another order of day and month than dateFormat. Correct it, or pass --date-order",
-                self.describe_columns()
-            );
-            values = [values[order as usize]; 2];
-        }
         // Such a date is valid in its order, so it is no evidence for the other order.
         let mut possible_values = self
             .interpretations
@@ -164,7 +162,7 @@ impl<'a> TimestampCollector<'a> {
                     "is a number. Format the column as dates, as in 2024-01-31"
                 }
                 [Err(_), Err(_)] => {
-                    "is not a date with a four-digit year, as in 2024-01-31 or 2024-01-31T06:30:00Z"
+                    "is not a date in a supported form, such as 2024-01-31, 2024-01-00 or 2024-01-31T06:30:00Z. A date must exist and have a four-digit year"
                 }
                 _ => "has another order of day and month than the earlier rows or --date-order",
             };
@@ -223,10 +221,7 @@ impl<'a> TimestampCollector<'a> {
 
     /// The index in `interpretations`, unless the order is ambiguous.
     fn choose_interpretation(&self) -> Option<usize> {
-        match self.interpretations.len() > 1 && self.ambiguous_cell.is_some() {
-            true => self.declared_order.map(|order| order as usize),
-            false => Some(0),
-        }
+        (self.interpretations.len() == 1 || self.ambiguous_cell.is_none()).then_some(0)
     }
 
     /// Returns the note for the preview.

@@ -5,17 +5,19 @@ use std::hash::{BuildHasher, RandomState};
 use std::io::Read;
 
 use anyhow::{Context, bail, ensure};
+use encoding_rs::{UTF_16BE, UTF_16LE};
 use zip::ZipArchive;
 
 use super::annotations::check_omitted_note;
-use super::delimited::read_row;
 use super::descriptor::{DESCRIPTOR_NAME, Field, ROW_TYPE_NAME, Table, read_descriptor};
 use super::layout::{SAMPLE_ROW_COUNT, infer_cell_count};
 use super::lines::LineReader;
 use super::row::Row;
+use super::table_file::TableFile;
 use super::zip_content::{get_file_name, list_entries};
-use super::{InputFile, check_file_size};
-use crate::privacy::has_row_mark;
+use super::{InputFile, check_file_size, read_prefix};
+use crate::columns::Column;
+use crate::privacy::find_row_mark;
 use crate::row_errors::SuspiciousRow;
 use crate::rows::{RowCollector, RowLink};
 use crate::{CORE_ID_COLUMN, PrivateRows, Question, QuestionKind, Quotes};
@@ -44,12 +46,23 @@ impl Archive<'_> {
         })
     }
 
-    fn open_lines(&mut self, table: &Table, location: &str) -> anyhow::Result<LineReader<'_>> {
+    fn open_file<'a>(
+        &'a mut self,
+        table: &'a Table,
+        location: &str,
+    ) -> anyhow::Result<TableFile<'a>> {
         let path = self.resolve_location(location)?;
+        // The name UTF-16 has no byte order. That shows in the first character, which is usually ASCII.
+        let encoding = match table.encoding == UTF_16LE
+            && read_prefix(self.zip.by_name(&path)?)?.starts_with(&[0])
+        {
+            true => UTF_16BE,
+            false => table.encoding,
+        };
         let mut terminator = Some(table.line_terminator);
         // With another terminator than the declared one, the header would extend over data rows.
         if table.header_line_count > 0 {
-            let mut lines = LineReader::new(self.zip.by_name(&path)?, table.encoding, None);
+            let mut lines = LineReader::new(self.zip.by_name(&path)?, encoding, None);
             let header = lines
                 .read_line()
                 .with_context(|| format!("{location:?} in the archive"))?;
@@ -61,23 +74,23 @@ impl Archive<'_> {
         self.input.progress.set_length(entry.size());
         self.input.progress.set_position(0);
         let source: Box<dyn Read> = Box::new(self.input.progress.wrap_read(entry));
-        Ok(LineReader::new(source, table.encoding, terminator))
+        TableFile::new(LineReader::new(source, encoding, terminator), table)
     }
 
-    /// Passes the rows of an omitted table to `visit_row`, and counts them.
+    /// Passes each row of an omitted table to `visit_row`, with the mark that its header reveals, and
+    /// counts them.
     fn scan_table(
         &mut self,
         table: &Table,
-        mut visit_row: impl FnMut(&Row) -> anyhow::Result<()>,
+        mut visit_row: impl FnMut(&Row, Option<String>) -> anyhow::Result<()>,
     ) -> anyhow::Result<usize> {
         let mut row_count = 0;
         for location in &table.locations {
-            let mut lines = self.open_lines(table, location)?;
-            while let Some(row) = read_row(&mut lines, table.dialect)? {
-                if row.line_number > table.header_line_count {
-                    visit_row(&row)?;
-                    row_count += 1;
-                }
+            let mut file = self.open_file(table, location)?;
+            let privacy_columns = file.list_privacy_columns();
+            while let Some(row) = file.read_row()? {
+                visit_row(&row, find_header_mark(&privacy_columns, &row))?;
+                row_count += 1;
             }
         }
         Ok(row_count)
@@ -95,14 +108,14 @@ impl Archive<'_> {
             Vec::from_iter(cells.iter().map(|cell| hasher.hash_one((id, cell))))
         };
         let mut unmatched_hashes = foldhash::HashSet::default();
-        self.scan_table(extension, |row| {
+        self.scan_table(extension, |row, _| {
             unmatched_hashes.extend(hash_values(extension, row));
             Ok(())
         })?;
         if unmatched_hashes.is_empty() {
             return Ok(false);
         }
-        self.scan_table(core, |row| {
+        self.scan_table(core, |row, _| {
             for hash in hash_values(core, row) {
                 unmatched_hashes.remove(&hash);
             }
@@ -196,7 +209,6 @@ pub fn read_archive(input: &InputFile, collector: &mut RowCollector) -> anyhow::
             .map(|table| table.locations.len())
             .sum(),
     )?;
-    collector.timestamps.declared_order = tables[0].date_order;
     let id_hasher = RandomState::new();
     let hash_id =
         |table: &Table, row: &Row| Some(id_hasher.hash_one(row.get_text(table.key_index?).trim()));
@@ -205,8 +217,8 @@ pub fn read_archive(input: &InputFile, collector: &mut RowCollector) -> anyhow::
     let mut has_links = selected_tables.iter().any(|table| !table.is_core);
     let mut scan_failure = None;
     for (table, row_count) in tables.iter().zip(&mut row_counts).skip(1) {
-        let result = archive.scan_table(table, |row| {
-            if has_row_mark(&name_cells(&table.fields, row)) {
+        let result = archive.scan_table(table, |row, mark| {
+            if mark.is_some() || find_row_mark(name_cells(&table.fields, row)).is_some() {
                 let id = hash_id(table, row).context("a marked row has no <coreid>")?;
                 collector.mark_core_row(id);
                 has_links = true;
@@ -233,20 +245,22 @@ pub fn read_archive(input: &InputFile, collector: &mut RowCollector) -> anyhow::
     };
     for (table, row_count) in tables.iter().zip(row_counts) {
         let name = &table.locations[0];
+        collector.timestamps.date_format =
+            (table.date_format.clone()).or(tables[0].date_format.clone());
         if is_selected(&table) {
             for location in &table.locations {
-                let lines = archive.open_lines(table, location)?;
+                let file = archive.open_file(table, location)?;
                 ensure!(
                     table.is_core || table.key_index.is_some(),
                     "{DESCRIPTOR_NAME} has no <coreid> for {location:?}, so its rows would lose their link to the core. Add it, or pass --core-only"
                 );
                 collector.start_table(location);
-                collector.timestamps.table_order = table.date_order;
-                read_table_file(lines, table, |row| get_link(table, row), collector)
+                read_table_file(file, table, &tables, |row| get_link(table, row), collector)
                     .with_context(|| format!("{location:?} in the archive"))?;
             }
         } else if table.is_core {
-            let row_count = archive.scan_table(table, |row| {
+            let row_count = archive.scan_table(table, |row, mark| {
+                collector.row_mark = mark;
                 collector.row_link = get_link(table, row);
                 collector.add_omitted_core_row(name_cells(&table.fields, row))
             })?;
@@ -279,21 +293,49 @@ pub fn read_archive(input: &InputFile, collector: &mut RowCollector) -> anyhow::
 }
 
 fn read_table_file(
-    mut lines: LineReader,
+    mut file: TableFile,
     table: &Table,
+    tables: &[Table],
     get_link: impl Fn(&Row) -> Option<RowLink>,
     collector: &mut RowCollector,
 ) -> anyhow::Result<()> {
-    let mut rows = std::iter::from_fn(|| read_row(&mut lines, table.dialect).transpose()).fuse();
-    let sample = Vec::from_iter(rows.by_ref().take(SAMPLE_ROW_COUNT));
-    let sampled_rows = sample.iter().map_while(|result| result.as_ref().ok());
+    let mut sample = Vec::new();
+    while sample.len() < SAMPLE_ROW_COUNT
+        && sample.last().is_none_or(Result::is_ok)
+        && let Some(result) = file.read_row().transpose()
+    {
+        sample.push(result);
+    }
+    let sampled_rows = sample.iter().flatten();
+    let Some(first_row) = sampled_rows.clone().next() else {
+        return sample.pop().transpose().map(drop);
+    };
+    if collector.options.quotes.is_none() {
+        file.check_quotes(&file.header)
+            .and(file.check_quotes(first_row))?;
+    }
+    file.check_header(first_row, tables)?;
+    for row in file.ignored_rows.iter().filter(|row| row.get_width() == 1) {
+        collector.check_title(row.get_text(0));
+    }
+    let privacy_columns = file.list_privacy_columns();
+    let is_private = |field: &&Field| {
+        field.index.is_some_and(|index| {
+            Column::from_name(file.header.get_text(index))
+                .role
+                .is_private()
+        }) && !Column::from_name(&field.name).role.is_private()
+    };
+    let private_fields = table.fields.iter().filter(is_private);
+    collector.privacy.hidden_columns = private_fields.map(|field| field.name.clone()).collect();
     let indexes = table.fields.iter().filter_map(|field| field.index);
     let mapped_count = indexes.max().unwrap_or(0).saturating_add(1);
     // The file may have more columns than the descriptor maps.
-    let column_count = mapped_count.max(sampled_rows.clone().next().map_or(0, Row::get_cell_count));
-    let has_header = table.header_line_count > 0;
+    let has_header = file.header.get_cell_count() > 1;
+    let column_count =
+        mapped_count.max(if has_header { &file.header } else { first_row }.get_cell_count());
     let cell_count = infer_cell_count(
-        sampled_rows.filter(|row| row.line_number > table.header_line_count),
+        sampled_rows,
         if has_header {
             column_count
         } else {
@@ -317,7 +359,8 @@ fn read_table_file(
             None
         }
     };
-    let mut rows = sample.into_iter().chain(rows).peekable();
+    let later_rows = std::iter::from_fn(|| file.read_row().transpose());
+    let mut rows = sample.into_iter().chain(later_rows).peekable();
     collector.selection.match_lines(0, table.header_line_count);
     while let Some(row) = rows.next().transpose()? {
         if row.get_width() == 1 {
@@ -325,9 +368,6 @@ fn read_table_file(
         }
         if collector.selection.is_past_end(row.line_number) {
             break;
-        }
-        if row.line_number <= table.header_line_count {
-            continue;
         }
         let next_row = rows.peek().and_then(|result| result.as_ref().ok());
         collector.check_row(row.line_number, row.blank_line_count, |collector| {
@@ -345,11 +385,21 @@ fn read_table_file(
                     SuspiciousRow(description)
                 );
             }
+            collector.row_mark = find_header_mark(&privacy_columns, &row);
             collector.row_link = get_link(&row);
             collector.add_table_row(row.line_number, cells)
         })?;
     }
     Ok(())
+}
+
+/// `columns` is the result of [`TableFile::list_privacy_columns`].
+fn find_header_mark(columns: &[(usize, String)], row: &Row) -> Option<String> {
+    find_row_mark(
+        columns
+            .iter()
+            .map(|(index, name)| (name.as_str(), row.get_text(*index))),
+    )
 }
 
 fn describe_suspicious_row(

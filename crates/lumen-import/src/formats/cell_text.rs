@@ -1,9 +1,10 @@
 //! Converts the value of a workbook cell to text, or refuses a value that the sheet does not show.
 
 use anyhow::{bail, ensure};
-use calamine::{Color, DataRef, ExcelDateTime, ExcelDateTimeType, FillPattern, Style};
+use calamine::{DataRef, ExcelDateTime, ExcelDateTimeType, FillPattern, Style};
 
-use super::number_format::{NumberFormat, Section, Token};
+use super::colors::{BLACK, Color, WHITE, is_illegible};
+use super::number_format::{NumberFormat, Section, Token, join_literals};
 
 /// Spreadsheets show no more, so that 0.1 + 0.2 is 0.3.
 const SIGNIFICANT_DIGIT_COUNT: usize = 15;
@@ -22,31 +23,46 @@ const DAYS_PER_2000_YEARS: f64 = 730_485.0;
 
 const SECONDS_PER_DAY: f64 = 86_400.0;
 /// The error that one addition and the storage with 15 digits can add to a serial date.
-const MAX_STEP_ERROR_SECONDS: f64 = 10e-6;
-/// Spreadsheets accept and display no finer time.
-const TIME_RESOLUTION_SECONDS: f64 = 1e-3;
+const MAX_STEP_ERROR_MS: f64 = 0.01;
+/// A series such as `=A1+1/24` accumulates less rounding error, and needs more rows to reach 1 ms.
+const MAX_SERIES_ERROR_MS: f64 = 250.0;
+const MIN_SERIES_LENGTH: usize = 100;
+/// No smaller font, in points, is legible.
+const MIN_FONT_SIZE: f64 = 2.0;
 
-/// The rounding error that a series such as `=A1+1/24` has accumulated in one column. It starts at 0
-/// and changes by microseconds per row, unlike an entered or measured fraction of a second.
+/// Tells whether the fractions of a second in a column are rounding errors. Those are all small, and
+/// unlike entered fractions they are no whole milliseconds.
 #[derive(Default)]
-pub struct TimeDrift {
-    error_seconds: f64,
+pub struct TimeSeries {
+    inexact_count: usize,
+    has_large_fraction: bool,
 }
 
-impl TimeDrift {
+impl TimeSeries {
+    pub fn add_serial_date(&mut self, serial: f64) {
+        let error_ms = get_fraction_ms(serial);
+        self.has_large_fraction |= error_ms.abs() > MAX_SERIES_ERROR_MS;
+        self.inexact_count += usize::from((error_ms - error_ms.round()).abs() > MAX_STEP_ERROR_MS);
+    }
+
     /// Rounds `serial` to a whole second if its fraction is a rounding error.
-    fn remove_error(&mut self, serial: f64) -> f64 {
-        let seconds = serial.fract() * SECONDS_PER_DAY;
-        let error_seconds = seconds - seconds.round();
-        if error_seconds.abs() > TIME_RESOLUTION_SECONDS - MAX_STEP_ERROR_SECONDS
-            && (error_seconds - self.error_seconds).abs() > MAX_STEP_ERROR_SECONDS
-        {
-            return serial;
+    fn remove_error(&self, serial: f64) -> f64 {
+        let is_series = self.inexact_count >= MIN_SERIES_LENGTH && !self.has_large_fraction;
+        match is_series || get_fraction_ms(serial).abs() < 1.0 - MAX_STEP_ERROR_MS {
+            true => serial.trunc() + (serial.fract() * SECONDS_PER_DAY).round() / SECONDS_PER_DAY,
+            false => serial,
         }
-        self.error_seconds = error_seconds;
-        serial.trunc() + seconds.round() / SECONDS_PER_DAY
     }
 }
+
+/// The distance of `serial` from the nearest whole second.
+fn get_fraction_ms(serial: f64) -> f64 {
+    let seconds = serial.fract() * SECONDS_PER_DAY;
+    1000.0 * (seconds - seconds.round())
+}
+
+/// The text of a cell, and that text with the label that its format adds, if there is one.
+pub type CellText = (String, Option<String>);
 
 /// The meaning of a workbook's serial dates.
 #[derive(Clone, Copy, PartialEq)]
@@ -66,8 +82,9 @@ pub struct CellFormatter {
     /// `None` if `code` is too long.
     format: Option<NumberFormat>,
     date_system: DateSystem,
-    font_color: Option<[u8; 3]>,
-    background_color: Option<[u8; 3]>,
+    has_tiny_font: bool,
+    pub font_color: Color,
+    pub background_color: Color,
 }
 
 impl CellFormatter {
@@ -75,18 +92,29 @@ impl CellFormatter {
         let format = style.and_then(|style| style.number_format.as_ref());
         let code = format.map_or("", |format| &format.format_code);
         let code = (code.len() <= MAX_FORMAT_CODE_BYTES).then_some(code);
+        let font = style.and_then(|style| style.font.as_ref());
+        let fill_color = style.and_then(|style| match style.fill.as_ref()? {
+            fill if fill.pattern == FillPattern::Solid => fill.foreground_color,
+            // The foreground color of any other pattern covers only its lines or dots.
+            fill => fill
+                .background_color
+                .filter(|_| fill.pattern != FillPattern::None),
+        });
+        let get_channels = |color: calamine::Color| [color.red, color.green, color.blue];
         Self {
             code: code.unwrap_or_default().into(),
             format: code.map(NumberFormat::from_code),
             date_system,
-            font_color: (style.and_then(|style| style.font.as_ref()))
-                .map(|font| font.color.as_ref().map_or([0; 3], get_channels)),
-            background_color: style.and_then(get_background_color),
+            has_tiny_font: font
+                .and_then(|font| font.size)
+                .is_some_and(|size| size < MIN_FONT_SIZE),
+            font_color: font.and_then(|font| font.color).map(get_channels).or(BLACK),
+            background_color: fill_color.map(get_channels).or(WHITE),
         }
     }
 
-    /// Whether `value` is displayed in the color of its background.
-    pub fn is_invisible(&self, value: &DataRef) -> bool {
+    /// Whether `value` is illegible. `run_colors` are those of the parts of its text.
+    pub fn is_invisible(&self, value: &DataRef, run_colors: &[Color]) -> bool {
         let section = self
             .format
             .as_ref()
@@ -100,31 +128,23 @@ impl CellFormatter {
             });
         let color = section
             .and_then(|section| section.color)
-            .or(self.font_color);
-        color.is_some() && color == self.background_color
+            .unwrap_or(self.font_color);
+        let mut colors = run_colors.iter().chain([&color]);
+        self.has_tiny_font || colors.any(|&color| is_illegible(color, self.background_color))
     }
 
-    pub fn has_background_color(&self, colors: &[[u8; 3]]) -> bool {
-        self.background_color
-            .is_some_and(|color| colors.contains(&color))
-    }
-
-    /// `drift` belongs to the column of `value`, whose cells must be formatted in order.
-    pub fn format_value(&self, value: &DataRef, drift: &mut TimeDrift) -> anyhow::Result<String> {
-        if matches!(value, DataRef::Empty) {
-            return Ok(String::new());
-        }
+    /// `series` belongs to the column of `value`.
+    pub fn format_value(&self, value: &DataRef, series: &TimeSeries) -> anyhow::Result<CellText> {
         let Some(format) = &self.format else {
             bail!("the number format exceeds the maximum of {MAX_FORMAT_CODE_BYTES} bytes");
         };
         let Some(number) = get_number(value) else {
-            let text = format_text(value);
+            let text = format_stored_value(value);
             let is_exempt = text.trim().is_empty() || matches!(value, DataRef::Error(_));
-            return match format.get_text_section() {
-                _ if is_exempt => Ok(text),
+            return match format.get_text_section().filter(|_| !is_exempt) {
                 Some(section) if !section.shows_value() => format_label(section),
-                Some(section) => Ok(add_code_prefix(text, section)),
-                None => Ok(text),
+                Some(section) => Ok(add_affixes(text, section, false)),
+                None => Ok((text, None)),
             };
         };
         let section = format.select_section(number);
@@ -134,44 +154,17 @@ impl CellFormatter {
         let is_time = matches!(value, DataRef::DateTime(_));
         // The East Asian built-in formats have no code.
         if section.tokens.iter().any(is_time_token) || is_time && self.code == "General" {
-            self.format_serial_date(number, section, drift)
+            Ok((self.format_serial_date(number, section, series)?, None))
         } else if section.shows_value() {
-            let text = format_number(number, section);
-            Ok(match find_literal_sign(section) {
-                Some(sign) if number > 0.0 && text.starts_with(char::is_numeric) => {
-                    format!("{sign}{text}")
-                }
-                _ => text,
-            })
+            Ok(format_number(number, section))
         } else if number == 0.0
             && (positive_section.shows_value()
                 || has_label(positive_section) && !has_label(section))
         {
             // A dash or a blank for zero hides nothing.
-            Ok(if is_time { "00:00" } else { "0" }.into())
+            Ok((if is_time { "00:00" } else { "0" }.into(), None))
         } else {
             format_label(section)
-        }
-    }
-
-    /// The text that release 0.2.0 published for `value`, by which its records are recognized.
-    pub fn format_legacy_value(&self, value: &DataRef) -> String {
-        let code = &self.code;
-        let number = match value {
-            DataRef::DateTime(time) if time.is_duration() || time.as_f64() < 1.0 => {
-                return format_duration(time.as_f64(), false);
-            }
-            DataRef::DateTime(time) => return format_date(time, 0),
-            DataRef::Int(number) => *number as f64,
-            DataRef::Float(number) => *number,
-            _ => return format_text(value),
-        };
-        if code.ends_with("0%") || code.ends_with("#%") {
-            format_decimal(100.0 * number) + "%"
-        } else if code.bytes().all(|byte| byte == b'0') && number >= 0.0 {
-            format!("{:0>width$}", format_decimal(number), width = code.len())
-        } else {
-            format_decimal(number)
         }
     }
 
@@ -180,7 +173,7 @@ impl CellFormatter {
         &self,
         serial: f64,
         section: &Section,
-        drift: &mut TimeDrift,
+        series: &TimeSeries,
     ) -> anyhow::Result<String> {
         let is_1904 = self.date_system == DateSystem::Excel1904;
         let days = serial + if is_1904 { SERIAL_DATE_1904_01_01 } else { 0.0 };
@@ -221,14 +214,13 @@ impl CellFormatter {
         let serial = if has_digits {
             serial
         } else {
-            drift.remove_error(serial)
+            series.remove_error(serial)
         };
         let time = ExcelDateTime::new(serial, ExcelDateTimeType::DateTime, is_1904);
         Ok(format_date(&time, year_offset))
     }
 }
 
-/// `None` if the color of the text or of its background is unknown.
 fn get_number(value: &DataRef) -> Option<f64> {
     match value {
         DataRef::Int(number) => Some(*number as f64),
@@ -238,25 +230,8 @@ fn get_number(value: &DataRef) -> Option<f64> {
     }
 }
 
-fn get_channels(color: &Color) -> [u8; 3] {
-    [color.red, color.green, color.blue]
-}
-
-fn get_background_color(style: &Style) -> Option<[u8; 3]> {
-    Some(match &style.fill {
-        Some(fill) if fill.pattern == FillPattern::Solid => {
-            get_channels(fill.foreground_color.as_ref()?)
-        }
-        // The foreground color of any other pattern covers only its lines or dots.
-        Some(fill) if fill.pattern != FillPattern::None => fill
-            .background_color
-            .as_ref()
-            .map_or([u8::MAX; 3], get_channels),
-        _ => [u8::MAX; 3],
-    })
-}
-
-fn format_text(value: &DataRef) -> String {
+/// The text of `value` without any format.
+pub fn format_stored_value(value: &DataRef) -> String {
     match value {
         DataRef::SharedString(text) => text.to_string(),
         DataRef::String(text) | DataRef::DateTimeIso(text) | DataRef::DurationIso(text) => {
@@ -264,109 +239,90 @@ fn format_text(value: &DataRef) -> String {
         }
         DataRef::Bool(value) => value.to_string().to_uppercase(),
         DataRef::Error(error) => error.to_string(),
-        _ => String::new(),
+        _ => get_number(value).map(format_decimal).unwrap_or_default(),
     }
 }
 
 /// Whether `section` displays a word or a symbol such as `♂`, and not only a mask such as `***`.
 fn has_label(section: &Section) -> bool {
-    section
-        .iter_literals()
+    join_literals(&section.tokens)
+        .chars()
         .any(|character| !character.is_whitespace() && !MASK_CHARACTERS.contains(character))
 }
 
 /// Returns what `section` displays in place of the value, as in `"withheld"`.
-fn format_label(section: &Section) -> anyhow::Result<String> {
+fn format_label(section: &Section) -> anyhow::Result<CellText> {
     ensure!(
         has_label(section),
         "the format of the cell hides its value. Delete the value or show it"
     );
-    Ok(section.iter_literals().collect())
+    Ok((join_literals(&section.tokens), None))
 }
 
-/// Whether letters are joined to the start of the value, as in `"P"0` and `"P-"0`.
-/// Others are a label or a unit, as in `"pH "0`, `"n="0` and `0"g"`.
-fn has_code_prefix(section: &Section) -> bool {
-    let prefix = section.tokens.iter().map_while(|token| match token {
-        Token::Literal(character) => Some(character),
-        _ => None,
-    });
-    let mut prefix = prefix.skip_while(|character| character.is_whitespace());
-    prefix.clone().any(|character| character.is_alphabetic())
-        && prefix.all(|&character| character.is_alphanumeric() || "-_".contains(character))
-}
-
-/// The sign that `section` displays before the value, as in `\-0.0` and `"<"0.0`.
-fn find_literal_sign(section: &Section) -> Option<char> {
-    let mut tokens = section
-        .tokens
-        .iter()
-        .filter(|&&token| token != Token::Literal(' '));
-    match (tokens.next()?, tokens.next()?) {
-        (&Token::Literal(sign), Token::Digit(_) | Token::General) => {
-            "-−<>≤≥".contains(sign).then_some(sign)
-        }
-        _ => None,
+/// Joins `value` with the literals around it if they form a code, as in `P12`, or a sign, as in `<0.5`.
+/// Any other literal could be a unit as in `7 g`, or belong to the value as in `007 B` and `33.5 S`.
+fn add_affixes(value: String, section: &Section, is_padded: bool) -> CellText {
+    let (mut prefix, mut suffix) = section.get_affixes();
+    if value.starts_with('-') {
+        // These repeat the sign.
+        prefix.retain(|character| !"-−(".contains(character));
+        suffix.retain(|character| !"-−)".contains(character));
     }
-}
-
-/// Applies a `section` without digit placeholders, such as `"P"General` or `"P"@`.
-fn add_code_prefix(text: String, section: &Section) -> String {
-    let is_value = |token: &Token| matches!(token, Token::General | Token::Text);
-    match section.tokens.iter().position(is_value) {
-        Some(index) if has_code_prefix(section) => {
-            let mut literals = section.iter_literals();
-            let prefix = String::from_iter(literals.by_ref().take(index));
-            format!("{prefix}{text}{}", String::from_iter(literals))
-        }
-        _ => text,
+    let labeled_value = format!("{prefix}{value}{suffix}").trim().to_owned();
+    let prefix = prefix.trim_start();
+    let has_code_prefix = prefix.contains(char::is_alphanumeric)
+        && prefix
+            .chars()
+            .all(|character| character.is_alphanumeric() || "-_".contains(character))
+        && !section
+            .tokens
+            .iter()
+            .any(|token| matches!(token, Token::Notation(_) | Token::Percent))
+        && value.chars().all(char::is_alphanumeric);
+    if has_code_prefix || is_padded && !(prefix.is_empty() && suffix.starts_with(' ')) {
+        return (labeled_value, None);
     }
+    let value = match prefix.trim_end() {
+        sign @ ("-" | "−" | "<" | ">" | "≤" | "≥") if value != "0" => {
+            format!("{sign}{value}")
+        }
+        _ => value,
+    };
+    let has_label = labeled_value.replace(' ', "") != value.replace(' ', "");
+    (value, has_label.then_some(labeled_value))
 }
 
 /// Applies only the formats that change the meaning: percentages, and codes such as `001-234`.
-fn format_number(number: f64, section: &Section) -> String {
+fn format_number(number: f64, section: &Section) -> CellText {
     if section.has_token(Token::Percent) {
-        return format_decimal(100.0 * number) + "%";
+        return add_affixes(format_decimal(100.0 * number) + "%", section, false);
     }
     let mut digits = format_decimal(number);
-    let tokens = &section.tokens;
     let is_digit = |token: &Token| matches!(token, Token::Digit(_));
-    let (Some(first_index), Some(last_index)) = (
-        tokens.iter().position(is_digit),
-        tokens.iter().rposition(is_digit),
-    ) else {
-        return match number < 0.0 {
-            true => digits,
-            false => add_code_prefix(digits, section),
-        };
-    };
-    // A space or an apostrophe separates thousands.
-    let is_infix = |token: &Token| matches!(token, Token::Literal(character) if !character.is_whitespace() && !"'’".contains(*character));
-    let is_code = tokens
+    let end_index = section
+        .tokens
+        .iter()
+        .rposition(is_digit)
+        .map_or(0, |index| index + 1);
+    let tokens = &section.tokens[section.tokens.iter().position(is_digit).unwrap_or(0)..end_index];
+    let zero_count = tokens
         .iter()
         .filter(|&&token| token == Token::Digit('0'))
-        .count()
-        > 1
-        || has_code_prefix(section)
-        || tokens[first_index..last_index].iter().any(is_infix)
-        || tokens[..first_index]
+        .count();
+    // A space or an apostrophe separates thousands.
+    let has_infix = join_literals(tokens)
+        .contains(|character: char| !character.is_whitespace() && !"'’".contains(character));
+    if zero_count < 2 && !has_infix
+        || section
+            .tokens
             .iter()
-            .any(|token| matches!(token, Token::Literal('0'..='9')));
-    let has_notation = tokens
-        .iter()
-        .any(|token| matches!(token, Token::Notation(_)));
-    if !is_code || has_notation || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
-        return digits;
+            .any(|token| matches!(token, Token::Notation(_)))
+        || !digits.bytes().all(|byte| byte.is_ascii_digit())
+    {
+        return add_affixes(digits, section, false);
     }
-    let has_unit = tokens.get(last_index + 1) == Some(&Token::Literal(' '))
-        && tokens[..last_index].iter().all(is_digit);
-    let tokens = if has_unit {
-        &tokens[..=last_index]
-    } else {
-        &tokens[..]
-    };
     let mut reversed_text = String::new();
-    for (index, token) in tokens.iter().enumerate().rev() {
+    for token in tokens.iter().rev() {
         match *token {
             Token::Digit(placeholder) => {
                 reversed_text.extend(digits.pop().or((placeholder == '0').then_some('0')))
@@ -374,11 +330,9 @@ fn format_number(number: f64, section: &Section) -> String {
             Token::Literal(character) => reversed_text.push(character),
             _ => {}
         }
-        if index == first_index {
-            reversed_text.extend(digits.chars().rev());
-        }
     }
-    reversed_text.trim().chars().rev().collect()
+    digits.extend(reversed_text.chars().rev());
+    add_affixes(digits.trim().into(), section, true)
 }
 
 fn format_decimal(number: f64) -> String {

@@ -1,4 +1,5 @@
-//! Finds the comments, notes and text boxes of a sheet that say that something is private.
+//! Finds the comments, notes and text boxes of a sheet that say that something is private, and the
+//! totals rows of its tables.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -7,7 +8,7 @@ use std::io::Read;
 use anyhow::{Context, ensure};
 use zip::ZipArchive;
 
-use super::sheet_scan::{SheetScan, parse_reference};
+use super::sheet_scan::{SheetScan, parse_range, parse_reference};
 use crate::privacy::has_annotation_mark;
 
 /// The XML is parsed in memory.
@@ -16,7 +17,7 @@ const MAX_COMMENT_BYTES: u64 = 32 << 20;
 /// A description of each comment with a mark, by the row and column index of its cell.
 pub type MarkedComments = BTreeMap<(u32, u32), String>;
 
-/// Returns a scan that has only the marks.
+/// Returns a scan that has only these.
 pub fn find_sheet_annotations(
     archive: &mut ZipArchive<&File>,
     sheet_path: &str,
@@ -29,7 +30,8 @@ pub fn find_sheet_annotations(
     };
     for relationship in roxmltree::Document::parse(&relationships)?.descendants() {
         let kind = relationship.attribute("Type").unwrap_or_default();
-        let Some((_, kind @ ("comments" | "threadedComment" | "drawing"))) = kind.rsplit_once('/')
+        let Some((_, kind @ ("comments" | "threadedComment" | "drawing" | "table"))) =
+            kind.rsplit_once('/')
         else {
             continue;
         };
@@ -43,6 +45,13 @@ pub fn find_sheet_annotations(
             content => content.with_context(|| format!("the workbook lacks {path:?}"))?,
         };
         for node in roxmltree::Document::parse(&content)?.descendants() {
+            if node
+                .attribute("totalsRowCount")
+                .is_some_and(|count| count != "0")
+            {
+                let range = parse_range(node.attribute("ref").unwrap_or_default());
+                scan.total_rows.insert(*range.rows.end());
+            }
             if !matches!(
                 node.tag_name().name(),
                 "comment" | "threadedComment" | "txBody"

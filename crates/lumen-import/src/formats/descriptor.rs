@@ -4,12 +4,11 @@ use std::io::Read;
 
 use anyhow::{Context, bail, ensure};
 use encoding_rs::{Encoding, UTF_8};
-use roxmltree::{Document, Node};
+use roxmltree::{Document, Node, ParsingOptions};
 
 use super::delimited::Dialect;
-use super::lines::LineReader;
+use crate::CORE_ID_COLUMN;
 use crate::columns::{check_column_count, check_column_names};
-use crate::{CORE_ID_COLUMN, DateOrder};
 
 pub const DESCRIPTOR_NAME: &str = "meta.xml";
 const MAX_DESCRIPTOR_BYTES: u64 = 1 << 20;
@@ -23,6 +22,8 @@ pub struct Field {
     /// `None` for a constant.
     pub index: Option<usize>,
     pub default: String,
+    /// Whether this is the `id` or the `coreid`.
+    pub is_key: bool,
 }
 
 /// The core or an extension.
@@ -35,7 +36,7 @@ pub struct Table {
     pub dialect: Dialect,
     pub line_terminator: &'static str,
     pub header_line_count: u64,
-    pub date_order: Option<DateOrder>,
+    pub date_format: Option<String>,
     /// The index of the `id` or `coreid` in a row.
     pub key_index: Option<usize>,
     pub fields: Vec<Field>,
@@ -65,15 +66,27 @@ impl Table {
 
 /// Returns the core first.
 pub fn read_descriptor(source: impl Read) -> anyhow::Result<Vec<Table>> {
-    let mut text = String::new();
-    LineReader::new(source, UTF_8, None)
+    let mut bytes = Vec::new();
+    source
         .take(MAX_DESCRIPTOR_BYTES + 1)
-        .read_to_string(&mut text)?;
+        .read_to_end(&mut bytes)?;
     ensure!(
-        text.len() as u64 <= MAX_DESCRIPTOR_BYTES,
+        bytes.len() as u64 <= MAX_DESCRIPTOR_BYTES,
         "the file exceeds the maximum of {MAX_DESCRIPTOR_BYTES} bytes"
     );
-    let document = Document::parse(&text)?;
+    let encoding = match quick_xml::Reader::from_reader(&bytes[..]).read_event() {
+        Ok(quick_xml::events::Event::Decl(declaration)) => (declaration.encoding())
+            .and_then(|label| find_encoding(&label.ok()?))
+            .map_or(UTF_8, Encoding::output_encoding),
+        _ => UTF_8,
+    };
+    let (text, encoding, is_malformed) = encoding.decode(&bytes);
+    ensure!(!is_malformed, "the file is not valid {}", encoding.name());
+    let options = ParsingOptions {
+        allow_dtd: true,
+        ..Default::default()
+    };
+    let document = Document::parse_with_options(&text, options)?;
     let cores = Vec::from_iter(find_elements(document.root(), "core"));
     let [core] = cores[..] else {
         bail!(
@@ -87,6 +100,24 @@ pub fn read_descriptor(source: impl Read) -> anyhow::Result<Vec<Table>> {
         .chain(extensions)
         .map(|node| parse_table(node, node == core))
         .collect()
+}
+
+/// Also accepts the names of Java and Python, such as `ISO8859_1` and `latin-1`.
+fn find_encoding(label: &str) -> Option<&'static Encoding> {
+    let label = label
+        .to_lowercase()
+        .replace('_', "-")
+        .replace("utf16", "utf-16");
+    let compact_label = label.replace(['-', ' '], "");
+    let alias = match &*compact_label {
+        "" | "utf8sig" | "utf8bom" => "utf-8",
+        "winlatin" => "windows-1252",
+        "macroman" => "macintosh",
+        name => name,
+    };
+    [&label, alias]
+        .into_iter()
+        .find_map(|label| Encoding::for_label_no_replacement(label.as_bytes()))
 }
 
 fn parse_table(node: Node, is_core: bool) -> anyhow::Result<Table> {
@@ -125,8 +156,9 @@ fn parse_table(node: Node, is_core: bool) -> anyhow::Result<Table> {
         is_core,
         row_type: get_attribute(ROW_TYPE_NAME, ""),
         locations,
-        encoding: Encoding::for_label(encoding.as_bytes())
-            .with_context(|| format!("the encoding {encoding:?} is unknown"))?,
+        encoding: find_encoding(&encoding).with_context(|| {
+            format!("the encoding {encoding:?} is not supported. Convert the file to UTF-8")
+        })?,
         dialect: Dialect {
             separator: parse_character("fieldsTerminatedBy", ",")?
                 .context("fieldsTerminatedBy is empty")?,
@@ -146,11 +178,7 @@ fn parse_table(node: Node, is_core: bool) -> anyhow::Result<Table> {
             .trim()
             .parse()
             .context("ignoreHeaderLines is not a number")?,
-        date_order: match get_attribute("dateFormat", "").as_bytes() {
-            [b'D' | b'd', ..] => Some(DateOrder::DayFirst),
-            [b'M' | b'm', ..] => Some(DateOrder::MonthFirst),
-            _ => None,
-        },
+        date_format: Some(get_attribute("dateFormat", "")).filter(|format| !format.is_empty()),
         key_index: None,
         fields: Vec::new(),
         terms: Vec::new(),
@@ -180,14 +208,19 @@ fn parse_fields(node: Node, table: &mut Table) -> anyhow::Result<()> {
             .attribute("term")
             .or(is_key.then_some(key_name))
             .context("a <field> has no term")?;
-        let is_free =
-            |name: &&str| !name.is_empty() && table.fields.iter().all(|field| field.name != *name);
+        let is_free = |name: &&str| {
+            let is_reserved = *name == ROW_TYPE_NAME && !table.is_core;
+            !name.is_empty() && !is_reserved && table.fields.iter().all(|field| field.name != *name)
+        };
         let name = term
             .rsplit(['/', '#'])
             .next()
             .filter(is_free)
             .unwrap_or(term);
-        let index = element.attribute("index").map(str::parse).transpose();
+        let index = element
+            .attribute("index")
+            .map(|text| text.trim().parse())
+            .transpose();
         let index = index.with_context(|| format!("the index of {term:?} is not a number"))?;
         match is_key {
             true => table.key_index = index,
@@ -197,6 +230,7 @@ fn parse_fields(node: Node, table: &mut Table) -> anyhow::Result<()> {
             name: name.into(),
             index,
             default: element.attribute("default").unwrap_or_default().into(),
+            is_key,
         });
     }
     if !table.is_core && !table.row_type.is_empty() {
@@ -204,6 +238,7 @@ fn parse_fields(node: Node, table: &mut Table) -> anyhow::Result<()> {
             name: ROW_TYPE_NAME.into(),
             index: None,
             default: table.row_type.clone(),
+            is_key: false,
         });
     }
     check_column_names(&Vec::from_iter(

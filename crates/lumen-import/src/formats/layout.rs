@@ -6,15 +6,17 @@ use anyhow::{bail, ensure};
 
 use super::row::Row;
 use crate::rows::RowCollector;
-use crate::vocabulary::{is_missing_value, is_numeric, is_observation_column};
+use crate::vocabulary::{
+    is_listed, is_missing_value, is_numeric, is_observation_column, split_words,
+};
 use crate::{ChoiceAction, ImportOptions, Question, QuestionKind, format_names};
 
 /// The rows from which the separator and the header are inferred.
 pub const SAMPLE_ROW_COUNT: usize = 100;
 /// The names of the header that the preview repeats.
 const NOTED_NAME_COUNT: usize = 4;
-/// Fewer pairs of a text and a number above a header are usually metadata, such as `Wind,3`.
-const MIN_UNNAMED_TABLE_ROW_COUNT: usize = 10;
+/// With the usual column names, these start a row of metadata above a header, as in `Author,Ann`.
+const METADATA_WORDS: &str = "title project survey author* by export* created source version wind";
 
 pub struct Layout {
     /// The rows above the header.
@@ -117,6 +119,29 @@ impl Layout {
             ensure!(options.dry_run && options.file_name.is_none(), ask(message));
             collector.summary.notes.push(format!("The file may have no header: {message}. Otherwise publication needs --header-line {line_number}."));
         }
+        let cell_count = infer_cell_count(self.sample.iter(), self.header.get_cell_count());
+        let mut long_rows = self.sample.iter().filter(|row| {
+            row.get_cell_count() > self.header.get_cell_count()
+                && !options.skip_lines.contains(&row.line_number)
+        });
+        // A value without a name is an error of its row.
+        if cell_count > self.header.get_cell_count()
+            && long_rows.clone().all(|row| {
+                row.get_width() <= self.header.get_width()
+                    && !options.keep_lines.contains(&row.line_number)
+            })
+            && let Some(row) = long_rows.next()
+        {
+            let message = format!(
+                "{location} has {} names, but the rows have {cell_count} cells, of which the last is empty. If the header lacks a name, add it",
+                self.header.get_cell_count()
+            );
+            bail!(Question::new(QuestionKind::Layout, message).with_choice(
+                "The header is complete, and the rows end with a separator",
+                "keep_lines",
+                [&options.keep_lines[..], &[row.line_number]].concat()
+            ));
+        }
         if options.skip_lines.contains(&line_number) {
             let message = format!("--skip-lines names {location}, which is the header");
             bail!(
@@ -158,16 +183,14 @@ impl Layout {
             // Unlike `Site,North pond` and `Date,2024-01-31`, these have the shape of a table.
             let starts_table = titles.get(index + 1).is_some_and(|next_row| {
                 let next_count = next_row.iter_values().count();
+                let name = next_row.iter_values().next().unwrap_or_default();
+                let is_metadata = is_observation_column(name)
+                    || (split_words(name).iter()).any(|word| is_listed(METADATA_WORDS, word));
                 next_count > 1 && has_column_names(row)
-                    || value_count > 2 && next_count == value_count && !row.text.contains(':')
+                    || next_count == value_count
+                        && (value_count > 2 || value_count == 2 && !is_metadata)
+                        && !row.text.contains(':')
             });
-            let observations = titles[index + 1..].iter().take_while(|row| {
-                row.iter_values().count() == 2
-                    && row.iter_values().any(is_numeric)
-                    && !row.text.contains([':', '='])
-            });
-            let starts_table = starts_table
-                || value_count == 2 && observations.count() >= MIN_UNNAMED_TABLE_ROW_COUNT;
             let has_title_shape = is_comment(row) && has_column_names(header)
                 || is_table
                     && !starts_table

@@ -48,6 +48,11 @@ impl<'a> LineReader<'a> {
         self.line_number
     }
 
+    /// A byte order mark changes it when the first line is read.
+    pub fn get_encoding(&self) -> &'static Encoding {
+        self.decoder.encoding()
+    }
+
     /// Returns the next line's number and its text with the terminator.
     pub fn read_line(&mut self) -> anyhow::Result<Option<(u64, &str)>> {
         if self.line_number == 0 {

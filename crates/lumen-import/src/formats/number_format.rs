@@ -2,23 +2,13 @@
 
 use std::cmp::Ordering;
 
+use super::colors::{Color, NAMED_COLORS};
 use crate::vocabulary::is_listed;
 
 /// What follows the `G` of the general format in English, Chinese, Japanese and Korean.
 const GENERAL_SUFFIXES: [&str; 4] = ["eneral", "/通用格式", "/標準", "/표준"];
 /// The codes of localized Excel and of LibreOffice for weekdays, eras, years, quarters and weeks.
 const LOCALIZED_DATE_CODES: &str = "aaa aaaa nn nnn nnnn g gg ggg e ee r rr bb bbbb q qq ww";
-/// The named colors, in the order of their numbers.
-const COLORS: [(&str, [u8; 3]); 8] = [
-    ("black", [0, 0, 0]),
-    ("white", [255, 255, 255]),
-    ("red", [255, 0, 0]),
-    ("green", [0, 255, 0]),
-    ("blue", [0, 0, 255]),
-    ("yellow", [255, 255, 0]),
-    ("magenta", [255, 0, 255]),
-    ("cyan", [0, 255, 255]),
-];
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Token {
@@ -42,7 +32,7 @@ pub enum Token {
 pub struct Section {
     pub tokens: Vec<Token>,
     /// As in `[Red]` or `[Color3]`. It replaces the color of the font.
-    pub color: Option<[u8; 3]>,
+    pub color: Option<Color>,
     /// The operator and the operand, as in `[>=5]`.
     condition: Option<(String, f64)>,
     /// The literal ASCII letters without quotes or an escape, in lowercase.
@@ -65,11 +55,16 @@ impl Section {
         !self.tokens.iter().all(is_constant)
     }
 
-    pub fn iter_literals(&self) -> impl Iterator<Item = char> {
-        self.tokens.iter().filter_map(|token| match token {
-            Token::Literal(character) => Some(*character),
-            _ => None,
-        })
+    /// The literal text before and after the value.
+    pub fn get_affixes(&self) -> (String, String) {
+        let is_value =
+            |token: &Token| matches!(token, Token::Digit(_) | Token::General | Token::Text);
+        let start_index = self.tokens.iter().position(is_value).unwrap_or(0);
+        let end_index = self.tokens.iter().rposition(is_value).unwrap_or(0);
+        (
+            join_literals(&self.tokens[..start_index]),
+            join_literals(&self.tokens[end_index..]),
+        )
     }
 
     fn has_localized_date_codes(&self) -> bool {
@@ -86,6 +81,13 @@ impl Section {
             Ordering::Greater => '>',
         }))
     }
+}
+
+pub fn join_literals(tokens: &[Token]) -> String {
+    String::from_iter(tokens.iter().filter_map(|token| match token {
+        Token::Literal(character) => Some(character),
+        _ => None,
+    }))
 }
 
 /// Has at least one section.
@@ -122,13 +124,7 @@ impl NumberFormat {
                     {
                         section.condition = Some((operator.into(), operand));
                     }
-                    let mut colors = COLORS.into_iter().zip(1..);
-                    if let Some(((_, color), _)) = colors.find(|((name, _), number)| {
-                        [*name, &format!("color{number}")]
-                            .contains(&&*text.to_lowercase().replace(' ', ""))
-                    }) {
-                        section.color = Some(color);
-                    }
+                    section.color = parse_color(&text.to_lowercase()).or(section.color);
                     let is_unit =
                         !text.is_empty() && text.chars().all(|letter| "hmsHMS".contains(letter));
                     is_unit.then_some(Token::ElapsedTime)
@@ -188,4 +184,13 @@ impl NumberFormat {
             .filter(|section| section.has_token(Token::Text));
         self.0.get(3).or(last_section)
     }
+}
+
+/// Parses `red` and `color 3`. The colors beyond the named ones are unknown.
+fn parse_color(text: &str) -> Option<Color> {
+    let Some(number) = text.strip_prefix("color") else {
+        return Some(NAMED_COLORS.iter().find(|(name, _)| *name == text)?.1);
+    };
+    let index = number.trim().parse::<usize>().ok()?.wrapping_sub(1);
+    Some(NAMED_COLORS.get(index).and_then(|(_, color)| *color))
 }

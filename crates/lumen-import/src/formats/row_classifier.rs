@@ -1,7 +1,5 @@
 //! Recognizes rows below the header that are no observations: totals, footers and further tables.
 
-use std::borrow::Cow;
-
 use clap::ValueEnum;
 
 use super::delimited::spans_rows;
@@ -13,38 +11,16 @@ use crate::vocabulary::{
     is_listed, is_missing_value, is_numeric, is_observation_column, split_words,
 };
 
-const TOTAL_LABELS: [&str; 24] = [
-    "total",
-    "totals",
-    "grand total",
-    "subtotal",
-    "sum",
-    "totaal",
-    "subtotaal",
-    "summe",
-    "gesamt",
-    "ergebnis",
-    "gesamtergebnis",
-    "insgesamt",
-    "totale",
-    "totaux",
-    "somme",
-    "suma",
-    "summa",
-    "totalt",
-    "razem",
-    "average",
-    "итого",
-    "всего",
-    "合計",
-    "合计",
-];
+const TOTAL_LABELS: &str = "total totals subtotal sum totaal subtotaal summe gesamt ergebnis \
+    gesamtergebnis insgesamt totale totaux somme suma summa totalt razem average итого всего 合計 合计";
 /// A summary row has one of these in its label, as in `Total birds`.
 const SUMMARY_WORDS: &str =
     "total* totaal* subtotal* sum summe gesamt* mean average median gemiddeld* mittelwert moyenne";
 /// A note starts with one of these.
 const NOTE_WORDS: &str = "export* generated created printed downloaded source note notes copyright page end eof \
     last legend rows row records bron quelle erstellt geexporteerd fuente";
+/// An observation often equals the sum of fewer numbers above it, as in 1, 2, 3.
+const MIN_ADDEND_COUNT: usize = 4;
 const MIN_WORDS_IN_NOTE: usize = 4;
 /// A note is split at its commas.
 const MAX_VALUES_IN_NOTE: usize = 4;
@@ -229,6 +205,9 @@ pub struct RowClassifier {
     earlier_rows: Profile,
     /// The sampled rows with `cell_count` cells.
     regular_rows: Profile,
+    total_labels: foldhash::HashSet<&'static str>,
+    /// For each column that can have a total: its index, and the sum and count of its numbers so far.
+    sums: Vec<(usize, f64, usize)>,
     follows_other_header: bool,
     /// See [`MIN_VALUES_IN_DENSE_ROW`].
     is_dense: bool,
@@ -252,10 +231,18 @@ impl RowClassifier {
                 regular_rows.add_row(row, width);
             }
         }
+        let has_numbers = |&index: &usize| {
+            (layout.sample.iter()).any(|row| parse_number(row.get_text(index)).is_some())
+        };
         Self {
             header: layout.header.clone(),
             width,
             cell_count,
+            total_labels: TOTAL_LABELS.split(' ').collect(),
+            sums: (0..width)
+                .filter(has_numbers)
+                .map(|index| (index, 0.0, 0))
+                .collect(),
             regular_rows,
             separator,
             later_rows: Some(later_rows),
@@ -291,26 +278,36 @@ impl RowClassifier {
             .or_else(|| self.describe_syntax(row, next_row))
             .filter(|_| !is_confirmed);
         self.follows_other_header = description == Some(SuspiciousRow::OTHER_HEADER);
-        if description.is_none() && self.earlier_rows.row_count < SAMPLE_ROW_COUNT {
+        if description.is_some() {
+            return description;
+        } else if self.earlier_rows.row_count < SAMPLE_ROW_COUNT {
             self.earlier_rows.add_row(row, self.width);
         }
-        description
+        for (index, sum, count) in &mut self.sums {
+            if let Some(number) = parse_number(row.get_text(*index)) {
+                (*sum, *count) = (*sum + number, *count + 1);
+            }
+        }
+        None
+    }
+
+    /// Whether a number in `row` is the sum of at least `min_count` numbers, all those above it.
+    fn has_sum(&self, row: &Row, min_count: usize) -> bool {
+        self.sums.iter().any(|&(index, sum, count)| {
+            let is_sum = |number: f64| (number / sum - 1.0).abs() < 1e-9;
+            count >= min_count && parse_number(row.get_text(index)).is_some_and(is_sum)
+        })
     }
 
     fn describe_label(&self, row: &Row) -> Option<&'static str> {
         let first_value = row.iter_values().next()?;
-        let label = first_value.trim_end_matches([':', ' ']);
-        let label: Cow<str> = if label.is_ascii() {
-            label.into()
-        } else {
-            label.to_lowercase().into()
-        };
+        let label = first_value.trim_end_matches([':', ' ']).to_lowercase();
         let is_name = |(value, name): (&str, &str)| value.eq_ignore_ascii_case(name);
         let is_rule =
             |value: &str| value.len() > 2 && value.bytes().all(|byte| b"-=_*:+ ".contains(&byte));
-        if TOTAL_LABELS
-            .iter()
-            .any(|total_label| total_label.eq_ignore_ascii_case(&label))
+        if self
+            .total_labels
+            .contains(label.trim_start_matches("grand "))
         {
             Some("a total")
         } else if first_value.starts_with("```") {
@@ -362,7 +359,10 @@ impl RowClassifier {
             && row.get_cell_count() < self.width;
         if deviation.is_other_header(row) {
             Some(SuspiciousRow::OTHER_HEADER)
-        } else if deviation.is_total(row, profile) {
+        } else if deviation.is_total(row, profile)
+            || (starts_block || ends_block)
+                && self.has_sum(row, if is_sparser { 2 } else { MIN_ADDEND_COUNT })
+        {
             Some("a total")
         } else if deviation.is_note(self.is_dense, self.width) || starts_block && is_first_short_row
         {
@@ -407,4 +407,17 @@ impl RowClassifier {
             None
         }
     }
+}
+
+/// Returns `None` for 0, which would make any number equal the sum of a sparse column.
+fn parse_number(text: &str) -> Option<f64> {
+    let text = text.trim_ascii();
+    let number: f64 = match text.as_bytes() {
+        [b'0'..=b'9' | b'-', ..] => text
+            .parse()
+            .or_else(|_| text.replace(',', ".").parse())
+            .ok()?,
+        _ => return None,
+    };
+    number.is_normal().then_some(number)
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use super::colors::{BLACK, WHITE};
 use super::layout::Layout;
 use super::sheet_scan::{MAX_ROW_COUNT, SheetScan};
 use super::table::ROW_LABEL_COLUMN;
@@ -18,8 +19,9 @@ pub fn apply_sheet_marks<'a>(
     let header_index = header.line_number as u32 - 1;
     let get_end = |start: (u32, u32)| *scan.merged_ranges.get(&start).unwrap_or(&start);
     let mut column_ranges = scan.hidden_columns.clone();
-    for range in &scan.conditionally_hidden_ranges {
-        if *range.rows.end() > header_index
+    for (range, style) in &scan.conditional_formats {
+        if style.hides_cell(BLACK, WHITE)
+            && *range.rows.end() > header_index
             && !collector
                 .selection
                 .is_past_end(u64::from(*range.rows.start()) + 1)

@@ -7,7 +7,8 @@ use std::io::BufReader;
 use anyhow::ensure;
 use calamine::XlsxCellReader;
 
-use super::cell_text::{CellFormatter, DateSystem, TimeDrift};
+use super::cell_text::{CellFormatter, DateSystem, TimeSeries, format_stored_value};
+use super::colors::{BLACK, WHITE};
 use super::lines::MAX_ROW_BYTES;
 use super::row::Row;
 use super::sheet_scan::SheetScan;
@@ -21,20 +22,16 @@ pub struct CellAnomaly {
     /// Why the cell must not be published. Its text then serves only to recognize the layout.
     pub error: Option<String>,
     pub is_invisible: bool,
-    /// What release 0.2.0 published, if that differs.
-    pub legacy_text: Option<String>,
+    /// The text with the label that the format adds to it, as in `7 g`.
+    pub labeled_text: Option<String>,
+    /// The value, if the format displays another text.
+    pub stored_text: Option<String>,
 }
 
 #[derive(Clone, Default)]
 struct Cell {
     text: String,
     anomaly: CellAnomaly,
-}
-
-impl Cell {
-    fn get_legacy_text(&self) -> &str {
-        self.anomaly.legacy_text.as_ref().unwrap_or(&self.text)
-    }
 }
 
 pub struct SheetRow {
@@ -49,8 +46,8 @@ pub struct SheetReader<'a, 'file> {
     date_system: DateSystem,
     /// By style ID.
     formatters: HashMap<usize, CellFormatter>,
-    /// By column index.
-    time_drifts: foldhash::HashMap<u32, TimeDrift>,
+    /// By style ID and column index, whether a conditional format hides cells because of that style.
+    conditional_hiding: foldhash::HashMap<(usize, u32), bool>,
     /// The first cell of the next row, with its row and column index.
     next_cell: Option<(u32, u32, Cell)>,
     is_at_end: bool,
@@ -67,7 +64,7 @@ impl<'a, 'file> SheetReader<'a, 'file> {
             scan,
             date_system,
             formatters: HashMap::new(),
-            time_drifts: Default::default(),
+            conditional_hiding: Default::default(),
             next_cell: None,
             is_at_end: false,
             merged_cells: BTreeMap::new(),
@@ -120,7 +117,8 @@ impl<'a, 'file> SheetReader<'a, 'file> {
                 (cells.len()..MAX_COLUMN_COUNT).contains(&(column_index as usize)),
                 "row {row_number} has cells out of order, or beyond the maximum of {MAX_COLUMN_COUNT} columns"
             );
-            text_bytes += cell.text.len().max(cell.get_legacy_text().len());
+            text_bytes +=
+                cell.text.len() + cell.anomaly.stored_text.as_ref().map_or(0, String::len);
             check_row_size(row_number, text_bytes)?;
             cells.resize_with(column_index as usize, Cell::default);
             cells.push(cell);
@@ -170,12 +168,7 @@ impl<'a, 'file> SheetReader<'a, 'file> {
                     Cell::default()
                 };
                 let stored_cell = std::mem::replace(cell, displayed_cell);
-                if !stored_cell.text.is_empty() {
-                    displayed_count -= 1;
-                    let legacy_text = stored_cell.get_legacy_text();
-                    cell.anomaly.legacy_text =
-                        (legacy_text != cell.text).then(|| legacy_text.into());
-                }
+                displayed_count -= usize::from(!stored_cell.text.is_empty());
             }
         }
         Ok(displayed_count > 0)
@@ -193,22 +186,38 @@ impl<'a, 'file> SheetReader<'a, 'file> {
                 .formatters
                 .entry(style_id.min(styles.len()))
                 .or_insert_with(|| CellFormatter::new(styles.get(style_id), self.date_system));
-            let legacy_text = formatter.format_legacy_value(cell.get_value());
-            let (row_index, column_index) = cell.get_position();
-            let drift = self
-                .time_drifts
-                .entry(column_index.min(MAX_COLUMN_COUNT as u32))
-                .or_default();
-            let (text, error) = match formatter.format_value(cell.get_value(), drift) {
-                Ok(text) => (text, None),
-                Err(error) => (legacy_text.clone(), Some(error.to_string())),
+            let (value, position) = (cell.get_value(), cell.get_position());
+            let (row_index, column_index) = position;
+            let stored_text = format_stored_value(value);
+            if stored_text.trim().is_empty() {
+                continue;
+            }
+            let series = self.scan.time_series.get(&column_index);
+            let ((text, labeled_text), error) =
+                match formatter.format_value(value, series.unwrap_or(&TimeSeries::default())) {
+                    Ok(texts) => (texts, None),
+                    Err(error) => ((stored_text.clone(), None), Some(error.to_string())),
+                };
+            // A format that hides a cell without a style makes its whole column private instead.
+            let can_be_hidden = || {
+                self.scan.conditional_formats.iter().any(|(range, style)| {
+                    range.columns.contains(&column_index)
+                        && style.hides_cell(formatter.font_color, formatter.background_color)
+                        && !style.hides_cell(BLACK, WHITE)
+                })
             };
+            let run_colors = self
+                .scan
+                .run_colors
+                .get(&position)
+                .map_or(&[][..], |colors| colors);
             let anomaly = CellAnomaly {
                 error,
-                is_invisible: formatter.is_invisible(cell.get_value())
-                    || (self.scan.run_colors.get(&cell.get_position()))
-                        .is_some_and(|colors| formatter.has_background_color(colors)),
-                legacy_text: (legacy_text != text).then_some(legacy_text),
+                is_invisible: formatter.is_invisible(value, run_colors)
+                    || *(self.conditional_hiding.entry((style_id, column_index)))
+                        .or_insert_with(can_be_hidden),
+                labeled_text,
+                stored_text: (stored_text != text).then_some(stored_text),
             };
             self.next_cell = (!text.trim().is_empty()).then_some((
                 row_index,

@@ -1,5 +1,5 @@
-//! Finds what the cell reader does not report of a sheet: hidden rows and columns, merged cells, and
-//! formulas without a result.
+//! Finds what the cell reader does not report of a sheet: hidden rows and columns, merged cells,
+//! conditional formats, totals, and formulas without a result.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::File;
@@ -11,21 +11,31 @@ use anyhow::{Context, bail, ensure};
 use quick_xml::events::{BytesStart, Event};
 use zip::ZipArchive;
 
-use super::cell_text::DateSystem;
+use super::cell_text::{DateSystem, TimeSeries};
+use super::colors::{Color, ConditionalStyle, Palette, RunScanner};
 use super::comments::{MarkedComments, read_entry, resolve_target};
-use super::conditional_formats::{CellRange, RuleScanner, find_hiding_styles};
 use super::lines::MAX_ROW_BYTES;
-use super::rich_text::{RunColors, RunScanner};
 use super::workbook::WORKBOOK_PATH;
 use crate::privacy::has_annotation_mark;
+use crate::vocabulary::is_listed;
 
 const RELATIONSHIPS_PATH: &str = "xl/_rels/workbook.xml.rels";
 const STYLES_PATH: &str = "xl/styles.xml";
+const THEME_PATH: &str = "xl/theme/theme1.xml";
+const AGGREGATE_FUNCTIONS: &str = "SUM* SUBTOTAL *AGGREGATE AVERAGE* MEDIAN COUNT*";
+/// The conditions that select no observed value.
+const PLACEHOLDER_CONDITIONS: &str = "containsErrors containsBlanks";
 /// The rows of a sheet in Excel. It also bounds the hidden and merged ranges.
 pub const MAX_ROW_COUNT: u32 = 1 << 20;
 /// No text is legible in a lower row, in points, or in a narrower column, in characters.
 const MIN_ROW_HEIGHT: f64 = 2.0;
 const MIN_COLUMN_WIDTH: f64 = 0.75;
+
+/// All indexes start at 0.
+pub struct CellRange {
+    pub rows: RangeInclusive<u32>,
+    pub columns: RangeInclusive<u32>,
+}
 
 /// All indexes start at 0.
 #[derive(Default)]
@@ -34,14 +44,19 @@ pub struct SheetScan {
     /// The rows with several values. A sheet of notes has none or one.
     pub table_row_count: usize,
     pub hidden_columns: Vec<RangeInclusive<u32>>,
-    pub conditionally_hidden_ranges: Vec<CellRange>,
+    /// Their conditions are not evaluated.
+    pub conditional_formats: Vec<(CellRange, ConditionalStyle)>,
+    /// The totals rows of tables, and the rows with a formula that aggregates its own column.
+    pub total_rows: BTreeSet<u32>,
+    /// By column.
+    pub time_series: foldhash::HashMap<u32, TimeSeries>,
     pub hidden_rows: BTreeSet<u32>,
     /// The last row and column of each merged cell, by its first.
     pub merged_ranges: BTreeMap<(u32, u32), (u32, u32)>,
     /// A mark in a text box, or in the header or footer of the printed page.
     pub sheet_mark: Option<String>,
     /// By row and column.
-    pub run_colors: HashMap<(u32, u32), Arc<RunColors>>,
+    pub run_colors: HashMap<(u32, u32), Arc<[Color]>>,
     pub marked_comments: MarkedComments,
     /// The rows that have a marked comment, but no value.
     pub blank_marked_rows: BTreeSet<u32>,
@@ -55,15 +70,16 @@ pub struct WorkbookProperties {
     pub date_system: DateSystem,
     /// Set by libraries that do not evaluate formulas, and store 0 as each result.
     pub needs_recalculation: bool,
-    /// Whether each style of conditional formats hides values.
-    pub hiding_styles: Vec<bool>,
+    pub palette: Palette,
 }
 
 pub fn read_workbook_properties(
     archive: &mut ZipArchive<&File>,
 ) -> anyhow::Result<WorkbookProperties> {
-    let styles = read_entry(archive, STYLES_PATH)?.filter(|xml| xml.contains("dxf>"));
-    let hiding_styles = styles.map(|xml| find_hiding_styles(&xml)).transpose()?;
+    let palette = Palette::from_xml(
+        read_entry(archive, THEME_PATH)?,
+        read_entry(archive, STYLES_PATH)?,
+    )?;
     let mut read_entry =
         |path| read_entry(archive, path)?.with_context(|| format!("it lacks {path:?}"));
     let (workbook, relationships) = (read_entry(WORKBOOK_PATH)?, read_entry(RELATIONSHIPS_PATH)?);
@@ -108,7 +124,7 @@ pub fn read_workbook_properties(
             _ => DateSystem::Unknown1900,
         },
         needs_recalculation: is_set("calcPr", "fullCalcOnLoad"),
-        hiding_styles: hiding_styles.unwrap_or_default(),
+        palette,
     })
 }
 
@@ -116,10 +132,9 @@ pub fn read_workbook_properties(
 pub fn scan_sheet(
     source: impl Read,
     mut scan: SheetScan,
-    needs_recalculation: bool,
-    hiding_styles: &[bool],
-    shared_colors: &HashMap<u32, Arc<RunColors>>,
+    properties: &WorkbookProperties,
 ) -> anyhow::Result<SheetScan> {
+    let (palette, needs_recalculation) = (&properties.palette, properties.needs_recalculation);
     let mut reader =
         quick_xml::Reader::from_reader(BufReader::with_capacity(64 << 10, source).take(0));
     scan.blank_marked_rows = scan
@@ -130,7 +145,8 @@ pub fn scan_sheet(
     let (mut is_shared_string, mut is_in_formula, mut is_in_page_header) = (false, false, false);
     let mut buffer = Vec::new();
     let (mut runs, mut column_number, mut shared_index) = (RunScanner::default(), 0_u32, None);
-    let mut rules = RuleScanner::default();
+    // The `sqref` of the current conditional formats.
+    let mut references = String::new();
     let (mut value_count, mut has_value) = (0, false);
     let (mut row_number, mut lacks_result, mut is_text) = (0, false, false);
     loop {
@@ -142,8 +158,7 @@ pub fn scan_sheet(
             "row {row_number} has a cell beyond the maximum of {MAX_ROW_BYTES} bytes"
         );
         let event = event?;
-        rules.add_event(&event, hiding_styles)?;
-        runs.add_event(&event);
+        runs.add_event(&event, palette);
         is_in_formula |=
             matches!(&event, Event::Start(element) if element.local_name().as_ref() == "f");
         is_in_page_header |= matches!(&event, Event::Start(element) if element.local_name().as_ref() == "headerFooter");
@@ -151,10 +166,8 @@ pub fn scan_sheet(
             Event::Start(element) | Event::Empty(element) => match element.local_name().as_ref() {
                 "c" => {
                     column_number = column_number.saturating_add(1);
-                    if (!shared_colors.is_empty() || element.attributes_raw().contains("inlineStr"))
-                        && let Some(reference) = parse_attribute::<String>(&element, "r")?
-                    {
-                        column_number = parse_reference(&reference.to_ascii_uppercase())?.1 + 1;
+                    if let Some(reference) = element.try_get_attribute("r")? {
+                        column_number = parse_reference(&reference.value)?.1 + 1;
                     }
                     is_text = !needs_recalculation && element.attributes_raw().contains("\"str\"");
                     is_shared_string = element.attributes_raw().contains("\"s\"");
@@ -185,6 +198,28 @@ pub fn scan_sheet(
                     scan.hidden_columns
                         .push(get_index("min")?..=get_index("max")?);
                 }
+                "conditionalFormatting" => {
+                    references = parse_attribute(&element, "sqref")?.unwrap_or_default()
+                }
+                "cfRule" => {
+                    let condition: String = parse_attribute(&element, "type")?.unwrap_or_default();
+                    let index: Option<usize> = parse_attribute(&element, "dxfId")?;
+                    if let Some(&style) =
+                        index.and_then(|index| palette.conditional_styles.get(index))
+                        && !is_listed(PLACEHOLDER_CONDITIONS, &condition)
+                    {
+                        let formats = &mut scan.conditional_formats;
+                        formats.extend(
+                            references
+                                .split_whitespace()
+                                .map(|text| (parse_range(text), style)),
+                        );
+                        ensure!(
+                            formats.len() <= MAX_ROW_COUNT as usize,
+                            "the sheet has too many conditional formats"
+                        );
+                    }
+                }
                 "mergeCell" => {
                     ensure!(
                         scan.merged_ranges.len() < 4 * MAX_ROW_COUNT as usize,
@@ -211,9 +246,8 @@ pub fn scan_sheet(
                 ),
                 "c" if std::mem::take(&mut has_value) => {
                     let colors = match shared_index.take() {
-                        Some(index) => shared_colors.get(&index).cloned(),
-                        None => (!runs.colors.is_empty())
-                            .then(|| std::mem::take(&mut runs.colors).into()),
+                        Some(index) => palette.string_colors.get(&index).cloned(),
+                        None => runs.take_colors(),
                     };
                     if let Some(colors) = colors {
                         ensure!(
@@ -233,8 +267,17 @@ pub fn scan_sheet(
                 }
                 _ => {}
             },
+            Event::Text(text) if is_in_formula && is_column_total(text.as_ref(), column_number) => {
+                scan.total_rows.insert(row_number.saturating_sub(1));
+            }
             Event::Text(text) if !is_in_formula && !text.as_ref().trim().is_empty() => {
                 let text = text.as_ref().trim();
+                if text.contains('.')
+                    && let Ok(serial) = text.parse()
+                {
+                    let series = scan.time_series.entry(column_number.saturating_sub(1));
+                    series.or_default().add_serial_date(serial);
+                }
                 lacks_result &= needs_recalculation && text == "0";
                 // The cell reader would take the first string.
                 ensure!(
@@ -257,13 +300,23 @@ pub fn scan_sheet(
                         Some("the header or footer for printing has a private mark".into());
                 }
             }
-            Event::Eof => {
-                scan.conditionally_hidden_ranges = rules.hidden_ranges;
-                return Ok(scan);
-            }
+            Event::Eof => return Ok(scan),
             _ => {}
         }
     }
+}
+
+/// Whether `formula` aggregates a range in its own column, unlike a running total or the sum of a row.
+fn is_column_total(formula: &str, column_number: u32) -> bool {
+    let mut terms = formula
+        .split(['(', ')', ',', '+', '-', '*', '/', '='])
+        .map(str::trim);
+    let is_in_column = |text: &str| {
+        let columns = text.contains(':').then(|| parse_range(text).columns);
+        columns == Some(column_number.saturating_sub(1)..=column_number.saturating_sub(1))
+    };
+    // `any` consumes the terms up to the function.
+    terms.any(|name| is_listed(AGGREGATE_FUNCTIONS, name)) && terms.any(is_in_column)
 }
 
 /// A size below `min_size` hides a row or column too.
@@ -295,11 +348,11 @@ pub fn parse_reference(reference: &str) -> anyhow::Result<(u32, u32)> {
         reference
             .bytes()
             .take(3)
-            .take_while(u8::is_ascii_uppercase)
+            .take_while(u8::is_ascii_alphabetic)
             .count(),
     );
     let column_number = letters.bytes().fold(0, |number, letter| {
-        26 * number + u32::from(letter - b'A' + 1)
+        26 * number + u32::from(letter.to_ascii_uppercase() - b'A' + 1)
     });
     let row_number: u32 = digits
         .parse()
@@ -308,4 +361,22 @@ pub fn parse_reference(reference: &str) -> anyhow::Result<(u32, u32)> {
         row_number.saturating_sub(1),
         column_number.saturating_sub(1),
     ))
+}
+
+/// An absent or invalid row or column, as in `B:C`, stands for all of them.
+pub fn parse_range(text: &str) -> CellRange {
+    let text = text.replace('$', "");
+    let (start, end) = text.split_once(':').unwrap_or((&text, &text));
+    let parse_corner = |text: &str| {
+        parse_reference(text)
+            .ok()
+            .filter(|_| text.starts_with(char::is_alphabetic))
+    };
+    let start = parse_corner(start).or_else(|| parse_corner(&format!("{start}1")));
+    let end = parse_corner(end).or_else(|| parse_corner(&format!("{end}{MAX_ROW_COUNT}")));
+    let (start, end) = start.zip(end).unwrap_or(((0, 0), (u32::MAX, u32::MAX)));
+    CellRange {
+        rows: start.0..=end.0,
+        columns: start.1..=end.1,
+    }
 }

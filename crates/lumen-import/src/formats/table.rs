@@ -1,5 +1,7 @@
 //! Reads a table with a header: a CSV or TSV file, or a sheet.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, bail};
 
 use super::InputFile;
@@ -56,15 +58,24 @@ pub fn read_delimited_table(input: &InputFile, collector: &mut RowCollector) -> 
     titles.mark_column_groups(&header, collector);
     read_row(&mut lines, dialect)?;
     let rows = std::iter::from_fn(|| read_row(&mut lines, dialect).transpose());
-    read_table(&layout, Some(dialect), rows, |_| None, collector)
+    read_table(
+        &layout,
+        Some(dialect),
+        rows,
+        |_| None,
+        &BTreeSet::new(),
+        collector,
+    )
 }
 
-/// `rows` are all rows below the header. `dialect` is `None` for a sheet.
+/// `rows` are all rows below the header. `dialect` is `None` for a sheet. `total_rows` has the indexes
+/// of the rows that the file declares as totals.
 pub fn read_table(
     layout: &Layout,
     dialect: Option<Dialect>,
     rows: impl Iterator<Item = anyhow::Result<Row>>,
     get_row_mark: impl Fn(u64) -> Option<String>,
+    total_rows: &BTreeSet<u32>,
     collector: &mut RowCollector,
 ) -> anyhow::Result<()> {
     let header = &layout.header;
@@ -91,6 +102,8 @@ pub fn read_table(
         let next_row = rows.peek().and_then(|result| result.as_ref().ok());
         let is_kept = collector.options.keep_lines.contains(&line_number);
         let suspicion = classifier.describe_suspicious_row(&row, next_row, is_kept);
+        let is_total = !is_kept && total_rows.contains(&((line_number - 1) as u32));
+        let suspicion = suspicion.or(is_total.then_some("a total"));
         let suspicion = annotations.add_row(&row, next_row, suspicion, collector);
         is_at_end = collector.selection.is_past_end(line_number + 1);
         if collector.selection.is_past_end(line_number) {

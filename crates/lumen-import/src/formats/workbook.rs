@@ -12,7 +12,6 @@ use zip::{ZipArchive, ZipWriter};
 use super::annotations::TitleScanner;
 use super::comments::{find_entry, find_sheet_annotations};
 use super::layout::{Layout, SAMPLE_ROW_COUNT};
-use super::rich_text::scan_shared_strings;
 use super::sheet_marks::{apply_sheet_marks, get_column_name};
 use super::sheet_reader::{SheetReader, SheetRow};
 use super::sheet_scan::{read_workbook_properties, scan_sheet};
@@ -21,7 +20,7 @@ use super::{InputFile, check_file_size};
 use crate::columns::Column;
 use crate::privacy::{ColumnRole, DropList, has_explicit_mark};
 use crate::rows::RowCollector;
-use crate::{PrivateColumns, format_names};
+use crate::{CellLabels, PrivateColumns, Question, QuestionKind, format_names};
 
 pub const WORKBOOK_PATH: &str = "xl/workbook.xml";
 const SHARED_STRINGS_PATH: &str = "xl/sharedStrings.xml";
@@ -33,35 +32,28 @@ pub fn read_workbook(input: &InputFile, collector: &mut RowCollector) -> anyhow:
     let mut archive = ZipArchive::new(&input.file)?;
     check_entry_sizes(&mut archive)?;
     verify_checksums(&mut archive).context("the workbook is damaged")?;
-    let properties = read_workbook_properties(&mut archive).context("the workbook is damaged")?;
-    let shared_colors = match find_entry(&archive, SHARED_STRINGS_PATH) {
-        Some(index) => {
-            scan_shared_strings(archive.by_index(index)?).context("the workbook is damaged")?
-        }
-        None => HashMap::new(),
-    };
+    let mut properties =
+        read_workbook_properties(&mut archive).context("the workbook is damaged")?;
+    if let Some(index) = find_entry(&archive, SHARED_STRINGS_PATH) {
+        let result = properties
+            .palette
+            .scan_shared_strings(archive.by_index(index)?);
+        result.context("the workbook is damaged")?;
+    }
     // Both readers share the file's offset, so all scans precede the cell reader.
     let mut scans = HashMap::new();
-    for (name, path) in properties.sheet_paths {
-        let scan = find_sheet_annotations(&mut archive, &path)
+    for (name, path) in &properties.sheet_paths {
+        let scan = find_sheet_annotations(&mut archive, path)
             .context("cannot read its comments or text boxes");
-        let index = find_entry(&archive, &path)
+        let index = find_entry(&archive, path)
             .with_context(|| format!("the workbook is damaged: it lacks {path:?}"))?;
         let entry = archive.by_index(index)?;
         input.progress.set_length(entry.size());
         input.progress.set_position(0);
         let source = input.progress.wrap_read(entry);
         scans.insert(
-            name,
-            scan.and_then(|scan| {
-                scan_sheet(
-                    source,
-                    scan,
-                    properties.needs_recalculation,
-                    &properties.hiding_styles,
-                    &shared_colors,
-                )
-            }),
+            name.clone(),
+            scan.and_then(|scan| scan_sheet(source, scan, &properties)),
         );
     }
     let copy = copy_with_aliases(&mut archive, &properties.path_aliases)?;
@@ -287,8 +279,7 @@ fn read_sheet(mut reader: SheetReader, collector: &mut RowCollector) -> anyhow::
         (0..layout.header.get_width())
             .map(|index| Column::from_name(get_column_name(&layout, index)).role),
     );
-    let table_index = collector.locations.iter_tables().count() - 1;
-    let (mut legacy_cells, mut footer_mark) = (std::mem::take(&mut collector.legacy_cells), None);
+    let mut footer_mark = None;
     let cell_marks = RefCell::new(BTreeMap::new());
     let check_cells = |sheet_row: anyhow::Result<SheetRow>| {
         let SheetRow { mut row, anomalies } = sheet_row?;
@@ -304,7 +295,7 @@ fn read_sheet(mut reader: SheetReader, collector: &mut RowCollector) -> anyhow::
         for (index, anomaly) in anomalies {
             let name = get_column_name(&layout, index);
             // A format can display a flag as a label in any language, so the stored value counts too.
-            if let Some(text) = &anomaly.legacy_text {
+            if let Some(text) = &anomaly.stored_text {
                 let role = roles.get(index).copied().unwrap_or(ColumnRole::Ordinary);
                 let label = row.get_text(index);
                 if role.marks_row(text) {
@@ -324,12 +315,29 @@ fn read_sheet(mut reader: SheetReader, collector: &mut RowCollector) -> anyhow::
                 bail!("row {row_number}, column {}: {error}", index + 1);
             }
             if anomaly.is_invisible {
-                let mark = format!("the text in column {name:?} has the color of its background");
+                let mark = format!(
+                    "the text in column {name:?} may be hidden by its size, or by the color of its background"
+                );
                 cell_marks.borrow_mut().insert(row_number, mark);
             }
-            if let Some(text) = anomaly.legacy_text {
-                let cells = legacy_cells.entry((table_index, row_number)).or_default();
-                cells.push((name.into(), text.into()));
+            match (anomaly.labeled_text, options.cell_labels) {
+                (Some(text), Some(CellLabels::Include)) => row = row.replace_text(index, &text),
+                (Some(text), None) => {
+                    let value = row.get_text(index);
+                    let message = format!(
+                        "row {row_number}, column {name:?}: the number format displays {value:?} as {text:?}"
+                    );
+                    bail!(
+                        Question::new(QuestionKind::Layout, message)
+                            .with_choice(
+                                "Publish such cells with their labels or units",
+                                "cell_labels",
+                                "include"
+                            )
+                            .with_choice("Publish only their values", "cell_labels", "drop")
+                    );
+                }
+                _ => {}
             }
         }
         Ok(row)
@@ -342,8 +350,14 @@ fn read_sheet(mut reader: SheetReader, collector: &mut RowCollector) -> anyhow::
             .or(cell_marks.borrow_mut().remove(&row_number))
             .or_else(|| get_comment_mark(row_number))
     };
-    read_table(&layout, None, rows, get_row_mark, collector)?;
-    collector.legacy_cells = legacy_cells;
+    read_table(
+        &layout,
+        None,
+        rows,
+        get_row_mark,
+        &scan.total_rows,
+        collector,
+    )?;
     if footer_mark.is_some() {
         collector.privacy.footer_mark = footer_mark;
     }

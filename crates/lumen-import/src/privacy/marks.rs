@@ -1,12 +1,10 @@
 //! Recognizes private columns and rows by their names and values.
-//!
-//! The import cache omits private cells, so a change in this directory needs a new `HASH_CONTEXT` there.
 
 use super::contacts::{has_contact_details, is_dialable_number};
 use super::phrases::{has_private_mark, has_private_word};
 use crate::booleans::parse_boolean;
 use crate::columns::Column;
-use crate::vocabulary::{is_listed, is_missing_value, is_numeric, separate_words};
+use crate::vocabulary::{is_listed, is_missing_value, is_numeric, separate_words, split_words};
 
 /// Matched against the concatenated words of a name.
 const PRIVATE_COMPOUNDS: &str = "*privat* *confidential* *donotpublish* *dontpublish* *donotshare* \
@@ -15,8 +13,30 @@ const PRIVATE_COMPOUNDS: &str = "*privat* *confidential* *donotpublish* *dontpub
 /// `internal temperature`.
 const AMBIGUOUS_PRIVATE_WORDS: &str =
     "internal intern interne interno personal unpublished masked hide dnp";
-/// These resemble private names. `informationWithheld` describes what the row does not contain.
-const PUBLIC_NAMES: &str = "*privateer* *privation* informationwithheld";
+/// These are matched against the concatenated words of a name, before any other list.
+const STANDARD_COLUMNS: [(&str, ColumnRole); 5] = [
+    // Specify has a precision for each date, also for an absent one.
+    (
+        "*privateer* *privation* *dateprecision",
+        ColumnRole::Ordinary,
+    ),
+    // Symbiota, before and from version 3.3.
+    (
+        "*localitysecurity *recordsecurity",
+        ColumnRole::PrivacyLevel,
+    ),
+    // Specify.
+    ("*visibilitysetby*", ColumnRole::PrivacyLevel),
+    ("*embargo*", ColumnRole::PrivateFlag),
+    // Darwin Core.
+    (
+        "*informationwithheld *datageneralizations",
+        ColumnRole::Withholding,
+    ),
+];
+/// In a column of [`ColumnRole::Withholding`], these say that the location needs protection.
+const PROTECTION_WORDS: &str = "location* localit* coordinate* *latitude* georef* sensitiv* protect* \
+    threatened endangered obscured";
 const PRIVACY_LEVEL_WORDS: &str = "*privacy* *obscured obscur* confidentiality confidentialite \
     privacidad vervaag* vervaging floutage";
 const CONSENT_WORDS: &str = "public publish publishable share shareable openbaar publiceren \
@@ -26,11 +46,12 @@ const CONSENT_WORDS: &str = "public publish publishable share shareable openbaar
 const AMBIGUOUS_FLAG_WORDS: &str = "protected protect hide masked mask";
 const ACCESS_WORDS: &str = "access visibility sharing";
 /// In a column of [`ACCESS_WORDS`], which can also describe a path or the weather.
-const RESTRICTED_VALUES: &str = "internal friends members only* denied";
+const RESTRICTED_VALUES: &str = "internal friends members only* denied user group discipline institution \
+    restricted* */restrictedaccess *embargo* *closedaccess";
 /// With only such further words, a name is about the whole row.
 const ROW_WORDS: &str = "is may can ok to do not for flag status record row observation sighting \
-    species taxon data donnee* until date";
-const LOCATION_WORDS: &str = "location coordinates";
+    species taxon data donnee* until date collection object";
+const LOCATION_WORDS: &str = "location locality coordinates";
 /// A private column with one of these words is no flag.
 const VALUE_WORDS: &str =
     "*lat *latitude *lon *longitude lng x y count number id note* comment* remark*";
@@ -82,6 +103,8 @@ pub enum ColumnRole {
     Consent,
     /// Some values make the row private, as in `visibility`.
     Access,
+    /// It describes what was withheld from the row, as in `informationWithheld`.
+    Withholding,
 }
 
 impl ColumnRole {
@@ -118,8 +141,10 @@ impl ColumnRole {
             || is_listed(PRIVATE_COMPOUNDS, &joined_words)
             || has_ambiguous_mark
             || name.contains('🔒');
-        if is_listed(PUBLIC_NAMES, &joined_words) {
-            Self::Ordinary
+        let mut standard_columns = STANDARD_COLUMNS.iter();
+        if let Some(&(_, role)) = standard_columns.find(|(list, _)| is_listed(list, &joined_words))
+        {
+            role
         } else if (has_word(PRIVACY_LEVEL_WORDS)
             || has_word("sensitivity")
                 && has_only(&["sensitivity level", ROW_WORDS, LOCATION_WORDS]))
@@ -130,7 +155,7 @@ impl ColumnRole {
         } else if is_private {
             // A compound such as `privatelatitude` names a value.
             let is_flag = has_only(&[
-                "private privat prive confidential secret sensitive hidden restricted embargo* geheim",
+                "private privat prive confidential secret sensitive hidden restricted geheim",
                 CONSENT_WORDS,
                 ROW_WORDS,
             ]);
@@ -194,6 +219,11 @@ impl ColumnRole {
                 true
             }
             Self::Land if text.eq_ignore_ascii_case("private") => false,
+            Self::Withholding
+                if (split_words(text).iter()).any(|word| is_listed(PROTECTION_WORDS, word)) =>
+            {
+                true
+            }
             Self::Access if is_value_listed(RESTRICTED_VALUES, text) => true,
             _ if iter_embedded_cells(text).next().is_none() => has_private_mark(text),
             _ => text

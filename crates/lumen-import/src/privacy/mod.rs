@@ -54,11 +54,14 @@ fn is_private_cell(name: &str, role: ColumnRole, text: &str, has_label: bool) ->
     role.has_private_value(text) || has_label && is_labeled_number(name, text)
 }
 
-/// Whether one of `cells` makes their row private.
-pub fn has_row_mark(cells: &[(&str, &str)]) -> bool {
-    cells
-        .iter()
-        .any(|(name, text)| !text.is_empty() && Column::from_name(name).role.marks_row(text))
+/// Describes the first of `cells` that makes their row private.
+pub fn find_row_mark<'a>(cells: impl IntoIterator<Item = (&'a str, &'a str)>) -> Option<String> {
+    let mut cells = cells.into_iter().filter(|(_, text)| !text.is_empty());
+    let (name, text) = cells.find(|(name, text)| Column::from_name(name).role.marks_row(text))?;
+    Some(format!(
+        "column {name:?} is {:?}",
+        format!("{:.60}", text.trim())
+    ))
 }
 
 /// Whether `text`, such as a title, a footer or a comment, makes what it annotates private.
@@ -162,12 +165,8 @@ impl<'a> PrivacyFilter<'a> {
         let role = Column::from_name(name).role;
         if let Value::Text(text) = value
             && findings.mark.is_none()
-            && role.marks_row(text)
         {
-            findings.mark = Some(format!(
-                "column {name:?} is {:?}",
-                format!("{:.60}", text.trim())
-            ));
+            findings.mark = find_row_mark([(name, text)]);
         }
         let mut is_dropped = self.drop_list.match_column(name);
         let is_private_column = is_hidden || role.is_private();

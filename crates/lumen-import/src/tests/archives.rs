@@ -127,6 +127,12 @@ fn date_format_decides_an_ambiguous_order() {
         ("DD-MM-YYYY", "01-02-2024"),
         ("MM-DD-YYYY", "02-01-2024"),
         ("DDMMYYYY", "01022024"),
+        ("DDMMYYYY", "20240201"),
+        ("DD/MM/YYYY", "2024-02-01"),
+        ("YYYY-DD-MM", "2024-01-02"),
+        ("YYYYDDMM", "20240102"),
+        ("MM/YYYY/DD", "02/2024/01"),
+        ("MMYYYY", "022024"),
     ] {
         let archive = create_occurrence_archive(
             &format!(r#"dateFormat="{format}""#),

@@ -163,6 +163,16 @@ fn private_rows_need_their_own_decision() {
         ("visibility", "poor", "friends"),
         ("share_location", "yes", "no"),
         ("hideCoordinates", "0", "1"),
+        ("localitySecurity", "0", "1"),
+        ("recordSecurity", "0", "5"),
+        ("Embargo Release Date", "", "2030-01-01"),
+        ("embargoReason", "", "thesis"),
+        ("VisibilitySetByID", "", "7"),
+        ("Visibility", "World", "Discipline"),
+        ("locationPrivate", "false", "true"),
+        ("informationWithheld", "", "exact location not given"),
+        ("dataGeneralizations", "", "Coordinates rounded"),
+        ("accessRights", "open access", "restricted access"),
     ] {
         let content = format!(
             "species;latitude;{name}\nHeron;10.1;{public_text}\nEagle;10.123456;{private_text}\n"
@@ -251,6 +261,8 @@ fn ordinary_values_are_not_private() {
     for (name, text) in [
         ("confidence", "high"),
         ("microphone", "A"),
+        ("embargoStartDatePrecision", "1"),
+        ("localitySecurityReason", "locked"),
         ("contact call", "yes"),
         ("land ownership", "private"),
         ("locality", "Private garden"),

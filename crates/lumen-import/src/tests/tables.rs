@@ -265,28 +265,42 @@ fn header_that_may_be_an_observation_is_shown_and_needs_confirmation() {
 }
 
 #[test]
-fn long_table_of_two_columns_is_no_title() {
-    assert_error(create_two_tables(10), "", "two tables");
+fn table_of_two_columns_is_no_title() {
+    let table = format!("\nLaji,Määrä,Paikka\n{}", "Varis,3,Lampi\n".repeat(40));
+    for title in ["Laji,Määrä\nTiainen,2\n", "Laji,Ikä\nTiainen,nuori\n"] {
+        assert_error(format!("{title}{table}"), "", "two tables");
+    }
+    let metadata = "Project,Spring\nSite,North pond\nDate,2024-01-31\nWind,3\n";
+    assert_eq!(get_preview(format!("{metadata}{table}"), "").row_count, 40);
 }
 
 #[test]
-#[should_panic(expected = "the first table is omitted")]
-fn known_issue_short_table_of_two_columns_counts_as_a_title() {
-    assert!(
-        validate_content(create_two_tables(3), "").is_err(),
-        "the first table is omitted"
-    );
-}
-
-fn create_two_tables(first_row_count: usize) -> String {
-    let [first_rows, rows] = [
-        "Tiainen,2\n".repeat(first_row_count),
-        "Varis,3,Lampi\n".repeat(40),
-    ];
-    format!("Laji,Määrä\n{first_rows}\nLaji,Määrä,Paikka\n{rows}")
+fn total_is_recognized_by_its_label_or_its_sum() {
+    for content in [
+        "Art,Anzahl\nMeise,2\nAmsel,3\nErgebnis,5\n",
+        "laji;paino\nA;1,5\nB;2\nC;0\nD;3\nE;4\nYhteensä;10,5\n",
+        "laji,paikka,määrä\nA,Lampi,2\nB,Suo,3\nYhteensä,,5\n",
+    ] {
+        assert_error(content, "", "a total");
+    }
 }
 
 #[test]
-fn german_totals_row_is_no_observation() {
-    assert_error("Art,Anzahl\nMeise,2\nAmsel,3\nErgebnis,5\n", "", "a total");
+fn coordinate_out_of_range_needs_a_decision() {
+    for (name, valid_text, text) in [
+        ("decimalLatitude", "-90", "950.1"),
+        ("Lat (WGS84)", "89,5", "-90,5"),
+        ("longitude", "179.9", "181"),
+    ] {
+        let content = format!("species;{name}\nHeron;{valid_text}\nOwl;{text}\n");
+        assert_error(&content, "", &format!("line 3: column {name:?} is {text},"));
+        for (choice, row_count) in [("skip", 1), ("publish", 2)] {
+            let preview = get_preview(&content, &format!("--invalid-coordinates {choice}"));
+            assert_eq!(preview.row_count, row_count);
+            assert_note(&preview, "1 row with an invalid coordinate");
+        }
+    }
+    assert_error(r#"[{"lat":1,"long":950}]"#, "", "item 1: column \"long\"");
+    let content = "species,verbatimLatitude,lat_utm,longitud\nOwl,5012,5612345,350\n";
+    assert_eq!(get_preview(content, "").row_count, 1);
 }

@@ -16,6 +16,7 @@ fn date_spellings_give_the_same_timestamp() {
         "January 31, 2024",
         "31-JAN-2024",
         "20240131",
+        "31.I.2024",
         "2024-01-31/2024-02-02",
     ];
     let times = [
@@ -57,6 +58,45 @@ fn date_spellings_give_the_same_timestamp() {
             );
         }
     }
+}
+
+#[test]
+fn date_with_unknown_parts_stands_for_its_start() {
+    let months = "1987-06-00 1987-06-XX 1987-06-?? 1987-06-99 19870600 00/06/1987 ??.06.1987 06/1987 \
+        VI.1987 Jun-1987 00-JUN-1987 1987-06-00T06:30";
+    let years =
+        "1987-00-00 1987-uu-uu 1987-00-14 1987---05 00/00/1987 05/--/1987 19870000 ??-???-1987";
+    let arguments = "--timestamp-column date --date-order day-first";
+    for (texts, expected) in [
+        (months, "1987-06"),
+        (years, "1987-01"),
+        ("198X 198?-06-14", "1980-01"),
+    ] {
+        for text in texts.split(' ') {
+            let timestamps =
+                get_preview(format!("species,date\nOwl,{text}\n"), arguments).first_row_timestamps;
+            assert_eq!(
+                timestamps,
+                [Some(format!("{expected}-01T00:00:00Z"))],
+                "{text}"
+            );
+        }
+    }
+    for text in ["0000-06-14", "00/00/0000", "XXXX-06-14", "9999-99-99"] {
+        assert_error(
+            format!("species,date\nOwl,{text}\n"),
+            arguments,
+            "there is no date",
+        );
+    }
+    let preview = get_preview(
+        "year,month,day\n1987,6,0\n1987,,14\n",
+        "--timestamp-column year,month,day",
+    );
+    assert_eq!(
+        preview.first_row_timestamps,
+        [6, 1].map(|month| Some(format!("1987-0{month}-01T00:00:00Z")))
+    );
 }
 
 #[test]
@@ -174,7 +214,7 @@ fn timestamp_is_built_from_several_columns() {
         );
         assert_note(&preview, "Timestamps: from column");
     }
-    for row in ["2014,,4", "2014,13,4", "14,9,4"] {
+    for row in ["2014,,32", "2014,13,4", "14,9,4"] {
         assert_error(
             format!("year,month,day\n{row}\n"),
             "--timestamp-column year,month,day",

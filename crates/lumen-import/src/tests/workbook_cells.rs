@@ -76,11 +76,26 @@ fn formatted_number_keeps_its_meaning() {
         (400.0, "[h]:mm", "9600:00"),
         (0.25, r"0\ %", "25%"),
         (-0.25, r"0%_);\(0%\)", "-25%"),
-        (25.0, r#"0"%""#, "25"),
         (1234.0, r"000\-000", "001-234"),
         (7.0, r#""P"000"#, "P007"),
-        (12.0, r##""R"#,##0"##, "12"),
-        (12.0, r#""R"0.00"#, "12"),
+        (12.0, r#""P"0"#, "P12"),
+        (12.0, r"\P\-#", "P-12"),
+        (12.0, r#""Plot"General"#, "Plot12"),
+        (12.0, r#""P"@"a""#, "P12a"),
+        (33.5, r"\-0.0", "-33.5"),
+        (0.5, r#""<"0.0"#, "<0.5"),
+        (12.0, r"\-000", "-012"),
+        (-2.5, r"0.0;\-0.0", "-2.5"),
+        (2.5, r"_-* #,##0.00_-;\-* #,##0.00_-", "2.5"),
+        (2.5, "G/通用格式", "2.5"),
+        (45322.0, "aaa", "2024-01-31"),
+        (45322.0, "[$-804]aaaa;@", "2024-01-31"),
+        (45322.0, r#"[$-411]ggge"年""#, "2024-01-31"),
+        (45322.0, "bbbb", "2024-01-31"),
+        (45322.0, "WW", "2024-01-31"),
+        (2.0, r#"[=1]"♂";[=2]"♀";General"#, "♀"),
+        (0.0, r#""✓";;"✗""#, "✗"),
+        (0.0, r#""✓";;"#, "0"),
         (
             45_657.999_999_988_4,
             "yyyy-mm-dd",
@@ -106,24 +121,25 @@ fn formatted_number_keeps_its_meaning() {
 }
 
 #[test]
-fn localized_format_code_is_no_label() {
-    for code in ["aaa", "[$-804]aaaa;@", r#"[$-411]ggge"年""#, "bbbb", "WW"] {
-        let preview = get_preview(create_formatted_number(45322.0, code), "");
-        assert_eq!(preview.first_rows[0][1], "2024-01-31", "{code}");
-    }
-    let preview = get_preview(create_formatted_number(2.5, r#"G/通用格式"m""#), "");
-    assert_eq!(preview.first_rows[0][1], "2.5");
-}
-
-#[test]
-fn symbol_is_a_label() {
-    for (number, code, expected) in [
-        (2.0, r#"[=1]"♂";[=2]"♀";General"#, "♀"),
-        (0.0, r#""✓";;"✗""#, "✗"),
-        (0.0, r#""✓";;"#, "0"),
+fn label_beside_a_value_needs_a_decision() {
+    for (number, code, value, labeled_value) in [
+        (7.0, r#"000" B""#, "007", "007 B"),
+        (15.0, r#"00" g""#, "15", "15 g"),
+        (33.5, r#"0.0" S""#, "33.5", "33.5 S"),
+        (-2.5, r#"0.0" g";\(0.0" g"\)"#, "-2.5", "-2.5 g"),
+        (0.5, r#""<"0.0" mg""#, "<0.5", "<0.5 mg"),
+        (25.0, r#"0"%""#, "25", "25%"),
+        (12.0, r#""R"0.00"#, "12", "R12"),
+        (7.2, r#""pH "General"#, "7.2", "pH 7.2"),
+        (12.0, r#""n="0"#, "12", "n=12"),
     ] {
-        let preview = get_preview(create_formatted_number(number, code), "");
-        assert_eq!(preview.first_rows[0][1], expected, "{code}");
+        let workbook = create_formatted_number(number, code);
+        assert_error(&workbook, "", &format!("{value:?} as {labeled_value:?}"));
+        for (choice, expected) in [("drop", value), ("include", labeled_value)] {
+            let preview = get_preview(&workbook, &format!("--cell-labels {choice}"));
+            assert_eq!(preview.first_rows[0][1], expected, "{code}");
+        }
+        assert_eq!(get_preview(workbook, "--drop-columns value").row_count, 1);
     }
 }
 
@@ -216,6 +232,24 @@ fn text_in_the_color_of_its_background_is_private() {
     };
     assert_error(
         create_colored_cell("FF000000", "FF000000"),
+        "",
+        "row 2 is marked private",
+    );
+    assert_error(
+        create_colored_cell("FFFAFAFA", "FFFFFFFF"),
+        "",
+        "row 2 is marked private",
+    );
+    let tiny_text = replace_xml(
+        &create_colored_cell("FF000000", "FFFFFFFF"),
+        "<font>",
+        r#"<font><sz val="1"/>"#,
+    );
+    assert_error(tiny_text, "", "row 2 is marked private");
+    let red_cell = create_colored_cell("FF000000", "FFFF0000");
+    let red_font = r#"<font><color rgb="FFFF0000"/></font>"#;
+    assert_error(
+        add_conditional_format(&red_cell, "B2", "expression", red_font),
         "",
         "row 2 is marked private",
     );
@@ -323,66 +357,55 @@ fn checksum_of_every_entry_is_verified() {
 
 const WHITE_FONT: &str = r#"<font><color rgb="FFFFFFFF"/></font>"#;
 
-fn create_conditional_format(
+/// Adds a theme whose first accent is almost white, and whose second is blue.
+fn create_themed_workbook(sheet: &str, mut files: Vec<(String, String)>) -> Vec<u8> {
+    let theme = r#"<clrScheme><accent1><srgbClr val="FAFAFA"/></accent1><accent2><srgbClr val="4F81BD"/></accent2></clrScheme>"#;
+    files.push(("xl/theme/theme1.xml".into(), theme.into()));
+    create_workbook_with_files(&[(r#"name="Birds""#, sheet)], files)
+}
+
+fn add_conditional_format(
+    workbook: &[u8],
     reference: &str,
-    attributes: &str,
-    formula: &str,
+    condition: &str,
     style: &str,
 ) -> Vec<u8> {
     let rule = format!(
-        r#"<conditionalFormatting sqref="{reference}"><cfRule {attributes} dxfId="0" priority="1">
-        <formula>{formula}</formula></cfRule></conditionalFormatting>"#
+        r#"</sheetData><conditionalFormatting sqref="{reference}"><cfRule type="{condition}" dxfId="0"/></conditionalFormatting>"#
     );
-    let workbook = create_workbook(&[(r#"name="Birds""#, &(create_sheet(TABLE) + &rule))]);
+    let styles = format!("</cellXfs><dxfs><dxf>{style}</dxf></dxfs>");
     replace_xml(
-        &workbook,
+        &replace_xml(workbook, "</sheetData>", &rule),
         "</cellXfs>",
-        &format!("</cellXfs><dxfs><dxf>{style}</dxf></dxfs>"),
+        &styles,
     )
 }
 
 #[test]
 fn column_that_conditional_formatting_can_hide_is_private() {
-    let black_on_black = r#"<font><color theme="1"/></font><fill><patternFill><bgColor rgb="FF000000"/></patternFill></fill>"#;
-    for (reference, formula, style) in [
-        ("B2", "TRUE", WHITE_FONT),
-        ("B2:B4", "$A2=&quot;Owl&quot;", black_on_black),
-        (
-            "B:B",
-            "$C1=0",
-            r#"<numFmt numFmtId="170" formatCode=";;;"/>"#,
-        ),
-        ("B2:B4", "B2&gt;=0", WHITE_FONT),
+    let black_fill = r#"<fill><patternFill><bgColor theme="1"/></patternFill></fill>"#;
+    let white_on_black = format!("{WHITE_FONT}{black_fill}");
+    let hiding_format = r#"<numFmt numFmtId="170" formatCode=";;;"/>"#;
+    let create_font = |index| format!(r#"<font><color theme="{index}"/></font>"#);
+    let workbook = create_themed_workbook(&create_sheet(TABLE), Vec::new());
+    for (reference, condition, style, is_hidden) in [
+        ("B2", "expression", WHITE_FONT, true),
+        ("B2:B4", "cellIs", black_fill, true),
+        ("B:B", "expression", hiding_format, true),
+        ("B2:B4", "expression", &create_font(4), true),
+        ("B2:B4", "expression", &create_font(5), false),
+        ("B2:B4", "expression", &white_on_black, false),
+        ("A1:C1", "expression", WHITE_FONT, false),
+        ("B2:B4", "containsErrors", WHITE_FONT, false),
     ] {
-        let workbook = create_conditional_format(reference, r#"type="expression""#, formula, style);
-        assert_error(&workbook, "", "is hidden or marked private");
+        let workbook = add_conditional_format(&workbook, reference, condition, style);
         assert_eq!(
-            get_preview(workbook, "--private-columns drop").columns,
-            ["species", "lon"]
+            validate_content(&workbook, "").is_err(),
+            is_hidden,
+            "{style}"
         );
-    }
-}
-
-#[test]
-fn ordinary_conditional_formatting_causes_no_question() {
-    let white_on_red =
-        format!(r#"{WHITE_FONT}<fill><patternFill><bgColor rgb="FFFF0000"/></patternFill></fill>"#);
-    let expression = r#"type="expression""#;
-    for (reference, attributes, formula, style) in [
-        ("B2:B4", expression, "TRUE", &*white_on_red),
-        ("A1:C1", expression, "TRUE", WHITE_FONT),
-        ("B2:B4", expression, "B2=0", WHITE_FONT),
-        ("B2:B4", expression, "ISERROR(B2)", WHITE_FONT),
-        ("A2:B4", expression, "$A2=$A1", WHITE_FONT),
-        (
-            "B2:B4",
-            r#"type="cellIs" operator="equal""#,
-            "0",
-            WHITE_FONT,
-        ),
-    ] {
-        let workbook = create_conditional_format(reference, attributes, formula, style);
-        assert_eq!(get_preview(workbook, "").row_count, 3);
+        let columns = get_preview(workbook, "--private-columns drop").columns;
+        assert_eq!(columns == ["species", "lon"], is_hidden, "{style}");
     }
 }
 
@@ -413,22 +436,7 @@ fn sheet_path_may_have_a_dot_segment() {
 }
 
 #[test]
-fn code_keeps_its_displayed_prefix() {
-    for (code, expected) in [
-        (r#""P"0"#, "P12"),
-        (r"\P\-#", "P-12"),
-        (r#""Plot"General"#, "Plot12"),
-        (r#""pH "General"#, "12"),
-        (r#""Ø "0" cm""#, "12"),
-        (r#""CHF "0"#, "12"),
-        (r#""n="0"#, "12"),
-        (r#""P"@"a""#, "P12a"),
-        (r#"0" g""#, "12"),
-        (r#""$"0"#, "12"),
-    ] {
-        let preview = get_preview(create_formatted_number(12.0, code), "");
-        assert_eq!(preview.first_rows[0][1], expected, "{code}");
-    }
+fn text_keeps_its_displayed_prefix() {
     let cell = r#"<c s="5" t="inlineStr"><is><t>12b</t></is></c>"#;
     for (code, expected) in [
         (r#""P"@"#, "P12b"),
@@ -463,9 +471,12 @@ fn calculated_time_loses_its_rounding_error() {
     assert_eq!(format_time_column([45_512.999_999_99]), ["2024-08-09"]);
     // The error of a year of hours reaches 2 ms.
     let hours = std::iter::successors(Some(45_292.0), |serial| Some(serial + 1.0 / 24.0));
-    let texts = format_time_column(hours.take(366 * 24 + 1));
+    let serials = Vec::from_iter(hours.take(366 * 24 + 1));
+    let mut texts = format_time_column(serials.iter().copied());
     assert_eq!(texts.iter().find(|text| text.contains('.')), None);
     assert_eq!(texts[366 * 24], "2025-01-01");
+    texts.reverse();
+    assert!(format_time_column(serials.into_iter().rev()) == texts);
 }
 
 #[test]
@@ -483,26 +494,23 @@ fn measured_milliseconds_are_no_rounding_error() {
 }
 
 #[test]
-#[should_panic(expected = "the rounding error is published")]
-fn known_issue_sorted_time_series_keeps_its_rounding_error() {
-    let hours = std::iter::successors(Some(45_292.0), |serial| Some(serial + 1.0 / 24.0));
-    let serials = Vec::from_iter(hours.take(366 * 24 + 1));
-    let texts = format_time_column(serials.into_iter().rev());
-    assert_eq!(texts[0], "2025-01-01", "the rounding error is published");
-}
-
-#[test]
-fn literal_sign_is_published_but_no_unit() {
-    for (number, code, expected) in [
-        (33.5, r"\-0.0", "-33.5"),
-        (0.5, r#""<"0.0"#, "<0.5"),
-        (12.0, r"\-000", "-012"),
-        (-2.5, r"0.0;\-0.0", "-2.5"),
-        (2.5, r"_-* #,##0.00_-;\-* #,##0.00_-", "2.5"),
-        (15.0, r#"00" g""#, "15"),
+fn declared_total_needs_a_decision() {
+    let create_table =
+        |cell: &str| create_sheet(&format!("laji,määrä\nTiainen,2\nVaris,4\nKeskiarvo,{cell}"));
+    let create_formula = |formula: &str| {
+        let sheet = create_table(&format!("<c><f>{formula}</f><v>3</v></c>"));
+        create_workbook(&[(r#"name="Birds""#, &sheet)])
+    };
+    let table = r#"<table ref="A1:B4" totalsRowCount="1"/>"#;
+    for workbook in [
+        create_formula("AVERAGE(B$2:B3)"),
+        create_sheet_with_part(&create_table("3"), "table", table),
     ] {
-        let preview = get_preview(create_formatted_number(number, code), "");
-        assert_eq!(preview.first_rows[0][1], expected, "{code}");
+        assert_error(&workbook, "", "row 4: the row looks like a total");
+        assert_eq!(get_preview(workbook, "--keep-lines 4").row_count, 3);
+    }
+    for formula in ["SUM(C4:F4)", "SUM(C$2:C4)", "MAX(B$2:B3)-1"] {
+        assert_eq!(get_preview(create_formula(formula), "").row_count, 3);
     }
 }
 
@@ -511,6 +519,10 @@ fn white_part_of_a_text_marks_its_row() {
     for (color, text, is_hidden) in [
         (r#"rgb="FFFFFFFF""#, "nest", true),
         (r#"theme="0""#, "nest", true),
+        (r#"theme="4""#, "nest", true),
+        (r#"theme="5""#, "nest", false),
+        (r#"theme="5" tint="0.95""#, "nest", true),
+        (r#"indexed="26""#, "nest", true),
         (r#"theme="0" tint="-0.5""#, "nest", false),
         (r#"rgb="FFFF0000""#, "nest", false),
         (r#"rgb="FFFFFFFF""#, " ", false),
@@ -523,7 +535,7 @@ fn white_part_of_a_text_marks_its_row() {
             let sheet = create_sheet(&format!("species,count,note\nHeron,1,{cell}"));
             let strings = format!("<sst><si><t>plain</t></si><si>{runs}</si></sst>");
             let files = vec![("xl/sharedStrings.xml".into(), strings)];
-            let workbook = create_workbook_with_files(&[(r#"name="Birds""#, &sheet)], files);
+            let workbook = create_themed_workbook(&sheet, files);
             match is_hidden {
                 true => assert_error(workbook, "", "the color of its background"),
                 false => assert_eq!(get_preview(workbook, "").row_count, 1),

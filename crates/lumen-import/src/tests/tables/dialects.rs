@@ -58,7 +58,11 @@ fn row_with_other_cells_than_the_rest_names_its_line() {
         assert_error(&content, "", "line 3: the row looks like one with");
         assert_eq!(get_preview(content, "--keep-lines 3").row_count, 3);
     }
-    assert_eq!(get_preview("a,b\nx,1,\ny,2,\n", "").row_count, 2);
+    let short_header = "species,count,notes\nHeron,Pond,1,\nOwl,Wood,2,\n";
+    for arguments in ["", "--header-line 1", "--skip-lines 2"] {
+        assert_error(short_header, arguments, "If the header lacks a name");
+    }
+    assert_eq!(get_preview(short_header, "--keep-lines 2").row_count, 2);
     for rows in ["a\tx\t\nb\tx\ty\t\n", "b\tx\ty\t2024\na\tx\t2024\n"] {
         assert_error(
             create_occurrence_archive("", rows, "", &[]),

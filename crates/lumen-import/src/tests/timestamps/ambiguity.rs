@@ -130,8 +130,8 @@ fn date_with_a_second_reading_or_an_unparsed_part_is_refused() {
         ("year,month,day,minute", "2024,5,17,0", "no hour"),
         ("mm,dd,yyyy", "03,05,2024\n13,05,2024", "line 3"),
         ("kk,dd,yyyy", "03,05,2024\n13,05,2024", "line 3"),
-        ("yyyy,mm,dd", "2024,,05", "line 2"),
-        ("vuosi,kk,pv", "2024,,05", "line 2"),
+        ("yyyy,mm,dd", "2024,,32", "line 2"),
+        ("vuosi,kk,pv", "2024,,32", "line 2"),
     ] {
         let (content, arguments) = create_table(columns, rows, "Europe/Brussels");
         assert_error(content, &arguments, expected);

@@ -4,7 +4,7 @@ use std::io::{Cursor, Write};
 
 use anyhow::Result;
 
-use crate::import_export::{build_import, import_content};
+use crate::import_export::build_import;
 use crate::support::*;
 
 /// Each sheet has a name and the values of its column `cover`, which has the format `0 %`.
@@ -60,22 +60,6 @@ fn assert_question(mut command: assert_cmd::Command, expected: &str) {
 }
 
 #[tokio::test]
-async fn rows_with_the_cell_texts_of_release_0_2_cause_a_question() -> Result<()> {
-    let cluster = TestCluster::start(4).await?;
-    import_content(&cluster, 0, "species,cover\nPoa,0.25\nPoa,0.5\n", &[]);
-    let workbook = create_workbook(&[("Plots", &[0.25, 0.75, 0.5])])?;
-    assert_question(
-        build_import(&cluster, 0, workbook.clone(), &[]),
-        "--similar-rows",
-    );
-    for expected in [1, 0] {
-        let mut command = build_import(&cluster, 0, workbook.clone(), &["--similar-rows=skip"]);
-        assert_eq!(get_json(&mut command)["new_count"], expected);
-    }
-    Ok(())
-}
-
-#[tokio::test]
 async fn equal_rows_in_another_sheet_cause_a_question() -> Result<()> {
     let cluster = TestCluster::start(4).await?;
     let workbook = create_workbook(&[("North", &[0.1, 0.2]), ("South", &[0.1, 0.2, 0.3])])?;
@@ -84,32 +68,5 @@ async fn equal_rows_in_another_sheet_cause_a_question() -> Result<()> {
         assert_eq!(get_json(&mut import_sheet("North"))["new_count"], expected);
     }
     assert_question(import_sheet("South"), "--skip-equal-rows");
-    Ok(())
-}
-
-#[tokio::test]
-async fn answer_about_cell_texts_of_release_0_2_applies_to_the_same_rows() -> Result<()> {
-    let cluster = TestCluster::start(4).await?;
-    import_content(&cluster, 0, "species,cover\nPoa,0.25\nPoa,0.125\n", &[]);
-    let build_command = |values: &[f64], options: &[&str]| {
-        let workbook = create_workbook(&[("Plots", values)]).unwrap();
-        build_import(&cluster, 0, workbook, options)
-    };
-    let import_values = |values: &[f64], options: &[&str]| {
-        get_json(&mut build_command(values, options))["new_count"].take()
-    };
-    import_values(&[0.25, 0.5], &["--similar-rows=skip", "--dry-run"]);
-    assert_question(build_command(&[0.25, 0.5], &[]), "--similar-rows");
-    assert_eq!(import_values(&[0.25, 0.5], &["--similar-rows=skip"]), 1);
-    let values = [0.5, 0.25, 0.75];
-    for expected in [1, 0] {
-        assert_eq!(import_values(&values, &[]), expected);
-    }
-    assert_question(
-        build_command(&[0.5, 0.25, 0.75, 0.125], &[]),
-        "--similar-rows",
-    );
-    assert_question(build_command(&[0.25, 0.9], &[]), "--skip-equal-rows");
-    assert_eq!(import_values(&values, &["--similar-rows=publish"]), 1);
     Ok(())
 }

@@ -1,0 +1,99 @@
+//! Finds latitudes and longitudes that are out of range, and applies `--invalid-coordinates`.
+
+use super::vocabulary::{is_listed, split_words};
+use super::{InvalidCoordinates, Question, QuestionKind, format_count};
+
+const LATITUDE_WORDS: &str = "lat latitude decimallatitude latitud breitengrad breedtegraad";
+const LONGITUDE_WORDS: &str =
+    "lon lng long longitude decimallongitude longitud langengrad lengtegraad";
+/// A name with any other word, as `verbatimLatitude` or `lat_utm`, need not be in degrees.
+const QUALIFIER_WORDS: &str = "decimal dec dd deg degree degrees gps wgs geo public private start end \
+    site location n s e w";
+/// These also mean a length, so they count only in a file with a latitude.
+const LENGTH_WORDS: &str = "long longitud";
+const MAX_LATITUDE: f64 = 90.0;
+const MAX_LONGITUDE: f64 = 180.0;
+const MAX_NAMED_ROW_COUNT: usize = 5;
+
+#[derive(Default)]
+pub struct CoordinateFilter {
+    /// The limit in degrees of each column that has had a number beyond [`MAX_LATITUDE`].
+    limits: foldhash::HashMap<String, f64>,
+    invalid_row_count: usize,
+    first_invalid_rows: Vec<String>,
+}
+
+impl CoordinateFilter {
+    /// Returns whether the row with `cells` has no invalid coordinate.
+    pub fn check_row(&mut self, cells: &[(&str, &str)], describe_row: impl Fn() -> String) -> bool {
+        for &(name, text) in cells {
+            // Excludes most cells faster than parsing them.
+            let digits = text.trim_ascii_start().trim_start_matches(['-', '+']);
+            let ([b'9', b'0'..=b'9', ..] | [b'0'..=b'9', b'0'..=b'9', b'0'..=b'9', ..]) =
+                digits.as_bytes()
+            else {
+                continue;
+            };
+            let limit = match self.limits.get(name) {
+                Some(&limit) => limit,
+                None => *(self.limits.entry(name.into())).or_insert(infer_limit(name, cells)),
+            };
+            let number = || {
+                digits
+                    .trim_end_matches([' ', '°'])
+                    .replace(',', ".")
+                    .parse()
+            };
+            if limit.is_finite() && number().is_ok_and(|degrees: f64| degrees > limit) {
+                self.invalid_row_count += 1;
+                if self.first_invalid_rows.len() < MAX_NAMED_ROW_COUNT {
+                    self.first_invalid_rows.push(format!(
+                        "{}: column {name:?} is {text:.60}, which is not between -{limit} and {limit} degrees",
+                        describe_row()
+                    ));
+                }
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Asks about invalid rows if `choice` is absent. Otherwise returns the note for the preview.
+    pub fn check_choice(
+        &self,
+        choice: Option<InvalidCoordinates>,
+    ) -> Result<Option<String>, Question> {
+        let rows = format_count(self.invalid_row_count, "row") + " with an invalid coordinate";
+        match choice {
+            _ if self.invalid_row_count == 0 => Ok(None),
+            Some(InvalidCoordinates::Skip) => Ok(Some(format!("Skipped: {rows}."))),
+            Some(InvalidCoordinates::Publish) => Ok(Some(format!("Included: {rows}."))),
+            None => {
+                let message = format!(
+                    "{}\nThe file has {rows}",
+                    self.first_invalid_rows.join("\n")
+                );
+                Err(Question::new(QuestionKind::InvalidRows, message)
+                    .with_choice("Omit these rows", "invalid_coordinates", "skip")
+                    .with_choice("Publish them unchanged", "invalid_coordinates", "publish"))
+            }
+        }
+    }
+}
+
+/// The limit of the column `name` in the row `cells`. It is infinite unless that is a coordinate.
+fn infer_limit(name: &str, cells: &[(&str, &str)]) -> f64 {
+    let is_named = |name: &str, list: &str| {
+        let mut words = split_words(name);
+        words.retain(|word| !is_listed(QUALIFIER_WORDS, word));
+        matches!(&words[..], [word] if is_listed(list, word))
+    };
+    let has_latitude = || cells.iter().any(|cell| is_named(cell.0, LATITUDE_WORDS));
+    if is_named(name, LATITUDE_WORDS) {
+        MAX_LATITUDE
+    } else if is_named(name, LONGITUDE_WORDS) && (!is_named(name, LENGTH_WORDS) || has_latitude()) {
+        MAX_LONGITUDE
+    } else {
+        f64::INFINITY
+    }
+}
