@@ -25,7 +25,16 @@ Only the chosen options were built.
 Specify's numeric `visibility` stays unrecognized. No source for its codes was found, and surveys use that name for kilometers.
 eBird's `LOCALITY TYPE` of `P` is no mark, because eBird itself distributes those rows.
 
+## Checks
+
+With real processes, 2,340 generated combinations of a number format and a value were previewed by ab73845 and, with `--cell-labels drop`, by the new code.
+The first version differed in 136, among them `"P"General` with 12.5 and `"<"0` with -3, although all unit tests passed.
+Now 21 differ, only in a trailing space, as in `"P"@\ `.
+
+The sums for totals first cost the sample with decimal commas 7% of its CPU time, because each number was parsed twice and copied. A plain loop over its digits replaced that.
+
 ## What did not work out
 
 The readers were meant to become shorter, and did not. The remaining special cases either protect private data or accept files
 that spreadsheets really save, such as trailing separators in some rows. A question there would come once per row.
+Two more were replaced by questions: which characters explain the quotes in a tab-separated file, and whether a nested ZIP archive has a table.

@@ -270,22 +270,30 @@ fn add_affixes(value: String, section: &Section, is_padded: bool) -> CellText {
     }
     let labeled_value = format!("{prefix}{value}{suffix}").trim().to_owned();
     let prefix = prefix.trim_start();
-    let has_code_prefix = prefix.contains(char::is_alphanumeric)
+    let has_token = |is_match: fn(&Token) -> bool| section.tokens.iter().any(is_match);
+    let has_digits = has_token(|token| matches!(token, Token::Digit(_)));
+    // Digit placeholders form a code only from an integer.
+    let has_code_prefix = (prefix.contains(char::is_alphabetic)
+        || has_digits && prefix.contains(char::is_numeric))
         && prefix
             .chars()
             .all(|character| character.is_alphanumeric() || "-_".contains(character))
-        && !section
-            .tokens
-            .iter()
-            .any(|token| matches!(token, Token::Notation(_) | Token::Percent))
-        && value.chars().all(char::is_alphanumeric);
-    if has_code_prefix || is_padded && !(prefix.is_empty() && suffix.starts_with(' ')) {
+        && !has_token(|token| matches!(token, Token::Notation(_) | Token::Percent))
+        && !value.starts_with('-')
+        && !(value.contains('.') && has_digits);
+    let may_be_unit = prefix.is_empty()
+        && suffix.starts_with(' ')
+        && value.bytes().all(|byte| byte.is_ascii_digit());
+    if has_code_prefix || is_padded && !may_be_unit {
         return (labeled_value, None);
     }
+    let is_positive = !section.has_token(Token::Text)
+        && value
+            .trim_end_matches('%')
+            .parse()
+            .is_ok_and(|number: f64| number > 0.0);
     let value = match prefix.trim_end() {
-        sign @ ("-" | "−" | "<" | ">" | "≤" | "≥") if value != "0" => {
-            format!("{sign}{value}")
-        }
+        sign @ ("-" | "−" | "<" | ">" | "≤" | "≥") if is_positive => format!("{sign}{value}"),
         _ => value,
     };
     let has_label = labeled_value.replace(' ', "") != value.replace(' ', "");

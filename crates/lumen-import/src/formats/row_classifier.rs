@@ -409,15 +409,20 @@ impl RowClassifier {
     }
 }
 
-/// Returns `None` for 0, which would make any number equal the sum of a sparse column.
+/// Accepts a decimal comma, without the cost of an exact conversion. Returns `None` for 0, which would
+/// make any number equal the sum of a sparse column.
 fn parse_number(text: &str) -> Option<f64> {
-    let text = text.trim_ascii();
-    let number: f64 = match text.as_bytes() {
-        [b'0'..=b'9' | b'-', ..] => text
-            .parse()
-            .or_else(|_| text.replace(',', ".").parse())
-            .ok()?,
-        _ => return None,
-    };
-    number.is_normal().then_some(number)
+    let (mut digits, mut divisor, mut is_fraction) = (0.0, 1.0, false);
+    for (index, byte) in text.trim_ascii().bytes().enumerate() {
+        match byte {
+            b'0'..=b'9' => digits = 10.0 * digits + f64::from(byte - b'0'),
+            b'-' if index == 0 => divisor = -1.0,
+            b'.' | b',' if !is_fraction => is_fraction = true,
+            _ => return None,
+        }
+        if is_fraction && byte.is_ascii_digit() {
+            divisor *= 10.0;
+        }
+    }
+    Some(digits / divisor).filter(|number| number.is_normal())
 }

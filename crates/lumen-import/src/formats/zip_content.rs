@@ -1,7 +1,6 @@
 //! Recognizes what a ZIP file is: a workbook, a Darwin Core Archive, or a compressed table.
 
 use std::fs::File;
-use std::io::Read;
 
 use anyhow::{Context, bail};
 use zip::ZipArchive;
@@ -62,12 +61,6 @@ fn is_table_path(path: &str) -> bool {
     is_listed(TABLE_NAMES, &name) && !is_listed(METADATA_NAMES, &name)
 }
 
-fn has_table_entry(nested_archive: impl Read) -> anyhow::Result<bool> {
-    let file = copy_to_temporary_file(nested_archive)?;
-    let paths = list_entries(&ZipArchive::new(&file)?)?;
-    Ok(paths.iter().any(|path| is_table_path(path)))
-}
-
 pub fn inspect_zip(file: &File, collector: &mut RowCollector) -> anyhow::Result<ZipContent> {
     let mut archive = ZipArchive::new(file).context("the ZIP archive is damaged")?;
     let mut paths = list_entries(&archive)?;
@@ -92,23 +85,6 @@ pub fn inspect_zip(file: &File, collector: &mut RowCollector) -> anyhow::Result<
     let map_kind = MAP_KINDS.iter().find(|(names, _)| has_entry(names));
     paths.retain(|path| is_table_path(path));
     let selected_paths = collector.selection.find_selected_tables(&paths);
-    if paths.len() > 1 && selected_paths.is_empty() {
-        let (mut table_paths, mut total_bytes) = (Vec::new(), 0u64);
-        for path in paths {
-            if get_file_name(&path).ends_with(".zip") {
-                let entry = archive.by_name(&path)?;
-                total_bytes = total_bytes.saturating_add(entry.size());
-                // An archive that cannot be listed may have a table.
-                if check_file_size(total_bytes).is_ok()
-                    && matches!(has_table_entry(entry), Ok(false))
-                {
-                    continue;
-                }
-            }
-            table_paths.push(path);
-        }
-        paths = table_paths;
-    }
     let path = match (&paths[..], &selected_paths[..]) {
         ([], _) => bail!(refuse_content(
             map_kind.map_or("a ZIP archive without a table", |(_, kind)| kind)

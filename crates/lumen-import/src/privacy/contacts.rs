@@ -47,6 +47,7 @@ pub fn has_telephone_label(text: &str) -> bool {
     let is_label = |text: &str| {
         let is_label_word = |word: &String| is_listed(TELEPHONE_LABEL_WORDS, word);
         text.len() <= MAX_LABEL_BYTES
+            && text.bytes().any(|byte| byte.is_ascii_alphabetic())
             && TELEPHONE_STEMS.is_match(text)
             && split_words(text).iter().all(is_label_word)
     };

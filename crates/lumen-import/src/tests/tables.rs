@@ -40,7 +40,7 @@ fn quotes_in_an_unquoted_tab_separated_file_stay_text() {
     for (texts, arguments) in [
         (["\"open", "close\""], "--quotes literal"),
         (["\"big\" bird", "5\""], ""),
-        (["\"big\"", "small"], ""),
+        (["\"big\"", "small"], "--quotes literal"),
         (["\"", "\""], ""),
     ] {
         let expected = texts.map(|text| serde_json::json!({"a": text, "b": "1"}).to_string());

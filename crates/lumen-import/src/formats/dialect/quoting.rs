@@ -16,43 +16,17 @@ const LIST_SEPARATORS: [char; 2] = [',', ';'];
 struct QuoteUsage {
     quoted_count: usize,
     unquoted_count: usize,
-    /// The union of [`classify_characters`] over the quoted cells.
-    quoted_classes: u128,
-    unquoted_classes: u128,
 }
 
 impl QuoteUsage {
-    fn add_cell(&mut self, text: &str, is_quoted: bool) {
-        if is_quoted {
-            self.quoted_count += 1;
-            self.quoted_classes |= classify_characters(text);
-        } else {
-            self.unquoted_count += 1;
-            self.unquoted_classes |= classify_characters(text);
-        }
+    fn add_cell(&mut self, is_quoted: bool) {
+        self.quoted_count += usize::from(is_quoted);
+        self.unquoted_count += usize::from(!is_quoted);
     }
 
     fn is_always_quoted(&self) -> bool {
         self.quoted_count > 1 && self.unquoted_count == 0
     }
-
-    /// Whether some character occurs only in quotes, so that a program may have added them for it.
-    fn has_quoting_cause(&self) -> bool {
-        self.quoted_classes & !self.unquoted_classes != 0
-    }
-}
-
-/// One bit for letters, one for digits, one for each other ASCII character, and bit 0 for padding.
-fn classify_characters(text: &str) -> u128 {
-    let is_padded = text.trim().len() < text.len();
-    text.bytes().fold(u128::from(is_padded), |classes, byte| {
-        let bit_index = match byte {
-            b'A'..=b'Z' | b'a'..=b'z' | 128.. => b'a',
-            b'0'..=b'9' => b'0',
-            _ => byte,
-        };
-        classes | 1 << bit_index
-    })
 }
 
 /// Spreadsheets quote cells of tab-separated files, but GBIF and most databases never do. One cell
@@ -112,14 +86,12 @@ pub fn has_enclosing_quotes(
                 usages
                     .filter_map(|(usage, separator)| text.contains(separator).then_some(usage))
                     .chain(columns.get_mut(index))
-                    .for_each(|usage| usage.add_cell(text, is_quoted));
+                    .for_each(|usage| usage.add_cell(is_quoted));
             }
         }
     }
     let are_lists_quoted = lists.iter().any(QuoteUsage::is_always_quoted);
     let is_systematic = are_lists_quoted || columns.iter().any(QuoteUsage::is_always_quoted);
-    let may_be_enclosing = columns.iter().any(QuoteUsage::has_quoting_cause)
-        || lists.iter().any(|usage| usage.quoted_count > 0);
     let describe_conflict = |enclosing_line: u64, literal_line: u64| {
         format!(
             "quotes enclose a cell on line {enclosing_line}, but are plain text on line {literal_line}"
@@ -136,8 +108,8 @@ pub fn has_enclosing_quotes(
         }
         (Some(_), None, _) | (None, None, None) => return Ok(true),
         (None, None, Some(_)) if are_lists_quoted => return Ok(true),
-        (None, None, Some(line)) if may_be_enclosing => describe_ambiguity(line),
-        (None, _, _) => return Ok(false),
+        (None, None, Some(line)) => describe_ambiguity(line),
+        (None, Some(_), _) => return Ok(false),
     };
     bail!(
         Question::new(QuestionKind::Layout, message)

@@ -91,14 +91,9 @@ fn trailing_separator_is_accepted_if_no_value_can_have_shifted() {
 }
 
 #[test]
-fn license_and_photos_beside_a_table_cause_no_question() {
+fn license_beside_a_table_causes_no_question() {
     let table = b"species,count\nHeron,1\n";
-    let photos = create_archive(&[("heron.jpg", b"x")]);
-    let archive = create_archive(&[
-        ("birds.csv", table),
-        ("LICENSE-CC-BY.txt", b"Terms"),
-        ("photos.zip", &photos),
-    ]);
+    let archive = create_archive(&[("birds.csv", table), ("LICENSE-CC-BY.txt", b"Terms")]);
     assert_eq!(get_preview(&archive, "").row_count, 1);
     let archive = create_archive(&[("birds.csv", table), ("more.zip", &archive)]);
     assert_error(archive, "", "pass --table more.zip");
