@@ -32,6 +32,12 @@ pub struct PublicationPlan {
     pub new_count: u64,
     /// The rows that were already published.
     pub duplicate_count: u64,
+    /// Null for a backup, and for stdin without `--dataset`.
+    #[serde(default)]
+    pub dataset: Option<String>,
+    /// Identifies the import's records on the peer's disk. Null for a backup.
+    #[serde(default)]
+    pub record_tag: Option<u32>,
 }
 
 /// How far an import has come.
@@ -43,7 +49,7 @@ pub struct ImportProgress {
     pub phase_fraction: f64,
     /// Null while nothing is published.
     pub plan: Option<PublicationPlan>,
-    /// The new rows that are known to be on the peer's disk. An unfinished import may have published more.
+    /// The new rows that are known to be on the peer's disk. There may be more, unless `is_count_exact`.
     pub published_count: u64,
 }
 
@@ -117,6 +123,9 @@ pub struct ImportEntry {
     /// the total differs.
     #[serde(default)]
     pub write_loss_count: u64,
+    /// Whether the peer has counted the records of the stopped import on its disk.
+    #[serde(default)]
+    pub is_count_exact: bool,
     /// The error that stopped it; null if its process or the peer ended.
     pub error: Option<String>,
 }
@@ -127,7 +136,8 @@ impl ImportEntry {
         match &self.progress.plan {
             None => "this attempt published no row".into(),
             Some(plan) => format!(
-                "at least {} of {} rows are published",
+                "{}{} of {} rows are published",
+                if self.is_count_exact { "" } else { "at least " },
                 HumanCount(plan.duplicate_count + self.progress.published_count),
                 HumanCount(plan.duplicate_count + plan.new_count)
             ),
@@ -141,9 +151,14 @@ impl ImportEntry {
 
     /// The start in UTC, to the minute.
     pub fn format_start_time(&self) -> String {
-        let time = jiff::Timestamp::from_microsecond(self.started_at_us).unwrap_or_default();
-        time.strftime("%F %R UTC").to_string()
+        format_time(self.started_at_us)
     }
+}
+
+/// In UTC, to the minute.
+pub fn format_time(time_us: i64) -> String {
+    let time = jiff::Timestamp::from_microsecond(time_us).unwrap_or_default();
+    time.strftime("%F %R UTC").to_string()
 }
 
 /// The response of `GET /v1/imports`.
@@ -151,4 +166,31 @@ impl ImportEntry {
 pub struct ImportList {
     /// The newest is first.
     pub imports: Vec<ImportEntry>,
+}
+
+/// The imports of one file and its later versions.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct DatasetSummary {
+    /// The value of `--dataset`.
+    pub name: String,
+    /// Its published rows.
+    pub record_count: u64,
+    /// Network time at its latest import.
+    pub imported_at_us: i64,
+    /// The options of `lumen import` that its next import reuses.
+    #[schema(value_type = Object)]
+    pub options: serde_json::Map<String, serde_json::Value>,
+    /// The columns that it publishes.
+    pub columns: Vec<String>,
+    /// The columns that stay unpublished.
+    pub dropped_columns: Vec<String>,
+    /// The rows that `--skip-lines` has named, which stay unpublished.
+    pub omitted_row_count: u64,
+}
+
+/// The response of `GET /v1/datasets`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct DatasetList {
+    /// The most recently imported is first.
+    pub datasets: Vec<DatasetSummary>,
 }

@@ -7,7 +7,7 @@ use hyper::{Method, Response};
 
 use super::response::{parse_error, require_success};
 use super::{Client, ClientError};
-use crate::import_log::{ImportList, ImportSource, ImportUpdate};
+use crate::import_log::{DatasetList, ImportList, ImportSource, ImportUpdate};
 use crate::types::IMPORT_ID_HEADER;
 
 /// An open response. The peer counts the import as running until its connection closes.
@@ -21,6 +21,11 @@ impl Client {
     /// The recent and the unfinished imports.
     pub async fn list_imports(&self) -> Result<ImportList, ClientError> {
         self.get_json("/v1/imports").await
+    }
+
+    /// The datasets of the peer.
+    pub async fn list_datasets(&self) -> Result<DatasetList, ClientError> {
+        self.get_json("/v1/datasets").await
     }
 
     /// Gives up the unfinished import `id`, so that it is no longer a problem.

@@ -1,14 +1,16 @@
 //! Publishes each row of a file as one record.
 //!
 //! Publication cannot be undone, so it has two steps. [`validate_file`] reads the whole file into a
-//! temporary file of payloads. `import_rows` compares those with the author's earlier records,
-//! and signs and saves the new ones.
+//! temporary file of payloads. [`run_import`] then compares those with the records of the file's
+//! dataset and the author's other records, and signs and saves the new ones.
 
 mod booleans;
 mod columns;
+mod comparison;
 mod coordinates;
+mod datasets;
 mod dates;
-mod duplicates;
+mod files;
 mod formats;
 mod json_filter;
 mod locations;
@@ -21,6 +23,7 @@ mod recorder;
 mod row_errors;
 mod rows;
 mod selection;
+mod signing;
 mod submission;
 mod summary;
 #[cfg(test)]
@@ -30,11 +33,11 @@ mod timestamps;
 mod validation;
 mod vocabulary;
 
-pub use duplicates::stamp::{invalidate_stamp, is_stamp_valid, renew_stamp};
+pub use comparison::stamp::{invalidate_stamp, is_stamp_valid, renew_stamp};
+pub use datasets::{count_imported_records, list_datasets};
 pub use options::*;
 pub use publication::run_import;
 pub use question::*;
-pub use recorder::find_reordered_imports;
 pub use summary::*;
 pub use validation::{ValidatedFile, validate_file};
 

@@ -47,17 +47,6 @@ impl RowLocations {
             .map(|((first_index, name), end_index)| (name.as_str(), *first_index..end_index))
     }
 
-    /// The table index and the line number of each row.
-    pub fn iter_positions(&self) -> impl Iterator<Item = (usize, u64)> {
-        self.iter_tables()
-            .enumerate()
-            .flat_map(|(table_index, (_, indexes))| {
-                self.line_numbers[indexes]
-                    .iter()
-                    .map(move |&line_number| (table_index, line_number))
-            })
-    }
-
     pub fn describe_row(&self, row_index: usize) -> String {
         self.describe_line(row_index, self.line_numbers[row_index])
     }

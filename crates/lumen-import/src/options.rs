@@ -4,7 +4,9 @@ use std::path::PathBuf;
 
 use clap::ValueEnum;
 use serde::{Deserialize, Deserializer, Serialize};
+use serde_json::{Map, Value};
 
+use super::datasets::WithheldColumns;
 use super::{ChoiceAction, Question, QuestionKind};
 
 /// How to read and publish a file. An absent value is inferred, and an ambiguous file is an error.
@@ -43,12 +45,27 @@ pub struct ImportOptions {
     /// Publish the rows without these columns
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     pub drop_columns: Vec<String>,
-    /// What to do with rows that differ from published ones only in spelling
-    #[arg(long, value_name = "ACTION")]
-    pub similar_rows: Option<SimilarRows>,
-    /// Count rows that equal those of another file as already published
+    /// The dataset that the file is a version of; by default the file's name without its extension
+    #[arg(long, value_name = "NAME")]
+    pub dataset: Option<String>,
+    /// The columns that identify a row; by default occurrenceID, if its values are present and distinct
+    #[arg(long, value_name = "COLUMN,...", value_delimiter = ',')]
+    pub key: Vec<String>,
+    /// Publish the new rows although the file also lacks or changes published ones
+    #[arg(long)]
+    pub append: bool,
+    /// Publish these columns although the dataset has not seen them, or has dropped them
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    pub add_columns: Vec<String>,
+    /// Do not reuse these options of the dataset, as in timestamp-column
+    #[arg(long, value_name = "OPTION,...", value_delimiter = ',')]
+    pub forget: Vec<String>,
+    /// Count rows that equal those of another dataset as already published
     #[arg(long)]
     pub skip_equal_rows: bool,
+    /// Publish rows that equal those of another dataset as separate observations
+    #[arg(long)]
+    pub keep_equal_rows: bool,
     /// Add the column import_source with this value, so that no row equals one of another file
     #[arg(long, value_name = "NAME")]
     pub source: Option<String>,
@@ -90,9 +107,22 @@ pub struct ImportOptions {
     /// The modification time of an uploaded file, which tells it from another file of its name
     #[arg(skip)]
     pub file_modified_ms: Option<i64>,
+    /// Set by the import, from the dataset
+    #[arg(skip)]
+    #[serde(skip)]
+    pub withheld_columns: WithheldColumns,
 }
 
 impl ImportOptions {
+    /// The options that differ from their defaults.
+    pub(super) fn to_map(&self) -> Map<String, Value> {
+        let mut options: Map<_, _> =
+            serde_json::from_value(serde_json::json!(self)).expect("a struct is an object");
+        let default_options = serde_json::json!(Self::default());
+        options.retain(|name, value| *value != default_options[name]);
+        options
+    }
+
     /// Each option that is set and does not apply to every file, with the formats that it applies to.
     /// The pattern is exhaustive, so that no new option can be ignored for a format.
     fn iter_restricted_options(
@@ -105,6 +135,7 @@ impl ImportOptions {
             format: _,
             file_name: _,
             file_modified_ms: _,
+            withheld_columns: _,
             // The reader refuses a name that matches nothing.
             table: _,
             timestamp_column,
@@ -116,7 +147,12 @@ impl ImportOptions {
             private_columns,
             private_rows,
             drop_columns,
-            similar_rows,
+            dataset,
+            key,
+            append,
+            add_columns,
+            forget,
+            keep_equal_rows,
             skip_equal_rows,
             source,
             duplicate_check,
@@ -146,7 +182,12 @@ impl ImportOptions {
                 ROWS,
             ),
             ("drop_columns", !drop_columns.is_empty(), ROWS),
-            ("similar_rows", similar_rows.is_some(), ROWS),
+            ("dataset", dataset.is_some(), ROWS),
+            ("key", !key.is_empty(), ROWS),
+            ("append", *append, ROWS),
+            ("add_columns", !add_columns.is_empty(), ROWS),
+            ("forget", !forget.is_empty(), ROWS),
+            ("keep_equal_rows", *keep_equal_rows, ROWS),
             ("skip_equal_rows", *skip_equal_rows, ROWS),
             ("source", source.is_some(), ROWS),
             ("duplicate_check", duplicate_check.is_some(), ROWS),
@@ -198,16 +239,21 @@ impl ImportOptions {
                 ));
             }
         }
+        let is_blank =
+            |name: &Option<String>| name.as_ref().is_some_and(|name| name.trim().is_empty());
         let is_skipped = |line: &u64| self.skip_lines.contains(line);
         if self.keep_lines.iter().any(is_skipped) {
             Err(refuse("keep_lines", "names a line of --skip-lines"))
         } else if self.core_only && !self.table.is_empty() {
             Err(refuse("core_only", "cannot be combined with --table"))
-        } else if self
-            .source
-            .as_ref()
-            .is_some_and(|source| source.trim().is_empty())
-        {
+        } else if self.keep_equal_rows && self.skip_equal_rows {
+            Err(refuse(
+                "keep_equal_rows",
+                "cannot be combined with --skip-equal-rows",
+            ))
+        } else if is_blank(&self.dataset) {
+            Err(refuse("dataset", "is blank"))
+        } else if is_blank(&self.source) {
             Err(refuse("source", "is blank"))
         } else {
             Ok(())
@@ -332,16 +378,6 @@ pub enum PrivateColumns {
     Drop,
     /// Publish them, irrevocably
     Include,
-}
-
-/// The treatment of rows that differ from published ones only in spelling.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
-#[serde(rename_all = "kebab-case")]
-pub enum SimilarRows {
-    /// Count them as already published
-    Skip,
-    /// Publish them as new rows
-    Publish,
 }
 
 /// Where an import looks for the author's earlier records.

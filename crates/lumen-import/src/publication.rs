@@ -3,29 +3,28 @@
 use std::fs::{File, TryLockError};
 use std::io::BufReader;
 use std::path::Path;
-use std::time::Instant;
+use std::sync::Arc;
 
 use anyhow::{Context, bail};
-use bytes::Bytes;
 use indicatif::ProgressBar;
-use lumen_core::{MAX_FUTURE_OFFSET, SecretKey, Timestamp, VerifiedRecord};
+use lumen_core::{MAX_FUTURE_OFFSET, Timestamp};
 use lumen_peer::Identity;
 use lumen_store::{OsFileSystem, StateFiles};
-use rayon::prelude::*;
+use parking_lot::Mutex;
 use tokio::task::block_in_place;
 
-use super::duplicates::stamp::replace_valid_stamp;
-use super::duplicates::{
-    Comparator, ImportHistory, OutlineCache, create_plan, remove_unfinished_rows,
-};
+use super::comparison::stamp::replace_valid_stamp;
+use super::comparison::{Comparison, DigestCache, RecordLister};
+use super::datasets::{Datasets, Settings};
 use super::quota::{check_backup_quota, check_table_quota};
+use super::recorder::ImportRecorder;
+use super::signing::RowSigner;
 use super::submission::submit_entries;
 use super::{
-    FileSummary, ImportFormat, ImportOptions, ImportReport, ImportResult, MIN_ROWS_PER_JOB,
-    ValidatedFile, start_phase, validate_file,
+    FileSummary, ImportFormat, ImportOptions, ImportReport, ImportResult, ValidatedFile,
+    start_phase,
 };
-use crate::recorder::{ImportRecorder, find_reordered_imports};
-use lumen_client::{Client, ClientError, retry_while_overloaded};
+use lumen_client::{Client, ClientError};
 
 const LOCK_FILE: &str = "import-lock";
 
@@ -77,19 +76,27 @@ async fn import_file(
         None => jiff::Timestamp::now().as_microsecond(),
     });
     let timestamp_limit = now.saturating_add(MAX_FUTURE_OFFSET);
-    let file = block_in_place(|| validate_file(path, options, timestamp_limit, progress))
-        .with_context(|| {
-            let name = options.file_name.as_deref().unwrap_or(path);
-            format!("nothing was published from {}", name.display())
-        })?;
-    let (summary, report) = match &client {
+    // Held from before the datasets are read, so that no other import changes them.
+    let _lock = (!options.dry_run)
+        .then(|| lock_imports(data_directory))
+        .transpose()?;
+    let datasets =
+        block_in_place(|| Datasets::load(data_directory)).context("nothing was published")?;
+    let (settings, file) = block_in_place(|| {
+        Settings::validate_file(&datasets, path, options, timestamp_limit, progress)
+    })?;
+    let (mut summary, report) = match &client {
         Some(client) => {
             let (summary, report) =
-                import_rows(client, recorder, data_directory, file, options, progress).await?;
+                import_rows(client, recorder, &datasets, file, &settings, progress).await?;
             (summary, Some(report))
         }
         None => (file.create_preview(None)?, None),
     };
+    if summary.format != ImportFormat::Records {
+        summary.notes.extend(settings.describe_dataset());
+        summary.dataset = settings.dataset.map(|dataset| dataset.name);
+    }
     Ok(ImportResult {
         dry_run: options.dry_run,
         summary,
@@ -97,105 +104,67 @@ async fn import_file(
     })
 }
 
-/// Signs and saves the rows of `file` that the author has not published. `client` belongs to the
-/// peer that runs in `data_directory`. Needs a multi-threaded runtime.
+/// Signs and saves the rows of `file` that the author has not published. Without `dry_run`, the caller
+/// holds the import lock.
 async fn import_rows(
     client: &Client,
     recorder: Option<&ImportRecorder>,
-    data_directory: &Path,
+    datasets: &Datasets,
     file: ValidatedFile,
-    options: &ImportOptions,
+    settings: &Settings,
     progress: &ProgressBar,
 ) -> anyhow::Result<(FileSummary, ImportReport)> {
+    let (data_directory, options) = (&datasets.data_directory, &settings.options);
     // The session starts before the listing, so no request of a killed import is stored after it.
-    let lock_and_session = match options.dry_run {
+    let session = match options.dry_run {
         true => None,
-        false => Some((
-            lock_imports(data_directory)?,
-            client.start_write_session().await?,
-        )),
+        false => Some(client.start_write_session().await?),
     };
     let row_count = file.summary.row_count;
-    let mut report = ImportReport {
-        new_count: row_count,
-        duplicate_count: 0,
-        pending_count: 0,
-    };
-    let (mut signer, mut summary) = (None, file.summary.clone());
-    let mut continued_ids = Vec::new();
+    let (mut signer, mut summary, mut report) =
+        (None, file.summary.clone(), ImportReport::default());
     if file.summary.format != ImportFormat::Records {
         let state_files = StateFiles::new(OsFileSystem::open_without_lock(data_directory)?);
         let key = Identity::read_author_key(&state_files)?
             .context("the data directory has no author key")?;
-        let (author, cache) = (
-            key.public_key(),
-            OutlineCache::new(data_directory, key.public_key()),
-        );
-        let comparator = Comparator {
+        let comparison = block_in_place(|| Comparison::new(&file, settings, datasets))?;
+        let lister = RecordLister {
             client,
-            cache: cache.clone(),
-            author,
-            file: &file,
+            data_directory,
+            cache: &DigestCache::new(data_directory, key.public_key()),
+            comparison: &comparison,
             progress,
         };
-        let (plan, row_keys) = create_plan(&comparator, data_directory, options).await?;
-        report.new_count = plan.timestamp_offsets.iter().flatten().count();
-        report.duplicate_count = row_count - report.new_count;
+        let plan = lister.create_plan().await?;
+        report.new_count = plan.iter_new_indexes().count();
+        report.changed_count = plan.changed_indexes.len();
+        report.missing_count = plan.missing_count;
         report.pending_count = plan.pending_count;
         summary = block_in_place(|| file.create_preview(Some(&plan.timestamp_offsets)))?;
-        check_table_quota(client, &cache, &file, &plan.timestamp_offsets).await?;
-        if let Some(recorder) = recorder {
-            let rows = row_keys.iter().zip(&plan.timestamp_offsets);
-            let mut new_keys =
-                Vec::from_iter(rows.filter_map(|(&key, offset)| offset.map(|_| key)));
-            // This import can be interrupted too.
-            new_keys.extend(plan.resumed_indexes.iter().map(|&index| row_keys[index]));
-            let imports = retry_while_overloaded(|| client.list_imports())
-                .await?
-                .imports;
-            block_in_place(|| {
-                let history =
-                    ImportHistory::from_data_directory(data_directory, &file.path, options)?;
-                continued_ids = find_reordered_imports(&imports, report, |row_count, path| {
-                    history.has_file(&row_keys, row_count, path)
-                });
-                let result = history.record_file(recorder.get_import_id(), row_keys, new_keys);
-                result.map(|import_ids| continued_ids.extend(import_ids))
-            })
-            .context("nothing was published: cannot write the import history")?;
+        comparison.update_notes(&plan, &mut summary.notes);
+        check_table_quota(client, &file, &plan.timestamp_offsets).await?;
+        if !options.dry_run {
+            let now = Timestamp(client.get_status().await?.network_time_us);
+            let row_signer = block_in_place(|| RowSigner::start(&comparison, &plan, key, now))?;
+            signer = Some(Arc::new(Mutex::new(row_signer)));
         }
-        signer = Some(RowSigner {
-            cache,
-            key,
-            start_time: Timestamp(client.get_status().await?.network_time_us),
-            started_at: Instant::now(),
-            timestamps: file.timestamps,
-            timestamp_offsets: plan.timestamp_offsets,
-            next_row_index: 0,
-        });
     } else {
-        let cache = OutlineCache::new(data_directory, client.get_status().await?.author);
-        report.new_count = check_backup_quota(client, &cache, &file).await?;
-        report.duplicate_count = row_count - report.new_count;
+        report.new_count = check_backup_quota(client, &file).await?;
     }
-    if let Some((_lock, session)) = lock_and_session {
+    report.duplicate_count = row_count - report.new_count;
+    if let (Some(session), Some(recorder)) = (session, recorder) {
         // A backup is submitted whole, because the holders may have lost own records too.
-        let submission_count = if signer.is_some() {
-            report.new_count
-        } else {
-            row_count
-        };
+        let submission_count = signer.as_ref().map_or(row_count, |_| report.new_count);
         start_phase(progress, "Saving", submission_count as u64);
-        if let Some(recorder) = recorder {
-            recorder
-                .start_publication(&file.entries, report, continued_ids.clone())
-                .await?;
-        }
-        for import_id in continued_ids {
-            remove_unfinished_rows(data_directory, import_id);
-        }
-        let create_records = move |entries| match &mut signer {
-            Some(signer) => signer.sign_new_rows(entries),
+        let dataset = signer
+            .as_ref()
+            .and(settings.dataset.as_ref())
+            .map(|dataset| dataset.name.clone());
+        let record_tag = signer.as_ref().map(|signer| signer.lock().import_tag);
+        (recorder.start_publication(&file.entries, report, dataset, record_tag)).await?;
+        let task_signer = signer.clone();
+        let create_records = move |entries| match &task_signer {
+            Some(signer) => signer.lock().sign_new_rows(entries),
             None => Ok(entries),
         };
         report.pending_count += submit_entries(
@@ -207,8 +176,8 @@ async fn import_rows(
         )
         .await
         .context("the import is incomplete; repeating it publishes only the remaining rows")?;
-        if let Some(recorder) = recorder {
-            remove_unfinished_rows(data_directory, recorder.get_import_id());
+        if let Some(signer) = signer {
+            block_in_place(|| signer.lock().finish());
         }
         // A backup from during the publication lacks rows, and its restore may skip unchanged files.
         if let Err(error) = block_in_place(|| replace_valid_stamp(data_directory)) {
@@ -240,52 +209,6 @@ fn lock_imports(data_directory: &Path) -> anyhow::Result<ImportLock> {
             bail!("another import is running on this peer: wait until it ends")
         }
         result => Ok(result.map(|()| ImportLock(file))?),
-    }
-}
-
-struct RowSigner {
-    key: SecretKey,
-    cache: OutlineCache,
-    /// Network time at `started_at`. The monotonic clock keeps identical rows' timestamps distinct.
-    start_time: Timestamp,
-    started_at: Instant,
-    timestamps: Vec<Option<Timestamp>>,
-    timestamp_offsets: Vec<Option<u32>>,
-    next_row_index: usize,
-}
-
-impl RowSigner {
-    /// `payloads` are the next rows of the file.
-    fn sign_new_rows(&mut self, payloads: Vec<Bytes>) -> anyhow::Result<Vec<Bytes>> {
-        let signing_time = self.start_time.saturating_add(self.started_at.elapsed());
-        let row_indexes = self.next_row_index..self.next_row_index + payloads.len();
-        self.next_row_index = row_indexes.end;
-        let sign_row = |(payload, row_index): (Bytes, usize)| {
-            let offset = i64::from(self.timestamp_offsets[row_index]?);
-            let base = self
-                .timestamps
-                .get(row_index)
-                .copied()
-                .flatten()
-                .unwrap_or(signing_time);
-            Some(VerifiedRecord::sign(
-                &self.key,
-                Timestamp(base.0 + offset),
-                &payload,
-            ))
-        };
-        let records = payloads
-            .into_par_iter()
-            .zip(row_indexes)
-            .with_min_len(MIN_ROWS_PER_JOB)
-            .filter_map(sign_row)
-            .collect::<Result<Vec<_>, _>>()?;
-        self.cache
-            .add_records(records.iter().map(|record| &**record));
-        Ok(records
-            .iter()
-            .map(|record| record.bytes().clone())
-            .collect())
     }
 }
 

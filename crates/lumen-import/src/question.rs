@@ -32,7 +32,7 @@ pub enum QuestionKind {
     Timestamps,
     /// Columns or rows are marked private, or have contact details.
     PrivateData,
-    /// Rows equal or resemble published ones.
+    /// Rows equal, change or resemble published ones.
     PublishedRows,
     /// Any other failure.
     Other,
@@ -148,8 +148,20 @@ impl fmt::Display for Question {
     }
 }
 
+/// The command line arguments for `options`, which are fields of [`ImportOptions`](super::ImportOptions).
+pub fn format_options(options: &serde_json::Map<String, Value>) -> String {
+    let arguments = options.iter().map(|(name, value)| {
+        let flag = format!("--{}", name.replace('_', "-"));
+        match value {
+            Value::Bool(_) => flag,
+            _ => format!("{flag} {}", format_argument(value)),
+        }
+    });
+    Vec::from_iter(arguments).join(" ")
+}
+
 /// Quotes text from the file, so that a shell and a terminal take it literally.
-pub fn format_argument(value: &Value) -> String {
+fn format_argument(value: &Value) -> String {
     let is_plain = |character: char| character.is_alphanumeric() || "-_./,".contains(character);
     match value {
         Value::Array(values) => Vec::from_iter(values.iter().map(format_argument)).join(","),

@@ -2,8 +2,6 @@
 //!
 //! Own records are never handed off, so such a file would fail after a partial publication.
 
-use std::collections::HashSet;
-
 use anyhow::ensure;
 use bytesize::ByteSize;
 use lumen_core::{MIN_RECORD_BYTES, RecordId};
@@ -11,14 +9,14 @@ use lumen_store::OWN_RECORD_OVERHEAD_BYTES;
 use tokio::task::block_in_place;
 
 use super::ValidatedFile;
-use super::duplicates::OutlineCache;
+use super::comparison::{CACHE_ENTRY_BYTES, list_write_ids};
+use super::datasets::LOG_ENTRY_BYTES;
 use lumen_client::Client;
 use lumen_client::types::WriteListParameters;
 
 /// The new rows of `file` are those with an entry in `timestamp_offsets`.
 pub(super) async fn check_table_quota(
     client: &Client,
-    cache: &OutlineCache,
     file: &ValidatedFile,
     timestamp_offsets: &[Option<u32>],
 ) -> anyhow::Result<()> {
@@ -34,28 +32,16 @@ pub(super) async fn check_table_quota(
             }
         })
     })?;
-    let mean_cell_count = file.cell_count.div_ceil(file.summary.row_count as u64);
-    let cache_bytes = cache.estimate_bytes(new_count, new_count * mean_cell_count);
-    check_disk_quota(client, new_count, new_bytes + cache_bytes).await
+    check_disk_quota(client, new_count, new_bytes).await
 }
 
 /// The new records of the backup `file` are those that are not own records of the peer. Returns
 /// their number.
 pub(super) async fn check_backup_quota(
     client: &Client,
-    cache: &OutlineCache,
     file: &ValidatedFile,
 ) -> anyhow::Result<usize> {
-    let mut own_ids = HashSet::new();
-    let mut parameters = WriteListParameters::default();
-    loop {
-        let page = client.list_write_ids(&parameters).await?;
-        own_ids.extend(page.records);
-        parameters.cursor = page.next_cursor;
-        if parameters.cursor.is_none() {
-            break;
-        }
-    }
+    let mut own_ids = list_write_ids(client, WriteListParameters::default()).await?;
     let (mut new_count, mut new_bytes) = (0, 0);
     block_in_place(|| {
         file.read_batches(|records| {
@@ -67,18 +53,20 @@ pub(super) async fn check_backup_quota(
             }
         })
     })?;
-    check_disk_quota(client, new_count, new_bytes + cache.estimate_bytes(0, 0)).await?;
+    check_disk_quota(client, new_count, new_bytes).await?;
     Ok(new_count as usize)
 }
 
-/// `additional_bytes` is the size of the `new_count` records and of the import cache.
+/// `additional_bytes` is the size of the `new_count` records.
 async fn check_disk_quota(
     client: &Client,
     new_count: u64,
     additional_bytes: u64,
 ) -> anyhow::Result<()> {
     let status = client.get_status().await?;
-    let overhead_bytes = (status.store.own_record_count + new_count) * OWN_RECORD_OVERHEAD_BYTES;
+    let record_overhead_bytes =
+        OWN_RECORD_OVERHEAD_BYTES + (CACHE_ENTRY_BYTES + LOG_ENTRY_BYTES) as u64;
+    let overhead_bytes = (status.store.own_record_count + new_count) * record_overhead_bytes;
     // The store reserves up to an eighth of the quota for compaction and garbage.
     let required_bytes =
         (status.store.own_record_bytes + additional_bytes + overhead_bytes) / 7 * 8;

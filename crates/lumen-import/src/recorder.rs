@@ -8,13 +8,12 @@ use std::time::Duration;
 
 use anyhow::Context;
 use indicatif::ProgressBar;
-use serde_json::Value;
 use tokio::task::block_in_place;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{ImportOptions, ImportReport, ImportResult};
 use lumen_client::import_log::{
-    ImportEntry, ImportOutcome, ImportProgress, ImportSource, ImportUpdate, PublicationPlan,
+    ImportOutcome, ImportProgress, ImportSource, ImportUpdate, PublicationPlan,
 };
 use lumen_client::record_file::read_entry;
 use lumen_client::{Client, ClientError, ImportLease, retry_while_overloaded};
@@ -44,7 +43,7 @@ impl ImportRecorder {
         options: &ImportOptions,
         progress: &ProgressBar,
     ) -> anyhow::Result<Self> {
-        let source = block_in_place(|| describe_source(path, options))?;
+        let source = block_in_place(|| describe_source(path, options));
         let lease = retry_while_overloaded(|| client.start_import(&source)).await;
         let reporter = Arc::new(Reporter {
             client: client.clone(),
@@ -66,19 +65,17 @@ impl ImportRecorder {
         })
     }
 
-    pub fn get_import_id(&self) -> u32 {
-        self.reporter.lease.id
-    }
-
     /// Call this before the first record is submitted, once the progress bar counts published rows.
     /// `entries` has the file's rows, and is left at its start. The imports whose rows are the first
-    /// of them are added to `extended_ids`.
+    /// of them are continued.
     pub async fn start_publication(
         &self,
         entries: &File,
         report: ImportReport,
-        mut extended_ids: Vec<u32>,
+        dataset: Option<String>,
+        record_tag: Option<u32>,
     ) -> anyhow::Result<()> {
+        let mut extended_ids = Vec::new();
         let row_count = (report.new_count + report.duplicate_count) as u64;
         let list = retry_while_overloaded(|| self.reporter.client.list_imports()).await?;
         for entry in list.imports.iter().filter(|entry| entry.is_open()) {
@@ -94,6 +91,8 @@ impl ImportRecorder {
             rows_digest: block_in_place(|| hash_rows(entries, row_count))?,
             new_count: report.new_count as u64,
             duplicate_count: report.duplicate_count as u64,
+            dataset,
+            record_tag,
         };
         self.reporter.plan.get_or_init(|| (plan, extended_ids));
         let result = self.reporter.send_update(None).await;
@@ -169,57 +168,15 @@ fn hash_regular_file(path: &Path) -> Option<String> {
     )
 }
 
-fn describe_source(path: &Path, options: &ImportOptions) -> anyhow::Result<ImportSource> {
+fn describe_source(path: &Path, options: &ImportOptions) -> ImportSource {
     let name = options.file_name.clone().or(path.canonicalize().ok());
-    let mut given_options: serde_json::Map<_, _> =
-        serde_json::from_value(serde_json::to_value(options)?)?;
-    let default_options = serde_json::to_value(ImportOptions::default())?;
-    given_options.retain(|name, value: &mut Value| {
-        *value != default_options[name] && !name.starts_with("file_")
-    });
-    Ok(ImportSource {
+    let mut given_options = options.to_map();
+    given_options.retain(|name, _| !name.starts_with("file_"));
+    ImportSource {
         file_name: name.as_deref().unwrap_or(path).to_string_lossy().into(),
         file_bytes: path.metadata().map_or(0, |metadata| metadata.len()),
         content_hash: hash_regular_file(path),
         is_upload: options.file_name.is_some(),
         options: given_options,
-    })
-}
-
-/// Finds the imports without row keys, as release 0.2.0 left them, whose rows are all in the file of
-/// `report`. `has_file(row_count, path)` says whether the history has an import, of `path` if that is
-/// given, that consisted of `row_count` rows of this file.
-pub fn find_reordered_imports(
-    entries: &[ImportEntry],
-    report: ImportReport,
-    has_file: impl Fn(usize, Option<&Path>) -> bool,
-) -> Vec<u32> {
-    let has_all_entries = (entries.first()).is_some_and(|entry| entry.id as usize == entries.len());
-    let candidates = entries.iter().filter_map(|entry| {
-        let plan = entry.progress.plan.as_ref()?;
-        let row_count = (plan.new_count + plan.duplicate_count) as usize;
-        (plan.duplicate_count + entry.progress.published_count <= report.duplicate_count as u64)
-            .then_some((entry, row_count, &plan.rows_digest))
-    });
-    let is_reordered = |&(entry, row_count, rows_digest): &(&ImportEntry, usize, &String)| {
-        let source = &entry.source;
-        // The history has the path of an upload only with its modification time, which the log lacks.
-        let path = Some(Path::new(&source.file_name))
-            .filter(|path| !source.is_upload && path.is_absolute());
-        let is_ambiguous = candidates
-            .clone()
-            .any(|(other, other_count, other_digest)| {
-                other_count == row_count
-                    && other_digest != rows_digest
-                    && (path.is_none() || other.source.file_name == source.file_name)
-            });
-        // With unpublished rows, the import in the history did not finish, so its entry was not deleted.
-        (report.duplicate_count < row_count || has_all_entries)
-            && entry.is_open()
-            && source.content_hash.is_none()
-            && !is_ambiguous
-            && has_file(row_count, path)
-    };
-    let imports = candidates.clone().filter(is_reordered);
-    imports.map(|(entry, ..)| entry.id).collect()
+    }
 }

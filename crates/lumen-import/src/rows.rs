@@ -9,14 +9,16 @@ use lumen_core::{MAX_PAYLOAD_BYTES, RecordError, Timestamp};
 use lumen_query::{Members, encode_object};
 
 use super::columns::{Column, check_column_count, check_column_names};
+use super::comparison::DroppedRow;
 use super::coordinates::CoordinateFilter;
-use super::duplicates::LegacyCells;
+use super::datasets::NamedLines;
 use super::json_filter::{JsonFilter, Value};
 use super::locations::RowLocations;
 use super::privacy::{PrivacyFilter, RowFindings, find_row_mark, has_annotation_mark};
 use super::row_errors::RowErrors;
 use super::selection::Selection;
 use super::timestamps::TimestampCollector;
+use super::validation::ColumnNames;
 use super::{
     FileSummary, ImportOptions, InvalidCoordinates, Question, SOURCE_COLUMN, TableSummary,
     ValidatedFile,
@@ -43,13 +45,12 @@ pub struct RowCollector<'a> {
     /// Why the next row is private, apart from its cells.
     pub row_mark: Option<String>,
     pub row_link: Option<RowLink>,
-    pub legacy_cells: LegacyCells,
+    pub named_lines: NamedLines,
+    dropped_rows: Vec<DroppedRow>,
     /// What extension rows inherit: the text of the timestamp, and whether the row is private.
     core_rows: foldhash::HashMap<u64, (Box<str>, bool)>,
     entries: BufWriter<File>,
-    /// The columns with a value. One without any is compared as if it were removed.
-    column_names: foldhash::HashSet<String>,
-    cell_count: u64,
+    columns: ColumnNames,
     errors: RowErrors,
 }
 
@@ -66,12 +67,12 @@ impl<'a> RowCollector<'a> {
             table_mark: None,
             row_mark: None,
             row_link: None,
-            legacy_cells: Default::default(),
+            named_lines: NamedLines::default(),
+            dropped_rows: Vec::new(),
             core_rows: Default::default(),
             selection: Selection::new(options),
             entries: BufWriter::with_capacity(64 << 10, entries),
-            column_names: Default::default(),
-            cell_count: 0,
+            columns: Default::default(),
             errors: RowErrors::default(),
         })
     }
@@ -114,14 +115,17 @@ impl<'a> RowCollector<'a> {
     }
 
     /// Runs `add_row` unless the line is skipped, and records its error. `blank_line_count` lines
-    /// precede the row. Fails if the validation should not continue.
-    pub fn check_row(
+    /// precede the row, whose cells are `texts`. Fails if the validation should not continue.
+    pub fn check_row<'t>(
         &mut self,
         line_number: u64,
         blank_line_count: u64,
+        texts: impl IntoIterator<Item = &'t str>,
         add_row: impl FnOnce(&mut Self) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        if !self.selection.select_row(line_number, blank_line_count) {
+        let is_selected = self.selection.select_row(line_number, blank_line_count);
+        let is_named = !is_selected || self.options.keep_lines.contains(&line_number);
+        if !self.named_lines.add_row(line_number, texts, is_named) || !is_selected {
             return Ok(());
         }
         match add_row(self).with_context(|| self.locations.describe_current_line(line_number)) {
@@ -242,8 +246,15 @@ impl<'a> RowCollector<'a> {
     ) -> anyhow::Result<()> {
         let timestamp_text = self.link_row(&mut findings, cells)?;
         let describe_row = || self.locations.describe_current_line(line_number);
-        let values = cells.iter().filter(|(_, text)| !text.trim().is_empty());
-        if !self.privacy.filter_row(findings, describe_row) || values.clone().next().is_none() {
+        if !self.privacy.filter_row(findings, describe_row) {
+            self.dropped_rows.extend(DroppedRow::from_payload(
+                &payload,
+                describe_row(),
+                self.options,
+            ));
+            return Ok(());
+        }
+        if cells.iter().all(|(_, text)| text.trim().is_empty()) {
             return Ok(());
         }
         if !self.coordinates.check_row(cells, describe_row)
@@ -268,14 +279,19 @@ impl<'a> RowCollector<'a> {
         if !self.timestamps.add_row(&timestamp_text, describe_row)? {
             return Ok(());
         }
-        let source_column = self.options.source.as_ref().map(|_| SOURCE_COLUMN);
-        for name in values.map(|(name, _)| *name).chain(source_column) {
-            self.cell_count += 1;
-            if !self.column_names.contains(name) {
-                self.column_names.insert(name.into());
+        let source_cell = self
+            .options
+            .source
+            .as_deref()
+            .map(|source| (SOURCE_COLUMN, source));
+        for (name, text) in cells.iter().copied().chain(source_cell) {
+            let has_value = !text.trim().is_empty();
+            match self.columns.get_mut(name) {
+                Some(had_value) => *had_value |= has_value,
+                None => drop(self.columns.insert(name.into(), has_value)),
             }
         }
-        check_column_count(self.column_names.len())?;
+        check_column_count(self.columns.len())?;
         self.locations.add_row(line_number);
         self.add_entry(&payload)
     }
@@ -333,14 +349,10 @@ impl<'a> RowCollector<'a> {
             summary: self.summary,
             entries,
             path,
-            columns: self
-                .column_names
-                .iter()
-                .map(|name| Column::from_name(name).key)
-                .collect(),
-            cell_count: self.cell_count,
+            columns: self.columns,
             locations: self.locations,
-            legacy_cells: self.legacy_cells,
+            named_rows: self.named_lines.rows,
+            dropped_rows: self.dropped_rows,
             timestamps,
         })
     }

@@ -20,6 +20,8 @@ pub struct ImportResult {
 /// What a valid file contains.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FileSummary {
+    /// `None` for a backup, and for stdin without `--dataset`.
+    pub dataset: Option<String>,
     /// The given or inferred format.
     pub format: ImportFormat,
     /// The line of a table's header. Earlier lines are ignored.
@@ -60,12 +62,16 @@ pub struct TableSummary {
 }
 
 /// The comparison of a file with the published rows.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct ImportReport {
     /// The rows that were submitted, or would be without `dry_run`. For a backup, all records.
     pub new_count: usize,
     /// The rows that were already published.
     pub duplicate_count: usize,
-    /// The rows of either kind that are on the peer's disk, but not yet saved.
+    /// Those of them whose key is published with other values.
+    pub changed_count: usize,
+    /// The published rows of the dataset that the file lacks.
+    pub missing_count: usize,
+    /// The new or published rows that are on the peer's disk, but not yet saved.
     pub pending_count: usize,
 }

@@ -10,8 +10,8 @@ use indicatif::ProgressBar;
 use lumen_core::Timestamp;
 use lumen_query::Members;
 
-use super::duplicates::{ColumnSet, LegacyCells};
-use super::formats::read_file;
+use super::comparison::DroppedRow;
+use super::formats::{open_seekable_file, read_file};
 use super::locations::RowLocations;
 use super::rows::RowCollector;
 use super::submission::read_batch;
@@ -19,6 +19,9 @@ use super::{FileSummary, ImportFormat, ImportOptions, TableSummary, format_count
 use lumen_client::record_file::read_entry;
 
 const PREVIEW_ROW_COUNT: usize = 5;
+
+/// The name of each column, and whether a row has a value in it.
+pub(super) type ColumnNames = indexmap::IndexMap<String, bool, foldhash::fast::RandomState>;
 
 /// The content of a valid file. Later changes to the file do not affect it.
 pub struct ValidatedFile {
@@ -28,11 +31,11 @@ pub struct ValidatedFile {
     pub(super) entries: File,
     /// Tells the file from another one with equal rows.
     pub(super) path: PathBuf,
-    pub(super) columns: ColumnSet,
-    /// The cells of all rows that are not blank.
-    pub(super) cell_count: u64,
+    pub(super) columns: ColumnNames,
     pub(super) locations: RowLocations,
-    pub(super) legacy_cells: LegacyCells,
+    /// The line and the hash of each row that `--skip-lines` or `--keep-lines` names.
+    pub(super) named_rows: Vec<(u64, u64)>,
+    pub(super) dropped_rows: Vec<DroppedRow>,
     /// Empty without a timestamp column. `None` is the signing time.
     pub(super) timestamps: Vec<Option<Timestamp>>,
 }
@@ -49,6 +52,16 @@ impl ValidatedFile {
             }
             visit_batch(&batch);
         }
+    }
+
+    pub(super) fn read_payload(&self, row_index: usize) -> io::Result<Bytes> {
+        let mut reader = BufReader::with_capacity(64 << 10, &self.entries);
+        let mut payload = None;
+        for _ in 0..=row_index {
+            payload = read_entry(&mut reader)?;
+        }
+        reader.rewind()?;
+        Ok(payload.unwrap_or_default())
     }
 
     /// `timestamp_offsets` are those of the plan, if the file was compared with the published rows.
@@ -138,8 +151,24 @@ pub fn validate_file(
     timestamp_limit: Timestamp,
     progress: &ProgressBar,
 ) -> anyhow::Result<ValidatedFile> {
+    validate_open_file(
+        open_seekable_file(path)?,
+        path,
+        options,
+        timestamp_limit,
+        progress,
+    )
+}
+
+pub(super) fn validate_open_file(
+    file: File,
+    path: &Path,
+    options: &ImportOptions,
+    timestamp_limit: Timestamp,
+    progress: &ProgressBar,
+) -> anyhow::Result<ValidatedFile> {
     let mut collector = RowCollector::new(options)?;
-    let read_result = read_file(path, timestamp_limit, progress, &mut collector);
+    let read_result = read_file(file, path, timestamp_limit, progress, &mut collector);
     let path = options
         .file_name
         .clone()

@@ -2,7 +2,7 @@
 
 import { sendRequest } from "./api.js";
 import { createElement, createErrorNotice, createNotice, getElement, setChildren } from "./dom.js";
-import { formatCount, formatLocalTime, formatQuantity } from "./format.js";
+import { FIRST_CURSOR, formatCount, formatCursorShare, formatLocalTime, formatQuantity } from "./format.js";
 import { createRecordTable } from "./own-records.js";
 
 const MAX_RECORD_COUNT = 1000;
@@ -10,19 +10,19 @@ const MAX_RECORD_COUNT = 1000;
 export function initializeAuthorRecords() {
   const button = getElement("find-author-records");
   button.addEventListener("click", async () => {
-    button.disabled = true;
+    if (button.ariaDisabled === "true") return;
+    button.ariaDisabled = "true";
     await searchRecords().catch((error) => setChildren("author-records", createErrorNotice(error)));
-    button.disabled = false;
+    button.ariaDisabled = "false";
   });
 }
 
 async function searchRecords() {
   const createDetail = (text) => createElement("p", { class: "muted" }, text);
   const records = [];
-  let [cursor, isIncomplete] = ["0".repeat(32), false];
+  let [cursor, isIncomplete] = [FIRST_CURSOR, false];
   while (cursor && records.length < MAX_RECORD_COUNT) {
-    const percentage = Math.floor((100 * parseInt(cursor.slice(0, 8), 16)) / 2 ** 32);
-    setChildren("author-records", createDetail(`Searching: ${percentage}% of the network.`));
+    setChildren("author-records", createDetail(`Searching: ${formatCursorShare(cursor)} of the network.`));
     const page = await sendRequest(`/v1/records?author=me&limit=${MAX_RECORD_COUNT - records.length}&cursor=${cursor}`);
     records.push(...page.records);
     isIncomplete ||= page.uncovered_ranges.length > 0;

@@ -51,11 +51,20 @@ export function setText(id, text) {
   if (getElement(id).textContent !== text) getElement(id).textContent = text;
 }
 
-/** Leaves equal children alone, as `setText` does. */
+/** Leaves equal children alone, as `setText` does. Otherwise the keyboard focus moves to the counterpart of its element. */
 export function setChildren(id, ...children) {
   const element = getElement(id);
   const replacement = fillElement(element.cloneNode(), {}, children);
-  if (!element.isEqualNode(replacement)) element.replaceChildren(...replacement.childNodes);
+  if (element.isEqualNode(replacement)) return;
+  const focused = document.activeElement;
+  const listControls = () => [...element.querySelectorAll(focused.tagName)].filter((other) => other.tabIndex >= 0);
+  const focusIndex = focused ? listControls().indexOf(focused) : -1;
+  element.replaceChildren(...replacement.childNodes);
+  if (focusIndex < 0) return;
+  const candidates = listControls();
+  const isCounterpart = (other) => other.isEqualNode(focused);
+  const counterpart = [candidates[focusIndex], ...candidates].find((other) => other && isCounterpart(other)) ?? candidates[focusIndex] ?? candidates.at(-1);
+  counterpart?.focus({ preventScroll: true });
 }
 
 /** Returns the plot area of the traffic or coverage chart. Its unit is a CSS pixel, so labels keep their size. */

@@ -2,6 +2,8 @@
 
 export const RING_LENGTH = 2 ** 32;
 
+export const FIRST_CURSOR = "0".repeat(32);
+
 const BYTE_UNITS = ["B", "kB", "MB", "GB", "TB"];
 const AGE_UNITS = [["year", 31_557_600], ["month", 2_629_800], ["day", 86_400], ["hour", 3600], ["minute", 60]];
 
@@ -12,6 +14,12 @@ export const formatQuantity = (count, noun) => `${formatCount(count)} ${noun}${c
 export const formatAddress = (address) => (address % RING_LENGTH).toString(16).padStart(8, "0");
 
 export const formatRingShare = (length) => `${Number(((100 * length) / RING_LENGTH).toPrecision(3))}%`;
+
+/** The share of the ring before the `cursor` of a listing. */
+export const formatCursorShare = (cursor) => `${Math.floor((100 * parseInt(cursor.slice(0, 8), 16)) / RING_LENGTH)}%`;
+
+/** The payload as text, unless it is not UTF-8 or has control characters other than tabs and line breaks. */
+export const getPayloadText = ({ payload_text: text }) => (/[^\P{Cc}\t\n\r]/u.test(text ?? "") ? undefined : text);
 
 export function formatRange({ start, length }) {
   return length === 0 ? "no addresses" : `${formatAddress(start)} to ${formatAddress(start + length - 1)}`;

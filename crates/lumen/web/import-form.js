@@ -41,7 +41,7 @@ function createControl(description, attributes) {
     return createElement("input", { ...attributes, pattern, title });
   }
   if (description.is_list && !description.separator) return createElement("textarea", { ...attributes, rows: 1, placeholder: "One per line" });
-  return createElement("input", { ...attributes, list: description.name.includes("column") ? "import-columns" : "", autocapitalize: "off" });
+  return createElement("input", { ...attributes, list: /column|key/.test(description.name) ? "import-columns" : "", autocapitalize: "off" });
 }
 
 function revealControl(control) {

@@ -6,10 +6,10 @@ import { formatCount, formatLocalTime, formatQuantity } from "./format.js";
 
 export const formatFileName = (entry) => (entry.file_name === "-" ? "standard input" : `“${entry.file_name}”`);
 
-function describeProgress({ plan, published_count: publishedCount }) {
+function describeProgress({ plan, published_count: publishedCount, is_count_exact: isExact }) {
   if (!plan) return "this attempt published no row";
   const [count, total] = [publishedCount, plan.new_count].map((count) => formatCount(plan.duplicate_count + count));
-  return `at least ${count} of ${total} rows are published`;
+  return `${isExact ? "" : "at least "}${count} of ${total} rows are published`;
 }
 
 /** Describes the outcome of an import, or its progress. */

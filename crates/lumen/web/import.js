@@ -23,7 +23,7 @@ const ERROR_MESSAGES = {
 let upload = null;
 /** The options of the latest preview or continued import, as long as the form may have them. They outlive the upload. */
 let previewedOptions = {};
-/** The content for which they were given: `{ hash }` of an upload, `{ hash, name, size }` of a continued import, or null. */
+/** The content for which they were given: `{ hash }` of an upload, `{ hash, size }` of a continued import, or null. */
 let previewedContent = null;
 /** The `File` of the latest selection. */
 let chosenFile;
@@ -56,7 +56,7 @@ async function initializeImport() {
     forgetUpload();
     setOptions(entry.options);
     previewedOptions = readOptions();
-    previewedContent = { hash: entry.content_hash, name: entry.file_name.split("/").pop(), size: entry.file_bytes };
+    previewedContent = { hash: entry.content_hash, size: entry.file_bytes };
     getElement("import-file").value = "";
     chosenFile = undefined;
     setText("import-file-help", `Choose ${formatFileName(entry)} again, then press Preview. Its options are filled in.`);
@@ -80,19 +80,13 @@ function isContinuedFile(file) {
   return file && file.size === previewedContent?.size;
 }
 
-/** The log has no hash for an import that release 0.2.0 started. */
-function isPreviewedContent(file, hash) {
-  if (previewedContent?.hash) return hash === previewedContent.hash;
-  return isContinuedFile(file) && file.name === previewedContent.name;
-}
-
 /** Clears the answers for the previous `subject`, and returns the notices that say so. */
 function clearAnswers(subject) {
   const cleared = clearFileOptions(previewedOptions);
   previewedOptions = {};
   const labels = Object.keys(cleared).map(formatLabel);
   if (labels.length === 0) return [];
-  const advice = cleared.source ? ` If this is a version of that ${subject}, enter the Source “${cleared.source}” again.` : "";
+  const advice = cleared.dataset ? ` If this is a version of that ${subject}, enter the Dataset “${cleared.dataset}” again.` : "";
   clearanceNotices.push(createNotice("", `These choices were for the previous ${subject}, and are cleared: ${labels.join(", ")}.${advice}`));
   return clearanceNotices;
 }
@@ -189,7 +183,7 @@ async function previewFile() {
   const identity = file ? { file_name: file.name, file_modified_ms: file.lastModified } : upload.options;
   const { id: uploadId, content_hash: hash } = file ? await uploadFile(file) : upload;
   // Firefox uploads the current content of a file that was edited after its selection.
-  if (!isPreviewedContent(file, hash)) clearAnswers("file");
+  if (hash !== previewedContent?.hash) clearAnswers("file");
   [previewedOptions, previewedContent] = [readOptions(), { hash }];
   await startImport(uploadId, { ...previewedOptions, file_name: identity.file_name, file_modified_ms: identity.file_modified_ms, dry_run: true });
   sessionStorage.setItem(UPLOAD_KEY, uploadId);
@@ -279,7 +273,8 @@ function createPreview(preview) {
   return elements;
 }
 
-/** The peer decides by the rows' hash. */
+/** The peer decides by the dataset and the rows. */
 function mayBeSameFile({ plan, file_name: fileName }, { summary, options }) {
+  if (plan?.dataset && plan.dataset === summary.dataset) return true;
   return plan ? plan.new_count + plan.duplicate_count === summary.row_count : fileName === options.file_name;
 }

@@ -2,7 +2,7 @@
 
 import { sendRequest } from "./api.js";
 import { createElement, createErrorNotice, getElement, setChildren } from "./dom.js";
-import { formatQuantity, formatTimestamp, parseFields } from "./format.js";
+import { formatQuantity, formatTimestamp, getPayloadText, parseFields } from "./format.js";
 
 const ERROR_MESSAGES = {
   not_found: "No record has this ID. Check the ID; a record from the last 10 minutes may still appear.",
@@ -28,6 +28,7 @@ export function initializeLookup() {
     } catch (error) {
       if (current === lookup) setChildren("lookup-result", createErrorNotice(error));
     }
+    if (current === lookup) getElement("lookup-panel").scrollIntoView({ block: "start" });
   });
 }
 
@@ -35,7 +36,7 @@ export function showRecord(id) {
   getElement("lookup-id").value = id;
   getElement("lookup-form").requestSubmit();
   getElement("lookup-id").focus({ preventScroll: true });
-  getElement("lookup-form").scrollIntoView({ block: "center" });
+  getElement("lookup-panel").scrollIntoView({ block: "nearest" });
 }
 
 /** Follows a pending write until it is saved. */
@@ -69,17 +70,18 @@ function createFieldList(attributes, fields) {
 
 function renderRecord({ record, write }) {
   const size = formatQuantity(atob(record.payload_base64).length, "byte");
+  const text = getPayloadText(record);
   const properties = {
     Author: createElement("code", {}, record.author),
     Timestamp: formatTimestamp(record.timestamp_us),
     ...(write && { "Write status": WRITE_DESCRIPTIONS[write.status] }),
-    Payload: record.payload_text === undefined ? `${size}, shown as Base64` : size,
+    Payload: text === undefined ? `${size}, shown as Base64` : size,
   };
   const fields = parseFields(record.payload_text);
   setChildren(
     "lookup-result",
     createFieldList({}, Object.entries(properties)),
     fields ? createFieldList({ class: "payload-fields" }, fields) : [],
-    createElement("pre", { class: "scroll", tabindex: 0 }, record.payload_text ?? record.payload_base64),
+    createElement("pre", { class: "scroll", tabindex: 0 }, text ?? record.payload_base64),
   );
 }

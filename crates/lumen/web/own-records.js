@@ -2,7 +2,7 @@
 
 import { sendRequest } from "./api.js";
 import { createButton, createElement, createTable, getElement, setChildren, setText } from "./dom.js";
-import { formatCount, formatQuantity, formatTimestamp, parseFields } from "./format.js";
+import { formatCount, formatQuantity, formatTimestamp, getPayloadText, parseFields } from "./format.js";
 import { showRecord } from "./lookup.js";
 import { Snapshot } from "./snapshot.js";
 
@@ -32,7 +32,7 @@ export function updateOwnRecords(status) {
 /** Has one column per payload field. A listing of the network gives no `status`. */
 export function createRecordTable(label, records) {
   const hasStatus = records.some((record) => record.status);
-  const payloads = records.map(({ payload_text: text }) => new Map(parseFields(text) ?? [["Payload", text ?? "(binary)"]]));
+  const payloads = records.map((record) => new Map(parseFields(record.payload_text) ?? [["Payload", getPayloadText(record) ?? "(binary)"]]));
   const names = [...new Set(payloads.flatMap((fields) => [...fields.keys()]))];
   const omittedCount = names.splice(MAX_COLUMN_COUNT).length;
   const notice = createElement("p", { class: "muted" }, `The table omits ${formatQuantity(omittedCount, "column")}. Choose an ID for all fields.`);
@@ -62,5 +62,6 @@ function renderRecords({ records }) {
   setText("own-records-detail", records.length > 0
     ? `The latest ${formatCount(records.length)} of ${formatQuantity(Math.max(ownRecordCount, records.length), "record")} written through this peer, pending ones first. Choose an ID for the whole record.${advice}`
     : "Nothing was written through this peer yet. Import a file above.");
+  if (!hasMore && document.activeElement === getElement("more-records")) getElement("own-records").firstChild?.focus({ preventScroll: true });
   getElement("more-records").hidden = !hasMore;
 }

@@ -370,7 +370,8 @@ fn read_table_file(
             break;
         }
         let next_row = rows.peek().and_then(|result| result.as_ref().ok());
-        collector.check_row(row.line_number, row.blank_line_count, |collector| {
+        let texts = row.iter_cells().map(|(text, _)| text);
+        collector.check_row(row.line_number, row.blank_line_count, texts, |collector| {
             ensure!(
                 row.get_width() <= column_count,
                 "the row has {} cells, but the table has {column_count} columns",

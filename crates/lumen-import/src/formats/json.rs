@@ -57,7 +57,7 @@ pub fn read_json(input: &InputFile, collector: &mut RowCollector) -> anyhow::Res
             if path.is_none() {
                 check_item(json)?;
             }
-            collector.check_row(item_number, 0, |collector| {
+            collector.check_row(item_number, 0, [json], |collector| {
                 let members = serde_json::from_str(json)
                     .map_err(|_| anyhow!("expected a JSON object, with a name for each value"))?;
                 collector.add_json_row(item_number, json, &members)
@@ -154,7 +154,7 @@ fn read_json_lines(input: &InputFile, collector: &mut RowCollector) -> anyhow::R
                 question.with_choice("Publish each line as one record", "format", "jsonl")
             })?;
         }
-        collector.check_row(line_number, 0, |collector| {
+        collector.check_row(line_number, 0, [line], |collector| {
             let members: Members = serde_json::from_str(line).map_err(|error| {
                 anyhow!(
                     "expected one complete JSON object per line, but parsing fails at column {}",

@@ -84,15 +84,15 @@ enum Signature {
     Text,
 }
 
-/// Reads the file at `path`, or stdin for `-`. No record of a backup may exceed `timestamp_limit`.
+/// Reads `file`, which was opened from `path`. No record of a backup may exceed `timestamp_limit`.
 pub fn read_file(
+    file: File,
     path: &Path,
     timestamp_limit: Timestamp,
     progress: &ProgressBar,
     collector: &mut RowCollector,
 ) -> anyhow::Result<()> {
-    let (input, mut inferred_format) =
-        decompress_file(open_seekable_file(path)?, progress, collector)?;
+    let (input, mut inferred_format) = decompress_file(file, progress, collector)?;
     // A record stream can be empty, and then has no signature.
     let name = collector.options.file_name.as_deref().unwrap_or(path);
     if input.file.metadata()?.len() == 0 {
@@ -243,7 +243,8 @@ fn check_file_size(file_bytes: u64) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn open_seekable_file(path: &Path) -> anyhow::Result<File> {
+/// Opens the file at `path`, or a copy of a pipe or, for `-`, of stdin.
+pub fn open_seekable_file(path: &Path) -> anyhow::Result<File> {
     if path == "-" {
         return copy_to_temporary_file(io::stdin());
     }

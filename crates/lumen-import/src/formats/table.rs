@@ -109,7 +109,8 @@ pub fn read_table(
         if collector.selection.is_past_end(line_number) {
             continue;
         }
-        collector.check_row(line_number, row.blank_line_count, |collector| {
+        let texts = row.iter_cells().map(|(text, _)| text);
+        collector.check_row(line_number, row.blank_line_count, texts, |collector| {
             if let Some(description) = suspicion {
                 bail!(SuspiciousRow(description));
             }

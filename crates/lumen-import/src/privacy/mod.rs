@@ -5,18 +5,16 @@ mod drop_list;
 mod marks;
 mod phrases;
 
-use std::borrow::Cow;
 use std::hash::BuildHasher;
 
 use indexmap::IndexMap;
 
 use super::columns::{Column, MAX_COLUMN_COUNT};
-use super::json_filter::{JsonFilter, Value, is_nested};
+use super::json_filter::Value;
 use super::{
     ImportOptions, PrivateColumns, PrivateRows, Question, QuestionKind, format_count, format_names,
 };
-pub use contacts::has_telephone_label;
-use contacts::is_labeled_number;
+use contacts::{has_telephone_label, is_labeled_number};
 pub use drop_list::DropList;
 pub use marks::ColumnRole;
 pub use phrases::{has_explicit_mark, has_private_mark};
@@ -24,31 +22,6 @@ pub use phrases::{has_explicit_mark, has_private_mark};
 /// The private rows that a question names.
 const MAX_NAMED_ROW_COUNT: usize = 5;
 const PUBLIC_CELL_CACHE_LENGTH: usize = 4096;
-
-/// Returns what `--private-columns drop` would leave of a published cell, so that a row with and
-/// without its private values can be recognized. `has_label` is [`has_telephone_label`] for its row.
-pub fn remove_private_values<'a>(
-    name: &str,
-    role: ColumnRole,
-    text: Cow<'a, str>,
-    has_label: bool,
-) -> Option<Cow<'a, str>> {
-    let is_public = |name: &str, role: ColumnRole, value: Value| {
-        !role.is_private()
-            && !matches!(value, Value::Text(text) if is_private_cell(name, role, text, has_label))
-    };
-    let mut filter = JsonFilter {
-        keep_member: |name: &str, value: Value| {
-            is_public(name, Column::from_name(name).role, value)
-        },
-        is_compacting: false,
-    };
-    match is_nested(&text).then(|| filter.filter_value(name, &text, 0)) {
-        Some(Ok(replacement)) => is_public(name, role, Value::Nested)
-            .then(|| replacement.map_or(text, |json| json.get().to_owned().into())),
-        _ => is_public(name, role, Value::Text(&text)).then_some(text),
-    }
-}
 
 fn is_private_cell(name: &str, role: ColumnRole, text: &str, has_label: bool) -> bool {
     role.has_private_value(text) || has_label && is_labeled_number(name, text)
@@ -168,7 +141,8 @@ impl<'a> PrivacyFilter<'a> {
         {
             findings.mark = find_row_mark([(name, text)]);
         }
-        let mut is_dropped = self.drop_list.match_column(name);
+        let mut is_dropped =
+            self.drop_list.match_column(name) || self.options.withheld_columns.contains(name);
         let is_private_column = is_hidden || role.is_private();
         let is_private = !is_dropped
             && match value {

@@ -3,6 +3,7 @@
 mod archives;
 mod backups;
 mod content;
+mod datasets;
 mod json;
 mod options;
 mod privacy;

@@ -36,6 +36,7 @@ impl ImportEntries {
             progress: Default::default(),
             pending_count: 0,
             write_loss_count: 0,
+            is_count_exact: false,
             error: None,
         };
         self.0.insert(0, entry);
@@ -94,6 +95,24 @@ impl ImportEntries {
         entry.map(|entry| entry.state = to).is_some()
     }
 
+    /// The ID and the record tag of each stopped import whose records are not yet counted.
+    pub fn list_uncounted_imports(&self) -> Vec<(u32, u32)> {
+        let entries = self
+            .0
+            .iter()
+            .filter(|entry| entry.state == ImportState::Unfinished && !entry.is_count_exact);
+        Vec::from_iter(
+            entries.filter_map(|entry| Some((entry.id, entry.progress.plan.as_ref()?.record_tag?))),
+        )
+    }
+
+    /// `is_exact` says that no batch of the import `id` is in progress.
+    pub fn set_published_count(&mut self, id: u32, count: u64, is_exact: bool) {
+        if let Some(entry) = self.find_entry(id).filter(|entry| !entry.is_count_exact) {
+            (entry.progress.published_count, entry.is_count_exact) = (count, is_exact);
+        }
+    }
+
     /// No import survives a restart of the peer.
     pub fn interrupt_imports(&mut self) {
         for entry in &mut self.0 {
@@ -119,6 +138,8 @@ impl ImportEntries {
                 entry.progress.published_count -= new_count;
                 plan.duplicate_count = plan.duplicate_count.saturating_sub(lost_count - new_count);
                 plan.new_count += lost_count - new_count;
+                // The lost rows may be among those that were published before.
+                plan.record_tag = None;
                 entry.error = Some(format!(
                     "up to {lost_count} of its rows were lost to damage on disk before they were saved"
                 ));
@@ -166,7 +187,20 @@ impl ImportEntries {
 /// Only one import publishes at a time, so an earlier one with a plan has stopped.
 fn is_repeated_by(entry: &ImportEntry, successor: &ImportEntry) -> bool {
     match (&entry.progress.plan, &successor.progress.plan) {
-        (Some(plan), Some(next_plan)) => plan.rows_digest == next_plan.rows_digest,
+        (Some(plan), Some(next_plan)) => {
+            let is_same_dataset = match &plan.dataset {
+                Some(_) => plan.dataset == next_plan.dataset,
+                None => {
+                    next_plan.dataset.is_some()
+                        && entry.source.file_name == successor.source.file_name
+                }
+            };
+            let has_all_rows = next_plan.duplicate_count
+                >= plan.duplicate_count + entry.progress.published_count
+                && next_plan.duplicate_count + next_plan.new_count
+                    >= plan.duplicate_count + plan.new_count;
+            plan.rows_digest == next_plan.rows_digest || is_same_dataset && has_all_rows
+        }
         _ => {
             entry.state == ImportState::Unfinished
                 && is_source_included(&entry.source, &successor.source)
@@ -194,7 +228,6 @@ fn is_source_included(source: &ImportSource, successor: &ImportSource) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::import::{ImportReport, find_reordered_imports};
     use crate::import_log::{ImportProgress, PublicationPlan};
 
     fn start_import(entries: &mut ImportEntries, is_upload: bool) -> u32 {
@@ -215,6 +248,8 @@ mod tests {
             rows_digest: digest.into(),
             new_count: 3000,
             duplicate_count: 5,
+            dataset: None,
+            record_tag: None,
         });
         let progress = ImportProgress {
             plan,
@@ -298,53 +333,28 @@ mod tests {
         assert_eq!(list_states(&entries)[0], ImportState::Unfinished);
     }
 
-    /// The history has an import of `/monday.csv` that consisted of `known_count` rows of the file.
-    fn find_imports(
-        entries: &ImportEntries,
-        [new_count, duplicate_count, known_count]: [usize; 3],
-    ) -> Vec<u32> {
-        let report = ImportReport {
-            new_count,
-            duplicate_count,
-            pending_count: 0,
-        };
-        find_reordered_imports(entries.as_slice(), report, |row_count, path| {
-            row_count == known_count && path.is_none_or(|path| path == "/monday.csv")
-        })
-    }
-
     #[test]
-    fn reordered_file_continues_only_the_sole_import_with_its_counts() {
-        let mut entries = ImportEntries::default();
-        for (digest, expected) in [("monday", &[1][..]), ("tuesday", &[])] {
-            let id = start_import(&mut entries, false);
-            entries.apply_update(id, create_update(Some(digest), 1000, None));
-            entries.interrupt_imports();
-            assert_eq!(find_imports(&entries, [2000, 1005, 3005]), expected);
-            assert_eq!(find_imports(&entries, [0, 3005, 3005]), expected);
-            assert_eq!(find_imports(&entries, [2001, 1005, 3005]), expected);
-            assert!(find_imports(&entries, [2001, 1004, 3005]).is_empty());
-            assert!(find_imports(&entries, [2001, 1005, 3006]).is_empty());
-        }
-    }
-
-    #[test]
-    fn path_separates_imports_with_equal_counts() {
-        let mut entries = ImportEntries::default();
-        for (path, digest, expected) in [
-            ("/tuesday.csv", "a", &[][..]),
-            ("/monday.csv", "b", &[2]),
-            ("/monday.csv", "b", &[3]),
-            ("/monday.csv", "c", &[]),
+    fn version_of_the_dataset_with_all_rows_continues_an_unfinished_import() {
+        for (dataset, [duplicate_count, new_count], expected) in [
+            ("birds", [1005, 2001], ImportState::Continued),
+            ("moths", [1005, 2001], ImportState::Unfinished),
+            ("birds", [1004, 2002], ImportState::Unfinished),
+            ("birds", [1005, 1999], ImportState::Unfinished),
         ] {
-            let source = ImportSource {
-                file_name: path.into(),
-                ..Default::default()
-            };
-            let id = entries.start_import(source, Timestamp(0));
-            entries.apply_update(id, create_update(Some(digest), 1000, None));
-            entries.interrupt_imports();
-            assert_eq!(find_imports(&entries, [2001, 1005, 3005]), expected);
+            let mut entries = ImportEntries::default();
+            for (digest, dataset, counts) in [
+                ("a", "birds", (5, 3000)),
+                ("b", dataset, (duplicate_count, new_count)),
+            ] {
+                let mut update = create_update(Some(digest), 1000, None);
+                let plan = update.progress.plan.as_mut().unwrap();
+                (plan.dataset, (plan.duplicate_count, plan.new_count)) =
+                    (Some(dataset.into()), counts);
+                let id = start_import(&mut entries, false);
+                entries.apply_update(id, update);
+                entries.interrupt_imports();
+            }
+            assert_eq!(list_states(&entries)[0], expected);
         }
     }
 

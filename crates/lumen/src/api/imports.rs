@@ -1,6 +1,7 @@
 //! The import log: its state file and its handlers.
 
 use std::convert::Infallible;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,9 +11,9 @@ use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use bytes::Bytes;
 use futures::StreamExt;
-use lumen_core::Timestamp;
+use lumen_core::{IdPrefix, Timestamp};
 use lumen_peer::Problem;
-use lumen_store::{StateFiles, StoreError};
+use lumen_store::{Origin, StateFiles, Store, StoreError};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
@@ -20,12 +21,15 @@ use super::error::ApiError;
 use super::extract::{IdSegment, read_body};
 use super::import_entries::ImportEntries;
 use super::{ApiState, ErrorResponse, IMPORT_ID_HEADER, SharedState};
-use crate::import_log::{ImportList, ImportSource, ImportState, ImportUpdate};
+use crate::import::{count_imported_records, list_datasets};
+use crate::import_log::{DatasetList, ImportList, ImportSource, ImportState, ImportUpdate};
 
 /// The value of the state file is the JSON text of [`ImportEntries`].
 const STATE_FILE: &str = "imports";
 const STATE_FORMAT_VERSION: u16 = 1;
 const MAX_BODY_BYTES: usize = 1 << 20;
+/// Applies while batches of a stopped import are still in progress.
+const RECOUNT_INTERVAL: Duration = Duration::from_millis(250);
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(super) struct ImportLog {
@@ -36,7 +40,7 @@ pub(super) struct ImportLog {
 
 impl ImportLog {
     /// Blocks. A damaged file gives an empty log: no record depends on it.
-    pub fn load(files: StateFiles) -> Self {
+    pub fn load(files: StateFiles, store: &Store, data_directory: &Path) -> Self {
         let read_entries = || {
             let text = files.read_value::<String>(STATE_FILE, STATE_FORMAT_VERSION)?;
             anyhow::Ok(serde_json::from_str(text.as_deref().unwrap_or("[]"))?)
@@ -46,9 +50,27 @@ impl ImportLog {
             ImportEntries::default()
         });
         entries.interrupt_imports();
-        Self {
+        let log = Self {
             entries: entries.into(),
             files: files.into(),
+        };
+        log.count_records(store, data_directory, true);
+        log
+    }
+
+    /// Counts the records of the stopped imports, whose last reports omit the batches that were stored
+    /// but not yet saved. Blocks.
+    fn count_records(&self, store: &Store, data_directory: &Path, is_exact: bool) {
+        let imports = self.entries.lock().list_uncounted_imports();
+        for (id, record_tag) in imports {
+            match count_imported_records(
+                data_directory,
+                record_tag,
+                create_own_record_filter(store),
+            ) {
+                Ok(count) => self.entries.lock().set_published_count(id, count, is_exact),
+                Err(error) => tracing::warn!(%error, id, "cannot count the records of an import"),
+            }
         }
     }
 
@@ -65,6 +87,47 @@ impl ImportLog {
             .filter(|entry| entry.source.is_upload);
         uploads.next().map(|entry| entry.id)
     }
+}
+
+fn create_own_record_filter(store: &Store) -> impl Fn(&IdPrefix) -> bool {
+    let index = store.get_index();
+    move |id| {
+        index
+            .get(id)
+            .is_some_and(|entry| Store::get_origin(&entry) == Origin::Own)
+    }
+}
+
+/// Counts the records of a stopped import until its last batch has ended.
+async fn count_stopped_import(state: Arc<ApiState>) {
+    let count_records = |is_exact| {
+        let job_state = state.clone();
+        state.executor.run_disk_job(move || {
+            job_state.imports.count_records(
+                job_state.peer.store(),
+                &job_state.data_directory,
+                is_exact,
+            )
+        })
+    };
+    let count_repeatedly = async {
+        loop {
+            count_records(false).await;
+            tokio::time::sleep(RECOUNT_INTERVAL).await;
+        }
+    };
+    let wait_for_batches = async {
+        // A batch whose body has just arrived holds no lock yet.
+        tokio::time::sleep(RECOUNT_INTERVAL).await;
+        drop(state.write_session.write().await);
+    };
+    tokio::select! {
+    () = wait_for_batches => {}
+    () = count_repeatedly => {}
+    }
+    count_records(true).await;
+    // After a failure, the next start counts again.
+    let _ = write_log(&state).await;
 }
 
 async fn write_log(state: &Arc<ApiState>) -> Result<(), StoreError> {
@@ -116,6 +179,28 @@ pub(super) async fn list_imports(state: SharedState) -> Json<ImportList> {
     })
 }
 
+/// List the datasets, with the options that their next imports reuse.
+#[utoipa::path(
+    get, path = "/v1/datasets",
+    responses(
+        (status = 200, description = "The datasets", body = DatasetList),
+        (status = "default", description = "Error", body = ErrorResponse),
+    ),
+)]
+pub(super) async fn get_datasets(state: SharedState) -> Result<Json<DatasetList>, ApiError> {
+    let job_state = state.0.clone();
+    let job = move || {
+        list_datasets(
+            &job_state.data_directory,
+            create_own_record_filter(job_state.peer.store()),
+        )
+    };
+    let result = state.executor.run_disk_job(job).await;
+    Ok(Json(result.map_err(|error| {
+        StoreError::Io(std::io::Error::other(format!("{error:#}")))
+    })?))
+}
+
 /// Ends a running import when its connection closes.
 struct Lease {
     state: Arc<ApiState>,
@@ -127,6 +212,14 @@ impl Drop for Lease {
         // The stored entry needs no change: a running import is loaded as unfinished.
         let mut entries = self.state.imports.entries.lock();
         entries.change_state(self.id, ImportState::Running, ImportState::Unfinished);
+        if entries
+            .list_uncounted_imports()
+            .iter()
+            .any(|(id, _)| *id == self.id)
+            && let Ok(runtime) = tokio::runtime::Handle::try_current()
+        {
+            runtime.spawn(count_stopped_import(self.state.clone()));
+        }
     }
 }
 

@@ -20,6 +20,7 @@ mod regions;
 mod server;
 mod unknown_parameters;
 mod uploads;
+mod write_search;
 mod writes;
 
 use std::path::PathBuf;
@@ -119,8 +120,10 @@ fn build_page_routes() -> OpenApiRouter<Arc<ApiState>> {
         .routes(routes!(control::measure_coverage))
         .routes(routes!(regions::get_region_map))
         .routes(routes!(recent_writes::list_recent_writes))
+        .routes(routes!(write_search::search_writes))
         .routes(routes!(imports::list_imports))
         .routes(routes!(imports::dismiss_import))
+        .routes(routes!(imports::get_datasets))
         .routes(routes!(import_form::list_import_options))
         .routes(routes!(uploads::create_upload))
         .routes(routes!(uploads::get_upload))
@@ -162,9 +165,9 @@ pub(crate) fn build_router(
     shutdown: CancellationToken,
 ) -> Router {
     let state = Arc::new(ApiState {
+        imports: imports::ImportLog::load(state_files, peer.store(), &data_directory),
         peer,
         executor,
-        imports: imports::ImportLog::load(state_files),
         data_directory,
         token,
         preferred_port,

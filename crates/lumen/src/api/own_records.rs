@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::body::Body;
 use axum::response::Response;
-use lumen_core::{Address, AddressRange, IdPrefix};
+use lumen_core::{Address, AddressRange, IdPrefix, Record};
 use lumen_store::{Origin, Store, StoreError};
 use lumen_sync::{IndexEntry, RegionIndex};
 use rayon::iter::Either;
@@ -147,7 +147,7 @@ pub(super) async fn look_up_writes(
 }
 
 /// In ID order.
-fn iter_writes(
+pub(super) fn iter_writes(
     store: &Store,
     index: &RegionIndex,
     parameters: &WriteListParameters,
@@ -181,8 +181,17 @@ fn is_own_record(entry: &IndexEntry) -> bool {
 /// `matches` are in ID order.
 fn read_page(
     store: &Store,
-    mut matches: impl Iterator<Item = IndexEntry>,
+    matches: impl Iterator<Item = IndexEntry>,
 ) -> Result<Response, StoreError> {
+    let (records, next_cursor) = read_page_records(store, matches)?;
+    Ok(encode_record_stream(&records, &[], next_cursor))
+}
+
+/// Returns the first of `matches`, which are in ID order, and the ID of the next one.
+pub(super) fn read_page_records(
+    store: &Store,
+    mut matches: impl Iterator<Item = IndexEntry>,
+) -> Result<(Vec<Record>, Option<IdPrefix>), StoreError> {
     let mut entries = Vec::new();
     let mut page_bytes = 0;
     while page_bytes < PAGE_BYTES
@@ -192,11 +201,7 @@ fn read_page(
         entries.push(entry);
     }
     let next_cursor = matches.next().map(|entry| entry.id);
-    Ok(encode_record_stream(
-        &store.read_records(&entries)?,
-        &[],
-        next_cursor,
-    ))
+    Ok((store.read_records(&entries)?, next_cursor))
 }
 
 #[cfg(test)]

@@ -27,7 +27,7 @@ pub(super) fn build_page_file_routes<S: Clone + Send + Sync + 'static>() -> Rout
         "image/svg+xml": "icon.svg";
         "text/javascript": "api.js", "author-records.js", "coverage.js", "dom.js", "format.js", "import.js",
             "import-form.js", "import-log.js", "lookup.js", "main.js", "overview.js", "own-records.js",
-            "regions.js", "ring.js", "snapshot.js", "traffic.js";
+            "record-search.js", "regions.js", "ring.js", "snapshot.js", "traffic.js";
     };
     let mut router = Router::new();
     for (path, media_type, content) in files {

@@ -4,6 +4,7 @@ use indicatif::HumanCount;
 
 use super::format::format_fields;
 use super::{Context, Outcome};
+use crate::import::format_options;
 use crate::import_log::{ImportEntry, ImportList, ImportState};
 
 #[derive(clap::Args)]
@@ -34,20 +35,13 @@ fn format_imports(list: &ImportList) -> String {
 }
 
 fn format_import(entry: &ImportEntry) -> String {
-    let options = entry.source.options.iter().map(|(name, value)| {
-        let flag = format!("--{}", name.replace('_', "-"));
-        match value {
-            serde_json::Value::Bool(_) => flag,
-            _ => format!("{flag} {}", crate::import::format_argument(value)),
-        }
-    });
     let fields = [
         (
             "Import",
             format!("{}, {}", entry.id, entry.format_start_time()),
         ),
         ("File", entry.source.file_name.clone()),
-        ("Options", Vec::from_iter(options).join(" ")),
+        ("Options", format_options(&entry.source.options)),
         ("State", describe_state(entry)),
         (
             "Error",

@@ -3,6 +3,7 @@
 mod cluster;
 mod completions;
 mod coverage;
+mod datasets;
 mod demo;
 mod export;
 mod format;
@@ -81,6 +82,8 @@ enum Command {
     Import(import::Arguments),
     /// List the recent and the unfinished imports
     Imports(imports::Arguments),
+    /// List the datasets, with the options that their next imports reuse
+    Datasets,
     /// Write the network's records as JSON Lines, CSV or a backup
     Export(export::Arguments),
     /// Show this peer's state and problems
@@ -125,6 +128,7 @@ impl Command {
             Self::Get(arguments) => get::run_command(context, arguments).await,
             Self::Import(arguments) => import::run_command(context, arguments).await,
             Self::Imports(arguments) => imports::run_command(context, arguments).await,
+            Self::Datasets => datasets::run_command(context).await,
             Self::Export(arguments) => export::run_command(context, arguments).await,
             Self::Status(arguments) => status::run_command(context, arguments).await,
             Self::Open(arguments) => open::run_command(context, arguments).await,

@@ -118,14 +118,14 @@ def test_options_stay_or_are_refused(page, data_directories, tmp_path):
     expect(preview_file(page).locator("td")).to_have_text(expected)
 
 
-def test_equal_rows_in_another_file_of_the_same_name_raise_the_question(page, quorum, tmp_path):
+def test_equal_rows_in_another_file_raise_the_question(page, quorum, tmp_path):
     rows = "species,count\nArdea,1\nOtis,2\n"
     open_page(page, quorum[0])
-    result = prepare_publication(page, write_file(tmp_path / "mon/list.csv", rows))
+    result = prepare_publication(page, write_file(tmp_path / "monday.csv", rows))
     get_publish_button(page).click()
     expect(result).to_have_text("2 records saved.")
 
-    path = write_file(tmp_path / "tue/list.csv", rows + "Pica,3\n")
+    path = write_file(tmp_path / "tuesday.csv", rows + "Pica,3\n")
     command = [BINARY, "--data-dir", quorum[0], "import", "--dry-run", path]
     question = subprocess.run(command, capture_output=True, text=True).stderr
     labels = re.findall(r"^  (.*): pass --", question, re.MULTILINE)

@@ -195,17 +195,3 @@ def test_skipped_lines_outlast_a_change_of_the_line_range(page, result, tmp_path
     page.get_by_label(label).fill(value)
     expect(preview_file(page)).to_contain_text("Pica")
     expect(result).not_to_contain_text("Otis")
-
-
-def test_continued_import_without_a_hash_keeps_its_options(page, quorum, tmp_path):
-    path = write_file(tmp_path / "rows.csv", ROWS)
-    run_lumen(quorum[0], "import", path, "--skip-lines=3")
-    [entry] = json.loads(run_lumen(quorum[0], "imports", "--json"))["imports"]
-    open_page(page, quorum[1])
-    expect(page.get_by_label("Private columns")).to_be_visible()
-    page.locator("#import-form").evaluate(
-        "(form, detail) => form.dispatchEvent(new CustomEvent('continue-import', { detail }))",
-        {**entry, "content_hash": None},
-    )
-    choose_file(page, path)
-    expect(preview_file(page)).to_contain_text("2 rows: 2 new")

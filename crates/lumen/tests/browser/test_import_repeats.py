@@ -32,17 +32,18 @@ def publish_file(page, path: Path) -> None:
 def test_doubtful_repeats_cause_questions(page, quorum, tmp_path):
     open_page(page, quorum[0])
     points = "point,start,species\nP1,08:00,Ardea\nP1,08:00,Otis\nP1,08:00,Pica\n"
-    places = "species,site,lon,lat\nBubo,Wood,3.7,51.1\n"
+    places = "species,site,date,count,lon,lat\nBubo,Wood,2020-05-01,1,3.7,51.1\n"
     for content, options, added_rows, expected in [
         (points, [], "P1,08:00,Sitta\n", "equals a published row"),
-        (places, ["--drop-columns=lon,lat"], "", "differs from a published row"),
+        (places, ["--drop-columns=lon,lat"], "", "may be a re-saved copy"),
     ]:
-        run_lumen(quorum[0], "import", write_file(tmp_path / "first.csv", content), *options)
+        path = write_file(tmp_path / f"first{len(options)}.csv", content)
+        run_lumen(quorum[0], "import", path, *options)
         choose_file(page, write_file(tmp_path / f"{len(options)}.csv", content + added_rows))
         expect(preview_file(page)).to_contain_text(expected)
 
 
-def test_extended_file_is_offered_its_earlier_source(page, quorum, tmp_path):
+def test_extended_file_keeps_its_earlier_source(page, quorum, tmp_path):
     ann = write_file(tmp_path / "ann.csv", "species,count\nArdea,1\nOtis,2\n")
     bob = write_file(tmp_path / "bob.csv", "species,count\nArdea,1\nPica,3\n")
     run_lumen(quorum[0], "import", ann)
@@ -50,12 +51,31 @@ def test_extended_file_is_offered_its_earlier_source(page, quorum, tmp_path):
     open_page(page, quorum[0])
     choose_file(page, write_file(bob, bob.read_text() + "Otis,2\nSitta,4\n"))
     result = preview_file(page)
-    result.get_by_role("button", name='with the source "Bob"').click()
     expect(result).to_contain_text("2 new, 2 already published")
 
     choose_file(page, write_file(tmp_path / "copy.csv", bob.read_text()))
-    preview_file(page).get_by_role("button", name="Count them as published").click()
-    expect(result).to_contain_text("equals a published row")
+    expect(preview_file(page)).to_contain_text("equals a published row")
+
+
+def test_extended_file_keeps_its_dropped_column_and_omitted_row(page, quorum, tmp_path):
+    header, rows = "species,count,nest\n", "Ardea,1,oak\nOrchis,2,oak\n"
+    open_page(page, quorum[0])
+    page.get_by_text("More options").click()
+    page.get_by_label("Drop columns").fill("nest")
+    page.get_by_label("Skip lines").fill("3")
+    publish_file(page, write_file(tmp_path / "list.csv", header + rows))
+
+    page.goto("about:blank")
+    open_page(page, quorum[0])
+    path = write_file(tmp_path / "list.csv", f"{header}Otis,3,oak\n{rows}")
+    result = prepare_publication(page, path)
+    expect(result).to_contain_text("reusing the options of its earlier imports")
+    expect(result.locator("td:nth-child(n+3)")).to_have_text(["Otis", "3"])
+
+    choose_file(page, write_file(path, header + rows.replace("1", "01")))
+    expect(preview_file(page)).to_contain_text("1 new row, and also lacks or changes 1")
+    result.get_by_role("button", name="Publish the new rows").click()
+    expect(result).to_contain_text("1 row: 1 new")
 
 
 def test_doubtful_header_is_a_question_of_the_preview(page, result, tmp_path):

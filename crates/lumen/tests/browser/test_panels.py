@@ -81,6 +81,42 @@ def test_own_records_are_listed_as_fields(page, quorum):
     expect(page.locator(".payload-fields dd")).to_have_text(["12345678901234567890.10", MARKUP])
 
 
+def test_any_own_record_is_found_by_text(page, quorum, tmp_path):
+    rows = "".join(f"Bird {index},{'x' * 4000}\n" for index in range(1100))
+    path = write_file(tmp_path / "rows.csv", f"species,site\nÉlanion blanc,Liège\n{rows}")
+    run_lumen(quorum[0], "import", path)
+    run_lumen(quorum[1], "put", input="élanion in Liège".encode())
+    open_page(page, quorum[0])
+    result = page.locator("#record-search-result")
+    for text, expected in [
+        ("bird", "More than 1,000 records match"),
+        ("species", "Found 0 records"),
+        ("LIÈGE élanion", "Found 1 record."),
+    ]:
+        page.get_by_label("Words in the record").fill(text)
+        page.get_by_label("Words in the record").press("Enter")
+        expect(result).to_contain_text(expected)
+    expect(result).to_contain_text("Élanion blanc")
+
+
+def test_focus_stays_on_a_record_after_a_redraw(page, quorum):
+    record_id = run_lumen(quorum[0], "put", input=b"first")
+    open_page(page, quorum[0])
+    page.get_by_role("button", name=record_id[:8]).focus()
+    run_lumen(quorum[0], "put", input=b"second")
+    expect(page.locator("#own-records tbody tr")).to_have_count(2)
+    expect(page.get_by_role("button", name=record_id[:8])).to_be_focused()
+
+
+def test_chosen_record_is_scrolled_to_and_shows_control_bytes_as_base64(page, quorum):
+    record_id = run_lumen(quorum[0], "put", input=b"\x00\x01\x1b")
+    open_page(page, quorum[0])
+    page.get_by_role("button", name=record_id[:8]).click()
+    payload = page.locator("#lookup-result pre")
+    expect(payload).to_have_text("AAEb")
+    expect(payload).to_be_in_viewport(ratio=0.9)
+
+
 def test_search_finds_the_records_of_the_author_key(page, quorum):
     run_lumen(quorum[1], "put", input=b"of another author")
     record_id = run_lumen(quorum[0], "put", input=MARKUP.encode())

@@ -218,15 +218,8 @@ async fn files_imported_by_release_0_1_0_count_as_published() -> Result<()> {
         ("nested.jsonl", "", &[], (0, 1)),
         ("private.csv", "", &["--private-columns=drop"], (0, 1)),
         ("email.csv", "", &["--private-columns=include"], (0, 1)),
-        (
-            "email.csv",
-            "",
-            &["--private-columns=drop", "--similar-rows=skip"],
-            (0, 1),
-        ),
         ("verbatim.zip", "", &[], (0, 1)),
-        // The release published its extension row without the `coreid`.
-        ("core_id.zip", "", &[], (0, 2)),
+        ("core_id.zip", "", &["--core-only"], (0, 1)),
     ] {
         let content = [std::fs::read(files.join(name))?, added_rows.into()].concat();
         let arguments = ["import", "-", "--dry-run", "--duplicate-check=local"];
@@ -247,20 +240,10 @@ async fn files_that_release_0_1_0_misread_are_not_published_again() -> Result<()
     let files = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data/import-files");
     for (name, options, expected_count) in [
         ("linked.zip", "", Ok(0)),
-        ("unlinked.zip", "", Ok(0)),
-        ("unlinked.zip", "--table=m.txt", Ok(0)),
-        (
-            "unlinked.zip",
-            "--similar-rows=publish --skip-equal-rows",
-            Ok(2),
-        ),
-        ("unlinked_untyped.zip", "", Ok(0)),
-        (
-            "unlinked_extended.zip",
-            "",
-            Err("differs from a published row"),
-        ),
-        ("unlinked_extended.zip", "--similar-rows=skip", Ok(2)),
+        // The release published the extension rows without their `coreid`.
+        ("unlinked.zip", "", Err("equals a published row")),
+        ("unlinked.zip", "--core-only", Ok(0)),
+        ("unlinked_untyped.zip", "", Err("equals a published row")),
         ("verbatim.zip", "", Ok(0)),
         ("verbatim.zip", "--table=verbatim.txt", Ok(0)),
         // Only fragments of its second row are published.

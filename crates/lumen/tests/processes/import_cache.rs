@@ -21,7 +21,12 @@ async fn start_cluster_with_rows() -> Result<TestCluster> {
 }
 
 fn count_new_rows(cluster: &TestCluster, table: &str) -> Value {
-    import_content(cluster, 0, table, &["--dry-run", "--similar-rows=skip"])
+    import_content(
+        cluster,
+        0,
+        table,
+        &["--dry-run", "--skip-equal-rows", "--append"],
+    )
 }
 
 fn list_cache_files(cluster: &TestCluster) -> Vec<PathBuf> {
@@ -38,10 +43,6 @@ async fn small_file_is_compared_without_reading_unrelated_records() -> Result<()
     damage_record(cluster.get_data_directory(0), &Bytes::from("Bird 199"))?;
     for (table, expected_count) in [
         ("species,date,latitude\nBird 7,2024-01-31,51.12345", 0),
-        ("species,date,latitude\nBIRD 7,31/01/2024,51.12", 0),
-        ("species,date,latitude\nBird 7,45322,51.12", 0),
-        ("species,date\nBird 7,2024-01-31", 0),
-        ("species,date,latitude,sex\nBird 7,2024-01-31,51.12345,f", 0),
         ("species,date,latitude\nBird 7,2024-01-31,52.12345", 1),
         ("species,date,latitude\nBird 7,45323,51.12345", 1),
     ] {
@@ -53,7 +54,7 @@ async fn small_file_is_compared_without_reading_unrelated_records() -> Result<()
             &cluster,
             0,
             format!("{HEADER}{}", String::from_iter(rows)),
-            &[],
+            &["--append"],
         ),
         1,
         "this is not an earlier file",

@@ -72,14 +72,14 @@ async fn changed_files_publish_only_their_new_rows() -> Result<()> {
     assert_eq!(import_content(&cluster, 0, table, &[]), 0);
     let extended = "DATE;Species;note\n2024-02-13;Stork\n2024-01-31;Heron\n2024-01-31;Heron\n2024-01-31;Heron\n";
     assert_eq!(import_content(&cluster, 0, extended, &[]), 1);
-    let respelled = "species,date\nCrane,1/3/2024\nStork,13/2/2024\n";
+    let respelled = "species,date\nHeron,31/1/2024\nStork,13/2/2024\n";
     assert_failure(
         &mut build_import(&cluster, 0, respelled, &[]),
         1,
-        "line 3 differs from a published row",
+        "may be a re-saved copy of published rows",
     );
     assert_eq!(
-        import_content(&cluster, 0, respelled, &["--similar-rows", "skip"]),
+        import_content(&cluster, 0, "species,date\nCrane,1/3/2024\n", &[]),
         1
     );
     assert_eq!(export_lines(&cluster, 1, &[]).len(), 5);
@@ -138,7 +138,7 @@ async fn equal_row_in_another_file_is_not_skipped_silently() -> Result<()> {
     assert_failure(
         &mut build_import(&cluster, 0, tuesday, &[]),
         1,
-        "line 2 differs from a published row",
+        "line 3 equals a published row",
     );
     assert_eq!(
         import_content(&cluster, 0, &format!("{monday}Swan,4\n"), &[]),
@@ -173,76 +173,33 @@ async fn separate_file_with_only_published_rows_is_not_skipped_silently() -> Res
         ("monday.csv", undated, 2),
         ("monday.csv", undated, 0),
         ("dated.csv", dated, 3),
-        ("renamed.csv", dated, 0),
     ] {
         assert_eq!(
             get_json(&mut build_file_import(name, content))["new_count"],
             expected
         );
     }
-    for (content, expected) in [
-        ("species,count\nHeron,1\n", "not an earlier file"),
-        (undated, "another path"),
-        (&format!("{undated}Swan,4\n"), "another path"),
+    for content in [
+        "species,count\nHeron,1\n",
+        undated,
+        &format!("{undated}Swan,4\n"),
     ] {
-        assert_failure(&mut build_file_import("tuesday.csv", content), 1, expected);
+        assert_failure(
+            &mut build_file_import("tuesday.csv", content),
+            1,
+            "belongs to the dataset \"monday\"",
+        );
     }
+    assert_failure(
+        &mut build_file_import("renamed.csv", dated),
+        1,
+        "--dataset dated",
+    );
     let mut command = build_file_import("tuesday.csv", undated);
     assert_eq!(
         get_json(command.args(["--source", "Tuesday"]))["new_count"],
         2
     );
-    Ok(())
-}
-
-#[tokio::test]
-async fn rounded_numbers_and_cleared_columns_do_not_make_rows_new() -> Result<()> {
-    let cluster = TestCluster::start(4).await?;
-    let tables = [
-        "species;latitude;tag\nHeron;51.123456789;7\nHeron;51.200000004;8\nSwan;4.125;123456789012345\n",
-        "tag;species;latitude\n7;Heron;51,12345679\n8;Heron;51,2\n1,23457E+14;Swan;4,13\n",
-    ];
-    for index in 0..2 {
-        assert_eq!(import_content(&cluster, index, tables[index], &[]), 3);
-        assert_failure(
-            &mut build_import(&cluster, index, tables[1 - index], &[]),
-            1,
-            "(such rows: 3)\n  Count them as published: pass --similar-rows skip",
-        );
-    }
-    for row in ["Heron;５１.１２;7", "Heron;;7"] {
-        let mut command = build_import(&cluster, 0, format!("species;latitude;tag\n{row}\n"), &[]);
-        assert_failure(&mut command, 1, "--similar-rows");
-    }
-    let extended = format!("{}7;Heron;51,12345678\n", tables[1]);
-    assert_eq!(
-        import_content(&cluster, 0, &extended, &["--similar-rows", "skip"]),
-        1
-    );
-    assert_eq!(
-        import_content(&cluster, 0, "species;latitude;tag\nHeron;51.13;7\n", &[]),
-        1
-    );
-    Ok(())
-}
-
-#[tokio::test]
-async fn serial_dates_and_thousands_separators_do_not_make_rows_new() -> Result<()> {
-    let cluster = TestCluster::start(4).await?;
-    let tables = [
-        "species;date;count\nGoose;2024-01-31;12500\n",
-        "species;date;count\nGoose;45322;12.500\n",
-    ];
-    for index in 0..2 {
-        assert_eq!(import_content(&cluster, index, tables[index], &[]), 1);
-        assert_failure(
-            &mut build_import(&cluster, index, tables[1 - index], &[]),
-            1,
-            "line 2 differs from a published row",
-        );
-    }
-    let mixed = format!("{}Goose;45323;12.500\n", tables[0]);
-    assert_eq!(import_content(&cluster, 0, &mixed, &[]), 1);
     Ok(())
 }
 
@@ -267,11 +224,13 @@ async fn import_displaces_replicas_and_refuses_rows_beyond_the_quota() -> Result
         1,
         "nothing was published: this peer keeps",
     );
-    // These records would fit without their entries in the import cache.
-    let header = Vec::from_iter((100..500).map(|index| format!("c{index}"))).join(",");
-    let rows = format!("{}\n", ["1"; 400].join(",")).repeat(320);
+    // These records would fit without their entries in the import cache and the record log.
+    let record_bytes = r#"{"count":"1"}"#.len()
+        + lumen_core::MIN_RECORD_BYTES
+        + lumen_store::OWN_RECORD_OVERHEAD_BYTES as usize;
+    let rows = "1\n".repeat(2_000_000 / 8 * 7 / record_bytes);
     assert_failure(
-        &mut build_import(&cluster, 0, format!("{header}\n{rows}"), &[]),
+        &mut build_import(&cluster, 0, format!("count\n{rows}"), &[]),
         1,
         "nothing was published: this peer keeps",
     );

@@ -1,16 +1,10 @@
 //! Which rows and files an import takes as published, and what its preview then shows.
 
-mod edited_files;
-mod garbled_rows;
-mod row_pairing;
-mod similar_rows;
+mod datasets;
+mod standard_input;
 mod workbooks;
 
-use std::path::Path;
-
 use anyhow::Result;
-use indicatif::ProgressBar;
-use lumen::import::{ImportOptions, Question, QuestionKind, run_import};
 use serde_json::json;
 
 use crate::import_export::{build_import, import_content};
@@ -33,7 +27,7 @@ async fn rows_that_differ_in_symbols_or_case_of_names_are_new() -> Result<()> {
         for counts in ["3,0", "0,3"] {
             let table = format!("species,{names}\nBird {index},{counts}\n");
             assert_eq!(
-                import_content(&cluster, 0, &table, &["--similar-rows=skip"]),
+                import_content(&cluster, 0, &table, &["--append"]),
                 1,
                 "{table}"
             );
@@ -55,40 +49,10 @@ async fn rows_that_differ_in_symbols_or_case_of_names_are_new() -> Result<()> {
         "species,time\nOwl,2024-01-02T06:30:20\n",
     ] {
         assert_eq!(
-            import_content(&cluster, 0, table, &["--similar-rows=skip"]),
+            import_content(&cluster, 0, table, &["--append"]),
             1,
             "{table}"
         );
-    }
-    Ok(())
-}
-
-#[tokio::test]
-async fn row_without_its_private_values_is_not_published_again_silently() -> Result<()> {
-    let cluster = TestCluster::start(4).await?;
-    for content in [
-        "species,observer_email\nHeron,ann@example.org\n",
-        "species,count,observer\nStork,1,ann@example.org\nCrane,2,Bob\n",
-        r#"{"species":"Eagle","user":{"name":"Ann","phone":"123"}}"#,
-    ] {
-        import_content(&cluster, 0, content, &["--private-columns=include"]);
-        let arguments = ["--private-columns=drop", "--skip-equal-rows"];
-        assert_failure(
-            &mut build_import(&cluster, 0, content, &arguments),
-            1,
-            "--similar-rows",
-        );
-    }
-    Ok(())
-}
-
-#[tokio::test]
-async fn row_with_another_private_value_is_new() -> Result<()> {
-    let cluster = TestCluster::start(4).await?;
-    let arguments = ["--private-columns=include", "--similar-rows=skip"];
-    for (latitude, expected) in [("51.25", 1), ("43.25", 1), ("43.250", 0)] {
-        let table = format!("species,count,private_latitude\nEagle,1,{latitude}\n");
-        assert_eq!(import_content(&cluster, 0, &table, &arguments), expected);
     }
     Ok(())
 }
@@ -129,43 +93,6 @@ async fn preview_shows_the_new_rows_with_their_timestamps() -> Result<()> {
     for (since, expected) in [("2024-01-09T00:00:00.000001Z", 2), ("2025-01-01", 1)] {
         let exported = get_stdout(&mut cluster.build_command(1, &["export", "--since", since]));
         assert_eq!(exported.lines().count(), expected);
-    }
-    Ok(())
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn name_of_an_upload_identifies_only_an_unchanged_file() -> Result<()> {
-    let cluster = TestCluster::start(4).await?;
-    let file = tempfile::NamedTempFile::new()?;
-    let import_upload = async |content: &str, file_modified_ms| {
-        std::fs::write(file.path(), content).unwrap();
-        let options = ImportOptions {
-            file_name: Some(Path::new("list.csv").into()),
-            file_modified_ms,
-            ..ImportOptions::default()
-        };
-        run_import(
-            cluster.get_data_directory(0),
-            file.path(),
-            &options,
-            &ProgressBar::hidden(),
-        )
-        .await
-        .map(|result| result.report.unwrap().new_count)
-        .inspect_err(|error| eprintln!("{error:#}"))
-        .map_err(|error| Question::from_error(&error).kind)
-    };
-    for (species, modified_ms) in [("Heron", Some(1)), ("Stork", None)] {
-        let monday = format!("species,count\n{species},1\n");
-        assert_eq!(import_upload(&monday, modified_ms).await, Ok(1));
-        assert_eq!(import_upload(&monday, modified_ms).await, Ok(0));
-        let tuesday = format!("{monday}Crane,3\n");
-        for (content, modified_ms) in [(&tuesday, modified_ms), (&monday, Some(2))] {
-            assert_eq!(
-                import_upload(content, modified_ms).await,
-                Err(QuestionKind::PublishedRows)
-            );
-        }
     }
     Ok(())
 }

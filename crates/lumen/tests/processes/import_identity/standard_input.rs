@@ -1,8 +1,6 @@
-//! A row is skipped only if it contradicts no value of a published row, and no repeat is silent.
+//! Imports without a dataset, which are compared with all rows of the author.
 
 use super::*;
-
-const SKIP: &[&str] = &["--similar-rows=skip"];
 
 fn format_table(header: &str, row_count: usize, format_row: impl Fn(usize) -> String) -> String {
     format!(
@@ -12,101 +10,18 @@ fn format_table(header: &str, row_count: usize, format_row: impl Fn(usize) -> St
 }
 
 #[tokio::test]
-async fn row_with_another_day_second_or_century_is_not_skipped() -> Result<()> {
+async fn rows_with_published_keys_are_omitted_only_after_an_answer() -> Result<()> {
     let cluster = TestCluster::start(4).await?;
-    for (species, earlier_date, new_date) in [
-        ("Heron", "2024-03-04", "03/04/2024"),
-        ("Stork", "2024-04-14 06:30:10", "14/04/2024 06:30:50"),
-        ("Crane", "1924-04-14", "14/04/2024"),
-    ] {
-        import_content(
-            &cluster,
-            0,
-            &format!("species,date\n{species},{earlier_date}\n"),
-            &[],
-        );
-        let table = format!("species,date\n{species},{new_date}\n{species},13/04/2024\n");
-        assert_eq!(import_content(&cluster, 0, &table, SKIP), 2, "{table}");
-    }
-    Ok(())
-}
-
-#[tokio::test]
-async fn changed_table_causes_a_question_and_then_adds_only_its_new_row() -> Result<()> {
-    let cluster = TestCluster::start(4).await?;
-    // The header and the cells of the published table, of the changed table, and of its new row.
-    for (case_index, (header, cells, new_header, new_cells, last_cells)) in [
-        (
-            "site,count",
-            "Pond,2",
-            "site,count,weather",
-            "Pond,2,sun",
-            "Pond,2,sun",
-        ),
-        (
-            "site,lat",
-            "Pond,51.123456",
-            "site,lat",
-            "Pond,51.12",
-            "Pond,51.123456",
-        ),
-        (
-            "site,observer",
-            "Pond,Ann",
-            "site,observer",
-            "Pond,",
-            "Pond,Ann",
-        ),
-        ("site,lat,lon", "Pond,51.1,3.7", "site", "Pond", "Pond"),
-        (
-            "site",
-            "Pond",
-            "site,lat,lon",
-            "Pond,51.1,3.7",
-            "Pond,51.1,3.7",
-        ),
-        ("site,count", "Pond,2", "locality,total", "Pond,2", "Pond,2"),
-    ]
-    .into_iter()
-    .enumerate()
-    {
-        let create_table = |header, cells| {
-            format_table(&format!("species,{header}"), 20, |index| {
-                format!("Bird {case_index}-{index},{cells}")
-            })
-        };
-        assert_eq!(
-            import_content(&cluster, 0, &create_table(header, cells), &[]),
-            20
-        );
-        let table = format!(
-            "{}Bird {case_index}-20,{last_cells}\n",
-            create_table(new_header, new_cells)
-        );
-        assert_failure(
-            &mut build_import(&cluster, 0, &*table, &[]),
-            1,
-            "(such rows: 20)",
-        );
-        for expected in [1, 0] {
-            assert_eq!(
-                import_content(&cluster, 0, &table, SKIP),
-                expected,
-                "{table}"
-            );
-        }
-    }
-    Ok(())
-}
-
-#[tokio::test]
-async fn measurement_without_trailing_zeros_is_no_rounded_form_of_another() -> Result<()> {
-    let cluster = TestCluster::start(4).await?;
-    for weights in [["17.3", "18.6", "19.7"], ["17", "21.2", "22.4"]] {
-        let table = format_table("species,weight", 3, |index| {
-            format!("Tit,{}", weights[index])
-        });
-        assert_eq!(import_content(&cluster, 0, &table, &[]), 3);
+    let monday = "occurrenceID,species,site,date\n1,Coot,Pond,2024-05-06\n";
+    assert_eq!(import_content(&cluster, 0, monday, &[]), 1);
+    let tuesday = monday.replace("05-06", "05-07");
+    assert_failure(
+        &mut build_import(&cluster, 0, &*tuesday, &[]),
+        1,
+        "--append",
+    );
+    for (argument, expected) in [("--append", 0), ("--dataset=tuesday", 1)] {
+        assert_eq!(import_content(&cluster, 0, &tuesday, &[argument]), expected);
     }
     Ok(())
 }
@@ -125,12 +40,6 @@ async fn nested_objects_are_compared_by_their_members() -> Result<()> {
             expected
         );
     }
-    let row = create_row(r#""site":"Liège","count":1,"weather":"sun""#);
-    assert_failure(
-        &mut build_import(&cluster, 0, row, &[]),
-        1,
-        "--similar-rows",
-    );
     Ok(())
 }
 
@@ -194,16 +103,6 @@ async fn short_file_that_grows_at_its_path_causes_no_question() -> Result<()> {
         );
     }
     Ok(())
-}
-
-#[tokio::test]
-#[should_panic(expected = "the second visit's rows are skipped")]
-async fn known_issue_separate_list_at_the_same_path_counts_as_an_extension() {
-    let cluster = TestCluster::start(4).await.unwrap();
-    assert!(
-        is_extension_questioned(&cluster, 0, 1, "1"),
-        "the second visit's rows are skipped"
-    );
 }
 
 #[tokio::test]

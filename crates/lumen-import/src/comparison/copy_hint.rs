@@ -1,0 +1,149 @@
+//! Suspects that a file under a new name is a re-saved copy of published rows. It only causes a
+//! question, and never decides whether a row is published.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use lumen_query::Members;
+use rayon::prelude::*;
+
+use super::identity::{RowIdentity, hash_value};
+use super::published_rows::{PublishedRows, format_values};
+use super::{Comparison, ImportPlan};
+use crate::columns::{Column, hash_characters, is_separator};
+use crate::datasets::Owners;
+use crate::{MIN_ROWS_PER_JOB, SOURCE_COLUMN};
+
+/// Fewer sampled records can resemble new rows by chance.
+const MIN_MATCH_COUNT: usize = 3;
+
+pub struct SimilarDataset {
+    /// `None` for the records without a dataset.
+    pub tag: Option<u32>,
+    /// A new row, and the values of the record that it resembles.
+    pub example: (usize, String),
+}
+
+struct Outline {
+    /// The [`hash_cell`] and the column of each cell that is not blank.
+    cells: Vec<(u64, u64)>,
+    /// A Bloom filter of the cells' hashes.
+    filter: u128,
+    key: Option<u64>,
+}
+
+impl Outline {
+    fn from_payload(payload: &[u8], key_columns: &[u64]) -> Self {
+        let members = Members::from_payload(payload).unwrap_or(Members(Vec::new()));
+        let cells = (members.iter_cells())
+            .filter(|(name, text)| *name != SOURCE_COLUMN && !text.trim().is_empty())
+            .map(|(name, text)| (hash_cell(text.trim()), Column::from_name(name).key));
+        let mut cells = Vec::from_iter(cells);
+        cells.sort_unstable();
+        let filter = (cells.iter()).fold(0, |filter, (hash, _)| filter | 1 << (hash % 128));
+        let key = (!key_columns.is_empty())
+            .then(|| RowIdentity::from_members(&members, key_columns, &[]).key);
+        Self {
+            cells,
+            filter,
+            key: key.flatten(),
+        }
+    }
+
+    fn resembles(&self, other: &Self) -> bool {
+        let shared_cells = self.cells.iter().filter(|cell| other.cells.contains(cell));
+        let has_same_key = self.key.is_some() && self.key == other.key;
+        has_same_key && 3 * shared_cells.count() > 2 * self.cells.len()
+            || self.is_part_of(other)
+            || other.is_part_of(self)
+    }
+
+    /// Whether these cells are two thirds of `other`'s, and no shared column has another value.
+    fn is_part_of(&self, other: &Self) -> bool {
+        let mut other_cells = other.cells.iter();
+        let is_consistent = |&(hash, column): &(u64, u64)| {
+            (other.cells.iter()).all(|cell| cell.1 != column || cell.0 == hash)
+        };
+        self.filter & !other.filter == 0
+            && 3 * self.cells.len() >= 2 * other.cells.len()
+            && (self.cells.iter()).all(|cell| other_cells.any(|other| other.0 == cell.0))
+            && self.cells.iter().all(is_consistent)
+    }
+}
+
+/// Ignores case, separators, the order of the parts of a date, its century, midnight, and all
+/// decimals but the first.
+fn hash_cell(text: &str) -> u64 {
+    if let Ok(number) = text.replace(',', ".").parse::<f64>() {
+        return hash_value((number * 10.0).round().to_bits());
+    }
+    let words = text
+        .split(is_separator)
+        .flat_map(|word| word.split(['T', 't']));
+    let hashes = words.map(|word| match word.parse::<u64>() {
+        _ if word.is_empty() => 0,
+        Ok(0) => 0,
+        Ok(year @ 1901..2100) => hash_value(year % 100),
+        Ok(number) => hash_value(number),
+        Err(_) => hash_characters(word.chars()),
+    });
+    hashes.fold(0, u64::wrapping_add)
+}
+
+/// Finds a dataset of which, by its sample, half of the records or of the new rows resemble the other.
+pub fn find_similar_dataset(
+    comparison: &Comparison,
+    published: &PublishedRows,
+    owners: &Owners,
+    plan: &ImportPlan,
+) -> io::Result<Option<SimilarDataset>> {
+    let mut sample = BTreeMap::from_iter(published.sample.iter().chain(&published.dataset_sample));
+    for id in &plan.adopted_ids {
+        sample.remove(id);
+    }
+    let new_count = plan.iter_new_indexes().count();
+    if sample.is_empty() || new_count == 0 {
+        return Ok(None);
+    }
+    let parse_row =
+        |payload: &[u8]| Outline::from_payload(payload, &comparison.file_rows.key_columns);
+    let outlines = Vec::from_iter(sample.values().map(|payload| parse_row(payload)));
+    let (mut row_indexes, mut first_index) = (vec![None; outlines.len()], 0);
+    comparison.file_rows.file.read_batches(|payloads| {
+        let find_matches = |(payload, row_index): (&bytes::Bytes, usize)| {
+            let row = parse_row(payload);
+            let mut indexes = Vec::from_iter(0..outlines.len());
+            indexes.retain(|&index| row.resembles(&outlines[index]));
+            (row_index, indexes)
+        };
+        let matches: Vec<_> = (payloads.par_iter())
+            .zip(first_index..first_index + payloads.len())
+            .with_min_len(MIN_ROWS_PER_JOB)
+            .filter(|&(_, row_index)| plan.timestamp_offsets[row_index].is_some())
+            .map(find_matches)
+            .collect();
+        for (row_index, indexes) in matches {
+            for index in indexes {
+                row_indexes[index].get_or_insert(row_index);
+            }
+        }
+        first_index += payloads.len();
+    })?;
+    let mut samples_by_tag = BTreeMap::<_, Vec<_>>::new();
+    for ((id, payload), row_index) in sample.into_iter().zip(row_indexes) {
+        let matches = samples_by_tag.entry(owners.get(id).copied()).or_default();
+        matches.push(row_index.map(|row_index| (row_index, payload)));
+    }
+    Ok(samples_by_tag.into_iter().rev().find_map(|(tag, samples)| {
+        let match_count = samples.iter().flatten().count();
+        let estimated_count = match tag {
+            Some(_) => match_count,
+            None => match_count * published.total_count / published.sample.len(),
+        };
+        let is_copy = match_count >= MIN_MATCH_COUNT.min(samples.len())
+            && (2 * match_count >= samples.len() || 2 * estimated_count >= new_count);
+        let (row_index, payload) = samples.into_iter().flatten().min().filter(|_| is_copy)?;
+        let example = (row_index, format_values(payload));
+        Some(SimilarDataset { tag, example })
+    }))
+}

@@ -1,0 +1,115 @@
+//! The hashes by which an import recognizes a row among published records.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
+
+use lumen_query::{Members, get_cell_text};
+use serde_json::value::RawValue;
+
+use crate::columns::Column;
+use crate::{ImportOptions, SOURCE_COLUMN};
+
+/// The key of a file in which its values are present and distinct.
+pub const DEFAULT_KEY_COLUMN: &str = "occurrenceID";
+/// Deeper JSON values are compared as text.
+const MAX_NESTING_DEPTH: usize = 16;
+
+/// Ignores the column order, the case and punctuation of names, blank cells, and whitespace around values.
+#[derive(Clone, Copy, Default)]
+pub struct RowIdentity {
+    pub digest: u64,
+    /// The hash that version 1 of the history has for the row.
+    pub history_digest: u64,
+    /// The hash of the values in the key columns; `None` if all are blank.
+    pub key: Option<u64>,
+}
+
+impl RowIdentity {
+    /// Both lists have values of [`Column::key`]. The digests omit `ignored_columns`.
+    pub fn from_members(members: &Members, key_columns: &[u64], ignored_columns: &[u64]) -> Self {
+        let mut cells = Vec::from_iter(
+            (members.iter_cells()).map(|(name, text)| (Column::from_name(name), name, text)),
+        );
+        cells.sort_unstable_by_key(|(column, name, _)| (column.key, *name));
+        let mut row = Self::default();
+        for group in cells.chunk_by(|left, right| left.0.key == right.0.key) {
+            for (column, name, text) in group.iter().filter(|(.., text)| !text.trim().is_empty()) {
+                // Names such as `M` and `m` can be different columns of one row.
+                let name_hash = match group.len() {
+                    1 => column.key,
+                    _ => hash_value(*name),
+                };
+                let hash = hash_nested_value(name_hash, text, 0);
+                if key_columns.contains(&column.key) {
+                    row.key = Some(row.key.unwrap_or(0).wrapping_add(hash));
+                }
+                if !ignored_columns.contains(&column.key) {
+                    let history_hash = hash_value((column.history_key, text.trim()));
+                    row.digest = row.digest.wrapping_add(hash);
+                    row.history_digest = row.history_digest.wrapping_add(history_hash);
+                }
+            }
+        }
+        row
+    }
+}
+
+/// A row that `--private-rows drop` omits. It may have been published before it got its mark.
+pub struct DroppedRow {
+    pub location: String,
+    /// The columns with a mark, and that of `--source`.
+    pub ignored_columns: Vec<u64>,
+    pub identity: RowIdentity,
+}
+
+impl DroppedRow {
+    pub fn from_payload(payload: &[u8], location: String, options: &ImportOptions) -> Option<Self> {
+        let members = Members::from_payload(payload)?;
+        let mut ignored_columns = vec![Column::from_name(SOURCE_COLUMN).key];
+        for (name, text) in members.iter_cells() {
+            let column = Column::from_name(name);
+            ignored_columns.extend(column.role.marks_row(&text).then_some(column.key));
+        }
+        let key_columns = list_key_columns(options);
+        Some(Self {
+            location,
+            identity: RowIdentity::from_members(&members, &key_columns, &ignored_columns),
+            ignored_columns,
+        })
+    }
+}
+
+/// The [`Column::key`] of each column of `--key`, or else of the default.
+pub fn list_key_columns(options: &ImportOptions) -> Vec<u64> {
+    let names = options.key.iter().map(String::as_str);
+    let names = names.chain(options.key.is_empty().then_some(DEFAULT_KEY_COLUMN));
+    names.map(|name| Column::from_name(name).key).collect()
+}
+
+pub fn hash_value(value: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(value)
+}
+
+/// Ignores the order of members, blank members, escape sequences, and whitespace around values.
+fn hash_nested_value(column: u64, text: &str, depth: usize) -> u64 {
+    let text = text.trim();
+    if depth < MAX_NESTING_DEPTH
+        && text.starts_with('{')
+        && let Some(members) = Members::from_payload(text.as_bytes())
+    {
+        let cells = (members.iter_cells()).filter(|(_, text)| !text.trim().is_empty());
+        let mut cells = Vec::from_iter(cells);
+        cells.sort_by_key(|(name, _)| *name);
+        return cells.iter().fold(column, |hash, (name, text)| {
+            hash_value(hash_nested_value(hash_value((hash, name)), text, depth + 1))
+        });
+    }
+    if depth < MAX_NESTING_DEPTH
+        && text.starts_with('[')
+        && let Ok(items) = serde_json::from_str::<Vec<&RawValue>>(text)
+    {
+        return items.iter().fold(!column, |hash, item| {
+            hash_value(hash_nested_value(hash, &get_cell_text(item), depth + 1))
+        });
+    }
+    hash_value((column, text))
+}

@@ -1,0 +1,195 @@
+//! The rows of a file, and the author's records that matter to them.
+
+use std::collections::BTreeMap;
+
+use anyhow::bail;
+use lumen_core::{IdPrefix, Record, Timestamp};
+use lumen_query::Members;
+use rayon::prelude::*;
+
+use super::identity::{RowIdentity, list_key_columns};
+use crate::columns::Column;
+use crate::datasets::{IdSet, Settings};
+use crate::{ChoiceAction, MIN_ROWS_PER_JOB, Question, QuestionKind, SOURCE_COLUMN, ValidatedFile};
+
+pub const MAX_EXAMPLE_COUNT: usize = 3;
+/// IDs are hashes, so the records with the lowest are a uniform sample.
+pub const SAMPLE_RECORD_COUNT: usize = 256;
+const MAX_EXAMPLE_LENGTH: usize = 100;
+
+pub struct FileRows<'a> {
+    pub file: &'a ValidatedFile,
+    pub settings: &'a Settings,
+    pub identities: Vec<RowIdentity>,
+    pub digests: foldhash::HashSet<u64>,
+    /// Empty if rows are compared as a whole.
+    pub key_columns: Vec<u64>,
+    /// The row index of each key.
+    pub keys: foldhash::HashMap<u64, usize>,
+    /// Indexes into [`ValidatedFile::dropped_rows`], by their ignored columns and digest.
+    dropped_digests: BTreeMap<&'a [u64], foldhash::HashMap<u64, usize>>,
+    dropped_keys: foldhash::HashMap<u64, usize>,
+}
+
+impl<'a> FileRows<'a> {
+    /// Blocks.
+    pub fn new(file: &'a ValidatedFile, settings: &'a Settings) -> anyhow::Result<Self> {
+        let key_columns = list_key_columns(&settings.options);
+        let mut identities = Vec::new();
+        file.read_batches(|payloads| {
+            let payloads = payloads.par_iter().with_min_len(MIN_ROWS_PER_JOB);
+            identities.par_extend(payloads.map(|payload| {
+                let members = Members::from_payload(payload).expect("the payload is validated");
+                RowIdentity::from_members(&members, &key_columns, &[])
+            }));
+        })?;
+        let mut rows = Self {
+            file,
+            settings,
+            digests: identities.iter().map(|row| row.digest).collect(),
+            identities,
+            key_columns,
+            keys: Default::default(),
+            dropped_digests: Default::default(),
+            dropped_keys: Default::default(),
+        };
+        if let Err(cause) = rows.index_keys() {
+            if !settings.options.key.is_empty() {
+                let key = settings.options.key.join(",");
+                let message = format!("nothing was published: the key is {key:?}, but {cause}");
+                let enter_names = ChoiceAction::Enter("COLUMN,...".into());
+                let question = Question::new(QuestionKind::PublishedRows, message)
+                    .with_action("Name other columns", "key", enter_names)
+                    .with_action("Compare whole rows", "key", ChoiceAction::Remove);
+                bail!(settings.adapt_question(question));
+            }
+            (rows.key_columns, rows.keys) = Default::default();
+        }
+        for (index, row) in file.dropped_rows.iter().enumerate() {
+            let digests = rows
+                .dropped_digests
+                .entry(&row.ignored_columns)
+                .or_default();
+            digests.insert(row.identity.digest, index);
+            rows.dropped_keys
+                .extend(row.identity.key.map(|key| (key, index)));
+        }
+        Ok(rows)
+    }
+
+    fn index_keys(&mut self) -> Result<(), String> {
+        let has_column = |name: &&String| {
+            let key = Column::from_name(name).key;
+            (self.file.columns.keys()).any(|name| Column::from_name(name).key == key)
+        };
+        if let Some(name) = (self.settings.options.key.iter()).find(|name| !has_column(name)) {
+            return Err(format!("no column {name:?} is imported"));
+        }
+        let describe_row = |index| self.file.locations.describe_row(index);
+        for (index, row) in self.identities.iter().enumerate() {
+            let Some(key) = row.key else {
+                return Err(format!("{} has no value for it", describe_row(index)));
+            };
+            if let Some(first_index) = self.keys.insert(key, index) {
+                let [first, second] = [first_index, index].map(describe_row);
+                return Err(format!("{first} and {second} have the same value for it"));
+            }
+        }
+        Ok(())
+    }
+
+    fn find_dropped_row(&self, members: &Members, key: Option<u64>) -> Option<usize> {
+        let key_match = key.and_then(|key| self.dropped_keys.get(&key));
+        let mut digest_matches = self
+            .dropped_digests
+            .iter()
+            .filter_map(|(columns, digests)| {
+                digests.get(&RowIdentity::from_members(members, &[], columns).digest)
+            });
+        key_match.or_else(|| digest_matches.next()).copied()
+    }
+}
+
+/// A record of the author that is in the dataset, or that has the content or key of a row of the file.
+#[derive(Clone, Copy)]
+pub struct PublishedRow {
+    pub id: IdPrefix,
+    pub digest: u64,
+    pub timestamp: Timestamp,
+    /// The index of the file's row with its key.
+    pub key_index: Option<u32>,
+    /// The index of the dropped private row that it equals apart from the mark, or whose key it has.
+    pub dropped_index: Option<u32>,
+    pub is_member: bool,
+}
+
+#[derive(Default)]
+pub struct PublishedRows {
+    pub rows: Vec<PublishedRow>,
+    /// The number of all rows of the author.
+    pub total_count: usize,
+    /// The values of some records of the dataset that the file lacks.
+    pub missing_examples: Vec<String>,
+    /// The payloads with the lowest IDs.
+    pub sample: BTreeMap<IdPrefix, Vec<u8>>,
+    /// Selects `dataset_sample`.
+    pub dataset_sample_ids: IdSet,
+    pub dataset_sample: BTreeMap<IdPrefix, Vec<u8>>,
+}
+
+impl PublishedRows {
+    /// `records` are the author's, and were not added before. `member_ids` are those of the dataset.
+    pub fn add_records(&mut self, records: &[Record], file_rows: &FileRows, member_ids: &IdSet) {
+        let parse_record = |record: &Record| {
+            let members = Members::from_payload(record.payload())?;
+            let RowIdentity { digest, key, .. } =
+                RowIdentity::from_members(&members, &file_rows.key_columns, &[]);
+            // Each `--source` is a separate set of observations, also within one dataset.
+            let has_source = file_rows.settings.get_given_source().is_none_or(|source| {
+                (members.iter_cells()).any(|(name, text)| name == SOURCE_COLUMN && text == source)
+            });
+            let key_index = key.and_then(|key| file_rows.keys.get(&key).copied());
+            let row = PublishedRow {
+                id: record.id().prefix(),
+                digest,
+                timestamp: record.timestamp(),
+                key_index: key_index.map(|index| index as u32),
+                dropped_index: (file_rows.find_dropped_row(&members, key))
+                    .map(|index| index as u32),
+                is_member: member_ids.contains(&record.id().prefix()),
+            };
+            Some(row).filter(|_| has_source || file_rows.digests.contains(&digest))
+        };
+        let parallel_records = records.par_iter().with_min_len(MIN_ROWS_PER_JOB);
+        let rows: Vec<_> = parallel_records.map(parse_record).collect();
+        for (record, row) in records.iter().zip(rows) {
+            let Some(row) = row else { continue };
+            self.total_count += 1;
+            let is_in_file = file_rows.digests.contains(&row.digest)
+                || row.key_index.or(row.dropped_index).is_some();
+            self.rows
+                .extend((is_in_file || row.is_member).then_some(row));
+            if row.is_member && !is_in_file && self.missing_examples.len() < MAX_EXAMPLE_COUNT {
+                self.missing_examples.push(format_values(record.payload()));
+            }
+            if self.dataset_sample_ids.contains(&row.id) {
+                self.dataset_sample.insert(row.id, record.payload().into());
+            }
+            if self.sample.len() < SAMPLE_RECORD_COUNT || self.sample.keys().last() > Some(&row.id)
+            {
+                self.sample.insert(row.id, record.payload().into());
+                if self.sample.len() > SAMPLE_RECORD_COUNT {
+                    self.sample.pop_last();
+                }
+            }
+        }
+    }
+}
+
+/// The start of the values of a row, in quotes.
+pub fn format_values(payload: &[u8]) -> String {
+    let members = Members::from_payload(payload).unwrap_or(Members(Vec::new()));
+    let texts = members.iter_cells().map(|(_, text)| text);
+    let values = Vec::from_iter(texts.filter(|text| !text.is_empty())).join(" | ");
+    format!("{:?}", format!("{values:.MAX_EXAMPLE_LENGTH$}"))
+}

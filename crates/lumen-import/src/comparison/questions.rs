@@ -1,0 +1,257 @@
+//! Decides whether a plan needs an answer of the user, and describes it.
+
+use std::io;
+
+use anyhow::bail;
+use jiff::tz::TimeZone;
+use lumen_query::Members;
+
+use super::history::{EarlierVersion, ImportHistory};
+use super::published_rows::{MAX_EXAMPLE_COUNT, format_values};
+use super::{Comparison, ImportPlan};
+use crate::dates::parse_timestamp;
+use crate::{
+    ChoiceAction, DateOrder, ImportFormat, Question, QuestionKind, SOURCE_COLUMN, format_count,
+};
+
+/// A file that contains all of a longer earlier file is that file, renamed or moved.
+const MAX_COINCIDENT_DATED_ROWS: usize = 2;
+/// Without dates, the species lists of two visits can be equal, and one of any length can contain the other.
+const MAX_COINCIDENT_UNDATED_ROWS: usize = 100;
+
+impl Comparison<'_> {
+    /// Blocks.
+    pub fn check_plan(&self, plan: &ImportPlan) -> anyhow::Result<()> {
+        let (file, settings) = (self.file_rows.file, self.file_rows.settings);
+        let has_new_rows = plan.iter_new_indexes().next().is_some();
+        let question = (settings.ask_about_columns(file).filter(|_| has_new_rows))
+            .or(self.ask_about_equal_rows(plan)?)
+            .or(self.ask_about_copy(plan))
+            .or(self.ask_about_changes(plan)?)
+            .or(settings.ask_about_omitted_rows().filter(|_| has_new_rows));
+        let Some(mut question) = question else {
+            return Ok(());
+        };
+        question.message.insert_str(0, "nothing was published: ");
+        if let Some(note) = self.describe_exposed_rows(plan) {
+            question.message += &format!("\n{note}");
+        }
+        bail!(question)
+    }
+
+    /// Adds what the comparison has found to the `notes` of the file.
+    pub fn update_notes(&self, plan: &ImportPlan, notes: &mut Vec<String>) {
+        if let Some(note) = self.describe_exposed_rows(plan) {
+            let format_note = |count| format!("Dropped: {}.", format_count(count, "private row"));
+            let dropped_count = self.file_rows.file.dropped_rows.len();
+            let withheld_count = dropped_count - plan.exposed_indexes.len();
+            notes.retain(|note| *note != format_note(dropped_count));
+            notes.extend((withheld_count > 0).then(|| format_note(withheld_count)));
+            notes.push(format!("{note}."));
+        }
+        if !plan.changed_indexes.is_empty() {
+            let rows = self.describe_rows(&plan.changed_indexes);
+            notes.push(format!("Changed, but not published again, because the key is published with other values: {rows}."));
+        }
+        if plan.missing_count > 0 {
+            let rows = format_count(plan.missing_count, "published row");
+            notes.push(format!(
+                "Not in the file, but still public: {rows} of the dataset."
+            ));
+        }
+    }
+
+    fn describe_exposed_rows(&self, plan: &ImportPlan) -> Option<String> {
+        let dropped_rows = &self.file_rows.file.dropped_rows;
+        let locations =
+            (plan.exposed_indexes.iter()).map(|&index| dropped_rows[index].location.clone());
+        let rows = format_examples(plan.exposed_indexes.len(), locations);
+        let note = format!("Marked private, but already public, which no import can undo: {rows}");
+        (!plan.exposed_indexes.is_empty()).then_some(note)
+    }
+
+    fn describe_rows(&self, indexes: &[usize]) -> String {
+        let locations = &self.file_rows.file.locations;
+        let examples = indexes.iter().map(|&index| locations.describe_row(index));
+        format_examples(indexes.len(), examples)
+    }
+
+    /// Every respelling, rounding or renaming adds a row and removes one.
+    fn ask_about_changes(&self, plan: &ImportPlan) -> io::Result<Option<Question>> {
+        let (file, settings) = (self.file_rows.file, self.file_rows.settings);
+        let new_indexes = Vec::from_iter(plan.iter_new_indexes());
+        let lacking_count = plan.missing_count + plan.changed_indexes.len();
+        if settings.options.append || new_indexes.is_empty() || lacking_count == 0 {
+            return Ok(None);
+        }
+        let mut lines = vec![format!(
+            "the file has {}, and also lacks or changes {}{}",
+            format_count(new_indexes.len(), "new row"),
+            format_count(lacking_count, "published row"),
+            (settings.dataset.as_ref()).map_or(String::new(), |dataset| format!(
+                " of the dataset {:?}",
+                dataset.name
+            ))
+        )];
+        for &index in new_indexes.iter().take(MAX_EXAMPLE_COUNT) {
+            let values = format_values(&file.read_payload(index)?);
+            lines.push(format!(
+                "New: {}, {values}",
+                file.locations.describe_row(index)
+            ));
+        }
+        lines.extend((plan.missing_examples.iter()).map(|example| format!("Lacking: {example}")));
+        if !plan.changed_indexes.is_empty() {
+            lines.push(format!(
+                "Changed: {}",
+                self.describe_rows(&plan.changed_indexes)
+            ));
+        }
+        let label = match self.file_rows.keys.is_empty() {
+            true => {
+                "Publish the new rows, although an edited or re-saved row is then published twice"
+            }
+            false => "Publish the rows with new keys",
+        };
+        let mut question = Question::new(QuestionKind::PublishedRows, lines.join("\n"))
+            .with_choice(label, "append", true);
+        if self.file_rows.keys.is_empty() {
+            let label = "Compare by the columns that identify a row";
+            question = question.with_action(label, "key", ChoiceAction::Enter("COLUMN,...".into()));
+        }
+        Ok(Some(question.with_action(
+            "Import another file with this name as a separate dataset",
+            "dataset",
+            ChoiceAction::Enter("NAME".into()),
+        )))
+    }
+
+    fn ask_about_copy(&self, plan: &ImportPlan) -> Option<Question> {
+        let similar = plan.similar_dataset.as_ref()?;
+        // The keys have identified the copied rows.
+        if !plan.changed_indexes.is_empty() {
+            return None;
+        }
+        let name = self.datasets.find_name(similar.tag);
+        let (row_index, values) = &similar.example;
+        let message = format!(
+            "this may be a re-saved copy of {}, which would be published twice: {} resembles {values}",
+            name.map_or("published rows".into(), |name| format!(
+                "the dataset {name:?}"
+            )),
+            self.file_rows.file.locations.describe_row(*row_index)
+        );
+        let mut question = Question::new(QuestionKind::PublishedRows, message);
+        if let Some(name) = name {
+            question = question.with_choice("Compare it with that dataset", "dataset", name);
+        } else if !self.file_rows.keys.is_empty() {
+            question = question.with_choice("Publish only the rows with new keys", "append", true);
+        }
+        let action = match &self.file_rows.settings.dataset {
+            Some(dataset) => ChoiceAction::Set(dataset.name.as_str().into()),
+            None => ChoiceAction::Enter("NAME".into()),
+        };
+        Some(question.with_action("Publish it as a separate dataset", "dataset", action))
+    }
+
+    /// Two days' or two observers' files can have an equal row, and skipping it would lose an observation.
+    fn ask_about_equal_rows(&self, plan: &ImportPlan) -> io::Result<Option<Question>> {
+        let (file, settings) = (self.file_rows.file, self.file_rows.settings);
+        if settings.options.skip_equal_rows || plan.equal_rows.is_empty() {
+            return Ok(None);
+        }
+        let owned_row = plan.equal_rows.iter().find(|(_, owner)| owner.is_some());
+        let &(row_index, owner) = owned_row.unwrap_or(&plan.equal_rows[0]);
+        let name = self.datasets.find_name(owner);
+        let cause = match name {
+            Some(name) => format!("that row belongs to the dataset {name:?}"),
+            None => match self.find_coincidence(plan)? {
+                Some(cause) => cause.into(),
+                None => return Ok(None),
+            },
+        };
+        let message = format!(
+            "{} equals a published row, but {cause} (such rows: {})",
+            file.locations.describe_row(row_index),
+            plan.equal_rows.len()
+        );
+        let mut question = Question::new(QuestionKind::PublishedRows, message);
+        let has_members = !self.member_ids.is_empty();
+        if let Some(name) = name.filter(|_| !has_members) {
+            let label = "Import the file as a version of that dataset, with its options";
+            question = question.with_choice(label, "dataset", name);
+        }
+        question = question.with_choice(
+            "Skip them as the same observations",
+            "skip_equal_rows",
+            true,
+        );
+        Ok(Some(match has_members {
+            // A source would make the published rows of the dataset new too.
+            true => question.with_choice(
+                "Publish them as separate observations",
+                "keep_equal_rows",
+                true,
+            ),
+            false => question.with_action(
+                "Publish every row as a separate observation, under a name for this file",
+                "source",
+                ChoiceAction::Enter("NAME".into()),
+            ),
+        }))
+    }
+
+    /// Says why the rows that equal records without a dataset may be other observations.
+    fn find_coincidence(&self, plan: &ImportPlan) -> io::Result<Option<&'static str>> {
+        let (file, identities) = (self.file_rows.file, &self.file_rows.identities);
+        let is_whole_file = plan.equal_rows.len() == identities.len();
+        // An earlier import of an archive may have had more of its tables.
+        if !self.file_rows.keys.is_empty()
+            || is_whole_file && file.summary.format == ImportFormat::Dwca
+        {
+            return Ok(None);
+        }
+        let mut published_indexes = Vec::from_iter(0..identities.len());
+        published_indexes.retain(|&index| plan.timestamp_offsets[index].is_none());
+        let version = ImportHistory::load(&self.datasets.data_directory)?.find_earlier_version(
+            self.datasets.get_latest_file_digests(),
+            (file, &self.file_rows.settings.options),
+            identities,
+            &published_indexes,
+        );
+        let max_count = match has_date(&file.read_payload(plan.equal_rows[0].0)?) {
+            true => MAX_COINCIDENT_DATED_ROWS,
+            false if is_whole_file => MAX_COINCIDENT_UNDATED_ROWS,
+            false => usize::MAX,
+        };
+        Ok(match version {
+            Some(EarlierVersion::SamePath) => None,
+            None if !plan.has_all_published_rows => {
+                Some("this is not an earlier file, with or without added rows")
+            }
+            _ if plan.equal_rows.len() > max_count || file.columns.contains_key(SOURCE_COLUMN) => {
+                None
+            }
+            _ => Some(
+                "that row came from a file with another path, and so few rows can be equal by chance",
+            ),
+        })
+    }
+}
+
+fn has_date(payload: &[u8]) -> bool {
+    let is_date = |text: &str| {
+        let mut orders = [DateOrder::DayFirst, DateOrder::MonthFirst].into_iter();
+        text.len() >= "1/1/2000".len()
+            && orders.any(|order| parse_timestamp(text, order, &TimeZone::UTC).is_ok())
+    };
+    Members::from_payload(payload)
+        .is_some_and(|members| members.iter_cells().any(|(_, text)| is_date(text.trim())))
+}
+
+/// As in `5 rows (line 2, line 3, line 7, ...)`.
+fn format_examples(count: usize, examples: impl Iterator<Item = String>) -> String {
+    let mut examples = Vec::from_iter(examples.take(MAX_EXAMPLE_COUNT));
+    examples.extend((count > examples.len()).then(|| "...".into()));
+    format!("{} ({})", format_count(count, "row"), examples.join(", "))
+}

@@ -1,0 +1,200 @@
+//! The datasets of a peer: which records each has, and with which options it was imported.
+
+mod named_lines;
+mod record_log;
+mod settings;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use lumen_client::import_log::{DatasetList, DatasetSummary};
+use lumen_core::IdPrefix;
+pub use named_lines::NamedLines;
+use record_log::RecordLog;
+pub use record_log::{LOG_ENTRY_BYTES, NO_TAG};
+use serde::{Deserialize, Serialize};
+pub use settings::{Settings, WithheldColumns};
+
+use crate::files::{read_optional_file, replace_file};
+
+/// Has the [`State`].
+const STATE_FILE: &str = "datasets-v1.json";
+const SAMPLED_DATASET_COUNT: usize = 64;
+const SAMPLED_RECORDS_PER_DATASET: usize = 8;
+
+pub type IdSet = foldhash::HashSet<IdPrefix>;
+/// The tag of each record's first dataset.
+pub type Owners = foldhash::HashMap<IdPrefix, u32>;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Dataset {
+    pub name: String,
+    /// Identifies it in the record log.
+    pub tag: u32,
+    imported_at_us: i64,
+    options: serde_json::Map<String, serde_json::Value>,
+    /// The names that may be published.
+    columns: BTreeSet<String>,
+    dropped_columns: BTreeSet<String>,
+    /// The hashes of the rows that `--skip-lines` and `--keep-lines` have named.
+    skipped_rows: Vec<u64>,
+    kept_rows: Vec<u64>,
+    /// The hash of the file that `--last-line` applied to.
+    content_hash: Option<String>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct State {
+    /// The most recently imported is last.
+    datasets: Vec<Dataset>,
+    /// The history entries of the latest file with new rows. They reach the history only once all rows
+    /// are published, because another import can publish rows that equal the remaining ones.
+    latest_file_digests: Vec<u64>,
+}
+
+#[derive(Clone)]
+pub struct Datasets {
+    pub data_directory: PathBuf,
+    pub record_log: RecordLog,
+    state: State,
+}
+
+impl Datasets {
+    /// Blocks.
+    pub fn load(data_directory: &Path) -> anyhow::Result<Self> {
+        let path = data_directory.join(STATE_FILE);
+        let read_state = || {
+            anyhow::Ok(match read_optional_file(&path)? {
+                Some(content) => serde_json::from_slice(&content)?,
+                None => State::default(),
+            })
+        };
+        Ok(Self {
+            data_directory: data_directory.into(),
+            record_log: RecordLog::new(data_directory),
+            state: read_state().with_context(|| format!("cannot read {}. Restore it, or delete it and pass each dataset's options again", path.display()))?,
+        })
+    }
+
+    pub fn find_name(&self, tag: Option<u32>) -> Option<&str> {
+        let mut datasets = self.state.datasets.iter();
+        Some(&datasets.find(|dataset| Some(dataset.tag) == tag)?.name)
+    }
+
+    pub fn get_latest_file_digests(&self) -> &[u64] {
+        &self.state.latest_file_digests
+    }
+
+    /// Durably stores an import of `dataset`, before its first record is signed.
+    pub fn record_import(
+        &mut self,
+        dataset: Option<Dataset>,
+        adopted_ids: &[IdPrefix],
+        file_digests: Option<[u64; 2]>,
+    ) -> anyhow::Result<()> {
+        if let Some(dataset) = dataset {
+            (self.record_log).append_ids(adopted_ids.iter().copied(), dataset.tag, NO_TAG)?;
+            self.state.datasets.retain(|other| other.tag != dataset.tag);
+            self.state.datasets.push(dataset);
+        }
+        if let Some(digests) = file_digests {
+            self.state.latest_file_digests = digests.into();
+        }
+        let content = serde_json::to_vec(&self.state)?;
+        Ok(replace_file(
+            &self.data_directory.join(STATE_FILE),
+            &content,
+        )?)
+    }
+
+    /// Omits those of `ids` that belong to no dataset.
+    pub fn find_owners(&self, ids: &IdSet) -> io::Result<Owners> {
+        let tags =
+            foldhash::HashSet::from_iter(self.state.datasets.iter().map(|dataset| dataset.tag));
+        let mut owners = Owners::default();
+        self.record_log.read_entries(|entry| {
+            if ids.contains(&entry.id) {
+                if entry.is_signing() {
+                    owners.remove(&entry.id);
+                }
+                if tags.contains(&entry.dataset_tag) {
+                    owners.entry(entry.id).or_insert(entry.dataset_tag);
+                }
+            }
+        })?;
+        Ok(owners)
+    }
+
+    /// The lowest IDs of each recent dataset.
+    pub fn sample_records(&self) -> io::Result<IdSet> {
+        let datasets = self.state.datasets.iter().rev().take(SAMPLED_DATASET_COUNT);
+        let mut samples =
+            foldhash::HashMap::from_iter(datasets.map(|dataset| (dataset.tag, BTreeSet::new())));
+        self.record_log.read_entries(|entry| {
+            if let Some(ids) = samples.get_mut(&entry.dataset_tag)
+                && (ids.len() < SAMPLED_RECORDS_PER_DATASET || ids.last() > Some(&entry.id))
+                && ids.insert(entry.id)
+                && ids.len() > SAMPLED_RECORDS_PER_DATASET
+            {
+                ids.pop_last();
+            }
+        })?;
+        Ok(samples.into_values().flatten().collect())
+    }
+}
+
+/// Lists the datasets of the peer in `data_directory`. `is_stored` says whether a record is among its
+/// own records. Blocks.
+pub fn list_datasets(
+    data_directory: &Path,
+    is_stored: impl Fn(&IdPrefix) -> bool,
+) -> anyhow::Result<DatasetList> {
+    let Datasets {
+        record_log, state, ..
+    } = Datasets::load(data_directory)?;
+    let (mut signer_tags, mut adoptions) = (Owners::default(), foldhash::HashSet::default());
+    record_log.read_entries(|entry| {
+        if !entry.is_signing() {
+            adoptions.insert((entry.id, entry.dataset_tag));
+        } else if is_stored(&entry.id) {
+            signer_tags.insert(entry.id, entry.dataset_tag);
+        }
+    })?;
+    adoptions.retain(|(id, tag)| signer_tags.get(id) != Some(tag));
+    let mut record_counts = foldhash::HashMap::<u32, u64>::default();
+    for (_, tag) in signer_tags.into_iter().chain(adoptions) {
+        *record_counts.entry(tag).or_default() += 1;
+    }
+    let datasets = state
+        .datasets
+        .into_iter()
+        .rev()
+        .map(|dataset| DatasetSummary {
+            record_count: record_counts.get(&dataset.tag).copied().unwrap_or(0),
+            imported_at_us: dataset.imported_at_us,
+            omitted_row_count: dataset.skipped_rows.len() as u64,
+            options: Settings::list_reusable_options(&dataset),
+            columns: Vec::from_iter(dataset.columns),
+            dropped_columns: Vec::from_iter(dataset.dropped_columns),
+            name: dataset.name,
+        });
+    Ok(DatasetList {
+        datasets: datasets.collect(),
+    })
+}
+
+/// Counts the records that were signed by the import `import_tag`, and for which `is_stored` holds.
+/// Blocks.
+pub fn count_imported_records(
+    data_directory: &Path,
+    import_tag: u32,
+    is_stored: impl Fn(&IdPrefix) -> bool,
+) -> io::Result<u64> {
+    let mut count = 0;
+    RecordLog::new(data_directory).read_entries(|entry| {
+        count += u64::from(entry.import_tag == import_tag && is_stored(&entry.id));
+    })?;
+    Ok(count)
+}

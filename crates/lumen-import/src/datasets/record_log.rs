@@ -1,0 +1,101 @@
+//! Says which dataset and which import each record was signed for.
+//!
+//! An entry is durable before its record is submitted, so the log never says that a record exists.
+//! It has an ID prefix and two little-endian u32: the tags of the dataset and of the import. All are
+//! random, so a damaged entry matches nothing, and leaves its record without a dataset.
+
+use std::fs::File;
+use std::io::{self, BufReader, Read, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use lumen_core::IdPrefix;
+
+use super::IdSet;
+
+const LOG_FILE: &str = "dataset-records-v1";
+pub const LOG_ENTRY_BYTES: usize = 24;
+/// The dataset of an import without one, and the import of a record that joined a dataset later.
+pub const NO_TAG: u32 = 0;
+
+#[derive(Clone, Copy)]
+pub struct LogEntry {
+    pub id: IdPrefix,
+    pub dataset_tag: u32,
+    pub import_tag: u32,
+}
+
+impl LogEntry {
+    /// A record is signed only while it does not exist, so that voids its earlier entries.
+    pub fn is_signing(&self) -> bool {
+        self.import_tag != NO_TAG
+    }
+}
+
+#[derive(Clone)]
+pub struct RecordLog(PathBuf);
+
+impl RecordLog {
+    pub fn new(data_directory: &Path) -> Self {
+        Self(data_directory.join(LOG_FILE))
+    }
+
+    /// Blocks until the entries are durable. The caller holds the import lock.
+    pub fn append_ids(
+        &self,
+        ids: impl IntoIterator<Item = IdPrefix>,
+        dataset_tag: u32,
+        import_tag: u32,
+    ) -> io::Result<()> {
+        let tags = (u64::from(import_tag) << 32 | u64::from(dataset_tag)).to_le_bytes();
+        let content = Vec::from_iter(ids.into_iter().flat_map(|id| id.0.into_iter().chain(tags)));
+        if content.is_empty() {
+            return Ok(());
+        }
+        let mut file = (File::options().create(true).append(true).mode(0o600)).open(&self.0)?;
+        let file_bytes = file.metadata()?.len();
+        // A crash can leave a part of an entry.
+        let partial_bytes = file_bytes % LOG_ENTRY_BYTES as u64;
+        if partial_bytes > 0 {
+            file.set_len(file_bytes - partial_bytes)?;
+        }
+        if file_bytes == 0 {
+            File::open(self.0.with_file_name(""))?.sync_all()?;
+        }
+        file.write_all(&content)?;
+        file.sync_data()
+    }
+
+    /// Passes each entry to `visit_entry`, the oldest first. Blocks.
+    pub fn read_entries(&self, mut visit_entry: impl FnMut(LogEntry)) -> io::Result<()> {
+        let mut reader = match File::open(&self.0) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            file => BufReader::with_capacity(256 << 10, file?),
+        };
+        let (mut id, mut tags) = ([0; 16], [0; 8]);
+        loop {
+            match (reader.read_exact(&mut id)).and_then(|()| reader.read_exact(&mut tags)) {
+                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(()),
+                result => result?,
+            }
+            let tags = u64::from_le_bytes(tags);
+            visit_entry(LogEntry {
+                id: IdPrefix(id),
+                dataset_tag: tags as u32,
+                import_tag: (tags >> 32) as u32,
+            });
+        }
+    }
+
+    pub fn list_members(&self, dataset_tag: u32) -> io::Result<IdSet> {
+        let mut ids = IdSet::default();
+        self.read_entries(|entry| {
+            if entry.dataset_tag == dataset_tag {
+                ids.insert(entry.id);
+            } else if entry.is_signing() {
+                ids.remove(&entry.id);
+            }
+        })?;
+        Ok(ids)
+    }
+}

@@ -1,0 +1,23 @@
+//! Reads and replaces the small files that imports keep in the data directory.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::Path;
+
+/// `None` if the file does not exist.
+pub fn read_optional_file(path: &Path) -> io::Result<Option<Vec<u8>>> {
+    match std::fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        content => content.map(Some),
+    }
+}
+
+/// Replaces the file atomically and durably with one that only its owner can read.
+pub fn replace_file(path: &Path, content: &[u8]) -> io::Result<()> {
+    let directory = path.with_file_name("");
+    let mut file = tempfile::NamedTempFile::new_in(&directory)?;
+    file.write_all(content)?;
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    File::open(directory)?.sync_all()
+}
