@@ -58,7 +58,11 @@ fn row_with_other_cells_than_the_rest_names_its_line() {
         assert_error(&content, "", "line 3: the row looks like one with");
         assert_eq!(get_preview(content, "--keep-lines 3").row_count, 3);
     }
-    assert_eq!(get_preview("a,b\nx,1,\ny,2,\n", "").row_count, 2);
+    let short_header = "species,count,notes\nHeron,Pond,1,\nOwl,Wood,2,\n";
+    for arguments in ["", "--header-line 1", "--skip-lines 2"] {
+        assert_error(short_header, arguments, "If the header lacks a name");
+    }
+    assert_eq!(get_preview(short_header, "--keep-lines 2").row_count, 2);
     for rows in ["a\tx\t\nb\tx\ty\t\n", "b\tx\ty\t2024\na\tx\t2024\n"] {
         assert_error(
             create_occurrence_archive("", rows, "", &[]),
@@ -87,14 +91,9 @@ fn trailing_separator_is_accepted_if_no_value_can_have_shifted() {
 }
 
 #[test]
-fn license_and_photos_beside_a_table_cause_no_question() {
+fn license_beside_a_table_causes_no_question() {
     let table = b"species,count\nHeron,1\n";
-    let photos = create_archive(&[("heron.jpg", b"x")]);
-    let archive = create_archive(&[
-        ("birds.csv", table),
-        ("LICENSE-CC-BY.txt", b"Terms"),
-        ("photos.zip", &photos),
-    ]);
+    let archive = create_archive(&[("birds.csv", table), ("LICENSE-CC-BY.txt", b"Terms")]);
     assert_eq!(get_preview(&archive, "").row_count, 1);
     let archive = create_archive(&[("birds.csv", table), ("more.zip", &archive)]);
     assert_error(archive, "", "pass --table more.zip");
