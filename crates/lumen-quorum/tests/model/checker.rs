@@ -1,0 +1,189 @@
+//! The invariant, and the bookkeeping for it that no process can see.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use lumen_core::{Address, AddressRange};
+use lumen_quorum::{
+    Configuration, History, HistoryMap, KnownHistories, Lineage, Rule, StoreId, Tally,
+};
+
+use crate::process::{Process, RecordSet, WHOLE_RANGE, get_record_address, iter_addresses};
+
+/// `Err` describes a violation.
+pub type Verdict = Result<(), String>;
+
+/// The lineages under which each record was saved.
+pub type SavedRecords = BTreeMap<usize, BTreeSet<Lineage>>;
+
+#[derive(Clone, Default, Hash)]
+pub struct ConfigurationFaults {
+    /// [`Checker::fault_count`] when its probe began.
+    pub initial_fault_count: usize,
+    diverged_store_ids: BTreeSet<StoreId>,
+}
+
+#[derive(Clone, Default, Hash)]
+pub struct Checker {
+    pub saved_records: SavedRecords,
+    /// Records that only an operation under one of their own lineages must find.
+    pub abandoned_records: RecordSet,
+    /// The lineages that some process has made dormant.
+    pub dormant_lineages: BTreeSet<Lineage>,
+    /// Every history that a process has had, and that a delayed message can thus contain.
+    pub histories: BTreeSet<(Address, History)>,
+    pub configurations: BTreeMap<Arc<Configuration>, ConfigurationFaults>,
+    /// The number of wipes, reverts, clones and losses of unknown records.
+    pub fault_count: usize,
+    /// `fault_count` after each store's latest fault.
+    pub latest_faults: BTreeMap<StoreId, usize>,
+    cloned_store_ids: BTreeSet<StoreId>,
+}
+
+/// m in docs/quorums.md.
+fn get_divergence_bound(configuration: &Configuration) -> usize {
+    [0, 0, 1, 1, 1, 1, 1, 1, 1, 2][configuration.voters().len()]
+}
+
+impl Checker {
+    pub fn record_histories(&mut self, process: &Process) {
+        for address in iter_addresses(WHOLE_RANGE) {
+            let history = process.state.ledger().histories().get(address);
+            self.histories.insert((address, history.clone()));
+        }
+    }
+
+    pub fn record_fault(&mut self, store_id: StoreId) {
+        self.fault_count += 1;
+        self.latest_faults.insert(store_id, self.fault_count);
+    }
+
+    pub fn stop_clones(&mut self) {
+        self.cloned_store_ids.clear();
+    }
+
+    /// Returns false if `configuration` names more cloned stores than its bound.
+    pub fn try_add_configuration(
+        &mut self,
+        configuration: &Arc<Configuration>,
+        initial_fault_count: usize,
+    ) -> bool {
+        let store_ids = configuration.voters().iter().map(|it| it.store_id);
+        let diverged_store_ids =
+            BTreeSet::from_iter(store_ids.filter(|it| self.cloned_store_ids.contains(it)));
+        let is_allowed = diverged_store_ids.len() <= get_divergence_bound(configuration);
+        if is_allowed {
+            let faults = ConfigurationFaults {
+                initial_fault_count,
+                diverged_store_ids,
+            };
+            (self.configurations.entry(configuration.clone())).or_insert(faults);
+        }
+        is_allowed
+    }
+
+    /// Returns false if a revert or clone of `store_id` would exceed the bound of any configuration.
+    pub fn try_add_divergence(&mut self, store_id: StoreId, is_clone: bool) -> bool {
+        let mut affected = Vec::from_iter(self.configurations.iter_mut().filter(|(it, faults)| {
+            it.voters().iter().any(|voter| voter.store_id == store_id)
+                && !faults.diverged_store_ids.contains(&store_id)
+        }));
+        let is_allowed = (affected.iter())
+            .all(|(it, faults)| faults.diverged_store_ids.len() < get_divergence_bound(it));
+        if is_allowed {
+            for (_, faults) in &mut affected {
+                faults.diverged_store_ids.insert(store_id);
+            }
+            self.cloned_store_ids.extend(is_clone.then_some(store_id));
+            self.record_fault(store_id);
+        }
+        is_allowed
+    }
+
+    /// Whether an operation under `history` must find a record that was saved under `lineages`.
+    fn is_required(&self, record: usize, lineages: &BTreeSet<Lineage>, history: &History) -> bool {
+        (history.branches().keys()).any(|it| lineages.contains(it))
+            || self.abandoned_records >> record & 1 == 0
+                && !lineages.is_subset(&self.dormant_lineages)
+    }
+
+    /// Checks a read that began after `saved_records`, and has found `found_records`.
+    pub fn check_read(
+        &self,
+        saved_records: &SavedRecords,
+        found_records: RecordSet,
+        tally: &Tally,
+    ) -> Verdict {
+        for (record, lineages) in saved_records {
+            let history = tally.decided_histories().get(get_record_address(*record));
+            if !history.is_empty()
+                && found_records >> record & 1 == 0
+                && self.is_required(*record, lineages, history)
+            {
+                let history = format_history(history);
+                return Err(format!("a read under {history} missed record {record}"));
+            }
+        }
+        Ok(())
+    }
+
+    /// For each saved record and each history, runs the worst read on copies of `processes`: it
+    /// reaches only those that lack the record and would add nothing to the history.
+    pub fn check_stale_reads(&self, processes: &[Process]) -> Verdict {
+        for record in self.saved_records.keys() {
+            let lacks_record = |it: &&Process| it.disk.records >> record & 1 == 0;
+            let processes = Vec::from_iter(processes.iter().filter(lacks_record));
+            let address = get_record_address(*record);
+            for (_, history) in self.histories.iter().filter(|it| it.0 == address) {
+                let has_enough_voters = history.iter_installed().all(|configuration| {
+                    let voters = configuration.voters();
+                    let is_voter =
+                        |it: &&&Process| voters.iter().any(|v| v.peer_id == it.peer_id());
+                    2 * processes.iter().filter(is_voter).count() >= voters.len()
+                });
+                if has_enough_voters && !history.is_empty() {
+                    let tally = run_stale_read(&processes, address, history);
+                    self.check_read(&self.saved_records, !(1 << record), &tally)?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn run_stale_read(processes: &[&Process], address: Address, history: &History) -> Tally {
+    let ranges = [AddressRange::new(address, 1)];
+    let histories = HistoryMap::from_iter([(ranges[0], history.clone())]);
+    let mut tally = Tally::from_histories(Rule::Read, histories.clone());
+    for process in processes {
+        let own_history = process.state.ledger().histories().get(address);
+        if own_history.merge_with(history) == *history {
+            let mut state = process.state.clone();
+            state.try_set_held_range(WHOLE_RANGE);
+            state.merge_histories(&histories);
+            state.mark_as_stored(state.ledger().clone());
+            let ballot =
+                state.close_ballot(&state.open_ballot(&ranges), &KnownHistories::default());
+            tally.add_ballot(process.peer_id(), &ballot);
+        }
+    }
+    tally
+}
+
+/// For example `L1(2:[0, 1, 2] 3:[1, 2, 4]?)`: lineage, epochs, peer indices, and `?` for a proposal.
+pub fn format_history(history: &History) -> String {
+    let branches = history.branches().iter().map(|(lineage, branch)| {
+        let configurations = branch.iter_configurations().map(|it| {
+            let peer_indices = Vec::from_iter(it.voters().iter().map(|voter| voter.peer_id.0[0]));
+            let suffix = if branch.proposed.contains(it) {
+                "?"
+            } else {
+                ""
+            };
+            format!("{}:{peer_indices:?}{suffix}", it.epoch())
+        });
+        let configurations = Vec::from_iter(configurations).join(" ");
+        format!("L{}({configurations})", lineage.id)
+    });
+    Vec::from_iter(branches).join(" ")
+}

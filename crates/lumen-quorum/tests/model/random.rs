@@ -1,0 +1,366 @@
+//! Seeded schedules. Each seed enables its own mix of faults, and its own probability of a delay.
+
+use lumen_core::AddressRange;
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::checker::Verdict;
+use crate::operation::OperationKind;
+use crate::process::{LEFT_RANGE, Loss, RIGHT_RANGE, WHOLE_RANGE, get_peer_id};
+use crate::request::Stage;
+use crate::world::{Action, LocalAction, PeerSet, Setup, World};
+
+const STEP_COUNT: usize = 60;
+const MAX_RECORD_COUNT: usize = 12;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Scenario {
+    /// Changes of voters under all faults.
+    VoterChanges,
+    /// The same, from a founder that is the sole voter, and whose old images have no bound.
+    Founder,
+    /// Peers are destroyed once, and concurrent recoveries reach all holders.
+    Recovery,
+    /// Recoveries omit holders, so that lineages compete, become dormant and are joined.
+    MistakenRecovery,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Step {
+    Write,
+    Read,
+    Proposal,
+    Takeover,
+    Recovery,
+    LineageProbe,
+    ResumeOperation,
+    ResumeRequest,
+    SendHistories,
+    MergeHistories,
+    LedgerWrite,
+    Resize,
+    Deletion,
+    Restart,
+    KnownLoss,
+    Refetch,
+    UnknownLoss,
+    Wipe,
+    Revert,
+    Clone,
+}
+
+pub struct Scheduler {
+    rng: ChaCha8Rng,
+    scenario: Scenario,
+    pub setup: Setup,
+    pub world: World,
+    pub actions: Vec<Action>,
+    weights: Vec<(Step, u32)>,
+    /// Of each stage of a request, and each request of an operation.
+    delay_probability: f64,
+    ranges: &'static [AddressRange],
+    /// Half of the local actions happen here, so that they coincide.
+    focus_index: usize,
+    record_count: usize,
+}
+
+impl Scheduler {
+    pub fn new(scenario: Scenario, seed: u64) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let sizes = [
+            (3, 3),
+            (4, 3),
+            (4, 3),
+            (5, 3),
+            (5, 3),
+            (6, 3),
+            (5, 4),
+            (6, 5),
+            (10, 9),
+        ];
+        let (peer_count, voter_count) = sizes[rng.random_range(0..sizes.len())];
+        let setup = Setup {
+            peer_count,
+            voter_count: if scenario == Scenario::Founder {
+                1
+            } else {
+                voter_count
+            },
+        };
+        let mut weights = vec![
+            (Step::Write, 6),
+            (Step::Proposal, 6),
+            (Step::ResumeOperation, 12),
+        ];
+        let mut optional_weights = vec![
+            (Step::Read, 6),
+            (Step::Takeover, 3),
+            (Step::LedgerWrite, 3),
+            (Step::Resize, 8),
+            (Step::Deletion, 8),
+            (Step::Restart, 3),
+        ];
+        weights.extend([
+            (Step::ResumeRequest, 8),
+            (Step::SendHistories, 2),
+            (Step::MergeHistories, 4),
+        ]);
+        if scenario != Scenario::Recovery {
+            optional_weights.extend([
+                (Step::KnownLoss, 3),
+                (Step::Refetch, 2),
+                (Step::UnknownLoss, 1),
+            ]);
+            optional_weights.extend([(Step::Wipe, 1), (Step::Revert, 2), (Step::Clone, 1)]);
+        }
+        if matches!(scenario, Scenario::Recovery | Scenario::MistakenRecovery) {
+            weights.push((Step::Recovery, 4));
+            optional_weights.push((Step::LineageProbe, 8));
+        }
+        weights.extend(
+            optional_weights
+                .into_iter()
+                .filter(|_| rng.random_bool(0.5)),
+        );
+        weights
+            .iter_mut()
+            .for_each(|it| it.1 *= rng.random_range(1..4));
+        Self {
+            scenario,
+            setup,
+            world: World::new(setup),
+            actions: Vec::new(),
+            weights,
+            delay_probability: [0.02, 0.06, 0.15][rng.random_range(0..3)],
+            ranges: match rng.random_bool(0.5) {
+                true => &[WHOLE_RANGE],
+                false => &[WHOLE_RANGE, WHOLE_RANGE, LEFT_RANGE, RIGHT_RANGE],
+            },
+            focus_index: rng.random_range(0..setup.voter_count),
+            record_count: 0,
+            rng,
+        }
+    }
+
+    pub fn run_schedule(&mut self) -> Verdict {
+        for step_index in 0..STEP_COUNT {
+            if self.scenario == Scenario::Recovery && step_index == STEP_COUNT / 6 {
+                let peers = self.choose_peers();
+                self.apply_action(Action::Destroy(peers))?;
+            }
+            let step = self.weights.choose_weighted(&mut self.rng, |it| it.1);
+            let step = step.expect("the weights are positive").0;
+            self.run_step(step)?;
+            if step_index % 4 == 3 {
+                self.apply_action(Action::CheckStaleReads)?;
+            }
+        }
+        self.apply_action(Action::CheckProgress)
+    }
+
+    fn apply_action(&mut self, action: Action) -> Verdict {
+        self.actions.push(action);
+        self.world.apply_action(action)
+    }
+
+    fn choose_process(&mut self) -> usize {
+        match self.rng.random_bool(0.4) {
+            true => self.focus_index,
+            false => self.rng.random_range(0..self.world.processes.len()),
+        }
+    }
+
+    fn choose_range(&mut self) -> AddressRange {
+        self.ranges[self.rng.random_range(0..self.ranges.len())]
+    }
+
+    fn choose_held_range(&mut self) -> AddressRange {
+        match self.rng.random_bool(0.4) {
+            true => AddressRange::EMPTY,
+            false => self.choose_range(),
+        }
+    }
+
+    fn choose_peers(&mut self) -> PeerSet {
+        let count = match self.setup.peer_count {
+            10 => 9,
+            _ => [1, 2, 3, 3, 3, 3, 3, 4, 5][self.rng.random_range(0..9)],
+        };
+        let indices = (0..self.setup.peer_count).sample(&mut self.rng, count);
+        indices.into_iter().map(|index| 1 << index).sum()
+    }
+
+    fn run_step(&mut self, step: Step) -> Verdict {
+        let (index, id) = (self.choose_process(), self.actions.len());
+        let local_action = match step {
+            Step::Write if self.record_count < MAX_RECORD_COUNT => {
+                let record = 2 * self.record_count + usize::from(self.rng.random_bool(0.3));
+                self.record_count += 1;
+                return self.start_operation(index, OperationKind::Write(record));
+            }
+            Step::Write | Step::Read => return self.start_operation(index, OperationKind::Read),
+            Step::Proposal => {
+                let voters = self.choose_peers();
+                return self.start_operation(index, OperationKind::Proposal(voters));
+            }
+            Step::Takeover => return self.start_operation(index, OperationKind::Takeover),
+            Step::LineageProbe => return self.start_operation(index, OperationKind::LineageProbe),
+            Step::Recovery => {
+                let is_mistaken = self.scenario == Scenario::MistakenRecovery;
+                let omitted_peers = if is_mistaken { self.choose_peers() } else { 0 };
+                let index = index % self.setup.peer_count;
+                let voters = self.choose_peers() & !omitted_peers & 0xff;
+                return self.start_operation(index, OperationKind::Recovery(voters, omitted_peers));
+            }
+            Step::ResumeOperation => {
+                let id = self.world.operations.keys().choose(&mut self.rng).copied();
+                return id.map_or(Ok(()), |id| self.run_operation(id));
+            }
+            Step::ResumeRequest => {
+                let id = self.world.requests.keys().choose(&mut self.rng).copied();
+                return id.map_or(Ok(()), |id| self.run_request(id));
+            }
+            Step::SendHistories => return self.apply_action(Action::SendHistories(id, index)),
+            Step::MergeHistories => {
+                let id = self.world.messages.keys().choose(&mut self.rng).copied();
+                return self.apply_action(Action::MergeHistories(id.unwrap_or(0), index));
+            }
+            Step::LedgerWrite => LocalAction::AdvanceLedgerWrite,
+            Step::Resize => LocalAction::SetHeldRange(self.choose_held_range()),
+            Step::Deletion => {
+                for _ in 0..self.rng.random_range(0..3) {
+                    self.apply_action(Action::Local(index, LocalAction::AdvanceDeletion))?;
+                }
+                LocalAction::AdvanceDeletion
+            }
+            Step::Restart => LocalAction::Restart(self.choose_held_range()),
+            Step::KnownLoss => {
+                let records = self.world.processes[index].disk.records;
+                let record = (0..64)
+                    .filter(|it| records >> it & 1 == 1)
+                    .choose(&mut self.rng);
+                LocalAction::Lose(Loss::Record(record.unwrap_or(0)))
+            }
+            Step::Refetch => LocalAction::RefetchLostRecords,
+            Step::UnknownLoss => LocalAction::Lose(Loss::Range(self.choose_range())),
+            Step::Wipe => LocalAction::Wipe,
+            Step::Revert | Step::Clone if self.rng.random_bool(0.3) => LocalAction::TakeImage,
+            Step::Clone if self.world.processes.len() < self.setup.peer_count + 2 => {
+                LocalAction::Clone
+            }
+            Step::Revert | Step::Clone => LocalAction::Revert,
+        };
+        self.apply_action(Action::Local(index, local_action))
+    }
+
+    fn start_operation(&mut self, process_index: usize, kind: OperationKind) -> Verdict {
+        let (id, range) = (self.actions.len(), self.choose_range());
+        let range = match kind {
+            OperationKind::Write(record) => [LEFT_RANGE, RIGHT_RANGE][record % 2],
+            _ => range,
+        };
+        self.apply_action(Action::Start(id, process_index, range, kind))?;
+        self.run_operation(id)
+    }
+
+    fn is_delayed(&mut self) -> bool {
+        self.rng.random_bool(self.delay_probability)
+    }
+
+    /// Asks one peer at a time, so that each phase ends with a minimal quorum, until a delay.
+    fn run_operation(&mut self, operation_id: usize) -> Verdict {
+        let mut request_counts = vec![0; self.setup.peer_count];
+        while let Some(operation) = self.world.operations.get(&operation_id) {
+            let process_index = operation.process_index;
+            let mut indices = operation.list_pending_processes(self.setup.peer_count);
+            indices.retain(|index| request_counts[*index] < 2);
+            indices.shuffle(&mut self.rng);
+            if self.is_delayed() {
+                break;
+            }
+            match indices.first() {
+                Some(&peer_index) if !self.rng.random_bool(0.02) => {
+                    request_counts[peer_index] += 1;
+                    self.send_request(operation_id, peer_index)?;
+                }
+                _ if self.is_delayed() || self.is_delayed() => break,
+                _ => {
+                    if self.scenario == Scenario::Founder && self.rng.random_bool(0.02) {
+                        self.apply_action(Action::AcceptFounder(operation_id))?;
+                    }
+                    self.apply_action(Action::EndPhase(operation_id))?;
+                    request_counts.fill(0);
+                    if !self.world.operations.contains_key(&operation_id) {
+                        self.broadcast_histories(process_index)?;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Each copy is lost or delayed with a probability that is drawn per broadcast.
+    fn broadcast_histories(&mut self, sender_index: usize) -> Verdict {
+        let (id, probability) = (self.actions.len(), self.rng.random_range(0.0..1.0));
+        self.apply_action(Action::SendHistories(id, sender_index))?;
+        for index in 0..self.world.processes.len() {
+            if self.rng.random_bool(probability) {
+                self.apply_action(Action::MergeHistories(id, index))?;
+                if self.rng.random_bool(0.7) {
+                    self.apply_action(Action::Local(index, LocalAction::StoreLedger))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn choose_process_of(&mut self, peer_index: usize) -> usize {
+        let processes = self.world.processes.iter().enumerate();
+        let processes = processes.filter(|(_, it)| it.peer_id() == get_peer_id(peer_index));
+        processes
+            .choose(&mut self.rng)
+            .map_or(peer_index, |it| it.0)
+    }
+
+    fn send_request(&mut self, operation_id: usize, peer_index: usize) -> Verdict {
+        let (request_id, process_index) = (self.actions.len(), self.choose_process_of(peer_index));
+        let has_histories = self.rng.random_bool(0.8);
+        self.apply_action(Action::Send {
+            request_id,
+            operation_id,
+            process_index,
+            has_histories,
+        })?;
+        if self.rng.random_bool(0.9) {
+            self.apply_action(Action::Local(
+                process_index,
+                LocalAction::SetHeldRange(WHOLE_RANGE),
+            ))?;
+        }
+        self.run_request(request_id)
+    }
+
+    /// Advances a request until it is delayed, which is a loss if no later step resumes it.
+    fn run_request(&mut self, request_id: usize) -> Verdict {
+        while let Some(request) = self.world.requests.get(&request_id) {
+            let (index, is_merged) = (
+                request.process_index,
+                matches!(request.stage, Stage::Merged),
+            );
+            if self.rng.random_bool(self.delay_probability / 2.0) {
+                break;
+            } else if is_merged && self.rng.random_bool(0.85) {
+                self.apply_action(Action::Local(index, LocalAction::StoreLedger))?;
+            } else if self.rng.random_bool(0.01) {
+                self.apply_action(Action::FailWork(request_id))?;
+            } else if self.rng.random_bool(0.02) {
+                let peer_index = usize::from(self.world.processes[index].peer_id().0[0]);
+                let index = self.choose_process_of(peer_index);
+                self.apply_action(Action::Duplicate(request_id, self.actions.len(), index))?;
+            }
+            self.apply_action(Action::Advance(request_id))?;
+        }
+        Ok(())
+    }
+}
