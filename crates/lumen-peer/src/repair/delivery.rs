@@ -24,8 +24,10 @@ use crate::slice::{SliceManager, SliceVersion};
 
 /// The records of a handoff's first attempt. All other jobs fit in a probe.
 const MAX_HANDOFF_RECORD_COUNT: usize = 16_384;
-/// The next holder is asked too once no round has ended for this long per running round.
-const HEDGE_DELAY_PER_ROUND: Duration = Duration::from_secs(15);
+/// The next holder is asked too once the only running round has lasted this long.
+const HEDGE_DELAY: Duration = Duration::from_secs(15);
+/// Each further running round multiplies the delay by this, because the own uplink may be the slow part.
+const HEDGE_DELAY_FACTOR: u32 = 4;
 
 pub(super) async fn run_delivery_job(repair: &Repair, job: Job) -> Progress {
     let mut progress = Progress::default();
@@ -213,19 +215,22 @@ async fn offer_records(
         (offered, started_at, result)
     };
     let (mut peers, mut rounds) = (peers.into_iter(), FuturesUnordered::new());
+    let mut has_round_failed = false;
     while !confirmations.list_unconfirmed(range).is_empty() {
         let select_records = |peer: Arc<PeerRecord>| {
             let offered = confirmations.list_unconfirmed(peer.slice.range());
             (!offered.is_empty()).then_some((peer, offered))
         };
-        if (rounds.is_empty() || !repair.network.is_saturated())
+        if (rounds.is_empty() || !(has_round_failed || repair.network.is_saturated()))
             && let Some((peer, offered)) = peers.find_map(select_records)
         {
             progress.offered_count += offered.len();
             rounds.push(run_offer(peer, offered));
         }
-        let hedge_delay = HEDGE_DELAY_PER_ROUND * rounds.len() as u32;
-        let (offered, started_at, outcome) = match timeout(hedge_delay, rounds.next()).await {
+        let hedge_delay = HEDGE_DELAY * HEDGE_DELAY_FACTOR.pow(rounds.len().clamp(1, 4) as u32 - 1);
+        let result = timeout(hedge_delay, rounds.next()).await;
+        has_round_failed = matches!(result, Ok(Some((_, _, Err(_)))));
+        let (offered, started_at, outcome) = match result {
             Ok(Some((offered, started_at, Ok(outcome)))) => (offered, started_at, outcome),
             Ok(Some(_)) | Err(_) => continue,
             Ok(None) => break,
