@@ -13,6 +13,9 @@ use tokio::time::sleep;
 
 use crate::catch_up::append_records;
 
+/// Joiners become voters within this time, by rounds that must also transfer the records in flight.
+const VOTER_CHANGE_DURATION: Duration = Duration::from_secs(5);
+
 async fn wait_for_convergence(simulation: &Simulation, records: &[VerifiedRecord]) {
     let peers = simulation.get_online_peers();
     let has_converged = || {
@@ -68,6 +71,7 @@ fn records_in_flight_are_not_fetched() {
             .network()
             .set_default_link_profile(LinkProfile::HOME);
         let peers = simulation.add_peers(7).await;
+        sleep(VOTER_CHANGE_DURATION).await;
         let sum_status = |peers: &[SimulatedPeer]| {
             let statuses = peers.iter().map(|peer| peer.peer().get_status().sync);
             statuses.fold((0, 0), |sum, status| {
@@ -236,6 +240,7 @@ fn gossip_leaves_a_slow_uplink_to_the_outbox() {
         };
         simulation.network().set_link_profile(4, slow_link);
         let author = simulation.add_peers(5).await[4].peer();
+        sleep(VOTER_CHANGE_DURATION).await;
         let records = simulation.create_records(1000, 3000);
         let encoded = records.iter().map(|record| record.bytes().clone());
         author
