@@ -47,6 +47,8 @@ pub struct Candidate {
     pub started_at: Timestamp,
     /// Whether it is reachable without NAT traversal.
     pub is_public: bool,
+    /// Of the holders that want to withdraw from the address, those with the lowest values must stay.
+    pub holder_rank: (bool, u32),
 }
 
 /// Chooses the next voters. Those that qualify stay, and the longest uptime fills a vacancy.
@@ -89,6 +91,13 @@ pub fn choose_voters(candidates: &[Candidate]) -> Vec<&Candidate> {
     let max_rank = Some(2 + i32::from(keeps_stopping_voters));
     let usable_count = ranked.iter().filter(|it| get_rank(it) <= max_rank).count();
     let voter_count = usable_count.min(lasting_machine_ids.len());
+    if voter_count < MIN_VOTER_COUNT {
+        // A vote would keep any other surplus holder from withdrawing, and so from making room.
+        ranked.sort_by_key(|it| match it.fitness {
+            Fitness::Surplus if it.is_complete => (Some(2), false, it.holder_rank),
+            _ => (get_rank(it), true, Default::default()),
+        });
+    }
     ranked.truncate(voter_count.clamp(MIN_VOTER_COUNT, MAX_VOTER_COUNT));
     if ranked
         .iter()

@@ -296,24 +296,20 @@ impl Snapshot<'_> {
             .any(|part| !has_holders(part.start()))
     }
 
-    /// Whether [`HANDOFF_MACHINE_COUNT`] machines satisfy `is_holder` and have a stronger obligation for
-    /// `address`. Peers whose quota covers it come first, and among equal ones the nearer.
+    /// Whether [`HANDOFF_MACHINE_COUNT`] machines satisfy `is_holder` and have a lower
+    /// [`compute_holder_rank`] at `address`.
     fn has_preferred_holders(
         &self,
         address: Address,
         is_holder: impl Fn(&PeerRecord) -> bool,
     ) -> bool {
-        let compute_rank = |position: Address, max_slice_length: u64| {
-            let exceeds_quota = !get_max_range(position, max_slice_length).contains(address);
-            (exceeds_quota, address.wrapping_sub(position))
-        };
-        let own_rank = compute_rank(self.position, self.max_slice_length);
+        let own_rank = compute_holder_rank(self.position, self.max_slice_length, address);
         let holders = self
             .iter_other_peers()
             .filter(|peer| is_holder(peer))
             .filter(|peer| {
                 let rank @ (exceeds_quota, _) =
-                    compute_rank(peer.position(), peer.max_slice_length);
+                    compute_holder_rank(peer.position(), peer.max_slice_length, address);
                 let may_exceed_quota = peer.allowance_bytes.is_none()
                     && self.max_slice_length > 0
                     && get_max_range(peer.position(), compute_relief_limit(peer.max_slice_length))
@@ -326,8 +322,15 @@ impl Snapshot<'_> {
     /// The length that covers the end of each full, farther neighbor's slice that lacks holders to be
     /// withdrawn, or 0. It may exceed `max_slice_length`, but adds at most `room_length` addresses.
     pub fn compute_relief_length(&self, room_length: u64) -> u64 {
-        let full_peers = (self.iter_other_peers())
-            .filter(|peer| peer.allowance_bytes.is_some() && !peer.slice.range().is_empty());
+        // A peer advertises no allowance while a few bytes remain, so its slice length must tell too.
+        let is_full = |peer: &&PeerRecord| {
+            let max_range =
+                get_max_range(peer.position(), compute_relief_limit(peer.max_slice_length));
+            peer.allowance_bytes.is_some()
+                || peer.max_slice_length > 0 && !max_range.contains_range(peer.slice.range())
+        };
+        let full_peers =
+            (self.iter_other_peers().filter(is_full)).filter(|peer| !peer.slice.range().is_empty());
         let lengths = full_peers.filter_map(|peer| {
             let address = peer.slice.range().end().wrapping_sub(1);
             let distance = address.wrapping_sub(self.position);
@@ -448,6 +451,17 @@ impl Snapshot<'_> {
         let parts = split_at_boundaries(range, held_ranges.iter().map(|(held, _)| *held));
         parts.into_iter().map(count_machines).collect()
     }
+}
+
+/// Orders the holders of `address` by their obligation to keep it: those whose quota covers it come
+/// first, and among equal ones the nearer.
+pub(crate) fn compute_holder_rank(
+    position: Address,
+    max_slice_length: u64,
+    address: Address,
+) -> (bool, u32) {
+    let exceeds_quota = !get_max_range(position, max_slice_length).contains(address);
+    (exceeds_quota, address.wrapping_sub(position))
 }
 
 /// The longest slice that the quota of a peer at `position` allows.

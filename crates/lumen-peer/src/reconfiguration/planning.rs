@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use crate::Environment;
 use crate::membership::PeerRecord;
+use crate::placement::compute_holder_rank;
 use crate::voting::VoterView;
 
 /// How long an offline voter without a successor stays. One with a successor is replaced at once,
@@ -235,6 +236,7 @@ impl Planner {
                     },
                     started_at: Timestamp::MAX,
                     is_public: false,
+                    holder_rank: Default::default(),
                 },
             });
         let others = peers.iter().filter(|record| {
@@ -298,6 +300,7 @@ impl Planner {
             // A nearly full peer comes last.
             started_at: (record.allowance_bytes).map_or(record.started_at, |_| Timestamp::MAX),
             is_public: record.address.is_public,
+            holder_rank: compute_holder_rank(record.position(), record.max_slice_length, address),
         }
     }
 }

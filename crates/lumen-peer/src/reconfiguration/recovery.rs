@@ -371,6 +371,7 @@ fn list_candidates(
                 holder.started_at
             },
             is_public: holder.address.is_public,
+            holder_rank: Default::default(),
         })
     };
     holders

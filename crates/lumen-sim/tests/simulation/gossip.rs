@@ -12,6 +12,7 @@ use lumen_sim::{
 use tokio::time::sleep;
 
 use crate::catch_up::append_records;
+use crate::placement::{replicate_records, wait_until_saved};
 
 /// Joiners become voters within this time, by rounds that must also transfer the records in flight.
 const VOTER_CHANGE_DURATION: Duration = Duration::from_secs(5);
@@ -57,10 +58,14 @@ fn holders_converge_after_a_partition_with_writes_on_both_sides() {
             .partition_machines(0..10, Direction::Both);
         sleep(Duration::from_secs(300)).await;
         let records = simulation.create_records(400, 100);
-        peers[0].save_records(&records[..200]).await;
-        peers[19].save_records(&records[200..]).await;
+        replicate_records(&peers[0], &records[..200]).await;
+        replicate_records(&peers[19], &records[200..]).await;
         simulation.network().heal_partitions();
-        wait_for_convergence(&simulation, &records).await;
+        tokio::join!(biased;
+            wait_until_saved(&simulation, &peers[0]),
+            wait_until_saved(&simulation, &peers[19]),
+            wait_for_convergence(&simulation, &records),
+        );
     });
 }
 

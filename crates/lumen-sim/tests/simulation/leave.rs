@@ -11,6 +11,7 @@ use lumen_sim::{Direction, SimulatedPeer, Simulation, run_simulation};
 use tokio::time::sleep;
 
 use crate::catch_up::append_records;
+use crate::placement::replicate_records;
 
 const TIMEOUT: Duration = Duration::from_secs(600);
 
@@ -85,8 +86,11 @@ fn check_wait_for_fourth_copy(has_further_record: bool) {
         let is_holder =
             |peer: &&SimulatedPeer| peer.peer().get_status().slice.contains(record.address());
         let holders = Vec::from_iter(others.iter().filter(is_holder));
-        // These would replace the failing holders.
-        let substitutes = Vec::from_iter(others.iter().filter(|peer| !is_holder(peer)));
+        // These would replace the failing holders. The others must store the author's handover.
+        let is_substitute = |peer: &&SimulatedPeer| {
+            !is_holder(peer) && !peer.peer().get_status().slice.overlaps(slice)
+        };
+        let substitutes = Vec::from_iter(others.iter().filter(is_substitute));
         for peer in holders[3..].iter().chain(&substitutes) {
             peer.disk().fail_syncs(0, u64::MAX);
         }
@@ -96,6 +100,7 @@ fn check_wait_for_fourth_copy(has_further_record: bool) {
         assert_eq!(count_copies(&others, record), 3);
         assert!(has_further_record || !progress.is_slice_retained);
         (substitutes.iter()).for_each(|peer| peer.disk().fail_syncs(0, 0));
+        holders[0].force_recovery().await;
         let progress = author.peer().leave_network(TIMEOUT).await;
         let states = others.iter().filter(is_holder).map(|peer| {
             let status = peer.peer().get_status();
@@ -123,12 +128,21 @@ fn damage_to_a_handed_off_record_does_not_excuse_another_one() {
             author.peer().get_status().slice,
         );
         let mut records = simulation.create_records(100, 100);
-        records.retain(|record| !slice.contains(record.address()));
+        // These peers must store the author's handover, so they keep their room.
+        let get_slice = |peer: &SimulatedPeer| peer.peer().get_status().slice;
+        let (voters, full_peers): (Vec<_>, Vec<_>) = others
+            .iter()
+            .partition(|peer| get_slice(peer).overlaps(slice));
+        records.retain(|record| {
+            !voters
+                .iter()
+                .any(|peer| get_slice(peer).contains(record.address()))
+        });
         (store.append_records(&records[..1], lumen_store::Origin::Own)).unwrap();
         let receipt = (vec![records[0].id().prefix()], Vec::new());
         (store.mark_saved(&[receipt], lumen_core::Timestamp(0))).unwrap();
         // The holders still confirm the first record, which they have.
-        (others.iter()).for_each(|peer| peer.disk().set_capacity(Some(0)));
+        (full_peers.iter()).for_each(|peer| peer.disk().set_capacity(Some(0)));
 
         let damage_first_record = async {
             sleep(Duration::from_secs(90)).await;
@@ -178,7 +192,10 @@ fn confirmed_replica_is_not_deleted_once_the_slice_has_grown_over_it() {
             let others = peers.iter().filter(|it| it.index() != peer.index());
             others.skip(2).for_each(SimulatedPeer::kill);
             let has_grown = || get_slice(peer).contains(record.address());
-            let growth_time = simulation.try_wait_until(TIMEOUT / 4, has_grown).await;
+            // Growth without a quorum starts after 10 minutes.
+            let growth_time = simulation
+                .try_wait_until(TIMEOUT + TIMEOUT / 4, has_grown)
+                .await;
             let had_record = growth_time.is_some() && peer.has_record(record.id());
             for _ in 0..2000 {
                 sleep(Duration::from_secs(1)).await;
@@ -190,9 +207,9 @@ fn confirmed_replica_is_not_deleted_once_the_slice_has_grown_over_it() {
     assert!((0..3).filter(|&seed| is_conclusive(seed)).count() > 0);
 }
 
-/// No disk fails: the author saves in a partitioned group, reconnects alone, and leaves.
+/// No disk fails: the author writes in a partitioned group, reconnects alone, and leaves.
 #[test]
-fn author_delivers_the_saves_of_a_partition_before_leaving() {
+fn author_delivers_the_writes_of_a_partition_before_leaving() {
     run_simulation(14, async |simulation| {
         simulation.set_replication(9);
         let peers = simulation.add_peers(60).await;
@@ -202,7 +219,7 @@ fn author_delivers_the_saves_of_a_partition_before_leaving() {
         network.partition_machines(group.iter().map(SimulatedPeer::machine), Direction::Both);
         sleep(Duration::from_secs(700)).await;
         let records = simulation.create_records(40, 100);
-        author.save_records(&records).await;
+        replicate_records(author, &records).await;
         author.shut_down().await;
         network.heal_partitions();
         network.partition_machines(
@@ -248,7 +265,7 @@ fn departure_that_ends_during_a_deletion_leaves_no_complete_slice_without_record
     }
 }
 
-/// After a crash, a stored claim would otherwise vouch for a range whose records are gone.
+/// After a crash, the peer would otherwise hold a range whose records are gone.
 #[test]
 fn withdrawal_is_stored_before_its_records_are_deleted() {
     for seed in 0..8 {
@@ -284,7 +301,7 @@ fn peer_without_records_stops_acknowledging_before_it_leaves() {
 }
 
 #[test]
-fn departure_cancels_its_announcements_before_it_ends() {
+fn peers_that_have_left_block_no_miss() {
     run_simulation(5, async |simulation| {
         let peers = simulation.add_peers(12).await;
         let records = simulation.create_records(120, 100);

@@ -184,9 +184,8 @@ fn peer_completes_from_sources_whose_network_time_is_eight_minutes_behind() {
     });
 }
 
-/// The rounds of the fast peer leave out the last 3 minutes, so they count for 2 instead of 5.
 #[test]
-fn lagging_time_bound_shortens_the_authority_to_confirm_absence() {
+fn holder_with_a_fast_clock_and_a_stalled_disk_blocks_no_miss() {
     run_simulation(1, async |simulation| {
         let peers = add_peers_with_split_clocks(&simulation).await;
         let (fast_peer, slow_peers) = peers.split_last().unwrap();
@@ -205,7 +204,7 @@ fn lagging_time_bound_shortens_the_authority_to_confirm_absence() {
         assert_eq!(fast_peer.peer().get_status().state, ChunkState::Complete);
         assert!(matches!(
             reader.read_record(absent_id).await,
-            Err(ReadError::Unavailable)
+            Err(ReadError::NotFound)
         ));
     });
 }

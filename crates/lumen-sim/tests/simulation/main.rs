@@ -1,6 +1,5 @@
 //! Tests that run in the deterministic simulator.
 
-mod announcements;
 mod campaign;
 mod catch_up;
 mod checker;
@@ -9,6 +8,7 @@ mod disk_faults;
 mod full_network;
 mod gossip;
 mod growth;
+mod handoff;
 mod isolation;
 mod known_issues;
 mod late_holders;

@@ -143,22 +143,25 @@ fn returning_author_delivers_its_only_copies_within_seconds() {
 }
 
 #[test]
-fn online_author_restores_old_saves_behind_thousands_of_later_ones() {
+fn online_author_restores_the_saves_that_a_recovery_has_abandoned() {
     run_simulation(2, async |simulation| {
-        let (author, peers) = start_ring(&simulation).await;
+        let (author, mut peers) = start_ring(&simulation).await;
         add_held_saves(&simulation, &author, &peers, 12_000);
         for _ in 0..2 {
-            let records = create_records_outside_slice(&simulation, &author, 30);
-            add_saves(&simulation, &author, &records, Duration::from_hours(1000));
-            let has_converged = || {
-                peers
-                    .iter()
-                    .all(|peer| peer.count_missing_records(&records) == 0)
-            };
-            simulation
-                .wait_until("every holder has each", TIMEOUT, has_converged)
-                .await;
+            let records = &create_records_outside_slice(&simulation, &author, 30)[..1];
+            author.save_records(records).await;
+            // The audit has then confirmed the record under the old lineage.
+            sleep(TIMEOUT).await;
+            let holders = peers.extract_if(.., |peer| peer.has_record(records[0].id()));
+            holders.for_each(|peer| peer.erase_disk());
             sleep(Duration::from_secs(30)).await;
+            peers[0].force_recovery().await;
+            let has_converged = || {
+                count_copies(&peers, &records[0]) >= 4
+                    && (peers.iter()).all(|peer| peer.count_missing_records(records) == 0)
+            };
+            (simulation.wait_until("every holder has it", TIMEOUT, has_converged)).await;
+            peers.extend(simulation.add_peers(6).await);
         }
     });
 }

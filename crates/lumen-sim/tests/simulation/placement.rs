@@ -3,8 +3,31 @@
 use std::time::Duration;
 
 use lumen_core::{AddressRange, VerifiedRecord};
-use lumen_sim::{Direction, SimulatedPeer, Simulation, run_simulation};
+use lumen_sim::{Direction, SimulatedPeer, Simulation, WRITE_TIMEOUT, run_simulation};
 use tokio::time::sleep;
+
+/// Writes `records`, with or without a quorum. Asserts that each is on 3 other machines in time.
+pub async fn replicate_records(author: &SimulatedPeer, records: &[VerifiedRecord]) {
+    replicate_records_within(author, records, WRITE_TIMEOUT).await
+}
+
+pub async fn replicate_records_within(
+    author: &SimulatedPeer,
+    records: &[VerifiedRecord],
+    timeout: Duration,
+) {
+    let encoded = records.iter().map(|it| it.bytes().clone()).collect();
+    let write = author.call_peer(async move |peer| peer.write_records(encoded, timeout).await);
+    for result in write.await.unwrap().unwrap() {
+        assert!(result.replicas.len() >= 3, "{result:?}");
+    }
+}
+
+/// Waits for the 60 s in which a heal must take effect.
+pub async fn wait_until_saved(simulation: &Simulation, author: &SimulatedPeer) {
+    let is_saved = || author.peer().get_status().pending_write_count == 0;
+    (simulation.wait_until("every write is saved", Duration::from_secs(60), is_saved)).await;
+}
 
 fn list_slices(peers: &[SimulatedPeer]) -> Vec<AddressRange> {
     (peers.iter().map(|peer| peer.peer().get_status().slice)).collect()
@@ -17,12 +40,14 @@ fn count_received_records(peers: &[SimulatedPeer]) -> u64 {
     .sum()
 }
 
-/// Returns 60 peers that hold the returned records, and are cut into groups of `group_size`.
+/// Returns 40 peers that hold the returned records, and are cut into groups of `group_size`.
 async fn create_partitioned_ring(
     simulation: &Simulation,
     group_size: usize,
 ) -> (Vec<SimulatedPeer>, Vec<VerifiedRecord>) {
-    let peers = simulation.add_peers(60).await;
+    let mut peers = simulation.add_peers(40).await;
+    // The first peers have most of the votes.
+    peers.sort_by_key(|peer| peer.index() % (40 / group_size));
     let records = simulation.create_records(600, 100);
     peers[0].save_records(&records).await;
     sleep(Duration::from_mins(2)).await;
@@ -46,7 +71,7 @@ async fn heal_and_converge(
 
 #[test]
 fn partition_of_nine_minutes_moves_no_record() {
-    for group_size in [30, 6] {
+    for group_size in [20, 5] {
         run_simulation(1, async |simulation| {
             let (peers, records) = create_partitioned_ring(&simulation, group_size).await;
             let (slices, received_count) = (list_slices(&peers), count_received_records(&peers));
@@ -56,8 +81,7 @@ fn partition_of_nine_minutes_moves_no_record() {
             heal_and_converge(&simulation, &peers, &records).await;
             sleep(Duration::from_mins(2)).await;
             let moved_count = count_received_records(&peers) - received_count;
-            println!("groups of {group_size}: {grown_count} grew, {moved_count} moved");
-            // assert_eq!((grown_count, moved_count), (0, 0), "groups of {group_size}");
+            assert_eq!((grown_count, moved_count), (0, 0), "groups of {group_size}");
         });
     }
 }
@@ -65,7 +89,7 @@ fn partition_of_nine_minutes_moves_no_record() {
 #[test]
 fn range_without_a_quorum_gets_four_holders_after_ten_minutes() {
     run_simulation(1, async |simulation| {
-        let (peers, records) = create_partitioned_ring(&simulation, 10).await;
+        let (peers, records) = create_partitioned_ring(&simulation, 8).await;
         let list_holder_counts = || {
             let count_holders = |group: &[SimulatedPeer]| {
                 let slices = list_slices(group);
@@ -73,15 +97,11 @@ fn range_without_a_quorum_gets_four_holders_after_ten_minutes() {
                     (slices.iter().filter(|it| it.contains(record.address()))).count()
                 }))
             };
-            Vec::from_iter(peers.chunks(10).flat_map(count_holders))
+            Vec::from_iter(peers.chunks(8).flat_map(count_holders))
         };
-        assert!(list_holder_counts().contains(&1));
+        assert!(list_holder_counts().iter().any(|count| *count < 3));
         sleep(Duration::from_mins(13)).await;
         let counts = list_holder_counts();
-        println!(
-            "mean {}",
-            counts.iter().sum::<usize>() as f64 / counts.len() as f64
-        );
         assert_eq!(counts.iter().min(), Some(&4));
         assert!(counts.iter().sum::<usize>() < 6 * counts.len());
         heal_and_converge(&simulation, &peers, &records).await;

@@ -1,4 +1,4 @@
-//! The author's recheck and audit of saved records.
+//! The author's audit of saved records.
 
 use std::time::Duration;
 
@@ -9,9 +9,13 @@ use lumen_store::Origin;
 use tokio::time::sleep;
 
 use crate::catch_up::append_records;
+use crate::placement::replicate_records;
 
-/// Long enough for the recheck of a save to end.
+/// Long enough for the audit of a save to end.
 const CHECKPOINT_DELAY: Duration = Duration::from_secs(1200);
+
+/// The longest interval between two audits.
+const AUDIT_DELAY: Duration = Duration::from_mins(6);
 
 /// Those of `candidate_count` new records that gossip cannot fetch from `author`.
 pub fn create_records_outside_slice(
@@ -29,6 +33,13 @@ fn partition_peers(simulation: &Simulation, peers: &[SimulatedPeer]) {
     let network = simulation.network();
     network.heal_partitions();
     network.partition_machines(peers.iter().map(SimulatedPeer::machine), Direction::Both);
+}
+
+async fn partition_and_recover(simulation: &Simulation, peers: &[SimulatedPeer]) {
+    partition_peers(simulation, peers);
+    sleep(Duration::from_secs(60)).await;
+    peers[0].force_recovery().await;
+    sleep(Duration::from_secs(120)).await;
 }
 
 async fn wait_for_delivery(
@@ -209,18 +220,18 @@ fn author_restores_a_lost_quorum_with_push_disabled() {
     });
 }
 
-/// The author saves records in a group of 18 that stays cut off, and then joins the others alone.
-fn check_author_leaving_a_partition(partition_age_at_save: Duration, restarts: bool) {
+/// The author saves records in a group of 18 that stays cut off and is recovered by mistake. It then
+/// joins the others alone.
+fn check_author_leaving_a_partition(restarts: bool) {
     run_simulation(14, async |simulation| {
         simulation.set_replication(9);
         let peers = simulation.add_peers(60).await;
         let (main_ring, group, author) = (&peers[..42], &peers[42..], &peers[42]);
         sleep(Duration::from_secs(60)).await;
-        partition_peers(&simulation, group);
-        sleep(partition_age_at_save).await;
+        partition_and_recover(&simulation, group).await;
         let records = simulation.create_records(40, 100);
         author.save_records(&records).await;
-        sleep(Duration::from_secs(1200)).await;
+        sleep(AUDIT_DELAY).await;
         partition_peers(&simulation, &group[1..]);
         if restarts {
             author.start().await;
@@ -230,35 +241,32 @@ fn check_author_leaving_a_partition(partition_age_at_save: Duration, restarts: b
 }
 
 #[test]
-fn author_delivers_its_saves_after_leaving_a_suspected_partition() {
-    check_author_leaving_a_partition(Duration::from_secs(700), false);
+fn author_delivers_its_saves_after_leaving_a_recovered_partition() {
+    check_author_leaving_a_partition(false);
 }
 
 #[test]
-fn author_delivers_its_saves_after_leaving_an_unsuspected_partition() {
-    check_author_leaving_a_partition(Duration::from_secs(3800), true);
+fn restarted_author_delivers_its_saves_after_leaving_a_recovered_partition() {
+    check_author_leaving_a_partition(true);
 }
 
-/// The author saves 3 records in a group that stays cut off and no longer suspects that. It then
-/// joins the others alone, saves `later_count` records, and restarts before any recheck.
+/// The author saves 3 records in a group that stays cut off and is recovered by mistake. It then
+/// joins the others alone, writes `later_count` records, and restarts.
 fn check_saves_behind_later_ones(later_count: usize) {
     run_simulation(3, async |simulation| {
         simulation.set_replication(9);
         let peers = simulation.add_peers(44).await;
         let (main_ring, group, author) = (&peers[..24], &peers[24..], &peers[24]);
         sleep(Duration::from_secs(60)).await;
-        partition_peers(&simulation, group);
-        sleep(Duration::from_secs(3800)).await;
+        partition_and_recover(&simulation, group).await;
         let records = create_records_outside_slice(&simulation, author, 100);
         let records = &records[..3];
         author.save_records(records).await;
-        sleep(CHECKPOINT_DELAY).await;
+        sleep(AUDIT_DELAY).await;
 
         partition_peers(&simulation, &group[1..]);
         author.start().await;
-        author
-            .save_records(&simulation.create_records(later_count, 100))
-            .await;
+        replicate_records(author, &simulation.create_records(later_count, 100)).await;
         author.start().await;
         wait_for_delivery(&simulation, main_ring, records).await;
     });
@@ -288,35 +296,6 @@ fn recheck_of_many_records_in_the_own_slice_sends_no_ids() {
         let sent_bytes = peer.get_status().bytes_sent - initial_bytes;
         println!("the recheck sent {sent_bytes} bytes");
         assert!(sent_bytes < 16_000, "sent_bytes is {sent_bytes}");
-    });
-}
-
-#[test]
-fn recheck_alone_restores_a_save_that_only_its_quorum_acknowledged() {
-    run_simulation(1, async |simulation| {
-        simulation.set_replication(5);
-        let peers = simulation
-            .add_configured_peers(30, |config| config.is_push_enabled = false)
-            .await;
-        // The audits of the start have ended. The timeout below ends before the next audit.
-        sleep(Duration::from_secs(180)).await;
-        let author = &peers[29];
-        let records = &create_records_outside_slice(&simulation, author, 100)[..1];
-        for replica in &author.save_records(records).await[0].replicas {
-            simulation.find_peer(replica.peer_id).unwrap().erase_disk();
-        }
-        let count_copies = || {
-            let peers = simulation.get_online_peers().into_iter();
-            peers
-                .filter(|peer| peer.has_record(records[0].id()))
-                .count()
-        };
-        assert_eq!(count_copies(), 1);
-        simulation
-            .wait_until("5 machines have it", Duration::from_secs(60), || {
-                count_copies() >= 5
-            })
-            .await;
     });
 }
 

@@ -8,6 +8,8 @@ use lumen_sim::run_simulation;
 use lumen_store::Origin;
 use tokio::time::sleep;
 
+use crate::placement::replicate_records;
+
 #[test]
 fn holders_with_failing_disks_are_replaced_for_a_departure() {
     for has_failing_disks in [false, true] {
@@ -27,7 +29,11 @@ fn holders_with_failing_disks_are_replaced_for_a_departure() {
             for holder in holders.skip(3).filter(|_| has_failing_disks) {
                 holder.disk().fail_syncs(0, u64::MAX);
             }
-            author.save_records(&records[..1]).await;
+            replicate_records(&author, &records[..1]).await;
+            if has_failing_disks {
+                // Most voters are among the failing holders.
+                author.force_recovery().await;
+            }
             assert_eq!(
                 author.peer().leave_network(Duration::from_mins(10)).await,
                 LeaveProgress::default(),

@@ -7,6 +7,8 @@ use lumen_core::ChunkState;
 use lumen_sim::{Direction, SimulatedPeer, run_simulation};
 use tokio::time::sleep;
 
+use crate::placement::replicate_records;
+
 const QUOTA_BYTES: u64 = 3_000_000;
 
 fn check_merge_of_full_rings(seed: u64, restarts: bool) {
@@ -27,7 +29,7 @@ fn check_merge(seed: u64, restarts: bool, peer_count: usize, records_per_peer: u
         sleep(Duration::from_mins(2)).await;
         let records = simulation.create_records(peer_count * records_per_peer, 5000);
         for (peer, batch) in peers.iter().zip(records.chunks(records_per_peer)) {
-            peer.save_records(batch).await;
+            replicate_records(peer, batch).await;
         }
         sleep(Duration::from_mins(1)).await;
         if restarts {
@@ -39,6 +41,7 @@ fn check_merge(seed: u64, restarts: bool, peer_count: usize, records_per_peer: u
         }
         let has_converged = |peer: &SimulatedPeer| {
             peer.peer().get_status().state == ChunkState::Complete
+                && peer.peer().get_status().pending_write_count == 0
                 && peer.count_missing_records(&records) == 0
         };
         sleep(Duration::from_mins(10)).await;

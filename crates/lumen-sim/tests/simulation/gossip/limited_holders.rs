@@ -1,4 +1,4 @@
-//! Proofs of absence while rounds with a write quorum of holders do not finish.
+//! Misses while the rounds with many holders do not finish.
 
 use std::time::Duration;
 
@@ -70,15 +70,14 @@ fn slow_group_from_a_partition_blocks_no_miss() {
             assert_eq!(
                 peers[0].peer().read_record(crate::reads::UNKNOWN_ID).await,
                 Err(ReadError::NotFound),
-                "the upload to the slow group vetoes misses"
+                "the upload to the slow group blocks misses"
             );
         }
     });
 }
 
 #[test]
-#[should_panic(expected = "the departure awaits the upload to the slow group")]
-fn known_issue_slow_group_from_a_partition_delays_a_departure() {
+fn slow_group_from_a_partition_delays_no_withdrawal() {
     run_simulation(1, async |simulation| {
         let peers = merge_with_a_slow_group(&simulation).await;
         sleep(Duration::from_mins(3)).await;

@@ -16,25 +16,27 @@ fn sum_log_bytes(peers: &[SimulatedPeer]) -> u64 {
     (peers.iter().map(|peer| peer.peer().store().get_log_bytes())).sum()
 }
 
+/// A holder reads each record that it is offered.
 #[test]
-fn audit_reads_no_records_at_the_holders() {
+fn periodic_audit_offers_no_save_while_the_lineage_is_unchanged() {
     run_simulation(1, async |simulation| {
         let (author, peers) = start_ring(&simulation).await;
-        add_held_saves(&simulation, &author, &peers, 3000);
-        // The scrub begins 2 minutes after a start.
-        for peer in &peers {
-            peer.start().await;
-        }
-        sleep(Duration::from_secs(45)).await;
-        let initial_bytes = sum_read_bytes(&peers);
-        let peer = author.start().await;
-        sleep(Duration::from_secs(45)).await;
-        assert!(!peer.get_status().repair.is_auditing);
-        let read_bytes = sum_read_bytes(&peers) - initial_bytes;
-        let own_bytes = peer.get_status().store.own_record_bytes;
+        let measure_sent_bytes = async || {
+            let peer = author.start().await;
+            sleep(Duration::from_secs(45)).await;
+            assert!(!peer.get_status().repair.is_auditing);
+            let initial_bytes = peer.get_status().bytes_sent;
+            sleep(Duration::from_mins(12)).await;
+            peer.get_status().bytes_sent - initial_bytes
+        };
+        let idle_bytes = measure_sent_bytes().await;
+        add_held_saves(&simulation, &author, &peers, 12_000);
+        let audit_bytes = measure_sent_bytes().await.saturating_sub(idle_bytes);
+        let id_bytes = 16 * author.peer().get_status().store.own_record_count;
+        println!("{audit_bytes} bytes for {id_bytes} bytes of IDs");
         assert!(
-            read_bytes < own_bytes / 10,
-            "{read_bytes} of {own_bytes} bytes"
+            audit_bytes < id_bytes / 2,
+            "{audit_bytes} of {id_bytes} bytes"
         );
     });
 }
