@@ -38,8 +38,8 @@ impl Store {
         self.catalog.read().write_error.is_some()
     }
 
-    /// Commits an entry without effect.
-    pub(crate) fn probe_disk(&self) -> io::Result<()> {
+    /// Blocks. Commits an entry without effect, which updates [`Self::has_disk_failed`].
+    pub fn probe_disk(&self) -> io::Result<()> {
         let entries = vec![LogEntry::Control(ControlEntry::Commit)];
         self.lock_writer().commit_entries(entries, &self.catalog)?;
         (self.append_failure.lock()).take_if(|failure| failure.required_room_bytes.is_none());

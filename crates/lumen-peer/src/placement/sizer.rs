@@ -1,6 +1,7 @@
 //! When a slice grows and shrinks.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeBounds;
 use std::time::Duration;
 
 use lumen_core::{AddressRange, PeerId, RING_LENGTH, RingMap};
@@ -64,9 +65,36 @@ pub struct Sizer {
     /// The holders that had a maximum length of 0 when the slice grew, each with the age at that time.
     #[serde(skip)]
     replacement_ages: BTreeMap<PeerId, Duration>,
-    /// The ranges with too few holders to save a write, each with the age at which that began.
+    /// The ranges with too few holders to save a write.
     #[serde(skip)]
-    shortage_ages: RingMap<Duration>,
+    pub(super) shortages: RangeTimers,
+    /// Those of `shortages` that have a quorum.
+    #[serde(skip)]
+    pub(super) shortages_with_quorum: RangeTimers,
+}
+
+/// For how long each address has been in a set without interruption.
+#[derive(Clone, Debug, Default)]
+pub(super) struct RangeTimers(RingMap<Duration>);
+
+impl RangeTimers {
+    /// Makes `ranges` the set, at `elapsed` after the previous call.
+    pub fn set_ranges(&mut self, elapsed: Duration, ranges: &[AddressRange]) {
+        let previous = std::mem::take(&mut self.0);
+        for range in ranges {
+            self.0.insert(*range, Duration::ZERO);
+            for (part, duration) in previous.iter_range(*range) {
+                self.0.insert(part, *duration + elapsed);
+            }
+        }
+    }
+
+    /// The ranges whose duration is within `bounds`.
+    pub fn list_ranges(&self, bounds: impl RangeBounds<Duration>) -> Vec<AddressRange> {
+        let entries = self.0.iter_range(AddressRange::FULL);
+        (entries.filter_map(|(range, duration)| bounds.contains(duration).then_some(range)))
+            .collect()
+    }
 }
 
 impl Sizer {
@@ -133,26 +161,6 @@ impl Sizer {
         // A slice that a full disk has reduced to a few addresses would otherwise need 60 steps.
         let chunk_length = compute_chunk_length(length.max(repair_length / 4));
         repair_length.min(length + GROWTH_STEP_CHUNK_COUNT * chunk_length)
-    }
-
-    /// Records that exactly `ranges` have too few holders, at `elapsed` after the previous input.
-    /// Returns them with the durations of their shortages.
-    pub(super) fn record_shortages(
-        &mut self,
-        elapsed: Duration,
-        ranges: impl Iterator<Item = AddressRange>,
-    ) -> RingMap<Duration> {
-        let (age, previous_ages) = (self.age + elapsed, std::mem::take(&mut self.shortage_ages));
-        for range in ranges {
-            self.shortage_ages.insert(range, age);
-            for (part, start_age) in previous_ages.iter_range(range) {
-                self.shortage_ages.insert(part, *start_age);
-            }
-        }
-        let shortages = self.shortage_ages.iter_range(AddressRange::FULL);
-        shortages
-            .map(|(range, start_age)| (range, age - *start_age))
-            .collect()
     }
 
     /// Records that the slice grows to replace the holders with `peer_ids`.

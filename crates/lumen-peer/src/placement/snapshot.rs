@@ -18,7 +18,8 @@ use lumen_core::ranges::{
 
 /// How long a range without a quorum must have had too few holders before a slice grows over it.
 const MIN_SHORTAGE_WITHOUT_QUORUM: Duration = Duration::from_mins(10);
-/// The same for a range with a complete holder, which may not yet have noticed that the quorum is lost.
+/// The same for a range with a complete holder, which may not yet have noticed that the quorum is
+/// lost. After a heal, the other holders appear meanwhile.
 const MIN_SHORTAGE_WITH_QUORUM: Duration = Duration::from_secs(20);
 
 static NO_PEERS: BTreeSet<PeerId> = BTreeSet::new();
@@ -61,7 +62,7 @@ struct Shortfall {
     /// The length to which the slice grows once `grace_period` has passed.
     repair_length: u64,
     grace_period: Duration,
-    /// Whether a shortage is younger than [`MIN_SHORTAGE_WITH_QUORUM`].
+    /// Whether a shortage with a quorum is younger than [`MIN_SHORTAGE_WITH_QUORUM`].
     is_undecided: bool,
 }
 
@@ -165,29 +166,34 @@ impl Snapshot<'_> {
         };
         let scarce_ranges = (missing_ranges.iter().copied().flat_map(count_sources))
             .filter_map(|(part, count)| (count < MIN_WRITABLE_MACHINE_COUNT).then_some(part));
-        let shortages = sizer.record_shortages(elapsed, scarce_ranges);
-        let mut shortfall = Shortfall::default();
-        if missing_ranges.is_empty() {
-            return shortfall;
-        }
-        let ranges_without_quorum = self.list_ranges_without_quorum();
-        let mut repairable_ranges =
-            subtract_ranges(missing_ranges, ranges_without_quorum.iter().copied());
-        let mut overdue_ranges = Vec::new();
-        for (range, &duration) in shortages.iter_range(AddressRange::FULL) {
-            if duration < MIN_SHORTAGE_WITH_QUORUM {
-                shortfall.is_undecided = true;
-                repairable_ranges = subtract_ranges(repairable_ranges, [range]);
-            } else if duration >= MIN_SHORTAGE_WITHOUT_QUORUM {
-                overdue_ranges
-                    .extend(range.intersect(AddressRange::new(position, writable_length)));
-            }
-        }
-        let ranges = merge_ranges(repairable_ranges.into_iter().chain(overdue_ranges));
-        let machine_counts = Vec::from_iter(ranges.iter().copied().flat_map(count_holders));
-        let writable_ranges = ranges
+        let scarce_ranges = Vec::from_iter(scarce_ranges);
+        let ranges_without_quorum = match missing_ranges.is_empty() {
+            true => Vec::new(),
+            false => self.list_ranges_without_quorum(),
+        };
+        let select_with_quorum =
+            |ranges| subtract_ranges(ranges, ranges_without_quorum.iter().copied());
+        sizer.shortages.set_ranges(elapsed, &scarce_ranges);
+        (sizer.shortages_with_quorum).set_ranges(elapsed, &select_with_quorum(scarce_ranges));
+        let undecided_ranges =
+            (sizer.shortages_with_quorum).list_ranges(..MIN_SHORTAGE_WITH_QUORUM);
+        let mut shortfall = Shortfall {
+            is_undecided: !undecided_ranges.is_empty(),
+            ..Shortfall::default()
+        };
+        let writable_range = AddressRange::new(position, writable_length);
+        let overdue_ranges = sizer.shortages.list_ranges(MIN_SHORTAGE_WITHOUT_QUORUM..);
+        let overdue_ranges = overdue_ranges
             .iter()
-            .flat_map(|it| it.intersect(AddressRange::new(position, writable_length)));
+            .flat_map(|it| it.intersect(writable_range));
+        let ranges = merge_ranges(
+            select_with_quorum(missing_ranges)
+                .into_iter()
+                .chain(overdue_ranges),
+        );
+        let ranges = subtract_ranges(ranges, undecided_ranges);
+        let machine_counts = Vec::from_iter(ranges.iter().copied().flat_map(count_holders));
+        let writable_ranges = ranges.iter().flat_map(|it| it.intersect(writable_range));
         let min_length =
             (writable_ranges.map(|it| measure_length_through(position, it))).fold(0, u64::max);
         let compute_length =

@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lumen_core::{AddressRange, ChunkState, IdPrefix, RingMap};
 use lumen_net::Priority;
-use lumen_quorum::{Lineage, Rule};
+use lumen_quorum::Lineage;
 use lumen_store::{Origin, Store};
 use lumen_sync::{IndexEntry, RegionIndex};
 use tokio::time::{Instant, timeout};
@@ -101,9 +101,11 @@ pub(super) async fn run_delivery_job(repair: &Repair, job: Job) -> Progress {
 /// The lineages of the addresses of `range` whose voter history is known.
 async fn fetch_lineages(repair: &Repair, range: AddressRange) -> RingMap<Vec<Lineage>> {
     repair.voting.refresh_histories(&[range]).await;
-    let tally = repair.voting.create_tally(Rule::Probe, &[range]);
-    let histories = tally.histories().iter();
-    (histories.map(|(part, it)| (part, it.branches().keys().copied().collect()))).collect()
+    let histories = repair.voting.get_cached_histories(&[range]);
+    (histories
+        .iter()
+        .map(|(part, it)| (part, it.branches().keys().copied().collect())))
+    .collect()
 }
 
 /// The voters of a lineage keep every saved record. Only a recovery, which starts another, can abandon one.

@@ -15,11 +15,19 @@ struct Entry {
     covered_since: SliceVersion,
     /// A catch-up that began earlier does not count.
     reset_at: SliceVersion,
-    /// Whether the store has refused a record since its last catch-up.
+    /// Whether the store has refused a record or lost its quorum since its last catch-up.
     is_lagging: bool,
+    is_quorum_missing: bool,
 }
 
 impl Entry {
+    fn get_advertised_state(&self) -> ChunkState {
+        match self.is_quorum_missing {
+            true => self.state.min(ChunkState::Partial),
+            false => self.state,
+        }
+    }
+
     fn get_reported_state(&self) -> ChunkState {
         match self.is_lagging {
             true => self.state.min(ChunkState::Partial),
@@ -73,21 +81,38 @@ impl ChunkTable {
                 covered_since: version,
                 reset_at: version,
                 is_lagging: false,
+                is_quorum_missing: false,
             };
             self.entries.insert(added, entry);
         }
     }
 
-    /// Lowers the addresses of `range` to `max_state`. Their running catch-ups no longer count.
-    pub fn demote_range(&mut self, range: AddressRange, max_state: ChunkState) {
+    /// Returns `range` to `Syncing`. Its running catch-ups no longer count.
+    pub fn reset_range(&mut self, range: AddressRange) {
         let version = self.advance_version();
         self.entries.update_range(range, |entry| {
+            (entry.state, entry.state_since, entry.reset_at) =
+                (ChunkState::Syncing, version, version);
+        });
+    }
+
+    /// Records that `range` has lost its quorum, so that it needs another catch-up.
+    pub fn record_quorum_loss(&mut self, range: AddressRange) {
+        let version = self.advance_version();
+        self.entries.update_range(range, |entry| {
+            (entry.is_lagging, entry.is_quorum_missing, entry.state_since) = (true, true, version);
             // A first attempt without a quorum must still end the state `Syncing`.
-            if entry.state >= max_state {
+            if entry.state > ChunkState::Syncing {
                 entry.reset_at = version;
             }
-            if entry.state > max_state {
-                (entry.state, entry.state_since) = (max_state, version);
+        });
+    }
+
+    pub fn record_quorum_return(&mut self, range: AddressRange) {
+        let version = self.advance_version();
+        self.entries.update_range(range, |entry| {
+            if entry.is_quorum_missing {
+                (entry.is_quorum_missing, entry.state_since) = (false, version);
             }
         });
     }
@@ -108,18 +133,20 @@ impl ChunkTable {
         let version = self.advance_version();
         self.entries.update_range(range, |entry| {
             if entry.reset_at <= started_at {
-                entry.is_lagging &= state < ChunkState::Complete;
-                if entry.state < state {
+                if entry.get_advertised_state() < state {
                     (entry.state, entry.state_since) = (state, version);
+                }
+                if state == ChunkState::Complete {
+                    (entry.is_lagging, entry.is_quorum_missing) = (false, false);
                 }
             }
         });
     }
 
-    /// The slice that other peers see. A lagging range stays `Complete` in it: otherwise no peer of
+    /// The slice that other peers see. A lagging range with a quorum is `Complete` in it: otherwise no peer of
     /// a full network could confirm a handoff, which is what makes room.
     pub fn build_slice(&self) -> Slice {
-        Slice::from_chunks(self.iter_chunks(|entry| entry.state))
+        Slice::from_chunks(self.iter_chunks(Entry::get_advertised_state))
     }
 
     /// The slice that users see, in which a lagging range is at most `Partial`.
@@ -133,7 +160,7 @@ impl ChunkTable {
         let states = RingMap::from_iter(
             (entries.filter(|(_, entry)| entry.covered_since <= version)).map(|(range, entry)| {
                 match entry.state_since <= version {
-                    true => (range, entry.state),
+                    true => (range, entry.get_advertised_state()),
                     false => (range, ChunkState::Syncing),
                 }
             }),
@@ -146,6 +173,14 @@ impl ChunkTable {
     pub fn list_ranges(&self, state: ChunkState) -> Vec<AddressRange> {
         let chunks = self.iter_chunks(Entry::get_reported_state);
         merge_ranges(chunks.filter_map(|chunk| (chunk.state == state).then_some(chunk.range)))
+    }
+
+    /// The ranges that may have a quorum, and have not been complete since they were `Syncing`.
+    pub fn list_unfetched_ranges(&self) -> Vec<AddressRange> {
+        let entries = self.entries.iter_range(self.range);
+        let entries =
+            entries.filter(|(_, it)| it.state < ChunkState::Complete && !it.is_quorum_missing);
+        merge_ranges(entries.map(|(range, _)| range))
     }
 
     fn iter_chunks(&self, get_state: fn(&Entry) -> ChunkState) -> impl Iterator<Item = Chunk> {
@@ -181,8 +216,8 @@ mod tests {
     #[test]
     fn catch_up_counts_only_where_nothing_was_reset_since_its_start() {
         let resets: [fn(&mut ChunkTable); 4] = [
-            |table| table.demote_range(SECOND, Syncing),
-            |table| table.demote_range(SECOND, Partial),
+            |table| table.reset_range(SECOND),
+            |table| table.record_quorum_loss(SECOND),
             |table| table.mark_as_lagging(SECOND),
             |table| [FIRST, BOTH].into_iter().for_each(|it| table.set_range(it)),
         ];
@@ -201,7 +236,7 @@ mod tests {
     fn missing_quorum_does_not_keep_a_range_syncing() {
         let mut table = create_table(BOTH, Syncing);
         let started_at = table.version();
-        table.demote_range(BOTH, Partial);
+        table.record_quorum_loss(BOTH);
         table.promote_range(BOTH, started_at, Partial);
         assert_eq!(table.list_ranges(Partial), [BOTH]);
     }
@@ -213,6 +248,16 @@ mod tests {
         table.promote_range(BOTH, table.version(), Partial);
         assert_eq!(table.build_slice(), Slice::with_state(BOTH, Complete));
         assert_eq!(table.list_ranges(Partial), [SECOND]);
+    }
+
+    #[test]
+    fn range_whose_quorum_has_returned_is_lagging() {
+        let mut table = create_table(BOTH, Complete);
+        table.record_quorum_loss(BOTH);
+        assert_eq!(table.build_slice(), Slice::with_state(BOTH, Partial));
+        table.record_quorum_return(BOTH);
+        assert_eq!(table.build_slice(), Slice::with_state(BOTH, Complete));
+        assert_eq!(table.list_ranges(Partial), [BOTH]);
     }
 
     #[test]

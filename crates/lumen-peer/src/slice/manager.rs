@@ -123,7 +123,7 @@ impl SliceManager {
         self.slice.subscribe()
     }
 
-    /// Like [`Self::watch_slice`], but a range that has refused a record is at most `Partial`.
+    /// Like [`Self::watch_slice`], but a range that has refused a record or regained its quorum is at most `Partial`.
     pub fn watch_reported_slice(&self) -> watch::Receiver<Slice> {
         let _state = self.lock_state();
         self.reported_slice.subscribe()
@@ -214,7 +214,7 @@ impl SliceManager {
         }
         if !reset_ranges.is_empty() {
             for range in reset_ranges {
-                state.table.demote_range(range, ChunkState::Syncing);
+                state.table.reset_range(range);
             }
             self.publish_slice(&mut state);
         }
@@ -299,8 +299,14 @@ pub(super) async fn run_voting_loop(slice: Arc<SliceManager>) {
         {
             let mut state = slice.lock_state();
             slice.cover_named_ranges(&mut state);
-            for range in subtract_ranges(missing_ranges.clone(), demoted_ranges) {
-                state.table.demote_range(range, ChunkState::Partial);
+            if missing_ranges != demoted_ranges {
+                for range in subtract_ranges(missing_ranges.clone(), demoted_ranges.iter().copied())
+                {
+                    state.table.record_quorum_loss(range);
+                }
+                for range in subtract_ranges(demoted_ranges, missing_ranges.iter().copied()) {
+                    state.table.record_quorum_return(range);
+                }
                 slice.publish_slice(&mut state);
             }
         }

@@ -229,7 +229,7 @@ fn update_max_slice_length(slice: &SliceManager) {
     }
 }
 
-/// The `Syncing` ranges that catch-up omits until nearer ones are done. A peer that fills up can shrink
+/// The ranges that catch-up omits until nearer ones are done. A peer that fills up can shrink
 /// only if others are complete. If none are, each spends its room on the nearest addresses.
 fn list_ranges_beyond_room(
     slice: &SliceManager,
@@ -237,12 +237,12 @@ fn list_ranges_beyond_room(
     snapshot: &Snapshot,
 ) -> Vec<AddressRange> {
     let (range, position) = (state.table.range(), snapshot.position);
-    let syncing_ranges = state.table.list_ranges(ChunkState::Syncing);
+    let unfetched_ranges = state.table.list_unfetched_ranges();
     let get_offset = |part: &AddressRange| match part.contains(position) {
         true => 0,
         false => u64::from(part.start().wrapping_sub(position)),
     };
-    let Some(first_offset) = syncing_ranges.iter().map(get_offset).min() else {
+    let Some(first_offset) = unfetched_ranges.iter().map(get_offset).min() else {
         return Vec::new();
     };
     let missing_bytes = MISSING_BYTES_FACTOR * slice.store.estimate_range_bytes(range) as u64;
@@ -256,7 +256,7 @@ fn list_ranges_beyond_room(
     let step_length = step_count * range.length().div_ceil(MAX_CATCH_UP_STEP_COUNT);
     let end_offset = (first_offset + 1).next_multiple_of(step_length);
     let allowed_range = AddressRange::new(position, end_offset.min(RING_LENGTH));
-    (syncing_ranges
+    (unfetched_ranges
         .iter()
         .flat_map(|part| part.subtract(allowed_range)))
     .collect()

@@ -136,6 +136,13 @@ pub(super) async fn run_persistence_loop(voting: Arc<Voting>) {
         if let Err(error) = voting.persist_state().await {
             tracing::warn!(%error, "the voter state was not stored");
             while voting.persist_state().await.is_err() {
+                // Other peers replace this voter only once the store has noticed the failure.
+                let store = voting.store.clone();
+                let _ = (voting
+                    .environment
+                    .executor
+                    .run_disk_job(move || store.probe_disk()))
+                .await;
                 sleep(RETRY_DELAY).await;
             }
         }

@@ -11,9 +11,25 @@ use lumen_sim::{Direction, SimulatedPeer, Simulation, run_simulation};
 use tokio::time::sleep;
 
 use crate::catch_up::append_records;
+use crate::own_records::add_saves;
 use crate::placement::replicate_records;
+use crate::recheck::create_records_outside_slice;
 
 const TIMEOUT: Duration = Duration::from_secs(600);
+
+/// Gives the leaving `peer` a replica to hand off, and waits until it has withdrawn. Until then, the
+/// other peers need working disks to take over its votes.
+async fn wait_for_handover(simulation: &Simulation, peer: &SimulatedPeer) {
+    let get_slice = |peer: &SimulatedPeer| peer.peer().get_status().slice;
+    let mut records = simulation.create_records(100, 100);
+    records.retain(|record| get_slice(peer).contains(record.address()));
+    let mut holders = simulation.get_online_peers();
+    holders.retain(|holder| get_slice(holder).contains(records[0].address()));
+    append_records(&holders, &records[..1]);
+    while !get_slice(peer).is_empty() {
+        sleep(Duration::from_millis(1)).await;
+    }
+}
 
 fn count_copies(peers: &[SimulatedPeer], record: &VerifiedRecord) -> usize {
     let has_copy = |peer: &&SimulatedPeer| peer.is_online() && peer.has_record(record.id());
@@ -79,23 +95,28 @@ fn check_wait_for_fourth_copy(has_further_record: bool) {
         let opposite_range =
             lumen_core::AddressRange::new(slice.start().wrapping_add(1 << 31), slice.length());
         records.retain(|record| opposite_range.contains(record.address()));
-        let (store, record) = (author.peer().store().clone(), &records[0]);
-        (store.append_records(&records[..1], lumen_store::Origin::Own)).unwrap();
-        let receipt = (vec![record.id().prefix()], Vec::new());
-        (store.mark_saved(&[receipt], lumen_core::Timestamp(0))).unwrap();
+        let record = &records[0];
         let is_holder =
             |peer: &&SimulatedPeer| peer.peer().get_status().slice.contains(record.address());
         let holders = Vec::from_iter(others.iter().filter(is_holder));
-        // These would replace the failing holders. The others must store the author's handover.
-        let is_substitute = |peer: &&SimulatedPeer| {
-            !is_holder(peer) && !peer.peer().get_status().slice.overlaps(slice)
+        // These would replace the failing holders.
+        let substitutes = Vec::from_iter(others.iter().filter(|peer| !is_holder(peer)));
+        let fail_disks = async {
+            wait_for_handover(&simulation, &author).await;
+            add_saves(
+                &simulation,
+                &author,
+                &records[..1],
+                Duration::from_hours(100_000),
+            );
+            for peer in holders[3..].iter().chain(&substitutes) {
+                peer.disk().fail_syncs(0, u64::MAX);
+            }
         };
-        let substitutes = Vec::from_iter(others.iter().filter(is_substitute));
-        for peer in holders[3..].iter().chain(&substitutes) {
-            peer.disk().fail_syncs(0, u64::MAX);
-        }
 
-        let progress = author.peer().leave_network(Duration::from_secs(120)).await;
+        let handle = author.peer();
+        let ((), progress) =
+            tokio::join!(biased; fail_disks, handle.leave_network(Duration::from_secs(120)));
         assert_ne!(progress.pending_handoff_count, 0);
         assert_eq!(count_copies(&others, record), 3);
         assert!(has_further_record || !progress.is_slice_retained);
@@ -123,28 +144,17 @@ fn check_wait_for_fourth_copy(has_further_record: bool) {
 fn damage_to_a_handed_off_record_does_not_excuse_another_one() {
     run_simulation(5, async |simulation| {
         let (author, others, _) = save_record_outside_slice(&simulation).await;
-        let (store, slice) = (
-            author.peer().store().clone(),
-            author.peer().get_status().slice,
-        );
-        let mut records = simulation.create_records(100, 100);
-        // These peers must store the author's handover, so they keep their room.
-        let get_slice = |peer: &SimulatedPeer| peer.peer().get_status().slice;
-        let (voters, full_peers): (Vec<_>, Vec<_>) = others
-            .iter()
-            .partition(|peer| get_slice(peer).overlaps(slice));
-        records.retain(|record| {
-            !voters
-                .iter()
-                .any(|peer| get_slice(peer).contains(record.address()))
-        });
-        (store.append_records(&records[..1], lumen_store::Origin::Own)).unwrap();
-        let receipt = (vec![records[0].id().prefix()], Vec::new());
-        (store.mark_saved(&[receipt], lumen_core::Timestamp(0))).unwrap();
-        // The holders still confirm the first record, which they have.
-        (full_peers.iter()).for_each(|peer| peer.disk().set_capacity(Some(0)));
-
+        let records = create_records_outside_slice(&simulation, &author, 100);
         let damage_first_record = async {
+            wait_for_handover(&simulation, &author).await;
+            add_saves(
+                &simulation,
+                &author,
+                &records[..1],
+                Duration::from_hours(100_000),
+            );
+            // The holders still confirm the first record, which they have.
+            (others.iter()).for_each(|peer| peer.disk().set_capacity(Some(0)));
             sleep(Duration::from_secs(90)).await;
             author.disk().flip_bits("records-0000000.log", 120, 1);
             assert_eq!(
@@ -160,7 +170,7 @@ fn damage_to_a_handed_off_record_does_not_excuse_another_one() {
         };
         let handle = author.peer();
         let leave = handle.leave_network(Duration::from_secs(120));
-        let (progress, ()) = tokio::join!(leave, damage_first_record);
+        let ((), progress) = tokio::join!(biased; damage_first_record, leave);
         assert_eq!(count_copies(&others, &records[0]), 0);
         assert_eq!(progress.pending_handoff_count, 1);
     });
