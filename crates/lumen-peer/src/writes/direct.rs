@@ -45,6 +45,8 @@ pub(super) enum Delivery {
 struct Recipient {
     peer: Arc<PeerRecord>,
     is_temporary: bool,
+    /// Its answer has shown whether it is a voter.
+    has_answered_offer: bool,
 }
 
 enum Event {
@@ -225,7 +227,11 @@ impl BatchSender {
             !peers.iter().any(|it| it.peer_id() == candidate.peer_id())
                 || !indices.iter().all(covers)
         });
-        let create_recipient = |peer| Recipient { peer, is_temporary };
+        let create_recipient = |peer| Recipient {
+            peer,
+            is_temporary,
+            has_answered_offer: false,
+        };
         peers.into_iter().map(create_recipient).collect()
     }
 
@@ -235,6 +241,9 @@ impl BatchSender {
         let is_needed = |&index: &usize| match recipient.is_temporary {
             _ if tally.is_saved(index) || tally.has_copy(index, peer.peer_id()) => false,
             true => !tally.is_replicated(index),
+            false if recipient.has_answered_offer && !tally.needs_holder(index, peer.peer_id()) => {
+                false
+            }
             false => peer.slice.range().contains(self.batch.ids[index].address()),
         };
         indices.iter().copied().filter(is_needed).collect()
@@ -243,7 +252,10 @@ impl BatchSender {
     async fn offer_records(&self, recipient: Recipient, indices: &[usize]) -> Event {
         let indices = self.list_needed_indices(&recipient, indices);
         match self.send_ids(&recipient.peer, &indices).await {
-            Ok(()) if has_room(&self.writes, &recipient.peer) => Event::OfferAnswered(recipient),
+            Ok(()) if has_room(&self.writes, &recipient.peer) => Event::OfferAnswered(Recipient {
+                has_answered_offer: true,
+                ..recipient
+            }),
             result => Event::Finished(recipient.peer.peer_id(), result),
         }
     }

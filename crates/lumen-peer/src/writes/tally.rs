@@ -11,9 +11,6 @@ use lumen_store::Replica;
 use super::REPLICA_COUNT;
 use crate::membership::PeerRecord;
 
-/// The machines that are asked for a copy if spares are allowed, however few voters are online.
-const SPARE_REPLICA_COUNT: usize = REPLICA_COUNT + 2;
-
 /// Records, and the replicas of each of them.
 pub(super) type Receipt = (Vec<IdPrefix>, Vec<Replica>);
 
@@ -103,6 +100,17 @@ impl BatchTally {
             && indices.iter().all(|&index| self.is_replicated(index))
     }
 
+    fn is_voter(&self, index: usize, peer_id: PeerId) -> bool {
+        let history = self.votes.get_expected_history(self.ids[index].address());
+        let mut voters = history.iter_configurations().flat_map(|it| it.voters());
+        voters.any(|voter| voter.peer_id == peer_id)
+    }
+
+    /// Whether a copy at the holder `peer_id` would bring the record closer to its save.
+    pub fn needs_holder(&self, index: usize, peer_id: PeerId) -> bool {
+        self.is_voter(index, peer_id) || self.list_replicas(index, true).len() < REPLICA_COUNT
+    }
+
     pub fn has_acknowledgement(&self) -> bool {
         !self.signers.is_empty()
     }
@@ -138,7 +146,8 @@ impl BatchTally {
     /// Removes from `candidates` the first holders that the records at `indices` need to be saved, if
     /// all of `awaited` acknowledge. A voter that satisfies `is_spare` is selected in any case.
     ///
-    /// Where the voters are unknown, as many holders are selected as there can be voters.
+    /// Other spares are selected up to the most voters that an address has, because the history may be
+    /// unknown or outdated.
     pub fn select_holders(
         &self,
         indices: &[usize],
@@ -155,10 +164,7 @@ impl BatchTally {
                 peer.slice.range().contains(address) && !self.has_copy(index, peer.peer_id())
             };
             let history = self.votes.get_expected_history(address);
-            let is_voter = |peer_id| {
-                let mut voters = history.iter_configurations().flat_map(|it| it.voters());
-                voters.any(|voter| voter.peer_id == peer_id)
-            };
+            let is_voter = |peer_id| self.is_voter(index, peer_id);
             let expects_quorum = |asked: &[Arc<PeerRecord>]| {
                 let mut voters = asked.iter().filter(|peer| is_voter(peer.peer_id()));
                 if !voters.any(|peer| can_add_copy(peer)) {
@@ -184,8 +190,7 @@ impl BatchTally {
             let mut machine_ids = self.list_expected_machines(index, true, covering);
             asked.extend(candidates.extract_if(.., |peer| {
                 let replica_count = match spare_ids.contains(&peer.peer_id()) {
-                    true if history.is_empty() => MAX_VOTER_COUNT,
-                    true => SPARE_REPLICA_COUNT,
+                    true => MAX_VOTER_COUNT,
                     false => REPLICA_COUNT,
                 };
                 machine_ids.len() <= replica_count

@@ -164,6 +164,9 @@ fn peer_whose_contacts_were_all_replaced_forms_no_ring_with_its_invitees() {
         former_members.iter().for_each(SimulatedPeer::kill);
         peer.change_address();
         let group = start_with_invitees(&simulation, peer).await;
+        // Most voters are lost for good.
+        sleep(JOIN_TIMEOUT).await;
+        members[0].force_recovery().await;
         assert_group_waits_for_ticket(&simulation, &group, &members).await;
     });
 }

@@ -160,7 +160,7 @@ fn dead_voters_delay_no_small_write_and_no_large_one_for_long() {
 }
 
 #[test]
-fn author_without_a_history_saves_in_one_round_trip_with_one_datagram_per_request() {
+fn author_without_a_current_history_saves_in_one_round_trip_with_one_datagram_per_request() {
     run_simulation(5, async |simulation| {
         let peers = start_ring(&simulation, 40).await;
         // These addresses are outside the author's slice, and need no look-up.
