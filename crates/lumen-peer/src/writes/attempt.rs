@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join;
+use lumen_core::AddressRange;
 use lumen_net::Task;
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -15,7 +16,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::client::Request;
 use super::direct::Delivery;
-use super::message::{Batch, Nonce, Response, Role};
+use super::message::{Batch, Nonce, Response, Role, list_ballot_ranges};
 use super::tally::{BatchTally, Receipt};
 use super::timing::{ATTEMPT_TIMEOUT, LONG_ATTEMPT_TIMEOUT, SLOW_SAVE_LATENCY};
 use super::{MAX_ATTEMPT_COUNT, Writes};
@@ -51,6 +52,7 @@ impl Attempt {
             holders: Mutex::new(rank_holders(writes, holders)),
             temporary_holders,
             tally: Mutex::new(writes.create_tally(writes.config.machine_id.clone(), &batch.ids)),
+            ballot_ranges: list_ballot_ranges(&batch.ids),
             batch,
             nonce: writes.environment.with_rng(|rng| rng.random()),
             epoch: writes.membership.get_neighborhood().epoch,
@@ -115,7 +117,8 @@ pub(super) struct BatchSender {
     pub holders: Mutex<Vec<Arc<PeerRecord>>>,
     pub temporary_holders: Vec<Arc<PeerRecord>>,
     pub batch: Batch,
-    pub nonce: Nonce,
+    ballot_ranges: Vec<AddressRange>,
+    nonce: Nonce,
     epoch: u64,
     deadline: Instant,
     pub tally: Mutex<BatchTally>,
@@ -147,7 +150,11 @@ impl BatchSender {
             services: &self.writes,
             peer,
             nonce: self.nonce,
-            known: self.tally.lock().votes.get_known_histories(),
+            known: self
+                .tally
+                .lock()
+                .votes
+                .get_known_histories_in(&self.ballot_ranges),
             role,
         }
     }

@@ -34,7 +34,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::{IdPrefix, Problem, RecordError, RecordId, Timestamp};
+use lumen_core::{
+    Address, AddressRange, IdPrefix, Problem, RING_LENGTH, RecordError, RecordId, Timestamp,
+};
 use lumen_quorum::Rule;
 use lumen_store::{Replica, StoreError};
 use parking_lot::Mutex;
@@ -237,8 +239,14 @@ impl Writes {
         self.store.was_write_saved(id) || !self.queue.lock().copies.get_replicas(id).is_empty()
     }
 
+    /// The tally extends beyond `ids`, so that the cached histories serve writes to nearby addresses.
     fn create_tally(&self, author_machine_id: Arc<str>, ids: &[IdPrefix]) -> BatchTally {
-        let votes = (self.voting).create_tally(Rule::Write, &list_ballot_ranges(ids));
+        let margin = self.membership.get_own_record().slice.range().length() / 8;
+        let ranges = Vec::from_iter(list_ballot_ranges(ids).into_iter().map(|range| {
+            let length = RING_LENGTH.min(range.length() + 2 * margin);
+            AddressRange::new(range.start().wrapping_sub(margin as Address), length)
+        }));
+        let votes = self.voting.create_tally(Rule::Write, &ranges);
         BatchTally::new(author_machine_id, ids.to_vec(), votes)
     }
 

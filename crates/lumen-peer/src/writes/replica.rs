@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::channel::mpsc;
 use futures::future::join3;
+use lumen_core::ranges::merge_ranges;
 use lumen_core::{AddressRange, IdPrefix, Record, VerifiedRecord};
 use lumen_net::{FrameSender, MAX_BATCH_BYTES, NetError, Stream, decode_batch};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -134,7 +135,13 @@ async fn acknowledge_work(
     ids: &[IdPrefix],
     work: impl Future<Output = Vec<usize>>,
 ) -> Acknowledgement {
-    let open_ballot = writes.voting.open_ballot(&list_ballot_ranges(ids));
+    let ranges = list_ballot_ranges(ids);
+    // The ballot covers each history whole, so that the author learns how far it extends.
+    let extents = writes.voting.read_state(|state| {
+        let extents = state.ledger().histories().iter().map(|(extent, _)| extent);
+        Vec::from_iter(extents.filter(|extent| ranges.iter().any(|it| it.overlaps(*extent))))
+    });
+    let open_ballot = (writes.voting).open_ballot(&merge_ranges([ranges, extents].concat()));
     let indices = work.await;
     let ballot = writes.voting.close_ballot(open_ballot, &header.known);
     let (key, machine_id) = (&writes.identity.peer_key, writes.config.machine_id.clone());
