@@ -20,6 +20,6 @@ pub use ballot::{Ballot, KnownHistories};
 pub use configuration::{Configuration, Epoch, Incarnation, MAX_VOTER_COUNT, StoreId, Voter};
 pub use history::{Branch, History, HistoryMap, Lineage};
 pub use ledger::Ledger;
-pub use selection::{Candidate, Fitness, choose_voters};
+pub use selection::{Candidate, Fitness, choose_voters, rate_seniority};
 pub use tally::{BallotIndex, Rule, Tally};
 pub use voter_state::{OpenBallot, VoterState};

@@ -51,6 +51,11 @@ pub struct Candidate {
     pub holder_rank: (bool, u32),
 }
 
+/// The sort key by which peers fill a vacancy. Uptimes within the same quarter of an hour count as equal.
+pub fn rate_seniority(started_at: Timestamp, is_public: bool, peer_id: PeerId) -> impl Ord {
+    (started_at.0.div_euclid(900_000_000), !is_public, peer_id)
+}
+
 /// Chooses the next voters. Those that qualify stay, and the longest uptime fills a vacancy.
 ///
 /// `candidates` has every current voter. The result has at most one peer per machine, and never exactly
@@ -68,9 +73,12 @@ pub fn choose_voters(candidates: &[Candidate]) -> Vec<&Candidate> {
         (false, _) => None,
     };
     let mut ranked = Vec::from_iter(candidates.iter().filter(|it| get_rank(it).is_some()));
-    // Uptimes within the same quarter of an hour count as equal.
-    let get_start = |candidate: &Candidate| candidate.started_at.0.div_euclid(900_000_000);
-    ranked.sort_by_key(|it| (get_rank(it), get_start(it), !it.is_public, it.peer_id));
+    ranked.sort_by_key(|it| {
+        (
+            get_rank(it),
+            rate_seniority(it.started_at, it.is_public, it.peer_id),
+        )
+    });
     let mut machine_ids = BTreeSet::new();
     ranked.retain(|candidate| machine_ids.insert(&candidate.machine_id));
 

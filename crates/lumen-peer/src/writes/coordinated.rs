@@ -24,6 +24,8 @@ use crate::membership::PeerRecord;
 
 /// The most coordinators that a record is offered to in one attempt, if none accepts it.
 const MAX_COORDINATOR_COUNT: usize = 5;
+/// Beyond this size, a batch is worth the handshake with a random coordinator.
+const MIN_SPREAD_BATCH_BYTES: usize = 32 << 10;
 
 impl BatchSender {
     /// Ends once every request has ended.
@@ -53,6 +55,10 @@ impl BatchSender {
     fn rank_coordinators(&self) -> Vec<Arc<PeerRecord>> {
         let writes = &*self.writes;
         let mut holders = self.holders.lock().clone();
+        // The uplinks of the few connected holders would limit an import.
+        if self.batch.count_bytes() > MIN_SPREAD_BATCH_BYTES {
+            writes.environment.with_rng(|rng| holders.shuffle(rng));
+        }
         // Under saturation any holder can be late.
         if self.batch.is_short() && !writes.network.is_saturated() {
             // An exchange gains nothing from a connection, so the few connected holders are not preferred.

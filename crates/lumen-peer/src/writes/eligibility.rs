@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lumen_core::{Address, IdPrefix, RING_LENGTH};
+use lumen_quorum::rate_seniority;
 
 use super::REPLICA_COUNT;
 use super::obstacles::Obstacle;
@@ -25,9 +26,14 @@ pub(super) fn has_room(services: &Services, peer: &PeerRecord) -> bool {
     })
 }
 
-/// Orders the holders of `address` by how likely they are to be its voters, which are chosen by uptime.
+/// Orders the holders of `address` by how likely they are to be its voters.
 pub(super) fn sort_by_seniority(holders: &mut [Arc<PeerRecord>], address: Address) {
-    holders.sort_by_key(|peer| (!peer.target_range.contains(address), peer.started_at));
+    holders.sort_by_key(|peer| {
+        (
+            !peer.target_range.contains(address),
+            rate_seniority(peer.started_at, peer.address.is_public, peer.peer_id()),
+        )
+    });
 }
 
 /// The known peers that would keep a record outside their slices, nearest to `address` first.

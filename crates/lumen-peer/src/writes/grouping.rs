@@ -13,8 +13,8 @@ use super::message::{Batch, MAX_REQUEST_RECORD_COUNT};
 use crate::membership::{Freshness, Holders};
 use crate::services::Services;
 
-/// The size of the records of one group.
-const MAX_GROUP_BYTES: usize = 512 << 10;
+/// The size of the records of one group. A coordinator on a home link sends that to 9 voters in 0.5 s.
+const MAX_GROUP_BYTES: usize = 128 << 10;
 /// The most concurrent look-ups of one [`group_by_holders`] call.
 const MAX_LOOKUP_COUNT: usize = 32;
 /// After this many failed look-ups, one call gives up on its remaining records.

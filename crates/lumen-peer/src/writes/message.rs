@@ -273,10 +273,13 @@ impl Batch {
         }
     }
 
+    pub fn count_bytes(&self) -> usize {
+        self.records.iter().map(|record| record.bytes().len()).sum()
+    }
+
     /// Whether the batch is small enough to be sent without congestion control.
     pub fn is_short(&self) -> bool {
-        let sizes = self.records.iter().map(|record| record.bytes().len());
-        sizes.sum::<usize>() <= MAX_SHORT_BATCH_BYTES
+        self.count_bytes() <= MAX_SHORT_BATCH_BYTES
     }
 
     /// Encodes each selection of indices. Most holders cover the same records and share one.

@@ -277,6 +277,7 @@ pub(crate) fn start_tasks(writes: &Arc<Writes>) {
     let executor = writes.executor();
     executor.spawn_detached(dispatch::run_dispatch_loop(writes.clone()));
     executor.spawn_detached(dispatch::run_retry_loop(writes.clone()));
-    executor.spawn_detached(quorum_polling::run_polling_loop(writes.clone()));
+    executor.spawn_detached(quorum_polling::run_waiter_polling_loop(writes.clone()));
+    executor.spawn_detached(quorum_polling::run_full_polling_loop(writes.clone()));
     executor.spawn_detached(replica::run_push_loop(writes.clone()));
 }

@@ -9,59 +9,72 @@ use futures::StreamExt;
 use lumen_core::{AddressRange, IdPrefix};
 use lumen_quorum::Rule;
 use lumen_store::Store;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::Writes;
 use super::grouping::{Group, OutgoingRecord, group_by_holders};
 use super::message::list_ballot_ranges;
-use super::timing::SHORT_REQUEST_TIMEOUT;
+use super::timing::{HEDGE_DELAY, SHORT_REQUEST_TIMEOUT, TARGET_SAVE_LATENCY};
 use crate::holder_selection::get_saturation_margin;
 use crate::membership::{Freshness, PeerRecord};
 
-/// The interval of the polls for records that a client waits for.
-const WAITER_POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// The interval of the polls for all records.
+/// The pause between the polls for all records.
 const FULL_POLL_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_CONCURRENT_POLL_COUNT: usize = 32;
 
-pub(super) async fn run_polling_loop(writes: Arc<Writes>) {
-    let mut full_poll_at = Instant::now();
+/// Polls for the records that a client waits for. A poll does not outwait a dead voter, because the
+/// next may find it replaced.
+pub(super) async fn run_waiter_polling_loop(writes: Arc<Writes>) {
     loop {
         (writes.wait_for_queue(|queue| queue.copies.has_parked_record().then_some(()))).await;
-        let is_full_poll = Instant::now() >= full_poll_at;
-        let (overdue_ids, due_ids) = list_due_ids(&writes, is_full_poll);
-        // The size does not matter to a poll.
-        let create_record = |id| OutgoingRecord { id, byte_count: 0 };
-        let records = due_ids.into_iter().map(create_record).collect();
-        // The groups hold permits that attempts need, so nothing is queued before they are gone.
-        let ready_ids = group_by_holders(&writes, records, Freshness::Cached)
-            .map(|group| select_ids_with_quorum(&writes, group))
-            .buffer_unordered(MAX_CONCURRENT_POLL_COUNT)
-            .concat()
-            .await;
-        if is_full_poll {
-            full_poll_at = Instant::now() + FULL_POLL_INTERVAL;
-        }
-        enqueue_parked_records(&writes, [ready_ids, overdue_ids].concat()).await;
-        sleep(WAITER_POLL_INTERVAL + get_saturation_margin(&writes)).await;
+        let ids = writes.queue.lock().list_awaited_ids();
+        poll_voters(&writes, ids, TARGET_SAVE_LATENCY).await;
+        sleep(HEDGE_DELAY + get_saturation_margin(&writes)).await;
     }
 }
 
-/// The parked records that need an attempt, and those that need a poll, in ID order.
-fn list_due_ids(writes: &Writes, is_full_poll: bool) -> (Vec<IdPrefix>, Vec<IdPrefix>) {
-    let queue = &mut *writes.queue.lock();
-    let mut ids = queue.list_awaited_ids();
-    if is_full_poll {
-        // Damage can remove a record from the outbox, and a resubmission enters it only at its timeout.
-        let is_kept = |id: &_| writes.store.is_write_pending(id) || ids.binary_search(id).is_ok();
-        queue.copies.retain_records(is_kept);
-        ids = queue.copies.iter_ids().collect();
+/// Polls for all records.
+pub(super) async fn run_full_polling_loop(writes: Arc<Writes>) {
+    loop {
+        (writes.wait_for_queue(|queue| queue.copies.iter_ids().next())).await;
+        sleep(FULL_POLL_INTERVAL + get_saturation_margin(&writes)).await;
+        let ids = {
+            let queue = &mut *writes.queue.lock();
+            let awaited_ids = queue.list_awaited_ids();
+            // Damage can remove a record from the outbox, and a resubmission enters it only at its timeout.
+            queue.copies.retain_records(|id| {
+                writes.store.is_write_pending(id) || awaited_ids.binary_search(id).is_ok()
+            });
+            queue.copies.iter_ids().collect()
+        };
+        poll_voters(&writes, ids, SHORT_REQUEST_TIMEOUT).await;
     }
-    let due_ids = ids.into_iter().filter(|id| queue.copies.is_due(id));
-    due_ids.partition(|id| queue.copies.is_overdue(id))
 }
 
-async fn select_ids_with_quorum(writes: &Writes, group: Group) -> Vec<IdPrefix> {
+/// Queues those of the ascending `ids` that are parked, and have a quorum or are overdue.
+async fn poll_voters(writes: &Writes, mut ids: Vec<IdPrefix>, poll_timeout: Duration) {
+    let overdue_ids = {
+        let copies = &writes.queue.lock().copies;
+        ids.retain(|id| copies.is_due(id));
+        Vec::from_iter(ids.extract_if(.., |id| copies.is_overdue(id)))
+    };
+    // The size does not matter to a poll.
+    let create_record = |id| OutgoingRecord { id, byte_count: 0 };
+    let records = ids.into_iter().map(create_record).collect();
+    // The groups hold permits that attempts need, so nothing is queued before they are gone.
+    let ready_ids = group_by_holders(writes, records, Freshness::Cached)
+        .map(|group| select_ids_with_quorum(writes, group, poll_timeout))
+        .buffer_unordered(MAX_CONCURRENT_POLL_COUNT)
+        .concat()
+        .await;
+    enqueue_parked_records(writes, [ready_ids, overdue_ids].concat()).await;
+}
+
+async fn select_ids_with_quorum(
+    writes: &Writes,
+    group: Group,
+    poll_timeout: Duration,
+) -> Vec<IdPrefix> {
     let mut ids = Vec::from_iter(group.records.iter().map(|record| record.id));
     let (voting, own_id) = (&writes.voting, writes.identity.peer_key.peer_id());
     let mut tally = voting.create_tally(Rule::Write, &list_ballot_ranges(&ids));
@@ -72,7 +85,7 @@ async fn select_ids_with_quorum(writes: &Writes, group: Group) -> Vec<IdPrefix> 
         Some(ballot)
     };
     if group.holders.is_some() {
-        let max_wait = SHORT_REQUEST_TIMEOUT + get_saturation_margin(writes);
+        let max_wait = poll_timeout + get_saturation_margin(writes);
         let _ = timeout(max_wait, voting.collect_votes(&mut tally, probe_voter)).await;
     }
     let ranges = tally.list_decided_ranges();

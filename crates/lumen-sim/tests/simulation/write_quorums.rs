@@ -176,7 +176,8 @@ fn author_without_a_current_history_saves_in_one_round_trip_with_one_datagram_pe
         let response_count = get_write_counts(&simulation).datagram_count
             - initial_count
             - holder_count.count() as u64;
-        assert!((9..=11).contains(&response_count), "{response_count}");
+        // The voters, and those that an outdated history names.
+        assert!((9..=13).contains(&response_count), "{response_count}");
     });
 }
 
