@@ -6,6 +6,7 @@ use std::sync::Arc;
 use lumen_core::{AddressRange, PeerId};
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::MAX_CONFIGURATION_COUNT;
 use crate::{
     Ballot, Branch, Configuration, Epoch, History, HistoryMap, Lineage, Rule, Tally, Voter,
     VoterState,
@@ -83,7 +84,16 @@ impl Probe {
 impl History {
     /// Adds `configuration` to the proposals of every lineage, which joins them. The founder's lineage
     /// becomes one with `lineage_id`, so that the founder's first disk image cannot continue it.
+    ///
+    /// Adds nothing if the greatest proposal has the same voters, or if there are many. Failing attempts
+    /// would otherwise extend the history until no peer can decode it, not even from its own disk.
     pub fn add_proposal(&self, configuration: &Arc<Configuration>, lineage_id: u64) -> Self {
+        if self.find_greatest_proposal().is_some_and(|proposal| {
+            proposal.voters() == configuration.voters()
+                || self.iter_configurations().count() >= MAX_CONFIGURATION_COUNT / 4
+        }) {
+            return self.clone();
+        }
         let add_to_branch = |(mut lineage, mut branch): (Lineage, Branch)| {
             if lineage == Lineage::FOUNDING {
                 lineage.id = lineage_id;
@@ -156,6 +166,7 @@ impl Attempt {
 
     /// Starts to spread for a recovery, whose `collected` ranges have the records of every online holder.
     pub fn start_spread_under(&mut self, collected: HistoryMap) {
+        let collected = collected.clip_to_ranges(&self.tally.histories().list_ranges());
         let parts = collected.iter();
         let parts = parts.filter(|(_, history)| history.find_greatest_proposal().is_some());
         self.collected = parts.map(|(range, it)| (range, it.clone())).collect();

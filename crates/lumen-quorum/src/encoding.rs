@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::{Branch, Configuration, Epoch, History, HistoryMap, Lineage, MAX_VOTER_COUNT, Voter};
 
 /// Bounds what one message can make its receiver hash and store per history.
-const MAX_CONFIGURATION_COUNT: usize = 256;
+pub(crate) const MAX_CONFIGURATION_COUNT: usize = 256;
+/// A history's digest covers a machine ID once per configuration.
+const MAX_MACHINE_ID_BYTES: usize = 255;
 /// Leaves room for every later epoch.
 pub(crate) const MAX_EPOCH: Epoch = 1 << 62;
 
@@ -69,6 +71,9 @@ impl TryFrom<EncodedHistories> for HistoryList {
     type Error = InvalidHistory;
 
     fn try_from(encoded: EncodedHistories) -> Result<Self, InvalidHistory> {
+        if (encoded.voters.iter()).any(|it| it.machine_id.len() > MAX_MACHINE_ID_BYTES) {
+            return Err(InvalidHistory("a machine ID is too long"));
+        }
         let histories = encoded.histories.iter();
         let histories = histories.map(|branches| decode_history(&encoded.voters, branches));
         histories.collect::<Result<_, _>>().map(Self)
@@ -83,6 +88,9 @@ fn decode_history(voters: &[Voter], branches: &[EncodedBranch]) -> Result<Histor
     let decode = |encoded| decode_configuration(voters, encoded);
     (branches.iter())
         .map(|(lineage, installed, proposed)| {
+            if installed.is_none() && proposed.is_empty() {
+                return Err(InvalidHistory("a lineage has no configuration"));
+            }
             let branch = Branch {
                 installed: installed.as_ref().map(decode).transpose()?,
                 proposed: proposed.iter().map(decode).collect::<Result<_, _>>()?,

@@ -220,12 +220,7 @@ impl Ledger {
             let epochs = active.iter_installed().map(|it| it.epoch());
             (self.vote_floors).raise_epoch(part, epochs.fold(dormant.get_max_epoch(), Epoch::max));
         }
-        for (id, epoch) in self
-            .lost_records
-            .extract_if(.., |id, _| range.contains(id.address()))
-        {
-            (self.vote_floors).raise_epoch(AddressRange::new(id.address(), 1), epoch);
-        }
+        (self.lost_records).retain(|id, _| !range.contains(id.address()));
         self.histories.insert(range, History::default());
         self.dormant_histories.insert(range, History::default());
         self.reserved_epochs.0.remove(range);

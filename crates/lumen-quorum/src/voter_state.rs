@@ -36,7 +36,8 @@ pub struct VoterState {
 }
 
 impl VoterState {
-    /// Starts a process with the stored `ledger`. It holds nothing until [`Self::try_set_held_range`].
+    /// Starts a process with the stored `ledger`. It holds nothing until [`Self::try_set_held_range`],
+    /// whose first range must cover [`Ledger::list_named_ranges`]: an earlier process may have voted there.
     pub fn new(ledger: Ledger, incarnation: Incarnation) -> Self {
         Self {
             incarnation,
@@ -137,10 +138,9 @@ impl VoterState {
         self.loss_count
     }
 
-    /// Whether `range` is held, and has had no loss or withdrawal since `loss_count` was read.
+    /// Whether `range` has had no loss or withdrawal since `loss_count` was read.
     pub(crate) fn is_intact_since(&self, range: AddressRange, loss_count: u64) -> bool {
-        self.held_range.contains_range(range)
-            && self.latest_losses.get_max_epoch(range) <= loss_count
+        self.latest_losses.get_max_epoch(range) <= loss_count
     }
 
     /// Makes `lineage` dormant or active in `range`.
@@ -175,7 +175,6 @@ impl VoterState {
             let voted_parts = (open.stamps.iter_parts(range))
                 .filter(|(_, earlier_stamp)| *earlier_stamp == stamp)
                 .flat_map(|(part, _)| part.intersect(open.held_range))
-                .flat_map(|part| part.intersect(self.held_range))
                 .flat_map(|part| self.ledger.vote_floors.iter_parts(part));
             for (part, vote_floor) in voted_parts {
                 votes.insert(part, create_vote(Some(vote_floor)));

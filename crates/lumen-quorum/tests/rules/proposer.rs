@@ -1,0 +1,46 @@
+//! The rules that keep proposals from blocking a range.
+
+use lumen_quorum::{History, KnownHistories, Probe};
+
+use crate::encoding::decode_copy;
+use crate::{RANGE, create_configuration, create_history, create_map, create_state, create_voter};
+
+/// A probe for `epoch` that the first `reply_count` peers have answered twice, each with epoch 3.
+fn run_probe(epoch: u64, reply_count: u8) -> Probe {
+    let mut probe = Probe::new(epoch);
+    for index in 0..reply_count {
+        let mut state = create_state(index, &create_history(3, 0..3));
+        for _ in 0..2 {
+            let reply = state.answer_probe(&[RANGE], epoch, &KnownHistories::default());
+            probe.add_reply(state.ledger().peer_id(), reply);
+        }
+    }
+    probe
+}
+
+#[test]
+fn a_proposal_needs_an_unused_epoch_and_replies_of_a_quorum() {
+    let create = |probe: Probe| probe.create_configuration((0..5).map(create_voter).collect());
+    assert_eq!(create(run_probe(4, 3)), Some(create_configuration(4, 0..5)));
+    assert_eq!(create(run_probe(4, 2)), None);
+    assert_eq!(create(run_probe(3, 3)), None);
+    assert_eq!(run_probe(3, 3).find_retry_epoch(), Some(4));
+}
+
+#[test]
+fn a_repeated_proposal_adds_nothing() {
+    let history = create_history(1, 0..3).add_proposal(&create_configuration(2, 1..4), 0);
+    assert_eq!(
+        history.add_proposal(&create_configuration(3, 1..4), 0),
+        history
+    );
+}
+
+#[test]
+fn failed_attempts_leave_a_history_that_can_be_decoded() {
+    let add_proposal = |history: History, epoch: u64| {
+        history.add_proposal(&create_configuration(epoch, [0, 1, 3 + epoch as u8 % 2]), 0)
+    };
+    let histories = create_map(&(2..400).fold(create_history(1, 0..3), add_proposal));
+    assert_eq!(decode_copy(&histories), histories);
+}

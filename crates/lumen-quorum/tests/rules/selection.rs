@@ -1,0 +1,120 @@
+//! `choose_voters`.
+
+use std::collections::BTreeSet;
+
+use lumen_core::{PeerId, Timestamp};
+use lumen_quorum::Fitness::{self, Full, Leaving, Offline, Pending, Ready, Stopping, Surplus};
+use lumen_quorum::{Candidate, MAX_VOTER_COUNT, choose_voters};
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const HOUR_MICROS: i64 = 3_600_000_000;
+
+/// Numbers the voters and then the other peers from 0.
+fn create_candidates(voters: &[Fitness], others: &[Fitness]) -> Vec<Candidate> {
+    let create_candidate = |(index, fitness): (usize, &Fitness)| Candidate {
+        peer_id: PeerId([index as u8; 32]),
+        machine_id: index.to_string().into(),
+        is_voter: index < voters.len(),
+        is_complete: !matches!(fitness, Pending | Stopping | Leaving | Offline),
+        fitness: *fitness,
+        started_at: Timestamp(0),
+        is_public: false,
+    };
+    voters
+        .iter()
+        .chain(others)
+        .enumerate()
+        .map(create_candidate)
+        .collect()
+}
+
+fn choose_indices(candidates: &[Candidate]) -> Vec<u8> {
+    let indices = choose_voters(candidates)
+        .into_iter()
+        .map(|it| it.peer_id.0[0]);
+    BTreeSet::from_iter(indices).into_iter().collect()
+}
+
+/// Whether peer 8 stays, if peers 0 to 7 are ready voters.
+fn is_ninth_voter_kept(fitness: Fitness, others: &[Fitness]) -> bool {
+    let voters = [&[Ready; 8][..], &[fitness]].concat();
+    choose_indices(&create_candidates(&voters, others)).contains(&8)
+}
+
+#[test]
+fn a_voter_is_kept_by_its_fitness_and_its_successor() {
+    // Without a successor, with one that is catching up, and with one that is ready.
+    for (fitness, expected) in [
+        (Ready, [true, true, true]),
+        (Pending, [true, true, true]),
+        (Stopping, [true, true, false]),
+        (Surplus, [false, true, false]),
+        (Full, [false; 3]),
+        (Leaving, [false; 3]),
+        (Offline, [false; 3]),
+    ] {
+        let actual = [&[][..], &[Pending], &[Ready]].map(|it| is_ninth_voter_kept(fitness, it));
+        assert_eq!(actual, expected, "{fitness:?}");
+    }
+}
+
+#[test]
+fn uptime_fills_a_vacancy_and_a_public_address_breaks_a_tie() {
+    let mut candidates = create_candidates(&[Ready; 8], &[Ready; 3]);
+    candidates[10].is_public = true;
+    assert_eq!(choose_indices(&candidates)[8], 10);
+    candidates[9].started_at = Timestamp(-HOUR_MICROS);
+    assert_eq!(choose_indices(&candidates)[8], 9);
+}
+
+#[test]
+fn unfit_peers_vote_while_fewer_than_four_would_remain() {
+    let choose = |voters, others| choose_indices(&create_candidates(voters, others));
+    assert_eq!(
+        choose(&[Ready, Ready, Offline, Offline, Full], &[]),
+        [0, 1, 2, 4]
+    );
+    assert_eq!(
+        choose(&[Ready, Ready, Ready, Offline], &[Full, Pending]),
+        [0, 1, 2, 4]
+    );
+}
+
+#[test]
+fn a_leaving_voter_stays_only_if_no_other_peer_is_complete() {
+    let choose = |voters, others| choose_indices(&create_candidates(voters, others));
+    assert_eq!(choose(&[Leaving], &[Pending]), [0]);
+    assert_eq!(choose(&[Leaving], &[Ready]), [1]);
+    assert_eq!(choose(&[Leaving, Ready, Ready, Ready], &[]), [1, 2, 3]);
+}
+
+#[test]
+fn any_choice_has_distinct_machines_and_a_valid_size() {
+    let mut rng = ChaCha8Rng::seed_from_u64(0);
+    for _ in 0..5000 {
+        let [voters, others] = [1..10, 0..12].map(|counts| {
+            let values = [
+                Ready, Ready, Pending, Stopping, Surplus, Full, Leaving, Offline,
+            ];
+            let count = rng.random_range(counts);
+            Vec::from_iter((0..count).map(|_| *values.choose(&mut rng).unwrap()))
+        });
+        let mut candidates = create_candidates(&voters, &others);
+        for candidate in &mut candidates[voters.len()..] {
+            candidate.machine_id = rng.random_range(0..16).to_string().into();
+        }
+        let chosen = choose_voters(&candidates);
+        assert!(
+            matches!(chosen.len(), 1 | 3..=MAX_VOTER_COUNT),
+            "{candidates:?}"
+        );
+        assert!(chosen.iter().all(|it| it.is_voter || it.is_complete));
+        let machine_ids = BTreeSet::from_iter(chosen.iter().map(|it| &it.machine_id));
+        assert_eq!(machine_ids.len(), chosen.len());
+        let expected_indices = choose_indices(&candidates);
+        candidates.shuffle(&mut rng);
+        assert_eq!(choose_indices(&candidates), expected_indices);
+    }
+}

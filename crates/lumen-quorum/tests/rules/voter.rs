@@ -1,0 +1,61 @@
+//! The rules of a voter that affect only the time to progress, or the size of its ledger.
+
+use lumen_core::{AddressRange, IdPrefix};
+use lumen_quorum::{History, KnownHistories};
+
+use crate::{LINEAGE, RANGE, create_configuration, create_history, create_map, create_state};
+
+#[test]
+fn a_peer_follows_a_history_that_names_it_outside_its_held_range() {
+    let mut state = create_state(0, &History::default());
+    assert!(state.try_set_held_range(AddressRange::EMPTY));
+    assert!(!state.merge_histories(&create_map(&create_history(1, 1..4))));
+    state.merge_histories(&create_map(&create_history(2, 0..3)));
+    assert_eq!(state.ledger().list_named_ranges(), [RANGE]);
+    state.merge_histories(&create_map(&create_history(3, 1..4)));
+    assert_eq!(state.ledger().list_named_ranges(), []);
+}
+
+#[test]
+fn a_stale_message_does_not_activate_a_dormant_lineage() {
+    let recovery = History::from_recovery(&create_configuration(5, 0..3), 9);
+    let mut state = create_state(0, &create_history(1, 0..3).merge_with(&recovery));
+    state.set_dormant(RANGE, LINEAGE, true);
+    let successor = create_map(&create_history(2, 1..4));
+    state.merge_histories(&successor);
+    assert_eq!(*state.ledger().histories(), create_map(&recovery));
+    assert_eq!(*state.ledger().dormant_histories(), successor);
+}
+
+#[test]
+fn a_new_configuration_ends_the_losses_and_joins_their_floors() {
+    let history = create_history(1, 0..3);
+    let mut state = create_state(0, &history);
+    state.record_loss(AddressRange::new(110, 10));
+    state.record_lost_record(IdPrefix::from_u128(150 << 96));
+    assert!(state.ledger().has_lost_vote(RANGE, &history));
+    let mut expected = create_state(0, &history);
+    expected.record_loss(RANGE);
+    for state in [&mut state, &mut expected] {
+        state.merge_histories(&create_map(&create_history(2, 0..3)));
+    }
+    assert_eq!(state.ledger(), expected.ledger());
+}
+
+#[test]
+fn too_many_lost_records_count_as_a_loss_of_unknown_ones() {
+    let mut state = create_state(0, &create_history(1, 0..3));
+    (0..5000).for_each(|index| state.record_lost_record(IdPrefix::from_u128(150 << 96 | index)));
+    assert_eq!(state.ledger().iter_lost_ids().count(), 4096);
+    assert_eq!(state.ledger().list_named_ranges(), []);
+}
+
+#[test]
+fn a_probe_reports_the_epochs_of_histories_floors_and_reservations() {
+    let known = KnownHistories::default();
+    let mut state = create_state(0, &create_history(3, 1..4));
+    assert_eq!(state.answer_probe(&[RANGE], 0, &known).used_epoch, 3);
+    assert!(state.try_set_held_range(AddressRange::EMPTY));
+    assert_eq!(state.answer_probe(&[RANGE], 7, &known).used_epoch, 3);
+    assert_eq!(state.answer_probe(&[RANGE], 5, &known).used_epoch, 7);
+}
