@@ -8,7 +8,9 @@ use lumen_quorum::{
     Configuration, History, HistoryMap, KnownHistories, Lineage, Rule, StoreId, Tally,
 };
 
-use crate::process::{Process, RecordSet, WHOLE_RANGE, get_record_address, iter_addresses};
+use crate::process::{
+    ADDRESSES, Process, RecordSet, WHOLE_RANGE, get_record_address, iter_addresses,
+};
 
 /// `Err` describes a violation.
 pub type Verdict = Result<(), String>;
@@ -127,12 +129,25 @@ impl Checker {
         Ok(())
     }
 
-    /// For each saved record and each history, runs the worst read on copies of `processes`: it
-    /// reaches only those that lack the record and would add nothing to the history.
+    /// For each saved record and each history, runs the worst read on copies of `processes`. Each first
+    /// deletes what it may. The read reaches only those that lack the record and add nothing to the history.
     pub fn check_stale_reads(&self, processes: &[Process]) -> Verdict {
+        let copies = ADDRESSES.map(|address| {
+            let is_relevant =
+                (self.saved_records.keys()).any(|it| get_record_address(*it) == address);
+            let mut copies = if is_relevant {
+                processes.to_vec()
+            } else {
+                Vec::new()
+            };
+            copies
+                .iter_mut()
+                .for_each(|it| it.delete_records_at(address));
+            copies
+        });
         for record in self.saved_records.keys() {
             let lacks_record = |it: &&Process| it.disk.records >> record & 1 == 0;
-            let processes = Vec::from_iter(processes.iter().filter(lacks_record));
+            let processes = Vec::from_iter(copies[record % 2].iter().filter(lacks_record));
             let address = get_record_address(*record);
             for (_, history) in self.histories.iter().filter(|it| it.0 == address) {
                 let has_enough_voters = history.iter_installed().all(|configuration| {

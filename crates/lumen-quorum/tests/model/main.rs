@@ -5,6 +5,7 @@
 //! `LUMEN_MODEL_SEED_FACTOR` multiplies the number of seeds. docs/simulation.md describes the model.
 
 mod checker;
+mod exhaustive;
 mod operation;
 mod process;
 mod progress;
@@ -16,7 +17,12 @@ use self::checker::Verdict;
 use self::random::{Scenario, Scheduler};
 use self::world::{Action, Setup, World};
 
-const SEED_COUNT: u64 = 2000;
+const SEED_COUNT: u64 = 1500;
+
+fn get_seed_factor() -> u64 {
+    let factor = std::env::var("LUMEN_MODEL_SEED_FACTOR");
+    factor.map_or(1, |it| it.parse().expect("the seed factor is an integer"))
+}
 
 fn replay_actions(setup: Setup, actions: &[Action]) -> Verdict {
     let mut world = World::new(setup);
@@ -41,9 +47,7 @@ fn report_violation(name: &str, setup: Setup, mut actions: Vec<Action>) -> ! {
 }
 
 fn check_scenario(scenario: Scenario) {
-    let factor = std::env::var("LUMEN_MODEL_SEED_FACTOR");
-    let factor = factor.map_or(1, |it| it.parse().expect("the seed factor is an integer"));
-    let seed_count = SEED_COUNT * factor;
+    let seed_count = SEED_COUNT * get_seed_factor();
     let (mut action_count, mut saved_count, mut configuration_count) = (0, 0, 0);
     for seed in 0..seed_count {
         let mut scheduler = Scheduler::new(scenario, seed);
@@ -60,7 +64,7 @@ fn check_scenario(scenario: Scenario) {
         {configuration_count} configurations"
     );
     // The check of progress alone accounts for 2 of each per seed.
-    assert!(saved_count > 3 * seed_count && configuration_count > 3 * seed_count);
+    assert!(2 * saved_count.min(configuration_count) > 5 * seed_count);
 }
 
 #[test]

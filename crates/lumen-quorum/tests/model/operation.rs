@@ -14,7 +14,7 @@ use crate::process::{
 use crate::request::{Reply, Request, Stage, Work};
 use crate::world::{PeerSet, World};
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Hash)]
 pub enum OperationKind {
     /// Of the record with this index.
     Write(usize),

@@ -90,7 +90,9 @@ impl Process {
             process.report_loss(loss);
         }
         process.store_records(0);
-        process.set_held_range(held_range);
+        let named_ranges = process.state.ledger().list_named_ranges();
+        let is_covered = named_ranges.iter().all(|it| held_range.contains_range(*it));
+        process.set_held_range(if is_covered { held_range } else { WHOLE_RANGE });
         process
     }
 
@@ -186,6 +188,16 @@ impl Process {
                 None
             }
         };
+    }
+
+    /// Withdraws from `address` if it may, and then deletes.
+    pub fn delete_records_at(&mut self, address: Address) {
+        let held_range = self.state.held_range();
+        let remainder = held_range.subtract(AddressRange::new(address, 1)).next();
+        self.set_held_range(remainder.unwrap_or(AddressRange::EMPTY));
+        self.finish_deletion();
+        self.advance_deletion();
+        self.finish_deletion();
     }
 
     pub fn finish_deletion(&mut self) {

@@ -11,7 +11,7 @@ use crate::process::{LEFT_RANGE, Loss, RIGHT_RANGE, WHOLE_RANGE, get_peer_id};
 use crate::request::Stage;
 use crate::world::{Action, LocalAction, PeerSet, Setup, World};
 
-const STEP_COUNT: usize = 60;
+const STEP_COUNT: usize = 48;
 const MAX_RECORD_COUNT: usize = 12;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -41,6 +41,7 @@ enum Step {
     LedgerWrite,
     Resize,
     Deletion,
+    Withdrawal,
     Restart,
     KnownLoss,
     Refetch,
@@ -60,8 +61,11 @@ pub struct Scheduler {
     /// Of each stage of a request, and each request of an operation.
     delay_probability: f64,
     ranges: &'static [AddressRange],
-    /// Half of the local actions happen here, so that they coincide.
+    /// Many local actions happen at this process, so that they coincide.
     focus_index: usize,
+    /// The number of delays that the current step is nested in.
+    nesting_depth: usize,
+    step_count: usize,
     record_count: usize,
 }
 
@@ -91,25 +95,26 @@ impl Scheduler {
         let mut weights = vec![
             (Step::Write, 6),
             (Step::Proposal, 6),
-            (Step::ResumeOperation, 12),
+            (Step::ResumeOperation, 5),
         ];
         let mut optional_weights = vec![
-            (Step::Read, 6),
+            (Step::Read, 3),
             (Step::Takeover, 3),
             (Step::LedgerWrite, 3),
-            (Step::Resize, 8),
-            (Step::Deletion, 8),
+            (Step::Resize, 5),
+            (Step::Withdrawal, 4),
+            (Step::Deletion, 3),
             (Step::Restart, 3),
         ];
         weights.extend([
-            (Step::ResumeRequest, 8),
-            (Step::SendHistories, 2),
-            (Step::MergeHistories, 4),
+            (Step::ResumeRequest, 3),
+            (Step::SendHistories, 1),
+            (Step::MergeHistories, 2),
         ]);
         if scenario != Scenario::Recovery {
             optional_weights.extend([
-                (Step::KnownLoss, 3),
-                (Step::Refetch, 2),
+                (Step::KnownLoss, 5),
+                (Step::Refetch, 5),
                 (Step::UnknownLoss, 1),
             ]);
             optional_weights.extend([(Step::Wipe, 1), (Step::Revert, 2), (Step::Clone, 1)]);
@@ -138,25 +143,39 @@ impl Scheduler {
                 false => &[WHOLE_RANGE, WHOLE_RANGE, LEFT_RANGE, RIGHT_RANGE],
             },
             focus_index: rng.random_range(0..setup.voter_count),
+            nesting_depth: 0,
+            step_count: 0,
             record_count: 0,
             rng,
         }
     }
 
     pub fn run_schedule(&mut self) -> Verdict {
-        for step_index in 0..STEP_COUNT {
-            if self.scenario == Scenario::Recovery && step_index == STEP_COUNT / 6 {
-                let peers = self.choose_peers();
-                self.apply_action(Action::Destroy(peers))?;
-            }
-            let step = self.weights.choose_weighted(&mut self.rng, |it| it.1);
-            let step = step.expect("the weights are positive").0;
-            self.run_step(step)?;
-            if step_index % 4 == 3 {
+        if self.scenario == Scenario::Recovery {
+            self.run_steps(STEP_COUNT / 8)?;
+            let peers = self.choose_peers();
+            self.apply_action(Action::Destroy(peers))?;
+        }
+        self.run_steps(STEP_COUNT)?;
+        self.apply_action(Action::CheckStaleReads)?;
+        self.apply_action(Action::CheckProgress)
+    }
+
+    fn run_steps(&mut self, final_step_count: usize) -> Verdict {
+        while self.step_count < final_step_count {
+            self.run_random_step()?;
+            if self.rng.random_bool(0.3) {
                 self.apply_action(Action::CheckStaleReads)?;
             }
         }
-        self.apply_action(Action::CheckProgress)
+        Ok(())
+    }
+
+    fn run_random_step(&mut self) -> Verdict {
+        self.step_count += 1;
+        let step = self.weights.choose_weighted(&mut self.rng, |it| it.1);
+        let step = step.expect("the weights are positive").0;
+        self.run_step(step)
     }
 
     fn apply_action(&mut self, action: Action) -> Verdict {
@@ -165,7 +184,10 @@ impl Scheduler {
     }
 
     fn choose_process(&mut self) -> usize {
-        match self.rng.random_bool(0.4) {
+        match self
+            .rng
+            .random_bool(if self.nesting_depth > 0 { 0.8 } else { 0.3 })
+        {
             true => self.focus_index,
             false => self.rng.random_range(0..self.world.processes.len()),
         }
@@ -234,6 +256,14 @@ impl Scheduler {
                 }
                 LocalAction::AdvanceDeletion
             }
+            Step::Withdrawal => {
+                let range = LocalAction::SetHeldRange(AddressRange::EMPTY);
+                self.apply_action(Action::Local(index, range))?;
+                for _ in 0..self.rng.random_range(2..5) {
+                    self.apply_action(Action::Local(index, LocalAction::AdvanceDeletion))?;
+                }
+                LocalAction::SetHeldRange(self.choose_held_range())
+            }
             Step::Restart => LocalAction::Restart(self.choose_held_range()),
             Step::KnownLoss => {
                 let records = self.world.processes[index].disk.records;
@@ -264,8 +294,26 @@ impl Scheduler {
         self.run_operation(id)
     }
 
-    fn is_delayed(&mut self) -> bool {
-        self.rng.random_bool(self.delay_probability)
+    /// With `probability`, delays what the process at `index` is doing. Usually a few steps run meanwhile,
+    /// most of them at that process. Otherwise it returns true, and only a later step can resume the work.
+    fn draw_suspension(&mut self, index: usize, probability: f64) -> Result<bool, String> {
+        if self.nesting_depth >= 2
+            || !self
+                .rng
+                .random_bool(probability / (1 + 3 * self.nesting_depth) as f64)
+        {
+            return Ok(false);
+        } else if self.rng.random_bool(0.3) {
+            return Ok(true);
+        }
+        let focus_index = std::mem::replace(&mut self.focus_index, index);
+        self.nesting_depth += 1;
+        for _ in 0..self.rng.random_range(1..5) {
+            self.run_random_step()?;
+        }
+        self.nesting_depth -= 1;
+        self.focus_index = focus_index;
+        Ok(false)
     }
 
     /// Asks one peer at a time, so that each phase ends with a minimal quorum, until a delay.
@@ -276,7 +324,8 @@ impl Scheduler {
             let mut indices = operation.list_pending_processes(self.setup.peer_count);
             indices.retain(|index| request_counts[*index] < 2);
             indices.shuffle(&mut self.rng);
-            if self.is_delayed() {
+            let probability = self.delay_probability * if indices.is_empty() { 3.0 } else { 1.0 };
+            if self.draw_suspension(process_index, probability)? {
                 break;
             }
             match indices.first() {
@@ -284,7 +333,6 @@ impl Scheduler {
                     request_counts[peer_index] += 1;
                     self.send_request(operation_id, peer_index)?;
                 }
-                _ if self.is_delayed() || self.is_delayed() => break,
                 _ => {
                     if self.scenario == Scenario::Founder && self.rng.random_bool(0.02) {
                         self.apply_action(Action::AcceptFounder(operation_id))?;
@@ -348,7 +396,7 @@ impl Scheduler {
                 request.process_index,
                 matches!(request.stage, Stage::Merged),
             );
-            if self.rng.random_bool(self.delay_probability / 2.0) {
+            if self.draw_suspension(index, self.delay_probability / 2.0)? {
                 break;
             } else if is_merged && self.rng.random_bool(0.85) {
                 self.apply_action(Action::Local(index, LocalAction::StoreLedger))?;

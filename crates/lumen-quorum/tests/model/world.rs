@@ -15,7 +15,7 @@ use crate::request::Request;
 /// Bit `i` stands for peer `i`.
 pub type PeerSet = u16;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Hash)]
 pub enum Action {
     /// The operation's ID, the index of its process, its range and its kind.
     Start(usize, usize, AddressRange, OperationKind),
@@ -46,7 +46,7 @@ pub enum Action {
     CheckProgress,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Hash)]
 pub enum LocalAction {
     AdvanceLedgerWrite,
     StoreLedger,
