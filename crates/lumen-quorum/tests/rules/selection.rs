@@ -21,6 +21,7 @@ fn create_candidates(voters: &[Fitness], others: &[Fitness]) -> Vec<Candidate> {
         fitness: *fitness,
         started_at: Timestamp(0),
         is_public: false,
+        holder_rank: (false, index as u32),
     };
     voters
         .iter()
@@ -80,6 +81,26 @@ fn unfit_peers_vote_while_fewer_than_four_would_remain() {
         choose(&[Ready, Ready, Ready, Offline], &[Full, Pending]),
         [0, 1, 2, 4]
     );
+}
+
+#[test]
+fn two_stopping_voters_are_dropped_if_four_others_remain() {
+    let choose = |voters| choose_indices(&create_candidates(voters, &[]));
+    assert_eq!(
+        choose(&[Ready, Ready, Ready, Ready, Stopping, Stopping]),
+        [0, 1, 2, 3]
+    );
+    assert_eq!(
+        choose(&[Ready, Ready, Ready, Stopping, Stopping]),
+        [0, 1, 2, 3, 4]
+    );
+}
+
+#[test]
+fn the_fourth_voter_is_the_surplus_holder_that_must_stay() {
+    let mut candidates = create_candidates(&[Ready, Ready, Ready, Surplus], &[Surplus]);
+    candidates[4].holder_rank = (false, 0);
+    assert_eq!(choose_indices(&candidates), [0, 1, 2, 4]);
 }
 
 #[test]
