@@ -30,7 +30,9 @@ use crate::slice::SliceManager;
 const PLANNING_INTERVAL: Duration = Duration::from_millis(250);
 /// The delay after a failed change doubles between these limits.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(16);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
+/// The longest time without a plan.
+const MAX_IDLE_DURATION: Duration = Duration::from_secs(60);
 /// How long a clean shutdown waits for its votes to be handed over.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -103,10 +105,7 @@ async fn run_proposer_loop(reconfiguration: Arc<Reconfiguration>) {
         });
         let plan = plan.unwrap_or_default();
         if plan.changes.is_empty() {
-            failure_count = 0;
-            let replan_at = plan
-                .replan_at
-                .unwrap_or(Instant::now() + 4 * MAX_RETRY_DELAY);
+            let replan_at = plan.replan_at.unwrap_or(Instant::now() + MAX_IDLE_DURATION);
             tokio::select! {
                 biased;
                 _ = ledger_changes.changed() => {}
@@ -118,7 +117,7 @@ async fn run_proposer_loop(reconfiguration: Arc<Reconfiguration>) {
             failure_count = 0;
         } else {
             sleep(MAX_RETRY_DELAY.min(MIN_RETRY_DELAY * (1 << failure_count.min(8)))).await;
-            failure_count += 1;
+            failure_count = failure_count.wrapping_add(1);
         }
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use lumen_core::ranges::{iter_complete_ranges, split_at_boundaries};
 use lumen_core::{Address, AddressRange, ChunkState, PeerId, RingMap, Slice, Timestamp};
 use lumen_quorum::{
-    Candidate, Configuration, Fitness, History, Ledger, MAX_VOTER_COUNT, choose_voters,
+    Candidate, Configuration, Fitness, History, Ledger, MAX_VOTER_COUNT, Voter, choose_voters,
 };
 use rand::RngExt;
 use tokio::time::Instant;
@@ -27,8 +27,25 @@ const TAKEOVER_DELAY: Duration = Duration::from_secs(5);
 /// The further delay per nearer holder that can propose, of which at most [`MAX_RANK`] count.
 const RANK_DELAY: Duration = Duration::from_secs(4);
 const MAX_RANK: usize = 8;
+/// The interval of the tries of one change doubles between these limits while no candidate changes.
+/// Full voters, for example, refuse the same records each time.
+const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_mins(5);
 /// How long a peer that did not answer a probe counts as silent.
 const EXCLUSION_DURATION: Duration = Duration::from_secs(30);
+
+/// The candidates of a range, with their fitness and start times.
+type Situation = Arc<[(PeerId, Fitness, Timestamp)]>;
+
+/// A range's need for a change, which lasts until its history changes.
+#[derive(Clone, PartialEq, Eq)]
+struct Need {
+    history: History,
+    needed_at: Instant,
+    situation: Situation,
+    /// The first and the latest try in this situation.
+    try_times: Option<(Instant, Instant)>,
+}
 
 /// The next voters of a range with one history.
 pub(super) struct Change {
@@ -36,10 +53,13 @@ pub(super) struct Change {
     pub history: History,
     /// The peers and their machines, by peer ID.
     pub voters: Vec<(PeerId, Arc<str>)>,
+    /// Whether the greatest proposal of `history` already names these voters, so that no other is needed.
+    pub is_proposed: bool,
+    situation: Situation,
     /// The number of holders that propose before this peer.
     rank: usize,
     /// How long the first proposer waits. `None` if the range needs no change.
-    delay: Option<Duration>,
+    pub delay: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -56,8 +76,7 @@ pub(super) struct Planner {
     delay_factor: f64,
     offline_times: BTreeMap<PeerId, Instant>,
     exclusion_times: BTreeMap<PeerId, Instant>,
-    /// Since when a range has needed a change of this history.
-    need_times: RingMap<(History, Instant)>,
+    needs: RingMap<Need>,
 }
 
 /// The configuration that the next one continues.
@@ -71,7 +90,7 @@ impl Planner {
             delay_factor: environment.with_rng(|rng| rng.random_range(1.0..1.5)),
             offline_times: BTreeMap::new(),
             exclusion_times: BTreeMap::new(),
-            need_times: RingMap::default(),
+            needs: RingMap::default(),
         }
     }
 
@@ -92,27 +111,48 @@ impl Planner {
         let mut replan_times = self.update_timers(view, ledger);
         let complete_ranges = Vec::from_iter(iter_complete_ranges(slice.chunks()));
         let mut changes = self.list_changes(view, ledger, &complete_ranges);
-        let (mut need_times, mut due_indices) = (RingMap::default(), Vec::new());
+        let (mut needs, mut due_indices) = (RingMap::default(), Vec::new());
         for (index, change) in changes.iter().enumerate() {
             let Some(delay) = change.delay else { continue };
-            let earlier = self.need_times.iter_range(change.range).map(|it| it.1);
-            let earlier = earlier.filter(|(history, _)| *history == change.history);
-            let needed_at = earlier.map(|it| it.1).min().unwrap_or(now);
-            need_times.insert(change.range, (change.history.clone(), needed_at));
+            let need = self.continue_need(change);
             let rank_delay = (RANK_DELAY + 4 * margin).mul_f64(self.delay_factor);
-            let due_at = needed_at + delay + rank_delay * change.rank.min(MAX_RANK) as u32;
+            let mut due_at = need.needed_at + delay + rank_delay * change.rank.min(MAX_RANK) as u32;
+            if let Some((first_time, latest_time)) = need.try_times {
+                let interval = 2 * (latest_time - first_time);
+                due_at = latest_time + interval.clamp(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL);
+            }
+            needs.insert(change.range, need);
             match due_at <= now {
                 true => due_indices.push(index),
                 false => replan_times.push(due_at),
             }
         }
-        self.need_times = need_times;
+        self.needs = needs;
         let is_selected = select_maximal_runs(&changes, &due_indices);
         let mut is_selected = is_selected.into_iter();
         changes.retain(|_| is_selected.next() == Some(true));
+        for change in &changes {
+            self.needs.update_range(change.range, |need| {
+                need.try_times = Some((need.try_times.map_or(now, |times| times.0), now));
+            });
+        }
         Plan {
             changes,
             replan_at: replan_times.into_iter().filter(|time| *time > now).min(),
+        }
+    }
+
+    /// The need of `change`, with the times of the previous plan as far as they still apply.
+    fn continue_need(&self, change: &Change) -> Need {
+        let earlier = self.needs.iter_range(change.range).map(|it| it.1);
+        let earlier = earlier.filter(|need| need.history == change.history);
+        let earlier = earlier.min_by_key(|need| need.needed_at);
+        Need {
+            history: change.history.clone(),
+            needed_at: earlier.map_or_else(Instant::now, |need| need.needed_at),
+            situation: change.situation.clone(),
+            try_times: (earlier.filter(|need| need.situation == change.situation))
+                .and_then(|it| it.try_times),
         }
     }
 
@@ -200,6 +240,13 @@ impl Planner {
                 changes.push(Change {
                     range: part,
                     history: history.clone(),
+                    is_proposed: !has_lost_vote
+                        && (history.branches().values()).all(|it| it.proposed.contains(current))
+                        && names_voters(view, current, &candidates, &voters),
+                    situation: (candidates
+                        .iter()
+                        .map(|it| (it.peer_id, it.fitness, it.started_at)))
+                    .collect(),
                     voters,
                     rank: match is_own_duty {
                         true => 0,
@@ -324,6 +371,23 @@ pub(super) fn is_unfit(record: &PeerRecord) -> bool {
     record.is_full() || is_leaving(record)
 }
 
+/// Whether `current` has exactly `voters`, and the present process of each that has caught up.
+/// `candidates` starts with its voters.
+fn names_voters(
+    view: &VoterView,
+    current: &Configuration,
+    candidates: &[Candidate],
+    voters: &[(PeerId, Arc<str>)],
+) -> bool {
+    let has_restarted = |(voter, candidate): (&Voter, &Candidate)| {
+        let record = view.records.get(&voter.peer_id);
+        candidate.is_complete && record.is_some_and(|it| it.incarnation != voter.incarnation)
+    };
+    // A sole voter has no discount.
+    (voters.iter().map(|it| it.0)).eq(current.voters().iter().map(|it| it.peer_id))
+        && (voters.len() == 1 || !current.voters().iter().zip(candidates).any(has_restarted))
+}
+
 /// How long the first proposer waits before it replaces `current` by `voters`; `None` if it need not.
 fn find_delay(
     view: &VoterView,
@@ -335,23 +399,13 @@ fn find_delay(
     let is_lost = |it: &Candidate| {
         it.is_voter && (it.fitness == Fitness::Stopping || it.fitness > Fitness::Surplus)
     };
-    let has_restarted_voter = current
-        .voters()
-        .iter()
-        .zip(candidates)
-        .any(|(voter, candidate)| {
-            let record = view.records.get(&voter.peer_id);
-            candidate.is_complete && record.is_some_and(|it| it.incarnation != voter.incarnation)
-        });
     if history.find_greatest_proposal().is_some() {
         Some(TAKEOVER_DELAY)
     } else if BTreeSet::from_iter(history.iter_installed()).len() > 1 {
         Some(ROUTINE_DELAY)
-    } else if !voters
-        .iter()
-        .map(|it| it.0)
-        .eq(current.voters().iter().map(|it| it.peer_id))
-    {
+    } else if names_voters(view, current, candidates, voters) {
+        None
+    } else {
         let is_urgent =
             current.voters().len() <= MAX_VOTER_COUNT / 2 || candidates.iter().any(is_lost);
         Some(if is_urgent {
@@ -359,8 +413,6 @@ fn find_delay(
         } else {
             ROUTINE_DELAY
         })
-    } else {
-        (has_restarted_voter && voters.len() > 1).then_some(ROUTINE_DELAY)
     }
 }
 

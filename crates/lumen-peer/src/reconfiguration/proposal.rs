@@ -35,13 +35,14 @@ pub(super) enum Phase {
 }
 
 impl Reconfiguration {
-    /// Finishes the proposals of `changes`, or else proposes their voters. After a failure, the two
-    /// alternate. Returns whether the next plan may start without a backoff.
+    /// Finishes the proposals of `changes`, or else proposes their voters. After a failure, it also proposes
+    /// where the unfinished proposal has other voters. Returns whether the next plan may start without a backoff.
     pub(super) async fn change_voters(&self, changes: &[Change], failure_count: u32) -> bool {
         let unfinished =
             (changes.iter()).filter(|it| it.history.find_greatest_proposal().is_some());
         let mut ranges = RangeSet::from_iter(unfinished.map(|it| it.range)).list_ranges();
-        if ranges.is_empty() || failure_count % 2 == 1 {
+        let is_outdated = |it: &Change| !it.is_proposed && it.delay.is_some();
+        if ranges.is_empty() || failure_count % 2 == 1 && changes.iter().any(is_outdated) {
             let Some(proposals) = self.create_proposals(changes).await else {
                 tracing::debug!("a probe for new voters failed");
                 return self.has_history_changed(changes);
