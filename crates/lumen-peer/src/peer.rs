@@ -146,7 +146,6 @@ impl Peer {
             started_at: tokio::time::Instant::now(),
             opening_duration: called_at.elapsed(),
         });
-        let write_losses = writes::WriteLosses::start(services.clone()).await?;
         let slice = Arc::new(SliceManager::load(services.clone(), persisted).await?);
         // Otherwise each start would rebuild the index.
         if is_upgrade && let Err(error) = slice.persist_state().await {
@@ -170,16 +169,11 @@ impl Peer {
             slice.clone(),
             ingest.clone(),
             repair.clone(),
-            write_losses,
         ));
         slice::start_tasks(&slice);
         replication::start_tasks(&replication);
         writes::start_tasks(&writes);
-        executor.spawn_detached(writes::run_refetch_loop(
-            reads.clone(),
-            ingest.clone(),
-            writes.losses.clone(),
-        ));
+        executor.spawn_detached(writes::run_refetch_loop(reads.clone(), ingest.clone()));
         executor.spawn_detached(store_maintenance::run_maintenance_loop(services.clone()));
         executor.spawn_detached(store_maintenance::run_scrub_loop(slice.clone()));
         executor.spawn_detached(server::serve_streams(Arc::new(Server {
@@ -227,7 +221,7 @@ impl Peer {
 
     /// The current result of an earlier write; `None` if this peer never took the record.
     pub async fn get_write_result(&self, id: RecordId) -> Result<Option<WriteResult>, WriteError> {
-        writes::get_write_result(&self.writes, id).await
+        writes::get_write_result(&self.writes, &self.reads, id).await
     }
 
     /// Network time, which differs from that of every other call and of every signed payload.
@@ -237,12 +231,14 @@ impl Peer {
 
     /// Changes whenever damage destroys a pending write, no later than that write leaves the outbox.
     pub fn get_write_loss_count(&self) -> u64 {
-        self.writes.losses.get_total_count()
+        self.services.store.get_write_loss_count()
     }
 
     /// Removes the writes that are lost so far from the status.
     pub async fn dismiss_lost_writes(&self) -> Result<(), StoreError> {
-        self.writes.losses.dismiss_losses().await
+        self.services
+            .run_store_job(Store::dismiss_lost_writes)
+            .await
     }
 
     /// Reads a record from this peer or from its holders.
@@ -292,7 +288,7 @@ impl Peer {
         status.problems.extend(self.ingest.disk.find_problem());
         status.problems.extend(self.writes.find_problems());
         status.received_record_count = self.ingest.get_received_record_count();
-        status.lost_write_count = self.writes.losses.get_reported_count(&status.store);
+        status.lost_write_count = self.services.store.get_lost_write_count();
         (status.problems).extend(writes::describe_lost_writes(status.lost_write_count));
         status.problems.extend(self.reads.find_problem());
         status
@@ -351,8 +347,7 @@ impl Peer {
     /// Withdraws the whole slice and waits up to `timeout` until every write is saved and 4 other
     /// machines have confirmed every record. If that does not finish, the peer takes its slice again.
     pub async fn leave_network(&self, timeout: Duration) -> LeaveProgress {
-        let count_lost_writes =
-            || (self.writes.losses).get_reported_count(&self.services.store.get_statistics());
+        let count_lost_writes = || self.services.store.get_lost_write_count();
         self.repair.leave_network(timeout, count_lost_writes).await
     }
 

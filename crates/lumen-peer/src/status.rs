@@ -42,7 +42,7 @@ pub struct PeerStatus {
     pub received_record_count: u64,
     /// The number of own records that are not yet saved.
     pub pending_write_count: u64,
-    /// The pending writes that damage has destroyed, until they return or are dismissed.
+    /// The writes that damage has left without a record and a receipt, until they return or are dismissed.
     #[serde(default)]
     pub lost_write_count: u64,
     /// The number of online neighbors.

@@ -138,7 +138,7 @@ fn extract_live_entry(catalog: &Catalog, file_number: u32, mut frame: Frame) -> 
             saved_at: REVOCATION_TIME,
             ..
         }) => {
-            ids.retain(|id| !catalog.has_save_time(id));
+            ids.retain(|id| catalog.receipts.get(id).is_none());
             !ids.is_empty()
         }
         LogEntry::Control(ControlEntry::Receipt { ids, .. }) => {

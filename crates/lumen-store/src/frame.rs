@@ -191,23 +191,6 @@ pub(crate) fn read_frame_length(buffer: &[u8]) -> Option<usize> {
         .filter(|length| *length <= MAX_FRAME_BYTES)
 }
 
-/// For a record frame with an intact header but a wrong checksum: its origin, its stored ID and the ID of
-/// its content. One flipped byte leaves one of the two right.
-pub(crate) fn decode_damaged_record(frame: Bytes) -> Option<(Origin, [IdPrefix; 2])> {
-    let origin = match *frame.get(MARKER.len() + 3)? {
-        KIND_REPLICA => Origin::Replica,
-        KIND_OWN => Origin::Own,
-        _ => return None,
-    };
-    let body = unescape_body(frame.slice_ref(frame.get(HEADER_BYTES..)?));
-    match decode_record_entry(body, origin)? {
-        LogEntry::Record { id, bytes, .. } => {
-            Some((origin, [id, Record::decode(bytes).ok()?.id().prefix()]))
-        }
-        LogEntry::Control(_) => None,
-    }
-}
-
 fn decode_record_entry(mut body: Bytes, origin: Origin) -> Option<LogEntry> {
     let id = IdPrefix(*body.first_chunk()?);
     bytes::Buf::advance(&mut body, id.0.len());

@@ -10,7 +10,6 @@
 mod author_tag;
 mod catalog;
 mod compaction;
-mod damaged_writes;
 mod error;
 mod file_system;
 mod frame;
@@ -27,7 +26,6 @@ mod maintenance;
 mod options;
 mod os_file_system;
 mod own_writes;
-mod pending_ids;
 mod quota;
 mod read_retry;
 mod reads;
@@ -41,6 +39,8 @@ mod snapshot_check;
 mod state_files;
 mod store;
 mod verification;
+mod write_ids;
+mod write_migration;
 mod writer;
 mod writes;
 

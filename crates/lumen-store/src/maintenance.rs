@@ -53,8 +53,6 @@ impl Progress {
 pub(crate) struct MaintenanceState {
     /// The first file that the durable snapshot does not cover completely.
     replay_start: u32,
-    /// The end of the log in the latest snapshot of this process.
-    snapshot_end: (u32, u64),
     snapshot_progress: Progress,
     /// At the latest attempt to write a snapshot.
     attempt_progress: Progress,
@@ -102,7 +100,6 @@ impl Store {
         if self.check_snapshot_due(&mut state) {
             self.retry_with_reserve(|| self.replace_snapshot(&mut state))?;
         }
-        self.retry_with_reserve(|| Ok(self.prune_pending_ids(state.snapshot_end)?))?;
         retry_result?;
         compaction_result.and(flag_result)
     }
@@ -110,8 +107,7 @@ impl Store {
     /// Blocks. Writes an index snapshot now, as before a clean exit.
     pub fn write_snapshot(&self) -> Result<(), StoreError> {
         let mut state = self.maintenance.lock();
-        self.retry_with_reserve(|| self.replace_snapshot(&mut state))?;
-        Ok(self.prune_pending_ids(state.snapshot_end)?)
+        self.retry_with_reserve(|| self.replace_snapshot(&mut state))
     }
 
     /// Shortens a long tail once between two maintenance calls. More snapshots would take as much disk
@@ -161,13 +157,11 @@ impl Store {
         drop(writer);
         state.attempt_progress = Progress::from_catalog(&catalog);
         let replay_start = catalog.files.get_replay_start();
-        let snapshot_end = catalog.files.get_end_position();
         let length = write_snapshot(&*self.log_files.file_system, catalog, || {
             drop(serialization_guard)
         })?;
         self.snapshot_bytes.store(length, Ordering::Relaxed);
         state.replay_start = replay_start;
-        state.snapshot_end = snapshot_end;
         state.snapshot_progress = state.attempt_progress;
         Ok(())
     }

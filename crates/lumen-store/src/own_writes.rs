@@ -1,33 +1,43 @@
-//! Own records that return to the outbox, or that damage has removed.
+//! What the store knows about its own records after damage.
+//!
+//! A write is saved only while it has an intact receipt, and pending while its record is intact. With
+//! neither it is lost. `log.end` counts the writes and the revocations, and recovery assumes the worst of
+//! any that it does not find: see [`Catalog::check_write_counts`].
 
-use lumen_core::{AddressRange, IdPrefix, Timestamp};
+use lumen_core::{IdPrefix, Timestamp};
 
 use crate::catalog::Catalog;
 use crate::id_map::IdMap;
-use crate::location::Location;
-use crate::{Origin, Store, StoreError};
+use crate::log_end::LogEnd;
+use crate::{Store, StoreError};
 
 /// A receipt with this `saved_at` revokes the earlier receipts of its IDs.
 pub(crate) const REVOCATION_TIME: Timestamp = Timestamp::MIN;
+/// What a loss of unknown size adds to [`LostWrites::total_count`]. It exceeds the rows of any import.
+const UNKNOWN_LOSS_COUNT: u64 = 1 << 32;
 
 /// The own records that damage has removed, and that have no receipt.
 #[derive(Clone, Default)]
 pub(crate) struct LostWrites {
     /// Those that have not returned.
     pub ids: IdMap<()>,
-    /// The number of removals from the outbox.
+    /// The subset of `ids` that the operator has dismissed.
+    pub dismissed_ids: IdMap<()>,
+    /// Those whose IDs are unknown, until they are dismissed. A loss of unknown size counts as one.
+    pub unidentified_count: u64,
+    /// Increases with every loss.
     pub total_count: u64,
-    /// The `saved_at` of those `ids` that were saved, and whose receipt is damaged too.
-    pub save_times: IdMap<Timestamp>,
-    /// The number of records that have returned from unreadable gaps without being in `ids`.
-    pub unidentified_return_count: u64,
 }
 
 impl LostWrites {
-    /// Returns the entry of `save_times`.
-    pub fn remove_id(&mut self, id: &IdPrefix) -> Option<Timestamp> {
-        self.ids.remove(id)?;
-        self.save_times.remove(id)
+    pub fn insert_id(&mut self, id: IdPrefix) {
+        self.ids.insert(id, ());
+        self.total_count += 1;
+    }
+
+    pub fn remove_id(&mut self, id: &IdPrefix) {
+        self.ids.remove(id);
+        self.dismissed_ids.remove(id);
     }
 }
 
@@ -41,35 +51,54 @@ pub(crate) struct Revocations {
 }
 
 impl Catalog {
-    /// The number of own records, missing ones included.
-    pub fn get_write_count(&self) -> u64 {
+    /// The IDs of the own records, missing ones included.
+    pub fn iter_known_writes(&self) -> impl Iterator<Item = IdPrefix> {
+        let unsaved = (self.outbox.iter_after(None)).chain(self.lost_writes.ids.iter_after(None));
+        (self.receipts.iter_after(None).map(|(id, _)| id)).chain(unsaved.map(|(id, ())| id))
+    }
+
+    pub fn count_known_writes(&self) -> u64 {
         (self.outbox.len() + self.receipts.len() + self.lost_writes.ids.len()) as u64
     }
 
-    /// Whether the write has a receipt that is not revoked. The receipt may be damaged.
-    pub fn has_save_time(&self, id: &IdPrefix) -> bool {
-        self.receipts.get(id).is_some()
-            || self.former_save_times.get(id).is_some()
-            || self.lost_writes.save_times.get(id).is_some()
+    /// The number of own records, missing and unidentified ones included.
+    pub fn get_write_count(&self) -> u64 {
+        self.count_known_writes() + self.lost_writes.unidentified_count
     }
 
-    /// If recovery has found fewer revocations than `expected_count`, any receipt may be revoked, so all
-    /// stored own records return to the outbox. Returns whether they have.
-    pub fn revoke_doubtful_receipts(&mut self, expected_count: u64) -> bool {
-        if self.revocations.total_count >= expected_count {
-            return false;
+    /// Adds an own record that is known from another source than the log, unless the catalog has it.
+    pub fn add_lost_write(&mut self, id: IdPrefix) {
+        if !self.is_known_write(&id) {
+            self.lost_writes.insert_id(id);
+            self.damage.event_count += 1;
         }
-        let ids = self.receipts.iter_after(None).map(|(id, _)| id);
-        let ids = ids.chain(self.former_save_times.iter_after(None).map(|(id, _)| id));
-        let ids = Vec::from_iter(ids.filter(|id| self.is_own_record(id)));
-        tracing::warn!(
-            record_count = ids.len(),
-            "damage destroyed the ID of a pending resubmission, so all writes are saved again"
-        );
-        self.apply_revocation(&ids, 0);
-        self.revocations.total_count = self.revocations.total_count.max(expected_count);
-        self.damage.event_count += 1;
-        true
+    }
+
+    /// Compares the recovered catalog with the counts in `stored_end`, which is `None` if a damaged log
+    /// has no `log.end`. The writes that the catalog lacks become unidentified losses. If it lacks a
+    /// revocation, any receipt may be revoked, so all are.
+    pub fn check_write_counts(&mut self, stored_end: Option<LogEnd>, can_have_revocations: bool) {
+        let (loss_count, total_increase) = match stored_end {
+            Some(end) => [end.write_count.saturating_sub(self.get_write_count()); 2].into(),
+            None => (1, UNKNOWN_LOSS_COUNT),
+        };
+        self.lost_writes.unidentified_count += loss_count;
+        self.lost_writes.total_count += total_increase;
+        self.damage.event_count += loss_count;
+        if can_have_revocations
+            && stored_end.is_none_or(|end| end.revocation_count > self.revocations.total_count)
+        {
+            let ids = Vec::from_iter(self.receipts.iter_after(None).map(|(id, _)| id));
+            tracing::warn!(
+                record_count = ids.len(),
+                "damage may have destroyed a pending resubmission, so all writes are saved again"
+            );
+            self.apply_revocation(&ids, 0);
+            ids.into_iter().for_each(|id| self.add_lost_write(id));
+            let expected_count = stored_end.map_or(0, |end| end.revocation_count);
+            self.revocations.total_count = self.revocations.total_count.max(expected_count);
+            self.damage.event_count += 1;
+        }
     }
 }
 
@@ -77,22 +106,13 @@ impl Store {
     /// Blocks until durable. Returns saved own records to the outbox. Ignores other IDs.
     pub fn revoke_receipts(&self, mut ids: Vec<IdPrefix>) -> Result<(), StoreError> {
         let catalog = self.catalog.read();
-        ids.retain(|id| catalog.has_save_time(id));
+        ids.retain(|id| catalog.receipts.get(id).is_some());
         drop(catalog);
         if ids.is_empty() {
             return Ok(());
         }
-        self.mark_saved(&[(ids.clone(), Vec::new())], REVOCATION_TIME)?;
-        for id in &ids {
-            self.pending_ids.lock().written_ids.remove(id);
-        }
-        self.persist_pending_ids(&ids);
+        self.mark_saved(&[(ids, Vec::new())], REVOCATION_TIME)?;
         self.writer.lock().sync_log_end(&self.catalog)
-    }
-
-    /// Whether the own record is in the outbox only because its receipt is damaged.
-    pub fn has_damaged_receipt(&self, id: &IdPrefix) -> bool {
-        self.catalog.read().former_save_times.get(id).is_some()
     }
 
     /// Whether the own record has a receipt, or had one until a resubmission.
@@ -101,52 +121,57 @@ impl Store {
         catalog.receipts.get(id).is_some() || catalog.revocations.ids.get(id).is_some()
     }
 
-    /// The number of own records, missing ones included, after the last commit before `open`.
-    /// `None` if `log.end` was absent or damaged.
-    pub fn get_committed_write_count(&self) -> Option<u64> {
-        self.committed_write_count
+    /// Whether the record is indexed as an own record.
+    pub fn is_own_record(&self, id: &IdPrefix) -> bool {
+        self.catalog.read().is_own_record(id)
     }
 
-    /// A file number and an offset that separate the own records so far from all later ones.
-    pub fn get_last_write_position(&self) -> (u32, u64) {
-        self.catalog.read().last_write_position
-    }
-
-    /// Blocks for a scan of the index. The number of indexed own records after `position`.
-    pub fn count_writes_after(&self, position: (u32, u64)) -> u64 {
-        (self.get_index().iter_range(AddressRange::FULL))
-            .map(|entry| Location::from_entry(&entry))
-            .filter(|location| location.origin() == Origin::Own && location.position() > position)
-            .count() as u64
-    }
-
-    /// Whether damage has removed the own record before it was saved.
+    /// Whether `id` is a write that has neither an intact record nor an intact receipt. The network may
+    /// still have the record.
     pub fn is_write_lost(&self, id: &IdPrefix) -> bool {
+        self.catalog.read().lost_writes.ids.get(id).is_some()
+    }
+
+    /// Whether `id` is a lost write that [`Self::dismiss_lost_writes`] has dismissed.
+    pub fn is_write_dismissed(&self, id: &IdPrefix) -> bool {
+        (self.catalog.read().lost_writes.dismissed_ids.get(id)).is_some()
+    }
+
+    /// Whether damage may have destroyed writes with their IDs, so that any ID may be that of a write.
+    pub fn has_unidentified_writes(&self) -> bool {
+        self.catalog.read().lost_writes.unidentified_count > 0
+    }
+
+    /// The number of lost writes that have neither returned nor been dismissed.
+    pub fn get_lost_write_count(&self) -> u64 {
         let lost_writes = &self.catalog.read().lost_writes;
-        lost_writes.ids.get(id).is_some() && lost_writes.save_times.get(id).is_none()
+        (lost_writes.ids.len() - lost_writes.dismissed_ids.len()) as u64
+            + lost_writes.unidentified_count
     }
 
-    /// The number of own records that replay could not read, of which the store knew nothing until they
-    /// became readable. It includes those before `open`.
-    pub fn get_unidentified_return_count(&self) -> u64 {
-        self.catalog.read().lost_writes.unidentified_return_count
-    }
-
-    /// The number of times that damage has removed a record from the outbox, also before `open`.
+    /// Increases by at least the size of each loss of writes, and lasts across `open`.
     pub fn get_write_loss_count(&self) -> u64 {
         self.catalog.read().lost_writes.total_count
+    }
+
+    /// Blocks until durable. Resets [`Self::get_lost_write_count`] and [`Self::has_unidentified_writes`].
+    pub fn dismiss_lost_writes(&self) -> Result<(), StoreError> {
+        let mut writer = self.lock_writer();
+        let mut catalog = self.catalog.write();
+        catalog.lost_writes.dismissed_ids = catalog.lost_writes.ids.clone();
+        catalog.lost_writes.unidentified_count = 0;
+        drop(catalog);
+        writer.sync_log_end(&self.catalog)?;
+        drop(writer);
+        self.write_snapshot()
     }
 
     /// Blocks for a scan of the receipts. The own records, saved or not, that damage has removed,
     /// in ID order. Each is an own record again once it is appended with any origin.
     pub fn list_missing_own_records(&self) -> Vec<IdPrefix> {
-        let catalog = self.catalog.read();
-        let (receipts, lost_ids) = (catalog.receipts.clone(), catalog.lost_writes.ids.clone());
-        drop(catalog);
-        let index = self.get_index();
-        let ids = (receipts.iter_after(None).map(|(id, _)| id))
-            .chain(lost_ids.iter_after(None).map(|(id, ())| id));
-        let mut missing_ids = Vec::from_iter(ids.filter(|id| index.get(id).is_none()));
+        let catalog = self.catalog.read().clone();
+        let ids = catalog.iter_known_writes();
+        let mut missing_ids = Vec::from_iter(ids.filter(|id| !catalog.is_own_record(id)));
         missing_ids.sort_unstable();
         missing_ids
     }

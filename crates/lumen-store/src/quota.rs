@@ -13,6 +13,7 @@ use crate::frame::{RECORD_OVERHEAD_BYTES, get_max_escape_bytes};
 use crate::log_files::parse_log_name;
 use crate::reserve::RESERVE_NAME;
 use crate::snapshot::SNAPSHOT_NAME;
+use crate::write_ids::{WRITE_ID_ENTRY_BYTES, WRITE_IDS_NAME};
 use crate::writer::MAX_TRAILER_BYTES;
 use crate::{FileSystem, Origin, Store};
 
@@ -31,9 +32,9 @@ const MAX_AUTHOR_SHARE_BYTES: u64 = 16 << 20;
 /// The disk bytes of a replica beyond the record itself: its frame and two index snapshots.
 pub const REPLICA_OVERHEAD_BYTES: u64 = RECORD_OVERHEAD_BYTES + SNAPSHOT_RESERVE_BYTES;
 
-/// The same for an own record, which also has a receipt and its snapshot entries.
+/// The same for an own record, which also has a receipt, its snapshot entries and an entry in `writes.ids`.
 pub const OWN_RECORD_OVERHEAD_BYTES: u64 =
-    REPLICA_OVERHEAD_BYTES + SNAPSHOT_RESERVE_BYTES + RECEIPT_RESERVE_BYTES;
+    REPLICA_OVERHEAD_BYTES + SNAPSHOT_RESERVE_BYTES + RECEIPT_RESERVE_BYTES + WRITE_ID_ENTRY_BYTES;
 
 /// The most that one record takes, apart from escape bytes.
 pub(crate) const MAX_RECORD_COST_BYTES: u64 =
@@ -48,11 +49,12 @@ pub fn get_record_cost(bytes: &[u8], origin: Origin) -> u64 {
     }
 }
 
-/// Sums the lengths of the files other than log files, the snapshot and the reserve.
+/// Sums the lengths of the files other than log files, the snapshot, `writes.ids` and the reserve.
 pub(crate) fn measure_other_files(file_system: &dyn FileSystem) -> io::Result<u64> {
     let names = file_system.list_files()?;
     let other_names = names.iter().filter(|name| {
-        ![SNAPSHOT_NAME, RESERVE_NAME].contains(&name.as_str()) && parse_log_name(name).is_none()
+        ![SNAPSHOT_NAME, WRITE_IDS_NAME, RESERVE_NAME].contains(&name.as_str())
+            && parse_log_name(name).is_none()
     });
     // A temporary file can disappear after the listing.
     Ok(other_names
@@ -133,6 +135,7 @@ impl Store {
         };
         log_bytes
             + obsolete_bytes
+            + catalog.count_known_writes() * WRITE_ID_ENTRY_BYTES
             + self.snapshot_bytes.load(Ordering::Relaxed)
             + self.other_file_bytes.load(Ordering::Relaxed)
     }

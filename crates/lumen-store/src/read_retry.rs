@@ -125,9 +125,6 @@ impl Store {
             stored.origin() == Origin::Own || Self::get_origin(&entry) == Origin::Replica
         };
         if !catalog.get_location(&ids[0]).is_some_and(is_superseded) {
-            if Self::get_origin(&entry) == Origin::Own && !catalog.is_known_write(&ids[0]) {
-                catalog.lost_writes.unidentified_return_count += 1;
-            }
             catalog.apply_frame(file_number, &frame);
             catalog.index_staged_records();
             catalog.damage.event_count += 1;

@@ -75,15 +75,11 @@ impl Store {
 
     /// Blocks. `None` unless the record is an own record. A record whose receipt is damaged
     /// returns to the outbox, and a saved record stays saved after its local copy is damaged.
-    /// If both are damaged, it is saved with no known replicas.
+    /// If both are damaged, the result is `None`, and the write [is lost](Self::is_write_lost).
     pub fn get_write_state(&self, id: &IdPrefix) -> Result<Option<WriteState>, StoreError> {
         loop {
             let catalog = self.catalog.read();
             let Some(location) = catalog.get_receipt_location(id) else {
-                if let Some(saved_at) = catalog.lost_writes.save_times.get(id) {
-                    let replicas = Vec::new();
-                    return Ok(Some(WriteState::Saved { replicas, saved_at }));
-                }
                 return Ok(catalog.outbox.get(id).map(|()| WriteState::Pending));
             };
             drop(catalog);

@@ -11,15 +11,16 @@ use parking_lot::RwLock;
 
 use crate::author_tag::add_author_tags;
 use crate::catalog::Catalog;
-use crate::damaged_writes::identify_damaged_writes;
 use crate::frame::{ControlEntry, LOG_VERSION, LogEntry, RECORD_OVERHEAD_BYTES};
 use crate::log_end::{LogEnd, LogEndWriter};
 use crate::log_files::{CacheMode, LogFiles, format_log_name, read_existing_bytes};
 use crate::log_reader::LogReader;
 use crate::reads::{MAX_MERGED_GAP_BYTES, read_indexed_records};
 use crate::scanner::LogItem;
-use crate::snapshot::Snapshot;
+use crate::snapshot::{SNAPSHOT_VERSION, Snapshot, UNTAGGED_VERSION};
 use crate::snapshot_check::load_snapshot;
+use crate::write_ids::recover_write_ids;
+use crate::write_migration::migrate_loss_state;
 use crate::writer::{ActiveFile, MAX_TRAILER_BYTES, WRITE_BUFFER_BYTES};
 use crate::{File, FileSystem, StoreError};
 
@@ -31,16 +32,12 @@ pub(crate) struct Recovery {
     /// The newest log file, unless it is missing, truncated or partly unreadable.
     pub active_file: Option<ActiveFile>,
     pub log_end: LogEndWriter,
-    /// The content of `log.end` before recovery.
-    pub stored_end: LogEnd,
     /// The first file that the snapshot does not cover completely.
     pub replay_start: u32,
     pub snapshot_bytes: u64,
-    /// Whether the snapshot has an earlier version, so that its migration is repeated until it is replaced.
-    pub is_migrated: bool,
-    /// Whether replay kept records despite their tombstones, or writes of a removed snapshot or of damaged
-    /// frames. Only a snapshot makes that durable.
-    pub is_restored: bool,
+    /// Whether recovery has migrated the snapshot, kept records despite their tombstones, or changed the
+    /// state of writes. Only a snapshot makes that durable.
+    pub requires_snapshot: bool,
 }
 
 /// The end of a replayed file.
@@ -56,9 +53,8 @@ struct Tail {
     first_gap_offset: Option<u64>,
     /// The gaps of the whole file in which a read failed. They are neither torn writes nor damage.
     unreadable_gaps: Vec<Range<u64>>,
-    /// The other gaps of the whole file that precede a `Commit`, and the number of findings for them.
-    committed_gaps: Vec<Range<u64>>,
-    gap_finding_count: u64,
+    /// Whether a gap that precedes a `Commit` may have held a frame with an effect.
+    has_committed_gap: bool,
     has_ignored_tombstones: bool,
 }
 
@@ -133,9 +129,10 @@ fn recover_log(
     let Snapshot {
         mut catalog,
         file_length: snapshot_bytes,
-        lacks_author_tags,
-        ..
+        version: snapshot_version,
     } = snapshot;
+    let has_loss_state = snapshot_version < SNAPSHOT_VERSION
+        && migrate_loss_state(log_files.file_system.clone(), &mut catalog.lost_writes)?;
     catalog.admission_quota_bytes = stored_end.admission_quota_bytes;
     catalog.min_tombstone_position = stored_end.min_tombstone_position;
     catalog.log_end_file_number = (stored_end.total_length > 0).then_some(stored_end.file_number);
@@ -159,9 +156,8 @@ fn recover_log(
 
     let mut truncated_files = Vec::new();
     let mut active_file = None;
-    let mut has_torn_tail = false;
+    let mut has_gap = false;
     let mut has_ignored_tombstones = false;
-    let (mut committed_gaps, mut gap_finding_count) = (Vec::new(), 0);
     // What remains of the bytes that `stored_end.total_length` counts.
     let mut remaining_length = 0;
     for &file_number in &file_numbers {
@@ -185,13 +181,7 @@ fn recover_log(
                 ignores_tombstones,
             )?;
             has_ignored_tombstones |= tail.has_ignored_tombstones;
-            committed_gaps.extend(
-                tail.committed_gaps
-                    .iter()
-                    .map(|gap| (file_number, gap.clone())),
-            );
-            gap_finding_count += tail.gap_finding_count;
-            has_torn_tail |= tail.gap_bytes > MAX_TRAILER_BYTES;
+            has_gap |= tail.has_committed_gap || tail.gap_bytes > MAX_TRAILER_BYTES;
             valid_length = (tail.first_gap_offset)
                 .unwrap_or(u64::MAX)
                 .min(catalog.files.get_length(file_number));
@@ -222,23 +212,24 @@ fn recover_log(
     }
     catalog.index_staged_records();
     discard_lost_files(&mut catalog, &file_numbers, truncated_files);
-    if let Some(newer_catalog) = &newer_catalog {
-        catalog.add_missing_writes_of(newer_catalog);
-        if is_from_earlier_release {
-            // Without a `log.end` of the backup, a truncation looks the same.
-            catalog.damage.add_range(AddressRange::FULL);
-        }
+    if newer_catalog.is_some() && is_from_earlier_release {
+        // Without a `log.end` of the backup, a truncation looks the same.
+        catalog.damage.add_range(AddressRange::FULL);
     }
-    // Any other damage may have destroyed the receipts.
-    let has_all_receipts = !has_torn_tail && catalog.damage.finding_count == gap_finding_count;
-    let lost_ids = (is_from_earlier_release && has_all_receipts)
-        .then(|| identify_damaged_writes(log_files, &catalog, committed_gaps))
-        .flatten()
-        .unwrap_or_default();
-    for &id in &lost_ids {
-        catalog.add_missing_write(id, None);
+    let (has_log_end, event_count) = (stored_end.total_length > 0, catalog.damage.event_count);
+    // Without `log.end`, damage to the last commit looks like a torn write.
+    let is_loss_uncounted = !has_log_end && (has_gap || catalog.damage.finding_count > 0);
+    for id in newer_catalog.iter().flat_map(Catalog::iter_known_writes) {
+        catalog.add_lost_write(id);
     }
-    if lacks_author_tags {
+    let is_loss_possible = is_loss_uncounted || catalog.get_write_count() < stored_end.write_count;
+    recover_write_ids(&*log_files.file_system, &mut catalog, is_loss_possible);
+    catalog.check_write_counts(
+        (!is_loss_uncounted).then_some(stored_end),
+        !is_from_earlier_release,
+    );
+    let has_changed_writes = catalog.damage.event_count > event_count;
+    if snapshot_version == UNTAGGED_VERSION {
         add_author_tags(log_files, &mut catalog);
     }
     let lost_bytes = stored_end.total_length.saturating_sub(remaining_length);
@@ -256,21 +247,14 @@ fn recover_log(
     obsolete_numbers.retain(|number| catalog.files.get(*number).is_none());
     let mut log_end = LogEndWriter::new(log_files.file_system.clone(), stored_end);
     // The writer is about to truncate the newest file, which can remove the trace of damage.
-    if has_damage || has_ignored_tombstones || !obsolete_numbers.is_empty() {
-        let value = match has_ignored_tombstones {
+    if has_damage || has_changed_writes || has_ignored_tombstones || !obsolete_numbers.is_empty() {
+        let mut value = LogEnd::from_catalog(&catalog);
+        if has_ignored_tombstones {
             // Every later replay must ignore the same tombstones.
-            true => LogEnd {
-                has_unacknowledged_damage: has_damage,
-                min_tombstone_position: catalog.min_tombstone_position,
-                ..stored_end
-            },
-            // The counts are compared again if this start fails before it has stored the result.
-            false => LogEnd {
-                write_count: stored_end.write_count,
-                revocation_count: stored_end.revocation_count,
-                ..LogEnd::from_catalog(&catalog)
-            },
-        };
+            value.file_number = stored_end.file_number;
+            value.file_length = stored_end.file_length;
+            value.total_length = stored_end.total_length;
+        }
         match log_end.sync_value(value) {
             // A peer on a full disk must start. Maintenance repeats the call.
             Err(StoreError::Full) => {}
@@ -284,11 +268,13 @@ fn recover_log(
         catalog,
         active_file,
         log_end,
-        stored_end,
         replay_start,
         snapshot_bytes,
-        is_migrated: lacks_author_tags,
-        is_restored: has_ignored_tombstones || newer_catalog.is_some() || !lost_ids.is_empty(),
+        requires_snapshot: (UNTAGGED_VERSION..SNAPSHOT_VERSION).contains(&snapshot_version)
+            || has_loss_state
+            || has_ignored_tombstones
+            || has_changed_writes
+            || newer_catalog.is_some(),
     })
 }
 
@@ -308,11 +294,9 @@ fn replay_file(
         gap_bytes: 0,
         first_gap_offset: None,
         unreadable_gaps: Vec::new(),
-        committed_gaps: Vec::new(),
-        gap_finding_count: 0,
+        has_committed_gap: false,
         has_ignored_tombstones: false,
     };
-    let mut gaps = Vec::new();
     let reader = LogReader::open(log_files, file_number, CacheMode::Cached);
     for item in reader.scan_range(start_offset..file_length) {
         let frame = match item {
@@ -325,7 +309,6 @@ fn replay_file(
             LogItem::Gap(range) => {
                 tail.first_gap_offset.get_or_insert(range.start);
                 tail.gap_bytes += range.end - range.start;
-                gaps.push(range);
                 continue;
             }
         };
@@ -367,12 +350,9 @@ fn replay_file(
             ) => {
                 if commit == ControlEntry::Commit && tail.gap_bytes >= MIN_RECORD_FRAME_BYTES {
                     report_gap(catalog, file_number);
-                    tail.gap_finding_count += 1;
                 }
-                if commit == ControlEntry::Commit {
-                    tail.committed_gaps.append(&mut gaps);
-                }
-                gaps.clear();
+                tail.has_committed_gap |=
+                    commit == ControlEntry::Commit && tail.gap_bytes > MAX_TRAILER_BYTES;
                 tail = Tail {
                     uncommitted_range: frame.offset..frame.offset,
                     commit,

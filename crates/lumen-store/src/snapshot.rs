@@ -15,15 +15,14 @@ use crate::catalog::{Catalog, FileTable, ReceiptEntry, RecordTotals, UnreadableG
 use crate::file_system::replace_file;
 use crate::id_map::IdMap;
 use crate::location::Location;
-use crate::own_writes::REVOCATION_TIME;
 use crate::{File, FileSystem};
 
 pub(crate) const SNAPSHOT_NAME: &str = "index.snapshot";
-const SNAPSHOT_VERSION: u16 = 3;
-/// Earlier versions have no lost writes.
-const LOST_WRITES_VERSION: u16 = 3;
+pub(crate) const SNAPSHOT_VERSION: u16 = 4;
+/// Earlier versions, of releases up to 0.2.0, have no lost writes.
+pub(crate) const LOST_WRITES_VERSION: u16 = 3;
 /// The format of version 2, with an index that has no author tags.
-const UNTAGGED_VERSION: u16 = 1;
+pub(crate) const UNTAGGED_VERSION: u16 = 1;
 const BLOCK_BYTES: usize = 64 << 10;
 const CHECKSUM_BYTES: usize = 4;
 
@@ -40,9 +39,7 @@ struct Metadata {
 pub(crate) struct Snapshot {
     pub catalog: Catalog,
     pub file_length: u64,
-    pub lacks_author_tags: bool,
-    /// Whether a release up to 0.2.0 wrote it.
-    pub is_from_earlier_release: bool,
+    pub version: u16,
 }
 
 /// Durably replaces the snapshot. Calls `handle_release` once `catalog` is freed, before the
@@ -87,24 +84,19 @@ pub(crate) fn write_snapshot(
             )?;
         }
         let lost_writes = &catalog.lost_writes;
-        writer.write_all(&lost_writes.total_count.to_le_bytes())?;
-        writer.write_all(&lost_writes.unidentified_return_count.to_le_bytes())?;
-        let entry_count = lost_writes.ids.len() + catalog.former_save_times.len();
-        writer.write_all(&(entry_count as u64).to_le_bytes())?;
-        // An entry for a record in the outbox is no lost write.
-        for (id, saved_at) in catalog.former_save_times.iter_after(None) {
-            writer.write_all(&id.0)?;
-            writer.write_all(&saved_at.0.to_le_bytes())?;
-        }
-        for (id, ()) in lost_writes.ids.iter_after(None) {
-            writer.write_all(&id.0)?;
-            let saved_at = lost_writes.save_times.get(&id).unwrap_or(REVOCATION_TIME);
-            writer.write_all(&saved_at.0.to_le_bytes())?;
-        }
-        writer.write_all(&catalog.revocations.total_count.to_le_bytes())?;
-        writer.write_all(&(catalog.revocations.ids.len() as u64).to_le_bytes())?;
-        for (id, ()) in catalog.revocations.ids.iter_after(None) {
-            writer.write_all(&id.0)?;
+        for (count, ids) in [
+            (lost_writes.total_count, &lost_writes.ids),
+            (lost_writes.unidentified_count, &lost_writes.dismissed_ids),
+            (catalog.revocations.total_count, &catalog.revocations.ids),
+        ] {
+            writer.write_all(
+                [count, ids.len() as u64]
+                    .map(u64::to_le_bytes)
+                    .as_flattened(),
+            )?;
+            for (id, ()) in ids.iter_after(None) {
+                writer.write_all(&id.0)?;
+            }
         }
         let index = catalog.index.get_snapshot();
         // The shards would retain the parts that `write_to` releases.
@@ -132,7 +124,7 @@ pub(crate) fn read_snapshot(file_system: &dyn FileSystem) -> io::Result<Snapshot
             "snapshot version {version} is not supported"
         )));
     }
-    let metadata_bytes = u64::from_le_bytes(reader.read_field()?);
+    let metadata_bytes = reader.read_u64()?;
     if metadata_bytes > file_length {
         return Err(io::Error::other(format!(
             "metadata length {metadata_bytes} exceeds the snapshot"
@@ -158,47 +150,50 @@ pub(crate) fn read_snapshot(file_system: &dyn FileSystem) -> io::Result<Snapshot
         }
     }
     catalog.totals = metadata.totals;
-    catalog.outbox = IdMap::from_sorted(
-        (0..metadata.outbox_length).map(|_| reader.read_field().map(|id| (IdPrefix(id), ()))),
-    )?;
+    catalog.outbox = read_ids(&mut reader, metadata.outbox_length as u64)?;
     catalog.receipts =
         IdMap::from_sorted((0..metadata.receipt_count).map(|_| read_receipt(&mut reader)))?;
+    let lost_writes = &mut catalog.lost_writes;
+    if version > LOST_WRITES_VERSION {
+        (lost_writes.total_count, lost_writes.ids) = read_counted_ids(&mut reader)?;
+        (lost_writes.unidentified_count, lost_writes.dismissed_ids) =
+            read_counted_ids(&mut reader)?;
+    } else if version == LOST_WRITES_VERSION {
+        // This version also has a count of returned records, the times of damaged receipts, and entries
+        // for the pending writes with such a receipt.
+        lost_writes.total_count = reader.read_u64()?;
+        reader.read_u64()?;
+        for _ in 0..reader.read_u64()? {
+            let (id, _saved_at) = (IdPrefix(reader.read_field()?), reader.read_u64()?);
+            if catalog.outbox.get(&id).is_none() {
+                lost_writes.ids.insert(id, ());
+            }
+        }
+    }
     if version >= LOST_WRITES_VERSION {
-        let lost_writes = &mut catalog.lost_writes;
-        lost_writes.total_count = u64::from_le_bytes(reader.read_field()?);
-        lost_writes.unidentified_return_count = u64::from_le_bytes(reader.read_field()?);
-        for _ in 0..u64::from_le_bytes(reader.read_field()?) {
-            let id = IdPrefix(reader.read_field()?);
-            let saved_at = Timestamp(i64::from_le_bytes(reader.read_field()?));
-            if catalog.outbox.get(&id).is_some() {
-                catalog.former_save_times.insert(id, saved_at);
-                continue;
-            }
-            lost_writes.ids.insert(id, ());
-            if saved_at != REVOCATION_TIME {
-                lost_writes.save_times.insert(id, saved_at);
-            }
-        }
-        catalog.revocations.total_count = u64::from_le_bytes(reader.read_field()?);
-        for _ in 0..u64::from_le_bytes(reader.read_field()?) {
-            catalog
-                .revocations
-                .ids
-                .insert(IdPrefix(reader.read_field()?), ());
-        }
+        (catalog.revocations.total_count, catalog.revocations.ids) = read_counted_ids(&mut reader)?;
     }
     catalog.index = Arc::new(RegionIndex::read_from(&mut reader)?.into());
     Ok(Snapshot {
         catalog,
         file_length,
-        lacks_author_tags: version == UNTAGGED_VERSION,
-        is_from_earlier_release: version < LOST_WRITES_VERSION,
+        version,
     })
+}
+
+fn read_ids(reader: &mut BlockReader, length: u64) -> io::Result<IdMap<()>> {
+    IdMap::from_sorted((0..length).map(|_| reader.read_field().map(|id| (IdPrefix(id), ()))))
+}
+
+/// Reads a counter, and a list of IDs after its length.
+fn read_counted_ids(reader: &mut BlockReader) -> io::Result<(u64, IdMap<()>)> {
+    let (count, length) = (reader.read_u64()?, reader.read_u64()?);
+    Ok((count, read_ids(reader, length)?))
 }
 
 fn read_receipt(reader: &mut BlockReader) -> io::Result<(IdPrefix, ReceiptEntry)> {
     let id = IdPrefix(reader.read_field()?);
-    let location = Location(u64::from_le_bytes(reader.read_field()?));
+    let location = Location(reader.read_u64()?);
     let saved_at = Timestamp(i64::from_le_bytes(reader.read_field()?));
     if location.content_bytes() == 0 {
         return Err(io::Error::other(format!("the receipt of {id} is empty")));
@@ -267,6 +262,10 @@ impl BlockReader<'_> {
         self.offset += length;
         self.consumed_bytes = 0;
         Ok(())
+    }
+
+    fn read_u64(&mut self) -> io::Result<u64> {
+        self.read_field().map(u64::from_le_bytes)
     }
 
     fn read_field<const LENGTH: usize>(&mut self) -> io::Result<[u8; LENGTH]> {

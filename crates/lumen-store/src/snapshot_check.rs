@@ -14,7 +14,7 @@ use crate::log_files::{CacheMode, LogFiles, format_log_name};
 use crate::log_reader::LogReader;
 use crate::reads::read_frame_bytes;
 use crate::scanner::LogItem;
-use crate::snapshot::{SNAPSHOT_NAME, Snapshot, read_snapshot};
+use crate::snapshot::{LOST_WRITES_VERSION, SNAPSHOT_NAME, Snapshot, read_snapshot};
 
 /// Returns the snapshot, or removes an unusable one and returns the default. The second result is the
 /// catalog of a removed snapshot that describes a later state of this log.
@@ -35,7 +35,7 @@ pub(crate) fn load_snapshot(
             length < files.get_length(last_file_number)
                 && (files.get_replay_start() > last_file_number || length >= min_length)
         };
-        is_from_earlier_release && !snapshot.is_from_earlier_release
+        is_from_earlier_release && snapshot.version >= LOST_WRITES_VERSION
             || (log_files.open_file(last_file_number))
                 .and_then(|file| file.get_length())
                 .is_ok_and(is_restored)

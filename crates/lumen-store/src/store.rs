@@ -14,11 +14,11 @@ use crate::indexing::IndexingBacklog;
 use crate::location::Location;
 use crate::log_files::LogFiles;
 use crate::maintenance::MaintenanceState;
-use crate::pending_ids::PendingIds;
 use crate::quota::measure_other_files;
 use crate::recovery::recover_store;
 use crate::reserve::{ReserveState, reallocate_reserve};
 use crate::sharded_index::ShardedIndex;
+use crate::write_migration::remove_migrated_files;
 use crate::writer::LogWriter;
 use crate::writes::{AppendFailure, AppendQueue};
 use crate::{FileSystem, StoreError, StoreOptions};
@@ -89,13 +89,12 @@ pub struct StoreStatistics {
 }
 
 /// The records, the outbox and the write receipts of one peer.
-// Lock order: `maintenance`, `id_locks`, `writer`, `pending_ids`, `catalog`, `index`. The last two
+// Lock order: `maintenance`, `id_locks`, `writer`, `catalog`, `index`. The last two
 // are never held during I/O.
 pub struct Store {
     pub(crate) options: StoreOptions,
     pub(crate) log_files: LogFiles,
     pub(crate) maintenance: Mutex<MaintenanceState>,
-    pub(crate) pending_ids: Arc<Mutex<PendingIds>>,
     pub(crate) writer: Mutex<LogWriter>,
     /// Held while a snapshot retains the old version of each updated leaf. Bulk appends wait for it.
     pub(crate) snapshot_serialization: Mutex<()>,
@@ -113,7 +112,6 @@ pub struct Store {
     pub(crate) reserve: ReserveState,
     /// The bytes that own records may still take while replicas exceed a lowered quota.
     pub(crate) own_allowance_bytes: AtomicU64,
-    pub(crate) committed_write_count: Option<u64>,
     is_new: bool,
     initial_log_end: (u32, u64),
 }
@@ -146,15 +144,8 @@ impl Store {
         let log_files = LogFiles::new(file_system.clone());
         // A store opens without its reserve.
         let _ = reallocate_reserve(&*file_system);
-        let mut recovery = recover_store(&log_files, is_from_earlier_release)?;
-        let pending_ids = PendingIds::recover_writes(&*file_system, &mut recovery.catalog);
-        let pending_ids = Arc::new(Mutex::new(pending_ids));
-        recovery.catalog.last_write_position = recovery.catalog.files.get_end_position();
-        let stored_end = recovery.stored_end;
-        let has_revoked_receipts =
-            (recovery.catalog).revoke_doubtful_receipts(stored_end.revocation_count);
+        let recovery = recover_store(&log_files, is_from_earlier_release)?;
         let store = Self {
-            committed_write_count: (stored_end.total_length > 0).then_some(stored_end.write_count),
             is_new: recovery.catalog.files.next_file_number() == 0,
             initial_log_end: recovery.catalog.get_log_end(),
             other_file_bytes: measure_other_files(&*file_system)?.into(),
@@ -165,11 +156,9 @@ impl Store {
                 options.log_file_bytes,
                 recovery.active_file,
                 recovery.log_end,
-                pending_ids.clone(),
             )?
             .into(),
             snapshot_serialization: Mutex::default(),
-            pending_ids,
             id_locks: IdLocks::default(),
             index: recovery.catalog.index.clone(),
             backlog: IndexingBacklog::default(),
@@ -192,10 +181,13 @@ impl Store {
             store.measure_disk_capacity();
             store.grant_own_allowance();
         }
-        if (recovery.is_migrated || recovery.is_restored || has_revoked_receipts)
-            && let Err(error) = store.write_snapshot()
-        {
-            tracing::warn!(%error, "writing the snapshot after recovery failed");
+        let result = match recovery.requires_snapshot {
+            true => store.write_snapshot(),
+            false => Ok(()),
+        };
+        let file_system = &*store.log_files.file_system;
+        if let Err(error) = result.and_then(|()| Ok(remove_migrated_files(file_system)?)) {
+            tracing::warn!(%error, "storing the result of recovery failed");
         }
         Ok(store)
     }
@@ -328,11 +320,8 @@ impl Store {
             directory_bytes: self.get_directory_bytes(&catalog),
             record_read_bytes: self.log_files.record_read_bytes.load(Ordering::Relaxed),
             damaged_record_count: catalog.damage.record_count,
-            missing_saved_record_count: write_count.saturating_sub(catalog.totals.own_record_count)
-                + catalog.lost_writes.save_times.len() as u64,
-            missing_pending_record_count: (catalog.lost_writes.ids.len()
-                - catalog.lost_writes.save_times.len())
-                as u64,
+            missing_saved_record_count: write_count.saturating_sub(catalog.totals.own_record_count),
+            missing_pending_record_count: catalog.lost_writes.ids.len() as u64,
             unreadable_bytes: catalog.get_unreadable_bytes(),
             append_error: append_error.or_else(|| catalog.write_error.clone()),
         }

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use lumen_sync::IndexEntry;
-use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
+use parking_lot::{RwLock, RwLockWriteGuard};
 
 use crate::catalog::{Catalog, create_index_entry};
 use crate::error::is_space_error;
@@ -12,7 +12,7 @@ use crate::frame::{ControlEntry, Frame, LOG_VERSION, LogEntry, encode_frame};
 use crate::location::MAX_FILE_NUMBER;
 use crate::log_end::{LogEnd, LogEndWriter};
 use crate::log_files::format_log_name;
-use crate::pending_ids::PendingIds;
+use crate::write_ids::append_write_ids;
 use crate::{File, FileSystem, Origin, StoreError};
 
 /// A batch is written in parts of about this size.
@@ -126,7 +126,6 @@ pub(crate) struct LogWriter {
     /// The tombstones of one failed deletion, whose records have already left the index.
     deferred_tombstones: Vec<LogEntry>,
     log_end: LogEndWriter,
-    pending_ids: Arc<Mutex<PendingIds>>,
     /// The file that may take tombstones, because this process has synced a `log.end` that names it.
     tombstone_file_number: Option<u32>,
 }
@@ -137,11 +136,9 @@ impl LogWriter {
         log_file_bytes: u64,
         active_file: Option<ActiveFile>,
         log_end: LogEndWriter,
-        pending_ids: Arc<Mutex<PendingIds>>,
     ) -> io::Result<Self> {
         let mut writer = Self {
             log_end,
-            pending_ids,
             tombstone_file_number: None,
             file_system,
             log_file_bytes,
@@ -347,11 +344,7 @@ impl LogWriter {
         // A write is visible once it is in the catalog, so its ID needs the second copy first.
         let ids_result = match new_write_ids.is_empty() {
             true => Ok(()),
-            false => (self.pending_ids.lock()).persist_new_writes(
-                &*self.file_system,
-                new_write_ids,
-                (file_number, length),
-            ),
+            false => append_write_ids(&*self.file_system, new_write_ids),
         };
         let mut catalog = catalog.write();
         catalog.write_error = None;

@@ -44,7 +44,7 @@ fn snapshot_of_version_1_gets_author_tags_once() {
         assert_eq!(statistics.pending_write_count, 0);
         assert_eq!(statistics.damaged_record_count, 0);
         let snapshot = fs::read(directory.path().join(SNAPSHOT_NAME)).unwrap();
-        assert_eq!(snapshot[..2], 3u16.to_le_bytes());
+        assert_eq!(snapshot[..2], 4u16.to_le_bytes());
     }
 }
 
@@ -76,7 +76,7 @@ fn convert_snapshot_to_version_2(path: &Path) {
     content.truncate(content.len() - 4);
     content[0] = 2;
     let metadata_end = 10 + u64::from_le_bytes(content[2..10].try_into().unwrap()) as usize;
-    content.drain(metadata_end..metadata_end + 40);
+    content.drain(metadata_end..metadata_end + 48);
     content.extend(crc32fast::hash(&content).to_le_bytes());
     fs::write(path, content).unwrap();
 }

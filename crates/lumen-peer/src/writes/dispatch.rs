@@ -177,7 +177,6 @@ pub(super) async fn store_receipts(
     let receipts = (writes.ingest.disk)
         .run_write(writes, move |store| {
             store.mark_saved(&receipts, saved_at)?;
-            store.persist_saved_ids(receipts.iter().flat_map(|(ids, _)| ids));
             Ok::<_, StoreError>(receipts)
         })
         .await?;

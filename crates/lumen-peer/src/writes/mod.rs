@@ -44,14 +44,14 @@ use tokio::sync::{Notify, Semaphore};
 use self::allowances::Allowances;
 pub(crate) use self::allowances::get_allowance_bytes;
 use self::late_coordinators::LateCoordinators;
-pub(crate) use self::losses::{WriteLosses, describe_lost_writes};
+pub(crate) use self::losses::{describe_lost_writes, get_write_result};
 use self::obstacles::Obstacles;
 use self::push_buffer::PushBuffer;
 use self::queue::SendQueue;
 pub(crate) use self::refetch::run_refetch_loop;
 pub(crate) use self::replica::handle_stream;
 use self::signing_clock::SigningClock;
-pub(crate) use self::submission::{get_write_result, write_payload, write_records};
+pub(crate) use self::submission::{write_payload, write_records};
 use crate::byte_budget::ByteBudget;
 use crate::ingest::Ingest;
 use crate::reads::read_back::ScanPermits;
@@ -75,7 +75,7 @@ pub enum WriteStatus {
     Saved,
     /// On disk here, and retried until saved.
     Pending,
-    /// Destroyed on disk here while it was pending. It is never the result of a submission.
+    /// Destroyed on disk here, and absent from the network. It is never the result of a submission.
     Lost,
     /// Invalid, and not stored.
     Refused(RecordError),
@@ -119,6 +119,12 @@ pub enum WriteError {
     /// The request was refused and nothing was stored, because `leave` has finished.
     #[error("the peer has left the network and stores no further record")]
     PeerLeft,
+    /// The state of an earlier write depends on a read that has failed.
+    #[error(
+        "damage on disk may have destroyed this write, and the network cannot be searched for it now; \
+        retry later, or submit the record again"
+    )]
+    StatusUnavailable,
     /// The own store failed.
     #[error(transparent)]
     Store(#[from] StoreError),
@@ -130,7 +136,6 @@ pub(crate) struct Writes {
     slice: Arc<SliceManager>,
     ingest: Arc<Ingest>,
     repair: Arc<Repair>,
-    pub losses: Arc<WriteLosses>,
     /// One permit per byte of client requests.
     submission_permits: Semaphore,
     attempt_permits: Semaphore,
@@ -159,14 +164,12 @@ impl Writes {
         slice: Arc<SliceManager>,
         ingest: Arc<Ingest>,
         repair: Arc<Repair>,
-        losses: Arc<WriteLosses>,
     ) -> Self {
         Self {
             services,
             slice,
             ingest,
             repair,
-            losses,
             submission_permits: Semaphore::new(MAX_SUBMITTED_BYTES),
             attempt_permits: Semaphore::new(MAX_ATTEMPT_COUNT),
             scan_permits: ScanPermits::default(),

@@ -9,7 +9,6 @@ use lumen_core::{IdPrefix, VerifiedRecord};
 use lumen_store::{Store, StoreError};
 use tokio::time::{Instant, sleep};
 
-use super::WriteLosses;
 use crate::ingest::{Ingest, IngestSource};
 use crate::reads::{ListQuery, Reads, list_records};
 
@@ -28,11 +27,7 @@ enum FetchResult {
     Inconclusive,
 }
 
-pub(crate) async fn run_refetch_loop(
-    reads: Arc<Reads>,
-    ingest: Arc<Ingest>,
-    losses: Arc<WriteLosses>,
-) {
+pub(crate) async fn run_refetch_loop(reads: Arc<Reads>, ingest: Arc<Ingest>) {
     let mut absent_ids = VecDeque::new();
     let (mut previous_counts, mut interval, mut ended_at) = (None, MIN_INTERVAL, Instant::now());
     loop {
@@ -47,7 +42,7 @@ pub(crate) async fn run_refetch_loop(
             interval = MIN_INTERVAL;
         }
         if ended_at.elapsed() >= interval {
-            let ids = select_missing_ids(&losses, &mut absent_ids).await;
+            let ids = select_missing_ids(&ingest, &mut absent_ids).await;
             let pass = fetch_missing_records(&reads, &ingest, ids, &mut absent_ids);
             if let Err(error) = Box::pin(pass).await {
                 tracing::warn!(%error, "damaged own records were fetched, but not stored");
@@ -59,15 +54,10 @@ pub(crate) async fn run_refetch_loop(
 
 /// The IDs for one pass: the next few of `absent_ids`, and all other missing ones. Dismissed lost
 /// writes join `absent_ids` without a request.
-async fn select_missing_ids(
-    losses: &WriteLosses,
-    absent_ids: &mut VecDeque<IdPrefix>,
-) -> Vec<IdPrefix> {
-    let mut ids = BTreeSet::from_iter(losses.run_store_job(Store::list_missing_own_records).await);
+async fn select_missing_ids(ingest: &Ingest, absent_ids: &mut VecDeque<IdPrefix>) -> Vec<IdPrefix> {
+    let mut ids = BTreeSet::from_iter(ingest.run_store_job(Store::list_missing_own_records).await);
     absent_ids.retain(|id| ids.remove(id));
-    if losses.get_reported_count(&losses.store.get_statistics()) == 0 {
-        absent_ids.extend(ids.extract_if(.., |id| losses.store.is_write_lost(id)));
-    }
+    absent_ids.extend(ids.extract_if(.., |id| ingest.store.is_write_dismissed(id)));
     let retry_count = absent_ids.len().min(ABSENT_IDS_PER_PASS);
     ids.extend(absent_ids.iter().take(retry_count));
     absent_ids.rotate_left(retry_count);
@@ -105,7 +95,7 @@ async fn fetch_missing_records(
 
 /// Uses a listing, because a read needs the whole ID, of which the store keeps only the prefix.
 async fn fetch_record(reads: &Reads, id: IdPrefix) -> FetchResult {
-    if reads.store.contains_record(&id) {
+    if reads.store.is_own_record(&id) {
         return FetchResult::Inconclusive;
     }
     let query = ListQuery {

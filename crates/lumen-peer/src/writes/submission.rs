@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lumen_core::{IdPrefix, RecordId, Timestamp, VerifiedRecord};
-use lumen_store::{Replica, StoreError, WriteState};
+use lumen_store::{Replica, StoreError};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
@@ -114,71 +114,23 @@ async fn save_records(
     }
     let pending_results = (results.iter()).filter(|result| result.status == WriteStatus::Pending);
     let pending_ids = Vec::from_iter(pending_results.map(|result| result.id.prefix()));
-    if !pending_ids.is_empty() {
-        persist_pending_writes(writes, pending_ids).await?;
-    }
-    waiters.is_answered = true;
+    revoke_old_receipts(writes, pending_ids).await?;
     Ok(results)
 }
 
 /// A resubmitted record is sent like a new one, because its holders may have lost it. If it is to be
 /// reported as pending, it returns to the outbox, and its old receipt confirms nothing.
-async fn persist_pending_writes(writes: &Writes, ids: Vec<IdPrefix>) -> Result<(), StoreError> {
-    let (outbox_ids, ids): (Vec<_>, Vec<_>) = (ids.into_iter())
-        .partition(|id| writes.store.is_write_pending(id) && !writes.store.has_damaged_receipt(id));
+async fn revoke_old_receipts(writes: &Writes, mut ids: Vec<IdPrefix>) -> Result<(), StoreError> {
+    ids.retain(|id| !writes.store.is_write_pending(id));
+    if ids.is_empty() {
+        return Ok(());
+    }
     if ids.iter().any(|id| !writes.store.contains_record(id)) {
         let message = "a record was damaged on disk before it was saved; submit it again";
         return Err(std::io::Error::other(message).into());
     }
-    let persist_ids = move |store: &lumen_store::Store| {
-        store.persist_pending_ids(&outbox_ids);
-        store.revoke_receipts(ids)
-    };
-    writes.ingest.disk.run_write(writes, persist_ids).await?;
-    writes.losses.record_pending_writes().await;
-    Ok(())
-}
-
-/// The current result of an earlier write; `None` unless `id` is an own record.
-pub(crate) async fn get_write_result(
-    writes: &Arc<Writes>,
-    id: RecordId,
-) -> Result<Option<WriteResult>, WriteError> {
-    // The outbox is keyed by ID prefix; reading the record compares the whole ID. A receipt
-    // outlives damage to its record.
-    let reading = writes.run_store_job(move |store| match store.read_record(&id)? {
-        None if store.contains_record(&id.prefix()) => Ok(None),
-        _ => store.get_write_state(&id.prefix()),
-    });
-    let disk = &writes.ingest.disk;
-    let state: Result<_, StoreError> = disk.limit_stall(SLOW_SAVE_LATENCY, reading).await;
-    if writes.store.is_write_lost(&id.prefix()) {
-        return Ok(Some(WriteResult::new(id, WriteStatus::Lost)));
-    }
-    let state = state?;
-    if state.is_none() && writes.losses.get_unidentified_count() > 0 {
-        let message = "damage destroyed pending writes and their IDs, so this write may be lost";
-        return Err(StoreError::from(std::io::Error::other(message)).into());
-    }
-    if state.is_some() && writes.store.is_write_pending(&id.prefix()) {
-        // The write's own request may still be waiting. As elsewhere, a failure to store the second
-        // copy of the ID is no error, because the write itself is durable.
-        let persisting = async {
-            writes
-                .losses
-                .persist_outbox_ids(&writes.ingest, vec![id.prefix()])
-                .await;
-            Ok::<_, StoreError>(())
-        };
-        let _ = disk.limit_stall(SLOW_SAVE_LATENCY, persisting).await;
-    }
-    Ok(state.map(|state| {
-        let mut result = WriteResult::new(id, WriteStatus::Pending);
-        if let WriteState::Saved { replicas, .. } = state {
-            result.set_saved(replicas);
-        }
-        result
-    }))
+    let revoke_receipts = move |store: &lumen_store::Store| store.revoke_receipts(ids);
+    writes.ingest.disk.run_write(writes, revoke_receipts).await
 }
 
 struct Waiter {
@@ -192,8 +144,6 @@ struct Waiter {
 struct Waiters<'a> {
     writes: &'a Writes,
     remaining: VecDeque<Waiter>,
-    /// Whether the request has persisted the IDs of its pending writes and returns its results.
-    is_answered: bool,
 }
 
 impl<'a> Waiters<'a> {
@@ -214,7 +164,6 @@ impl<'a> Waiters<'a> {
         Self {
             writes,
             remaining: records.enumerate().filter_map(add_waiter).collect(),
-            is_answered: false,
         }
     }
 
@@ -268,12 +217,6 @@ impl<'a> Waiters<'a> {
 impl Drop for Waiters<'_> {
     fn drop(&mut self) {
         if !self.remaining.is_empty() {
-            if !self.is_answered {
-                let ids = self.remaining.iter().map(|waiter| waiter.key.0);
-                self.writes
-                    .losses
-                    .add_abandoned_writes(&self.writes.ingest, ids);
-            }
             self.remove_if(|_| true);
             self.writes.retry_needed.notify_one();
         }

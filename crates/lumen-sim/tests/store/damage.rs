@@ -141,7 +141,7 @@ fn missing_and_truncated_files_under_a_snapshot_are_damage() {
     for name in original
         .read_files()
         .into_keys()
-        .filter(|name| name != SNAPSHOT_NAME && name != LOG_END_NAME)
+        .filter(|name| name.ends_with(".log"))
     {
         let durable_length = parse_frames(&original, &name).pop().unwrap().offset;
         for length in (0..durable_length).map(Some).chain([None]) {

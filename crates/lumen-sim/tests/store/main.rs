@@ -12,3 +12,4 @@ mod restores;
 mod space;
 mod support;
 mod verification;
+mod write_states;

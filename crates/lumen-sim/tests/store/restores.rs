@@ -208,51 +208,31 @@ fn failed_fsync_after_a_restore_does_not_activate_leftover_tombstones() {
     }
 }
 
-/// Upgrades a store with a replica, a saved and a pending write, after one flipped byte in each record at
-/// `frame_offset`. Returns which of them are lost.
-fn upgrade_damaged_store(frame_offset: u64, is_receipt_damaged: bool) -> Vec<bool> {
-    let (disk, records) = (SimulatedDisk::new(0), create_records(0..3, 100));
-    let ids = Vec::from_iter(records.iter().map(|record| record.id().prefix()));
-    let store = open_store(&disk, LOG_FILE_BYTES);
-    (store.append_records(&records[..1], Origin::Replica)).unwrap();
+#[test]
+fn upgrade_reports_any_damage_to_a_pending_write() {
+    let (original, records) = (SimulatedDisk::new(0), create_records(0..2, 100));
+    let ids = collect_ids(&records);
+    let store = open_store(&original, LOG_FILE_BYTES);
+    store.append_records(&records[..1], Origin::Own).unwrap();
+    (store.mark_saved(&[(vec![ids[0]], Vec::new())], Timestamp(1))).unwrap();
     store.append_records(&records[1..], Origin::Own).unwrap();
-    (store.mark_saved(&[(vec![ids[1]], Vec::new())], Timestamp(1))).unwrap();
-    for name in [LOG_END_NAME, "pending.ids"] {
-        disk.mount().remove_file(name).unwrap();
+    for name in [LOG_END_NAME, "writes.ids"] {
+        original.mount().remove_file(name).unwrap();
     }
-    let content = &disk.read_files()[FIRST_LOG_NAME];
-    for id in &ids {
-        let id_offset = content.windows(16).position(|window| window == id.0);
-        disk.flip_bits(
-            FIRST_LOG_NAME,
-            id_offset.unwrap() as u64 - 16 + frame_offset,
-            1,
-        );
+    let content = &original.read_files()[FIRST_LOG_NAME];
+    let id_offset = content.windows(16).position(|window| window == ids[1].0);
+    let (frame_offset, length) = (id_offset.unwrap() as u64 - 16, content.len() as u64);
+    // The marker, the length, the kind, the checksum, the stored ID, the payload, and all up to the end.
+    let offsets = [0, 9, 11, 13, 20, 120].map(|offset| frame_offset + offset);
+    let ranges = offsets.map(|offset| offset..offset + 1);
+    for range in ranges.into_iter().chain([0..0, frame_offset..length]) {
+        let disk = original.clone_image();
+        (range.clone()).for_each(|offset| disk.flip_bits(FIRST_LOG_NAME, offset, 1));
+        Store::open_from_earlier_release(disk.mount(), create_options(LOG_FILE_BYTES)).unwrap();
+        let store = open_store(&disk, LOG_FILE_BYTES);
+        let expected_count = u64::from(!range.is_empty());
+        assert_eq!(store.get_lost_write_count(), expected_count, "{range:?}");
+        assert_eq!(store.has_unidentified_writes(), !range.is_empty());
+        assert!(!store.is_write_pending(&ids[0]));
     }
-    if is_receipt_damaged {
-        let id_offset = content.windows(16).rposition(|window| window == ids[1].0);
-        disk.flip_bits(FIRST_LOG_NAME, id_offset.unwrap() as u64, 1);
-    }
-    Store::open_from_earlier_release(disk.mount(), create_options(LOG_FILE_BYTES)).unwrap();
-    let store = open_store(&disk, LOG_FILE_BYTES);
-    Vec::from_iter(ids.iter().map(|id| store.is_write_lost(id)))
-}
-
-#[test]
-fn upgrade_identifies_a_pending_write_with_a_flipped_byte() {
-    // In the checksum, the stored ID and the payload.
-    for frame_offset in [13, 20, 120] {
-        assert_eq!(
-            upgrade_damaged_store(frame_offset, false),
-            [false, false, true]
-        );
-        assert_eq!(upgrade_damaged_store(frame_offset, true)[..2], [false; 2]);
-    }
-}
-
-#[test]
-#[should_panic(expected = "the pending write is not reported")]
-fn known_issue_upgrade_misses_a_pending_write_with_a_damaged_frame_header() {
-    let lost_flags = upgrade_damaged_store(11, false);
-    assert!(lost_flags[2], "the pending write is not reported");
 }

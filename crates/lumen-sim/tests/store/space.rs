@@ -370,12 +370,10 @@ fn garbage_is_compacted_when_bulk_room_runs_out_without_a_failed_append() {
 fn resubmitted_pending_writes_take_no_further_space() {
     let (disk, store) = create_store_with_quota();
     let records = create_records(0..10, 20);
-    store.append_records(&records, Origin::Own).unwrap();
-    let ids = Vec::from_iter(records.iter().map(|record| record.id().prefix()));
     let lengths = [(); 2].map(|()| {
-        store.persist_pending_ids(&ids);
+        store.append_records(&records, Origin::Own).unwrap();
         disk.mount()
-            .open_file("pending.ids")
+            .open_file("writes.ids")
             .unwrap()
             .get_length()
             .unwrap()

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use lumen_core::{AddressRange, IdPrefix, Timestamp};
+use lumen_core::{AddressRange, IdPrefix};
 
 use super::Catalog;
 use crate::location::Location;
@@ -49,40 +49,6 @@ impl Damage {
 }
 
 impl Catalog {
-    /// Adds an own record that is known from another source than the log, unless it has an entry in the
-    /// index or a receipt. `saved_at` is `None` for a pending write.
-    pub fn add_missing_write(&mut self, id: IdPrefix, saved_at: Option<Timestamp>) {
-        if !self.is_known_write(&id) {
-            self.lost_writes.ids.insert(id, ());
-            self.lost_writes.total_count += u64::from(saved_at.is_none());
-            self.damage.event_count += 1;
-        }
-        if let Some(saved_at) = saved_at
-            && self.lost_writes.ids.get(&id).is_some()
-        {
-            self.lost_writes.save_times.insert(id, saved_at);
-        }
-        if let Some(saved_at) = saved_at
-            && self.outbox.get(&id).is_some()
-            && self.revocations.ids.get(&id).is_none()
-        {
-            self.former_save_times.insert(id, saved_at);
-        }
-    }
-
-    /// Calls [`Self::add_missing_write`] for each own record of `other`.
-    pub fn add_missing_writes_of(&mut self, other: &Self) {
-        for (id, receipt) in other.receipts.iter_after(None) {
-            self.add_missing_write(id, Some(receipt.saved_at));
-        }
-        for (id, ()) in
-            (other.outbox.iter_after(None)).chain(other.lost_writes.ids.iter_after(None))
-        {
-            let saved_at = other.lost_writes.save_times.get(&id);
-            self.add_missing_write(id, saved_at.or(other.former_save_times.get(&id)));
-        }
-    }
-
     /// Removes damaged records, except those that have moved from the given location.
     /// Returns the number removed.
     pub fn discard_records(&mut self, records: &[(IdPrefix, Location)]) -> usize {
@@ -92,12 +58,7 @@ impl Catalog {
                 self.files.mark_stale(location.file_number());
                 self.damage.add_record(AddressRange::new(id.address(), 1));
                 if self.outbox.get(&id).is_some() {
-                    self.lost_writes.ids.insert(id, ());
-                    if let Some(saved_at) = self.former_save_times.remove(&id) {
-                        self.lost_writes.save_times.insert(id, saved_at);
-                    } else {
-                        self.lost_writes.total_count += 1;
-                    }
+                    self.lost_writes.insert_id(id);
                 }
                 ids.push(id);
             }
@@ -110,7 +71,7 @@ impl Catalog {
     }
 
     /// Removes the receipts that overlap the ascending, damaged `ranges` of a file. Their indexed
-    /// records return to the outbox.
+    /// records return to the outbox, and the others are lost.
     pub fn discard_receipts(&mut self, file_number: u32, ranges: &[Range<u64>]) {
         self.files.mark_stale(file_number);
         self.damage.event_count += 1;
@@ -123,15 +84,13 @@ impl Catalog {
                 ranges,
             )
         });
-        for (id, receipt) in damaged.collect::<Vec<_>>() {
+        for (id, _) in damaged.collect::<Vec<_>>() {
             self.receipts.remove(&id);
             self.files.release_reference(file_number, 0);
             if self.is_own_record(&id) {
                 self.outbox.insert(id, ());
-                self.former_save_times.insert(id, receipt.saved_at);
             } else {
-                self.lost_writes.ids.insert(id, ());
-                self.lost_writes.save_times.insert(id, receipt.saved_at);
+                self.lost_writes.insert_id(id);
             }
         }
     }

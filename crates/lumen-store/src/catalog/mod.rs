@@ -60,8 +60,6 @@ pub(crate) struct Catalog {
     pub outbox: IdMap<()>,
     /// An entry outlives damage to its record, so the record is an own record when it returns.
     pub receipts: IdMap<ReceiptEntry>,
-    /// The `saved_at` of the records that are in `outbox` only because their receipt is damaged.
-    pub former_save_times: IdMap<Timestamp>,
     pub lost_writes: LostWrites,
     pub revocations: Revocations,
     pub files: FileTable,
@@ -75,8 +73,6 @@ pub(crate) struct Catalog {
     pub min_tombstone_position: (u32, u64),
     /// The file that the synced `log.end` names, if there is one. Not part of a snapshot.
     pub log_end_file_number: Option<u32>,
-    /// No indexed own record lies after this file number and offset. Not part of a snapshot.
-    pub last_write_position: (u32, u64),
     /// Why the latest commit failed, unless it lacked space. Not part of a snapshot.
     pub write_error: Option<String>,
     /// The record, tombstone and receipt IDs applied by this process.
@@ -94,7 +90,6 @@ impl Clone for Catalog {
             index: Arc::new(self.index.get_snapshot().into()),
             outbox: self.outbox.clone(),
             receipts: self.receipts.clone(),
-            former_save_times: self.former_save_times.clone(),
             lost_writes: self.lost_writes.clone(),
             revocations: self.revocations.clone(),
             files: self.files.clone(),
@@ -243,12 +238,7 @@ impl Catalog {
         }
         if location.origin() == Origin::Own && self.receipts.get(&id).is_none() {
             self.outbox.insert(id, ());
-            if let Some(saved_at) = self.lost_writes.remove_id(&id) {
-                self.former_save_times.insert(id, saved_at);
-            }
-        }
-        if location.origin() == Origin::Own {
-            self.last_write_position = self.last_write_position.max(location.position());
+            self.lost_writes.remove_id(&id);
         }
         self.totals.add_record(location, 1);
         self.files.add_reference(location.file_number());
@@ -287,7 +277,6 @@ impl Catalog {
         self.applied_id_count += ids.len() as u64;
         for id in ids {
             self.outbox.remove(id);
-            self.former_save_times.remove(id);
             self.lost_writes.remove_id(id);
             self.revocations.ids.remove(id);
             self.files.add_reference(receipt.location.file_number());
@@ -309,9 +298,6 @@ impl Catalog {
                 self.files
                     .release_reference(previous.location.file_number(), garbage_bytes);
             }
-            self.former_save_times.remove(id);
-            let is_lost = self.lost_writes.save_times.remove(id).is_some();
-            self.lost_writes.total_count += u64::from(is_lost);
             let is_new = self.revocations.ids.insert(*id, ()).is_none();
             self.revocations.total_count += u64::from(is_new);
             if self.is_own_record(id) {

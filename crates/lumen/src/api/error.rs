@@ -118,7 +118,9 @@ impl From<WriteError> for ApiError {
             WriteError::Overloaded { retry_after } => Self::WriteOverloaded {
                 retry_seconds: retry_after.as_secs() + 1,
             },
-            WriteError::PeerLeft => Self::Unavailable(error.to_string()),
+            WriteError::PeerLeft | WriteError::StatusUnavailable => {
+                Self::Unavailable(error.to_string())
+            }
             WriteError::Store(error) => Self::Store(error),
         }
     }

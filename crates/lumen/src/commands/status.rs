@@ -9,7 +9,7 @@ use super::{Context, Outcome};
 
 #[derive(clap::Args)]
 pub(super) struct Arguments {
-    /// Stop reporting the pending writes that damage has destroyed so far
+    /// Stop reporting the writes that damage has destroyed so far
     #[arg(long)]
     dismiss_lost_writes: bool,
 }

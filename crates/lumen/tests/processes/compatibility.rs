@@ -146,8 +146,12 @@ async fn data_directory_of_unreleased_formats_opens_whole() -> Result<()> {
     assert_settings_imports_and_cursor_restored(&peer).await?;
 
     let lost_id = "1cc8155b9cc01c1d312005f61ab94149bd034ac9f07bcfe94a89505c9322f762";
-    let write_result = peer.client().get_write_result(lost_id.parse()?).await?;
-    assert_eq!(write_result.unwrap().status, WriteStatus::Lost);
+    // The paused peer cannot search the network for a write of which it has only the ID.
+    let error = (peer.client().get_write_result(lost_id.parse()?).await).unwrap_err();
+    assert!(
+        error.to_string().contains("may have destroyed this write"),
+        "{error}"
+    );
     assert_eq!(peer.client().get_status().await?.lost_write_count, 1);
 
     // The checkpoint covers 0 bytes of the partial file. An unreadable one causes exit code 1.

@@ -24,14 +24,28 @@ fn get_lost_count(peer: &SimulatedPeer) -> u64 {
     peer.peer().get_status().lost_write_count
 }
 
+/// The status of a write while the network is unreachable, or `None` if it is unknown.
+async fn get_offline_status(author: &SimulatedPeer, id: RecordId) -> Option<WriteStatus> {
+    match author.peer().get_write_result(id).await {
+        Err(WriteError::StatusUnavailable) => None,
+        result => Some(result.unwrap().expect("the write was taken").status),
+    }
+}
+
+async fn resume_peer(peer: &SimulatedPeer) {
+    peer.configure(|config| config.is_paused = false);
+    peer.peer().set_paused(false);
+    sleep(Duration::from_secs(60)).await;
+}
+
 #[test]
-fn loss_of_pending_writes_that_predate_the_state_file_is_reported() {
+fn loss_of_pending_writes_that_predate_the_list_of_ids_is_reported() {
     run_simulation(1, async |simulation| {
         let author = &simulation.add_peers(5).await[4];
         let records = simulation.create_records(3, 100);
         write_pending_records(author, &records).await;
         author.kill();
-        author.disk().mount().remove_file("writes.state").unwrap();
+        author.disk().mount().remove_file("writes.ids").unwrap();
         author.start().await;
         author.kill();
         records
@@ -65,7 +79,7 @@ fn writes_that_were_unreadable_at_a_start_are_lost_only_until_they_return() {
 }
 
 #[test]
-fn save_that_is_damaged_with_its_receipt_stays_saved() {
+fn save_that_is_damaged_with_its_receipt_is_unknown_until_it_is_saved_again() {
     run_simulation(1, async |simulation| {
         let author = &simulation.add_peers(5).await[4];
         let records = simulation.create_records(1, 100);
@@ -78,24 +92,18 @@ fn save_that_is_damaged_with_its_receipt_stays_saved() {
         }
         author.peer().scrub_store().await.unwrap();
         for _ in 0..2 {
-            let status = get_write_status(author, records[0].id()).await;
-            assert_eq!(
-                (status, get_lost_count(author)),
-                (Some(WriteStatus::Saved), 0)
-            );
-            assert_eq!(
-                author.peer().get_status().store.missing_saved_record_count,
-                1
-            );
+            let status = get_offline_status(author, records[0].id()).await;
+            assert_eq!((status, get_lost_count(author)), (None, 1));
             author.shut_down().await;
             author.start().await;
         }
         author.peer().set_paused(false);
         sleep(Duration::from_secs(120)).await;
-        let store = author.peer().get_status().store;
+        assert_eq!(author.peer().get_status().store.own_record_count, 1);
+        let status = get_write_status(author, records[0].id()).await;
         assert_eq!(
-            (store.own_record_count, store.missing_saved_record_count),
-            (1, 0)
+            (status, get_lost_count(author)),
+            (Some(WriteStatus::Saved), 0)
         );
     });
 }
@@ -198,19 +206,21 @@ fn save_that_is_destroyed_with_its_receipt_before_a_snapshot_stays_saved() {
 }
 
 #[test]
-fn damage_before_the_first_state_file_changes_the_loss_total() {
+fn damage_without_any_count_or_id_is_reported_as_a_loss() {
     run_simulation(1, async |simulation| {
         let author = &simulation.add_peers(5).await[4];
         let records = simulation.create_records(5, 100);
         write_pending_records(author, &records).await;
         author.kill();
-        for name in ["writes.state", "pending.ids", "log.end"] {
+        for name in ["writes.ids", "log.end"] {
             author.disk().mount().remove_file(name).unwrap();
         }
         (records[..2].iter()).for_each(|record| damage_record(author, record));
         for _ in 0..2 {
             author.start().await;
             assert!(author.peer().get_write_loss_count() >= 2);
+            assert_eq!(get_lost_count(author), 1);
+            assert_eq!(get_offline_status(author, records[0].id()).await, None);
         }
     });
 }
@@ -240,11 +250,9 @@ fn save_just_before_a_kill_is_not_lost_to_other_damage() {
         let (author, records) = (&peers[3], simulation.create_records(4, 100));
         peers[0].save_records(&records[..1]).await;
         write_pending_records(author, &records[1..]).await;
-        let counts = author.disk().read_files()["writes.state"].clone();
         author.peer().set_paused(false);
         author.save_records(&records[1..]).await;
         author.kill();
-        assert!(author.disk().read_files()["writes.state"] == counts);
         damage_record(author, &records[0]);
         author.start().await;
         assert_ne!(author.peer().get_status().store.damaged_record_count, 0);
@@ -252,14 +260,14 @@ fn save_just_before_a_kill_is_not_lost_to_other_damage() {
     });
 }
 
-/// Submits `records` to the paused `author`, and destroys their log entries and `pending.ids`.
-async fn restart_without_pending_ids(author: &SimulatedPeer, records: &[VerifiedRecord]) {
+/// Submits `records` to the paused `author`, and destroys their log entries and `writes.ids`.
+async fn restart_without_write_ids(author: &SimulatedPeer, records: &[VerifiedRecord]) {
     let start_offset = author.peer().store().get_log_bytes();
     write_pending_records(author, records).await;
     let end_offset = author.peer().store().get_log_bytes();
     author.kill();
     (start_offset..end_offset).for_each(|offset| author.disk().flip_bits(LOG_NAME, offset, 1));
-    author.disk().mount().remove_file("pending.ids").unwrap();
+    author.disk().mount().remove_file("writes.ids").unwrap();
     author.start().await;
 }
 
@@ -268,8 +276,9 @@ fn write_whose_id_is_destroyed_is_not_reported_as_never_taken() {
     run_simulation(1, async |simulation| {
         let author = &simulation.add_peers(5).await[4];
         let records = simulation.create_records(1, 100);
-        restart_without_pending_ids(author, &records).await;
+        restart_without_write_ids(author, &records).await;
         for _ in 0..2 {
+            resume_peer(author).await;
             assert_eq!(get_lost_count(author), 1);
             let result = author.peer().get_write_result(records[0].id()).await;
             assert!(matches!(result, Err(WriteError::Store(_))), "{result:?}");
@@ -286,7 +295,7 @@ fn resubmission_whose_id_is_destroyed_stays_pending() {
         let author = &simulation.add_peers(5).await[4];
         let records = simulation.create_records(3, 100);
         author.save_records(&records).await;
-        restart_without_pending_ids(author, &records[..1]).await;
+        restart_without_write_ids(author, &records[..1]).await;
         for _ in 0..2 {
             let status = get_write_status(author, records[0].id()).await;
             assert_eq!(
@@ -323,6 +332,7 @@ fn loss_of_a_write_whose_request_was_canceled_is_reported() {
             author.kill();
             damage_record(author, &record);
             author.start().await;
+            resume_peer(author).await;
             let status = get_write_status(author, record.id()).await;
             assert_eq!(
                 (status, get_lost_count(author)),
@@ -354,6 +364,7 @@ fn loss_of_a_write_is_reported_as_soon_as_the_status_counts_it() {
         drop(peer);
         damage_record(author, &record);
         author.start().await;
+        resume_peer(author).await;
         let status = get_write_status(author, record.id()).await;
         assert_eq!(
             (status, get_lost_count(author)),
@@ -363,7 +374,7 @@ fn loss_of_a_write_is_reported_as_soon_as_the_status_counts_it() {
 }
 
 #[test]
-fn save_with_a_damaged_receipt_is_lost_to_later_damage_only_if_it_was_resubmitted() {
+fn save_with_a_damaged_receipt_is_saved_again_after_later_damage() {
     for (is_killed, is_resubmitted) in [(false, false), (true, false), (false, true), (true, true)]
     {
         run_simulation(1, async |simulation| {
@@ -397,25 +408,22 @@ fn save_with_a_damaged_receipt_is_lost_to_later_damage_only_if_it_was_resubmitte
                     author.disk().flip_bits(&name, offset as u64, 1);
                 }
             }
-            let expected = match is_resubmitted {
-                true => (Some(WriteStatus::Lost), 1),
-                false => (Some(WriteStatus::Saved), 0),
-            };
             for _ in 0..2 {
-                let status = get_write_status(author, records[0].id()).await;
-                assert_eq!(
-                    (status, get_lost_count(author)),
-                    expected,
-                    "is_killed is {is_killed}"
-                );
+                assert_eq!(get_offline_status(author, records[0].id()).await, None);
                 restart_author().await;
             }
+            resume_peer(author).await;
+            let status = get_write_status(author, records[0].id()).await;
+            assert_eq!(
+                (status, get_lost_count(author)),
+                (Some(WriteStatus::Saved), 0)
+            );
         });
     }
 }
 
 #[test]
-fn save_just_before_a_kill_is_not_lost_to_damage_that_includes_the_log_end() {
+fn saves_are_confirmed_again_after_damage_that_includes_the_log_end() {
     run_simulation(1, async |simulation| {
         let peers = simulation.add_peers(4).await;
         let (author, records) = (&peers[3], simulation.create_records(4, 100));
@@ -427,8 +435,12 @@ fn save_just_before_a_kill_is_not_lost_to_damage_that_includes_the_log_end() {
         damage_record(author, &records[0]);
         author.disk().mount().remove_file("log.end").unwrap();
         author.start().await;
-        assert_ne!(author.peer().get_status().store.damaged_record_count, 0);
-        assert_eq!(get_lost_count(author), 0);
+        assert_eq!(author.peer().get_status().pending_write_count, 3);
+        resume_peer(author).await;
+        for record in &records[1..] {
+            let status = get_write_status(author, record.id()).await;
+            assert_eq!(status, Some(WriteStatus::Saved));
+        }
     });
 }
 
@@ -441,7 +453,7 @@ fn later_write_hides_no_loss_if_the_log_end_and_the_ids_are_destroyed() {
         add_saves(&simulation, author, &records[1..], Duration::ZERO);
         author.kill();
         damage_record(author, &records[0]);
-        for name in ["log.end", "pending.ids"] {
+        for name in ["log.end", "writes.ids"] {
             author.disk().mount().remove_file(name).unwrap();
         }
         author.start().await;
@@ -450,25 +462,35 @@ fn later_write_hides_no_loss_if_the_log_end_and_the_ids_are_destroyed() {
 }
 
 #[test]
-#[should_panic(expected = "the author has forgotten its save")]
-fn known_issue_save_is_unknown_if_its_record_receipt_and_snapshot_are_destroyed() {
-    run_simulation(1, async |simulation| {
-        let author = &simulation.add_peers(5).await[4];
-        let records = simulation.create_records(1, 100);
-        let start_offset = author.peer().store().get_log_bytes();
-        author.save_records(&records).await;
-        let offsets = start_offset..author.peer().store().get_log_bytes();
-        author.shut_down().await;
-        offsets.for_each(|offset| author.disk().flip_bits(LOG_NAME, offset, 1));
-        author.disk().mount().remove_file("index.snapshot").unwrap();
-        author.start().await;
-        let status = get_write_status(author, records[0].id()).await;
-        assert_eq!(
-            status,
-            Some(WriteStatus::Saved),
-            "the author has forgotten its save"
-        );
-    });
+fn save_is_confirmed_by_the_network_if_every_trace_at_its_author_is_destroyed() {
+    let names = ["index.snapshot", "writes.ids", "log.end"];
+    for file_count in 1..=names.len() {
+        run_simulation(1, async |simulation| {
+            let peers = simulation.add_peers(5).await;
+            let write_payload = async |peer: &SimulatedPeer| {
+                let (peer, payload) = (peer.peer(), "payload".into());
+                let result = peer.write_payload(payload, None, WRITE_TIMEOUT).await;
+                result.unwrap().id
+            };
+            let (author, foreign_id) = (&peers[4], write_payload(&peers[0]).await);
+            let start_offset = author.peer().store().get_log_bytes();
+            let id = write_payload(author).await;
+            let offsets = start_offset..author.peer().store().get_log_bytes();
+            author.shut_down().await;
+            offsets.for_each(|offset| author.disk().flip_bits(LOG_NAME, offset, 1));
+            for name in &names[..file_count] {
+                author.disk().mount().remove_file(name).unwrap();
+            }
+            author.start().await;
+            let result = author.peer().get_write_result(id).await.unwrap().unwrap();
+            assert_eq!(
+                (result.status, result.replicas.len()),
+                (WriteStatus::Saved, 3)
+            );
+            let result = author.peer().get_write_result(foreign_id).await;
+            assert!(!matches!(result, Ok(Some(_))), "{result:?}");
+        });
+    }
 }
 
 #[test]
@@ -490,10 +512,15 @@ fn saves_are_not_lost_if_a_lookup_finds_their_receipt_damaged_first() {
             author.start().await;
             for _ in 0..2 {
                 for record in &records {
-                    get_write_status(author, record.id()).await;
+                    let expected = (!is_receipt_damaged).then_some(WriteStatus::Saved);
+                    assert_eq!(get_offline_status(author, record.id()).await, expected);
                 }
                 sleep(Duration::from_secs(5)).await;
             }
+            for peer in &simulation.get_peers()[..4] {
+                peer.start().await;
+            }
+            sleep(Duration::from_mins(3)).await;
             assert_eq!(
                 get_lost_count(author),
                 0,
