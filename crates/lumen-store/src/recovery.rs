@@ -17,7 +17,7 @@ use crate::log_files::{CacheMode, LogFiles, format_log_name, read_existing_bytes
 use crate::log_reader::LogReader;
 use crate::reads::{MAX_MERGED_GAP_BYTES, read_indexed_records};
 use crate::scanner::LogItem;
-use crate::snapshot::{SNAPSHOT_VERSION, Snapshot, UNTAGGED_VERSION};
+use crate::snapshot::{LOST_WRITES_VERSION, SNAPSHOT_VERSION, Snapshot, UNTAGGED_VERSION};
 use crate::snapshot_check::load_snapshot;
 use crate::write_ids::recover_write_ids;
 use crate::write_migration::migrate_loss_state;
@@ -120,7 +120,7 @@ fn recover_log(
     } else {
         stored_end.file_length
     };
-    let (snapshot, newer_catalog) = load_snapshot(
+    let (snapshot, newer_snapshot) = load_snapshot(
         log_files,
         &file_numbers,
         (last_file_number, min_length),
@@ -212,14 +212,17 @@ fn recover_log(
     }
     catalog.index_staged_records();
     discard_lost_files(&mut catalog, &file_numbers, truncated_files);
-    if newer_catalog.is_some() && is_from_earlier_release {
-        // Without a `log.end` of the backup, a truncation looks the same.
+    if is_from_earlier_release
+        && (newer_snapshot.as_ref()).is_some_and(|snapshot| snapshot.version < LOST_WRITES_VERSION)
+    {
+        // Without a `log.end` of the backup, a truncation looks the same. A snapshot of a later version
+        // shows a restore, or an interrupted upgrade.
         catalog.damage.add_range(AddressRange::FULL);
     }
     let (has_log_end, event_count) = (stored_end.total_length > 0, catalog.damage.event_count);
     // Without `log.end`, damage to the last commit looks like a torn write.
     let is_loss_uncounted = !has_log_end && (has_gap || catalog.damage.finding_count > 0);
-    for id in newer_catalog.iter().flat_map(Catalog::iter_known_writes) {
+    for id in (newer_snapshot.iter()).flat_map(|snapshot| snapshot.catalog.iter_known_writes()) {
         catalog.add_lost_write(id);
     }
     let is_loss_possible = is_loss_uncounted || catalog.get_write_count() < stored_end.write_count;
@@ -274,7 +277,7 @@ fn recover_log(
             || has_loss_state
             || has_ignored_tombstones
             || has_changed_writes
-            || newer_catalog.is_some(),
+            || newer_snapshot.is_some(),
     })
 }
 
@@ -318,21 +321,27 @@ fn replay_file(
             {
                 catalog.files.mark_stale(file_number)
             }
-            LogEntry::Control(ControlEntry::Tombstones { ref records, .. })
-                if ignores_tombstones
-                    || (file_number, frame.offset) < catalog.min_tombstone_position =>
+            LogEntry::Control(ControlEntry::Tombstones {
+                file_number: target_file_number,
+                ref records,
+            }) if ignores_tombstones
+                || (file_number, frame.offset) < catalog.min_tombstone_position =>
             {
                 catalog.min_tombstone_position = (catalog.min_tombstone_position)
                     .max((file_number, frame.offset + frame.length));
                 catalog.index_staged_records();
                 catalog.files.add_garbage(file_number, frame.length);
-                for (id, _) in records {
+                // Only a record whose file still exists can be kept. The others are no loss.
+                let (kept, removed): (Vec<_>, Vec<_>) = (records.iter())
+                    .filter_map(|record| Some((*record, catalog.get_location(&record.0)?)))
+                    .partition(|(_, location)| has_log_file(log_files, location.file_number()));
+                let removed = Vec::from_iter(removed.into_iter().map(|(record, _)| record));
+                catalog.apply_tombstones(target_file_number, &removed);
+                for (_, location) in kept {
                     // Compaction moves the record past the position that its tombstone names.
-                    if let Some(location) = catalog.get_location(id) {
-                        catalog.files.mark_stale(location.file_number());
-                        catalog.damage.event_count += 1;
-                        tail.has_ignored_tombstones = true;
-                    }
+                    catalog.files.mark_stale(location.file_number());
+                    catalog.damage.event_count += 1;
+                    tail.has_ignored_tombstones = true;
                 }
             }
             _ => catalog.apply_frame(file_number, &frame),
@@ -384,8 +393,11 @@ fn replay_file(
 fn is_file_required(log_files: &LogFiles, catalog: &mut Catalog, file_number: u32) -> bool {
     catalog.index_staged_records();
     (catalog.files.get(file_number)).is_some_and(|file| file.reference_count > 0)
-        && !(log_files.open_file(file_number))
-            .is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+        && has_log_file(log_files, file_number)
+}
+
+fn has_log_file(log_files: &LogFiles, file_number: u32) -> bool {
+    !(log_files.open_file(file_number)).is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
 }
 
 /// Reports damage in a part of a file for which no index entries tell the addresses.

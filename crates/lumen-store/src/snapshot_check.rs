@@ -16,8 +16,8 @@ use crate::reads::read_frame_bytes;
 use crate::scanner::LogItem;
 use crate::snapshot::{LOST_WRITES_VERSION, SNAPSHOT_NAME, Snapshot, read_snapshot};
 
-/// Returns the snapshot, or removes an unusable one and returns the default. The second result is the
-/// catalog of a removed snapshot that describes a later state of this log.
+/// Returns the snapshot, or removes an unusable one and returns the default. The second result is a
+/// removed snapshot that describes a later state of this log.
 ///
 /// The log is known to extend to `min_length` in `last_file_number`. Later files may be left over.
 pub(crate) fn load_snapshot(
@@ -25,7 +25,7 @@ pub(crate) fn load_snapshot(
     file_numbers: &[u32],
     (last_file_number, min_length): (u32, u64),
     is_from_earlier_release: bool,
-) -> io::Result<(Snapshot, Option<Catalog>)> {
+) -> io::Result<(Snapshot, Option<Snapshot>)> {
     let file_system = &*log_files.file_system;
     remove_file_if_present(file_system, &format_temporary_name(SNAPSHOT_NAME))?;
     let is_newer_than_log = |snapshot: &Snapshot| {
@@ -40,7 +40,7 @@ pub(crate) fn load_snapshot(
                 .and_then(|file| file.get_length())
                 .is_ok_and(is_restored)
     };
-    let mut newer_catalog = None;
+    let mut newer_snapshot = None;
     let reason = match read_snapshot(file_system) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Default::default()),
         Err(error) => error.to_string(),
@@ -54,7 +54,7 @@ pub(crate) fn load_snapshot(
             } else if let Some(number) = find_contradicting_file(log_files, catalog, file_numbers) {
                 format!("the snapshot contradicts {}", format_log_name(number))
             } else if is_newer_than_log(&snapshot) {
-                newer_catalog = Some(snapshot.catalog);
+                newer_snapshot = Some(snapshot);
                 format!(
                     "the snapshot is newer than {}",
                     format_log_name(last_file_number)
@@ -66,7 +66,7 @@ pub(crate) fn load_snapshot(
     };
     tracing::warn!(reason, "rebuilding the index from the log files");
     file_system.remove_file(SNAPSHOT_NAME)?;
-    Ok((Snapshot::default(), newer_catalog))
+    Ok((Snapshot::default(), newer_snapshot))
 }
 
 /// The first of `file_numbers` with a valid frame that contradicts `catalog`, which damage cannot

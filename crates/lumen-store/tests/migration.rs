@@ -81,31 +81,72 @@ fn convert_snapshot_to_version_2(path: &Path) {
     fs::write(path, content).unwrap();
 }
 
-#[test]
-#[should_panic(expected = "the backup's replica stays deleted")]
-fn known_issue_backup_of_a_full_first_file_of_release_0_2_0_restores_no_replica() {
-    let directory = tempfile::tempdir().unwrap();
-    let open_store = || {
-        let options = StoreOptions {
-            log_file_bytes: 10_000,
-            ..StoreOptions::default()
-        };
-        Store::open_from_earlier_release(OsFileSystem::open(directory.path()).unwrap(), options)
-            .unwrap()
+fn open_with_small_files(directory: &TempDir, is_from_earlier_release: bool) -> Store {
+    let file_system = OsFileSystem::open(directory.path()).unwrap();
+    let options = StoreOptions {
+        log_file_bytes: 10_000,
+        ..StoreOptions::default()
     };
+    match is_from_earlier_release {
+        true => Store::open_from_earlier_release(file_system, options).unwrap(),
+        false => Store::open(file_system, options).unwrap(),
+    }
+}
+
+/// Fills `file_count` log files with one replica each.
+fn fill_log_files(store: &Store, file_count: i64) -> Vec<IdPrefix> {
     let key = SecretKey::from_bytes([1; 32]);
-    let record = VerifiedRecord::sign(&key, Timestamp(0), &[0; 10_000]).unwrap();
-    let (store, id) = (open_store(), record.id().prefix());
-    store.append_records(&[record], Origin::Replica).unwrap();
+    let append_record = |timestamp_us| {
+        let record = VerifiedRecord::sign(&key, Timestamp(timestamp_us), &[0; 10_000]).unwrap();
+        let id = record.id().prefix();
+        store.append_records(&[record], Origin::Replica).unwrap();
+        id
+    };
+    (0..file_count).map(append_record).collect()
+}
+
+fn convert_directory_to_release_0_2_0(directory: &TempDir) {
+    convert_snapshot_to_version_2(&directory.path().join(SNAPSHOT_NAME));
+    fs::remove_file(directory.path().join("log.end")).unwrap();
+}
+
+#[test]
+fn upgrade_after_a_kill_takes_no_deleted_record_for_damage() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_with_small_files(&directory, false);
+    let ids = fill_log_files(&store, 4);
+    store.write_snapshot().unwrap();
+    let snapshot = fs::read(directory.path().join(SNAPSHOT_NAME)).unwrap();
+    store.delete_records(&ids[..2]).unwrap();
+    store.run_maintenance().unwrap();
+    drop(store);
+    // The kill comes after the compaction of one file, and before the next snapshot.
+    fs::write(directory.path().join(SNAPSHOT_NAME), snapshot).unwrap();
+    convert_directory_to_release_0_2_0(&directory);
+    // The second start repeats an upgrade that was interrupted after the store had opened.
+    for is_from_earlier_release in [true, true, false] {
+        let store = open_with_small_files(&directory, is_from_earlier_release);
+        assert_eq!(store.get_statistics().damaged_record_count, 0);
+        assert_eq!(store.get_lost_write_count(), 0);
+        assert_eq!(store.get_index().len(), 3);
+    }
+}
+
+#[test]
+fn backup_of_a_full_first_file_of_release_0_2_0_restores_its_replicas() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_with_small_files(&directory, false);
+    let ids = fill_log_files(&store, 1);
     let backup = fs::read(directory.path().join(LOG_NAME)).unwrap();
-    store.delete_records(&[id]).unwrap();
+    store.delete_records(&ids).unwrap();
     store.write_snapshot().unwrap();
     drop(store);
-    convert_snapshot_to_version_2(&directory.path().join(SNAPSHOT_NAME));
+    convert_directory_to_release_0_2_0(&directory);
     // Copying the backup would change no byte of the store.
     assert_eq!(fs::read(directory.path().join(LOG_NAME)).unwrap(), backup);
-    assert!(
-        open_store().contains_record(&id),
-        "the backup's replica stays deleted"
-    );
+    assert!(open_with_small_files(&directory, true).contains_record(&ids[0]));
+    let store = open_with_small_files(&directory, false);
+    store.run_maintenance().unwrap();
+    assert_eq!(store.find_intact_records(ids).len(), 1);
+    assert_eq!(store.get_statistics().damaged_record_count, 0);
 }
