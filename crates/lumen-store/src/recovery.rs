@@ -22,7 +22,7 @@ use crate::snapshot_check::load_snapshot;
 use crate::write_ids::recover_write_ids;
 use crate::write_migration::migrate_loss_state;
 use crate::writer::{ActiveFile, MAX_TRAILER_BYTES, WRITE_BUFFER_BYTES};
-use crate::{File, FileSystem, StoreError};
+use crate::{File, FileSystem, Origin, Store, StoreError};
 
 /// A shorter gap holds no record.
 const MIN_RECORD_FRAME_BYTES: u64 = MIN_RECORD_BYTES as u64 + RECORD_OVERHEAD_BYTES;
@@ -212,6 +212,9 @@ fn recover_log(
     }
     catalog.index_staged_records();
     discard_lost_files(&mut catalog, &file_numbers, truncated_files);
+    if is_from_earlier_release && replay_start > 0 {
+        has_ignored_tombstones |= restore_first_file(log_files, &mut catalog)?;
+    }
     if is_from_earlier_release
         && (newer_snapshot.as_ref()).is_some_and(|snapshot| snapshot.version < LOST_WRITES_VERSION)
     {
@@ -387,6 +390,26 @@ fn replay_file(
         report_gap(catalog, file_number);
     }
     Ok(tail)
+}
+
+/// Indexes the replicas that later files have deleted from the first log file. A backup with only that file
+/// leaves no trace in a store of 0.2.0 that it is copied over. Returns whether there are any.
+fn restore_first_file(log_files: &LogFiles, catalog: &mut Catalog) -> Result<bool, StoreError> {
+    let (mut backup, file_length) = (Catalog::default(), catalog.files.get_length(0));
+    replay_file(log_files, &mut backup, 0, file_length, false)?;
+    backup.index_staged_records();
+    let mut entries = Vec::from_iter(backup.index.get_snapshot().iter_range(AddressRange::FULL));
+    entries.retain(|entry| {
+        Store::get_origin(entry) == Origin::Replica && catalog.get_location(&entry.id).is_none()
+    });
+    if entries.is_empty() {
+        return Ok(false);
+    }
+    catalog.index.insert_batch(&entries);
+    (entries.iter()).for_each(|entry| catalog.account_for_replica(entry));
+    catalog.files.mark_stale(0);
+    catalog.min_tombstone_position = catalog.files.get_end_position();
+    Ok(true)
 }
 
 /// Whether a compacted file still exists, and has entries of which replay has found no copy.
