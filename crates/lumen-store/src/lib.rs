@@ -49,7 +49,7 @@ pub use error::StoreError;
 pub use file_system::{File, FileSystem};
 pub use frame::{ControlEntry, Frame, LogEntry};
 pub use options::StoreOptions;
-pub use os_file_system::OsFileSystem;
+pub use os_file_system::{OsFileSystem, add_path_to_error};
 pub use quota::{OWN_RECORD_OVERHEAD_BYTES, REPLICA_OVERHEAD_BYTES, get_record_cost};
 pub use recovery::read_stored_records;
 pub use reserve::retry_with_reserve;

@@ -3,12 +3,14 @@
 //! On Apple platforms the standard library implements `sync_data` and `sync_all` with
 //! `F_FULLFSYNC`, which also flushes the drive's cache.
 
-use std::fs::{self, DirBuilder, OpenOptions, TryLockError};
+use std::fs::{DirBuilder, Metadata, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use fs_err::os::unix::fs::{FileExt, OpenOptionsExt};
+use fs_err::{self as fs, OpenOptions};
 use rustix::fs::FallocateFlags;
 
 use crate::file_system::remove_file_if_present;
@@ -41,7 +43,8 @@ impl OsFileSystem {
         DirBuilder::new()
             .recursive(true)
             .mode(DIRECTORY_MODE)
-            .create(&directory)?;
+            .create(&directory)
+            .map_err(|error| add_path_to_error(error, "create directory", &directory))?;
         for parent in directory.ancestors().skip(1).take(missing_count) {
             fs::File::open(parent)?.sync_all()?;
         }
@@ -51,7 +54,9 @@ impl OsFileSystem {
         )?;
         lock_file.file.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => StoreError::Locked,
-            TryLockError::Error(error) => error.into(),
+            TryLockError::Error(error) => {
+                add_path_to_error(error, "lock", lock_file.file.path()).into()
+            }
         })?;
         let locked_directory = fs::File::open(&directory)?;
         // Any other error means that the file system locks only regular files.
@@ -97,8 +102,15 @@ impl OsFileSystem {
     }
 }
 
+/// Gives the error of an `operation` that `fs_err` does not wrap the same form, and keeps its kind.
+pub fn add_path_to_error(error: impl Into<io::Error>, operation: &str, path: &Path) -> io::Error {
+    let error = error.into();
+    let message = format!("failed to {operation} `{}`: {error}", path.display());
+    io::Error::new(error.kind(), message)
+}
+
 /// The device and the inode number.
-fn get_inode_id(metadata: fs::Metadata) -> (u64, u64) {
+fn get_inode_id(metadata: Metadata) -> (u64, u64) {
     (metadata.dev(), metadata.ino())
 }
 
@@ -130,14 +142,8 @@ impl FileSystem for OsFileSystem {
 
     fn open_uncached_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let path = self.get_directory()?.join(name);
-        let mut file = OsFile::open(create_open_options().write(false), path)?;
-        #[cfg(target_vendor = "apple")]
-        let result = rustix::fs::fcntl_nocache(&file.file, true);
-        #[cfg(not(target_vendor = "apple"))]
-        let result = rustix::fs::fcntl_setfl(&file.file, rustix::fs::OFlags::DIRECT);
-        // A file system without direct I/O refuses the flag, and can only be read through its cache.
-        file.is_direct = result.is_ok();
-        Ok(Arc::new(file))
+        let file = OsFile::open(create_open_options().write(false), path)?;
+        Ok(Arc::new(file.bypass_cache()))
     }
 
     fn list_files(&self) -> io::Result<Vec<String>> {
@@ -168,44 +174,73 @@ impl FileSystem for OsFileSystem {
     }
 
     fn get_free_bytes(&self) -> io::Result<u64> {
-        let statistics = rustix::fs::statvfs(&self.directory)?;
+        let statistics = rustix::fs::statvfs(&self.directory).map_err(|error| {
+            add_path_to_error(error, "measure the free space of", &self.directory)
+        })?;
         Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
     }
 }
 
 struct OsFile {
     file: fs::File,
-    path: PathBuf,
-    /// Whether reads need an aligned offset, length and buffer.
-    is_direct: bool,
+    /// What the offset, length and buffer of a read must be multiples of, if it bypasses the page cache.
+    direct_alignment: Option<usize>,
+}
+
+/// Makes the reads of `file` bypass the page cache. Returns their alignment, or `None` if the file system
+/// can only be read through its cache.
+fn enable_direct_reads(file: &fs::File) -> Option<usize> {
+    #[cfg(target_vendor = "apple")]
+    rustix::fs::fcntl_nocache(file, true).ok()?;
+    #[cfg(not(target_vendor = "apple"))]
+    rustix::fs::fcntl_setfl(file, rustix::fs::OFlags::DIRECT).ok()?;
+    let alignment = PAGE_BYTES as usize;
+    // A file system that does not report its requirements leaves these fields at 0.
+    #[cfg(target_os = "linux")]
+    if let Ok(status) = rustix::fs::statx(
+        file,
+        "",
+        rustix::fs::AtFlags::EMPTY_PATH,
+        rustix::fs::StatxFlags::DIOALIGN,
+    ) {
+        return Some(
+            alignment.max(status.stx_dio_offset_align.max(status.stx_dio_mem_align) as usize),
+        );
+    }
+    Some(alignment)
 }
 
 impl OsFile {
     fn open(options: &OpenOptions, path: PathBuf) -> io::Result<Self> {
         Ok(Self {
-            file: options.open(&path)?,
-            path,
-            is_direct: false,
+            file: options.open(path)?,
+            direct_alignment: None,
         })
     }
 
-    /// Fills `buffer` by a read of the pages that enclose it.
-    fn read_aligned(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        const ALIGNMENT: usize = PAGE_BYTES as usize;
-        let start_offset = offset - offset % PAGE_BYTES;
+    fn bypass_cache(self) -> Self {
+        Self {
+            direct_alignment: enable_direct_reads(&self.file),
+            ..self
+        }
+    }
+
+    /// Fills `buffer` by a read of the blocks of `alignment` bytes that enclose it.
+    fn read_aligned(&self, buffer: &mut [u8], offset: u64, alignment: usize) -> io::Result<()> {
+        let start_offset = offset - offset % alignment as u64;
         let skipped_bytes = (offset - start_offset) as usize;
         let required_bytes = skipped_bytes + buffer.len();
-        let length = required_bytes.next_multiple_of(ALIGNMENT);
-        let mut allocation = vec![0u8; length + ALIGNMENT];
-        let padding_bytes = allocation.as_ptr().align_offset(ALIGNMENT);
-        let pages = &mut allocation[padding_bytes..][..length];
+        let length = required_bytes.next_multiple_of(alignment);
+        let mut allocation = vec![0u8; length + alignment];
+        let padding_bytes = allocation.as_ptr().align_offset(alignment);
+        let blocks = &mut allocation[padding_bytes..][..length];
         let mut filled_bytes = 0;
         while filled_bytes < required_bytes {
-            // A short read is continued from the start of its last page.
-            let index = filled_bytes - filled_bytes % ALIGNMENT;
+            // A short read is continued from the start of its last block.
+            let index = filled_bytes - filled_bytes % alignment;
             match self
                 .file
-                .read_at(&mut pages[index..], start_offset + index as u64)
+                .read_at(&mut blocks[index..], start_offset + index as u64)
             {
                 Ok(byte_count) if index + byte_count > filled_bytes => {
                     filled_bytes = index + byte_count
@@ -215,17 +250,28 @@ impl OsFile {
                 Err(error) => return Err(error),
             }
         }
-        buffer.copy_from_slice(&pages[skipped_bytes..required_bytes]);
+        buffer.copy_from_slice(&blocks[skipped_bytes..required_bytes]);
         Ok(())
     }
 }
 
 impl File for OsFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        if self.is_direct {
-            return self.read_aligned(buffer, offset);
+        let Some(alignment) = self.direct_alignment else {
+            return self.file.read_exact_at(buffer, offset);
+        };
+        match self.read_aligned(buffer, offset, alignment) {
+            // The file system refuses this way of reading, which says nothing about the bytes.
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    io::ErrorKind::InvalidInput | io::ErrorKind::Unsupported
+                ) =>
+            {
+                fs::File::open(self.file.path())?.read_exact_at(buffer, offset)
+            }
+            result => result,
         }
-        self.file.read_exact_at(buffer, offset)
     }
 
     fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
@@ -243,7 +289,9 @@ impl File for OsFile {
     fn allocate_space(&self, length: u64) -> io::Result<()> {
         // `fallocate` refuses a length of 0.
         if length > 0 {
-            rustix::fs::fallocate(&self.file, FallocateFlags::empty(), 0, length)?;
+            rustix::fs::fallocate(&self.file, FallocateFlags::empty(), 0, length).map_err(
+                |error| add_path_to_error(error, "allocate space for", self.file.path()),
+            )?;
         }
         Ok(())
     }
@@ -253,11 +301,25 @@ impl File for OsFile {
     }
 
     fn check_link(&self) -> io::Result<()> {
-        let linked_id = fs::metadata(&self.path).map(get_inode_id).ok();
+        let linked_id = fs::metadata(self.file.path()).map(get_inode_id).ok();
         if linked_id != Some(get_inode_id(self.file.metadata()?)) {
-            let path = self.path.display();
+            let path = self.file.path().display();
             return Err(io::Error::other(format!("{path} was removed or replaced")));
         }
         Ok(())
     }
+}
+
+#[test]
+fn direct_read_that_the_file_system_refuses_is_repeated_through_the_cache() -> io::Result<()> {
+    let directory = tempfile::tempdir()?;
+    let path = directory.path().join("file");
+    fs::write(&path, b"content")?;
+    let mut file = OsFile::open(&create_open_options(), path)?.bypass_cache();
+    // No disk has such a small alignment, so the read fails with EINVAL.
+    file.direct_alignment = Some(1);
+    let mut buffer = [0; 3];
+    file.read_exact_at(&mut buffer, 1)?;
+    assert_eq!(&buffer, b"ont");
+    Ok(())
 }

@@ -276,3 +276,31 @@ fn sparse_reserve_is_allocated_at_a_start() {
     drop(open_store(directory.path()));
     assert!(reserve.metadata().unwrap().blocks() * 512 >= 1 << 20);
 }
+
+#[test]
+fn errors_name_their_path() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(directory.path().join("file"), "").unwrap();
+    for name in ["lock", "value.state"] {
+        fs::create_dir(directory.path().join(name)).unwrap();
+    }
+    let file_system = OsFileSystem::open_without_lock(directory.path()).unwrap();
+    let write_result = file_system.open_file("file").unwrap().write_all_at(b"x", 0);
+    for (name, result) in [
+        ("lock", OsFileSystem::open(directory.path()).map(drop)),
+        (
+            "file/peer",
+            OsFileSystem::open(&directory.path().join("file/peer")).map(drop),
+        ),
+        ("file", write_result.map_err(StoreError::from)),
+        (
+            "value.state",
+            lumen_store::StateFiles::new(file_system)
+                .read_value::<u8>("value", 1)
+                .map(drop),
+        ),
+    ] {
+        let (message, path) = (result.unwrap_err().to_string(), directory.path().join(name));
+        assert!(message.contains(path.to_str().unwrap()), "{message}");
+    }
+}
