@@ -4,6 +4,8 @@ import errno
 import io
 import json
 import multiprocessing
+import os
+import stat
 from unittest import mock
 
 import httpx
@@ -130,6 +132,27 @@ def test_forked_worker_does_not_keep_the_cursor_locked(tmp_path):
         cursor.release_lock()
         cursor.save()
     assert cursor.path.exists()
+
+
+def test_cursor_is_saved_on_a_share_without_directory_fsync(tmp_path, monkeypatch):
+    def sync_file(descriptor):
+        if stat.S_ISDIR(os.fstat(descriptor).st_mode):
+            raise OSError(errno.EINVAL, "Invalid argument")
+
+    monkeypatch.setattr(os, "fsync", sync_file)
+    cursor = Cursor(tmp_path / "cursor")
+    cursor.start_listing(Selection(None, None, None, Filter()))
+    cursor.save()
+    assert cursor.path.exists()
+
+
+def test_cursor_on_a_share_without_locks_names_the_failed_lock(tmp_path, monkeypatch):
+    def refuse_lock(*_):
+        raise OSError(errno.ENOLCK, "No locks available")
+
+    monkeypatch.setattr("fcntl.flock", refuse_lock)
+    with pytest.raises(LumenError, match=r"failed to lock .*cursor\.next"):
+        Cursor(tmp_path / "cursor").start_listing(Selection(None, None, None, Filter()))
 
 
 def test_cursor_keeps_an_unrelated_file_at_its_update_path(tmp_path):

@@ -1,6 +1,7 @@
 """The cursor of an incremental listing, in the file format of `lumen export --cursor`."""
 
 import bisect
+import contextlib
 import errno
 import fcntl
 import json
@@ -95,6 +96,10 @@ class Cursor:
         directory = os.open(self.path.parent, os.O_RDONLY)
         try:
             os.fsync(directory)
+        except OSError as error:
+            # Some network shares cannot sync a directory, and have no other way to do so.
+            if error.errno not in (errno.EINVAL, errno.ENOTSUP):
+                raise
         finally:
             os.close(directory)
 
@@ -125,6 +130,9 @@ class Cursor:
                 is_locked = os.path.samestat(os.fstat(file.fileno()), self._update_path.stat())
             except (BlockingIOError, FileNotFoundError):
                 is_locked = False
+            except OSError as error:
+                close_file()
+                raise self._build_error(f"failed to lock {self._update_path}: {error}") from error
             if not is_locked:
                 close_file()
                 raise self._build_error("another export or unsaved Cursor is using it")
@@ -178,5 +186,7 @@ def _close_locked_file(file: BinaryIO, owner_process_id: int) -> None:
         file.close()
     finally:
         if os.getpid() == owner_process_id:
-            fcntl.flock(descriptor, fcntl.LOCK_UN)
+            # A file system without locks refuses this too.
+            with contextlib.suppress(OSError):
+                fcntl.flock(descriptor, fcntl.LOCK_UN)
         os.close(descriptor)

@@ -6,13 +6,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context as _, bail};
 use lumen_core::SecretKey;
 use lumen_peer::Identity;
-use lumen_store::{OsFileSystem, StateFiles, StoreError};
+use lumen_store::{OsFileSystem, StateFiles, StoreError, add_path_to_error};
 use serde_json::json;
 
 use super::input::read_input;
 use super::{Context, Outcome};
 use crate::data_directory::mark_author_key_imported;
-use crate::export::rename_without_replacing;
+use crate::export::{rename_without_replacing, sync_parent_directory};
 
 /// The text form is this prefix, the seed and the public key, which detects a mistyped digit.
 const TEXT_PREFIX: &str = "lumen-author-key-v1:";
@@ -90,7 +90,7 @@ fn import_key(context: &Context, path: &Path) -> anyhow::Result<()> {
             Some(path)
         }
         Err(StoreError::DamagedStateFile { file_name }) => {
-            let content = std::fs::read(directory.join(file_name))?;
+            let content = fs_err::read(directory.join(file_name))?;
             let hash = blake3::hash(&content).to_hex();
             let path = directory.join(format!("damaged-author-{}.bin", &hash[..16]));
             create_secret_file(&path, &content, |stored| stored == content)?;
@@ -145,13 +145,13 @@ fn create_secret_file(
     is_equal: impl Fn(&[u8]) -> bool,
 ) -> anyhow::Result<()> {
     let create_file = || -> std::io::Result<()> {
-        let mut directory = std::path::absolute(path)?;
-        directory.pop();
-        let mut file = tempfile::NamedTempFile::new_in(&directory)?;
+        let path = std::path::absolute(path)?;
+        let mut file = tempfile::NamedTempFile::new_in(path.with_file_name(""))?;
         file.write_all(content)?;
-        file.as_file().sync_all()?;
-        rename_without_replacing(file.into_temp_path(), path)?;
-        std::fs::File::open(directory)?.sync_all()
+        (file.as_file().sync_all())
+            .map_err(|error| add_path_to_error(error, "sync file", file.path()))?;
+        rename_without_replacing(file.into_temp_path(), &path)?;
+        sync_parent_directory(&path)
     };
     match create_file() {
         Err(error)

@@ -3,15 +3,15 @@
 //! It has no time and no holder, so clock skew, handoff and uncovered ranges cannot make it skip a
 //! record. `docs/queries.md` has the format, which the Python client shares.
 
-use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use fs_err::File;
 use lumen_core::IdPrefix;
 
 use super::ExportSelection;
-use super::partial_file::try_lock_at_path;
+use super::output_files::{sync_parent_directory, try_lock_at_path};
 use crate::ring_walk::merge_ids;
 
 const FORMAT_NAME: &str = "lumen-cursor ";
@@ -41,7 +41,7 @@ impl CursorFile {
         let update_file = (File::options().append(true).create(true).open(&update_path))
             .with_context(|| format!("cannot create {}", update_path.display()))?;
         ensure!(
-            try_lock_at_path(&update_file, &update_path)?,
+            try_lock_at_path(&update_file)?,
             "another export is using the cursor {}",
             path.display()
         );
@@ -100,8 +100,8 @@ impl CursorFile {
 
     /// Replaces the cursor by the prepared one. The records of its new IDs must be durable.
     pub fn commit_update(self) -> anyhow::Result<()> {
-        std::fs::rename(&self.update_path, &self.path)?;
-        Ok(File::open(self.path.with_file_name(""))?.sync_all()?)
+        fs_err::rename(&self.update_path, &self.path)?;
+        Ok(sync_parent_directory(&self.path)?)
     }
 }
 
@@ -113,7 +113,7 @@ impl Drop for CursorFile {
             .metadata()
             .is_ok_and(|metadata| metadata.len() == 0)
         {
-            std::fs::remove_file(&self.update_path).ok();
+            fs_err::remove_file(&self.update_path).ok();
         }
         self.update_file.unlock().ok();
     }

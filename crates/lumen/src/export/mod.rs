@@ -3,28 +3,29 @@
 mod csv_table;
 mod cursor_file;
 mod encoding;
+mod output_files;
 mod parquet_table;
 mod partial_file;
 mod query;
-mod rename;
 mod resumed_output;
 mod table;
 
-use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Seek, Write};
 use std::path::Path;
 
+use fs_err::File;
 use indicatif::ProgressBar;
 use lumen_core::{AddressRange, RING_LENGTH, Record};
 use lumen_net::Ticket;
 use lumen_query::Columns;
+use lumen_store::add_path_to_error;
 use serde::{Deserialize, Serialize};
 
 use self::cursor_file::CursorFile;
 pub(crate) use self::encoding::write_json_line;
+pub(crate) use self::output_files::{rename_without_replacing, sync_parent_directory};
 use self::partial_file::PartialFile;
 pub use self::query::{ExportFormat, ExportQuery, ExportSelection};
-pub(crate) use self::rename::rename_without_replacing;
 use self::resumed_output::read_entries;
 use self::table::Table;
 pub(crate) use self::table::encode_parquet_page;
@@ -53,7 +54,7 @@ pub async fn export_to_stream(
     let mut output = BufWriter::new(output);
     output.write_all(&query.format.encode_header())?;
     let mut table = Table::new(query.format, columns.clone())
-        .map(|table| tempfile::tempfile().map(|file| (table, file)))
+        .map(|table| create_temporary_file().map(|file| (table, file)))
         .transpose()?;
     let mut report = ExportReport::default();
     let mut walk = query.selection.start_walk(client);
@@ -127,6 +128,14 @@ fn warn_of_blank_columns(table: &Table) {
     for name in table.iter_blank_columns() {
         tracing::warn!("no exported record has a value for the column {name:?}");
     }
+}
+
+/// The file has no name, so its errors name its directory.
+fn create_temporary_file() -> std::io::Result<File> {
+    let directory = tempfile::env::temp_dir();
+    let file = tempfile::tempfile()
+        .map_err(|error| add_path_to_error(error, "create a temporary file in", &directory))?;
+    Ok(File::from_parts(file, directory))
 }
 
 fn read_from_start(mut file: &File) -> std::io::Result<impl BufRead> {

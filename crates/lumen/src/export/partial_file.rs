@@ -2,18 +2,18 @@
 //!
 //! While there is no checkpoint, its temporary file shows that `FILE.partial` belongs to an export.
 
-use std::fs::File;
 use std::io::{self, BufWriter, ErrorKind, Write};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use fs_err::{File, PathExt};
 use lumen_core::IdPrefix;
 use serde::{Deserialize, Serialize};
 use tempfile::TempPath;
 
 use super::cursor_file::{CursorFile, HashingWriter};
+use super::output_files::{sync_parent_directory, try_lock_at_path};
 use super::resumed_output::ResumedOutput;
 use super::table::Table;
 use super::{ExportQuery, ExportReport, read_from_start, rename_without_replacing};
@@ -60,7 +60,7 @@ impl PartialFile {
         let checkpoint_path = output_path.with_added_extension("checkpoint");
         let file = open_for_appending(&partial_path)?;
         ensure!(
-            try_lock_at_path(&file, &partial_path)?,
+            try_lock_at_path(&file)?,
             "another export is writing {}",
             partial_path.display()
         );
@@ -75,7 +75,7 @@ impl PartialFile {
                 )
             })?;
         let marker_path = get_temporary_path(&checkpoint_path);
-        if checkpoint.is_none() && !marker_path.try_exists()? {
+        if checkpoint.is_none() && !marker_path.fs_err_try_exists()? {
             ensure!(
                 file.metadata()?.len() == 0,
                 "{} exists without a checkpoint: move or delete it, or choose another --output",
@@ -139,7 +139,11 @@ impl PartialFile {
         let resumed = ResumedOutput::open(&self.partial_path, self.query.format, cursor)?;
         let ids = resumed.read_ids()?;
         let merged_file = open_for_appending(&get_temporary_path(&self.output_path))?;
-        merged_file.try_lock()?;
+        ensure!(
+            try_lock_at_path(&merged_file)?,
+            "another export is writing {}",
+            merged_file.path().display()
+        );
         merged_file.set_len(0)?;
         HashingWriter(&merged_file, &mut self.hasher).write_all(&header)?;
         self.resumption = Some((resumed, merged_file));
@@ -177,9 +181,9 @@ impl PartialFile {
             merged_file.sync_data()?;
             // The checkpoint does not describe the merged file.
             self.invalidate_checkpoint()?;
-            std::fs::rename(get_temporary_path(&self.output_path), &self.partial_path)?;
-            self.sync_directory()?;
-            self.file = merged_file;
+            fs_err::rename(get_temporary_path(&self.output_path), &self.partial_path)?;
+            sync_parent_directory(&self.output_path)?;
+            self.file = File::from_parts(merged_file.into_file(), &self.partial_path);
         }
         Ok(resumed_count)
     }
@@ -196,7 +200,7 @@ impl PartialFile {
         let temporary_path = write_temporary_file(&self.checkpoint_path, |file| {
             Ok(file.write_all(&serde_json::to_vec(&checkpoint)?)?)
         })?;
-        std::fs::rename(temporary_path, &self.checkpoint_path)?;
+        fs_err::rename(temporary_path, &self.checkpoint_path)?;
         self.next_checkpoint_at = Instant::now() + CHECKPOINT_INTERVAL;
         Ok(())
     }
@@ -211,7 +215,7 @@ impl PartialFile {
             self.rename_to_output(write_temporary_file(&self.output_path, |output| {
                 table.write_rows(read_from_start(&self.file)?, output)
             })?)?;
-            std::fs::remove_file(&self.partial_path)?;
+            fs_err::remove_file(&self.partial_path)?;
         } else {
             (self.file.write_all(&self.query.encode_footer(report)))
                 .with_context(|| format!("cannot write {}", self.partial_path.display()))?;
@@ -219,7 +223,7 @@ impl PartialFile {
             self.rename_to_output(self.partial_path.clone())?;
         }
         self.invalidate_checkpoint()?;
-        match std::fs::remove_file(get_temporary_path(&self.checkpoint_path)) {
+        match fs_err::remove_file(get_temporary_path(&self.checkpoint_path)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             result => Ok(result?),
         }
@@ -236,17 +240,13 @@ impl PartialFile {
     }
 
     fn invalidate_checkpoint(&self) -> io::Result<()> {
-        if self.checkpoint_path.try_exists()? {
-            std::fs::rename(
+        if self.checkpoint_path.fs_err_try_exists()? {
+            fs_err::rename(
                 &self.checkpoint_path,
                 get_temporary_path(&self.checkpoint_path),
             )?;
         }
-        self.sync_directory()
-    }
-
-    fn sync_directory(&self) -> io::Result<()> {
-        File::open(self.output_path.with_file_name(""))?.sync_all()
+        sync_parent_directory(&self.output_path)
     }
 }
 
@@ -259,13 +259,6 @@ fn open_for_appending(path: &Path) -> anyhow::Result<File> {
     file.with_context(|| format!("cannot create {}", path.display()))
 }
 
-/// Whether `file` was locked and is still at `path`. Until the lock is taken, another export can
-/// rename the opened file.
-pub(super) fn try_lock_at_path(file: &File, path: &Path) -> io::Result<bool> {
-    Ok(file.try_lock().is_ok()
-        && path.metadata().ok().map(|metadata| metadata.ino()) == Some(file.metadata()?.ino()))
-}
-
 fn check_output_is_absent(output_path: &Path, query: &ExportQuery) -> anyhow::Result<()> {
     let remedy = match query.cursor_path {
         Some(_) => {
@@ -274,7 +267,7 @@ fn check_output_is_absent(output_path: &Path, query: &ExportQuery) -> anyhow::Re
         None => "delete it, or choose another --output",
     };
     ensure!(
-        !output_path.try_exists()?,
+        !output_path.fs_err_try_exists()?,
         "{} exists: {remedy}",
         output_path.display()
     );
@@ -286,7 +279,7 @@ fn read_checkpoint(
     query: &ExportQuery,
     network_id: &str,
 ) -> anyhow::Result<Option<Checkpoint>> {
-    let checkpoint: Checkpoint = match std::fs::read(path) {
+    let checkpoint: Checkpoint = match fs_err::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         content => serde_json::from_slice(&content?)?,
     };
@@ -453,7 +446,7 @@ mod tests {
         let path = directory.path().join("output.partial");
         let file = open_for_appending(&path)?;
         std::fs::rename(&path, directory.path().join("output"))?;
-        assert!(!try_lock_at_path(&file, &path)?);
+        assert!(!try_lock_at_path(&file)?);
         Ok(())
     }
 

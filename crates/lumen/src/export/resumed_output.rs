@@ -3,11 +3,11 @@
 //! A resumed export walks the whole ring again without fetching them, and merges them into its pages.
 //! Its output therefore depends on the network and the cursor as they are at the resumption.
 
-use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 use std::iter::Peekable;
 use std::path::{Path, PathBuf};
 
+use fs_err::File;
 use lumen_core::{IdPrefix, RecordId};
 
 use super::ExportFormat;
