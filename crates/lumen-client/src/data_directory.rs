@@ -3,13 +3,16 @@
 //! The peer holds a lock on `pid` and `api-address` for as long as it runs. A file without that
 //! lock is stale and is ignored, so no signal goes to a reused PID and no token to a reused port.
 
-use std::fs::{File, TryLockError};
+use std::fs::TryLockError;
 use std::io::{self, Write};
 use std::net::SocketAddr;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
+use fs_err::os::unix::fs::OpenOptionsExt;
+use fs_err::{File, PathExt};
+use lumen_store::add_path_to_error;
 use rustix::process::Pid;
 
 const API_ADDRESS_FILE: &str = "api-address";
@@ -61,7 +64,7 @@ pub fn load_or_create_api_token(directory: &Path) -> io::Result<String> {
 
 /// Reads the token of the HTTP API, which stays the same across restarts.
 pub fn read_api_token(directory: &Path) -> io::Result<String> {
-    Ok(std::fs::read_to_string(directory.join(API_TOKEN_FILE))?
+    Ok(fs_err::read_to_string(directory.join(API_TOKEN_FILE))?
         .trim()
         .to_owned())
 }
@@ -78,7 +81,24 @@ pub fn read_pid(directory: &Path) -> io::Result<Option<Pid>> {
 
 /// Whether a peer has founded or joined a network in `directory`.
 pub fn has_network(directory: &Path) -> io::Result<bool> {
-    directory.join(NETWORK_FILE).try_exists()
+    directory.join(NETWORK_FILE).fs_err_try_exists()
+}
+
+/// Fails if this process is root's and `directory` is another user's, who could not open the files that it
+/// creates there. The owner is that of the peer's files, or else that of the directory.
+pub fn check_directory_owner(directory: &Path) -> io::Result<()> {
+    let metadata = (directory.join(NETWORK_FILE).metadata()).or_else(|_| directory.metadata());
+    match metadata.map(|metadata| metadata.uid()) {
+        Ok(owner_id) if owner_id != 0 && rustix::process::geteuid().is_root() => {
+            let message = format!(
+                "{} belongs to the user with ID {owner_id}, who could not read the files that root \
+                would create there. Run this command as that user, for example with `sudo -u '#{owner_id}'`",
+                directory.display()
+            );
+            Err(io::Error::new(io::ErrorKind::PermissionDenied, message))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// A flag that is set while an empty file exists, so that it also works on a full disk.
@@ -106,7 +126,7 @@ impl Marker {
 
     /// Reads the flag.
     pub fn is_set(self, directory: &Path) -> io::Result<bool> {
-        self.get_path(directory).try_exists()
+        self.get_path(directory).fs_err_try_exists()
     }
 
     /// Sets or clears the flag durably. Blocks.
@@ -119,7 +139,7 @@ impl Marker {
                     .mode(0o600)
                     .open(self.get_path(directory))?,
             ),
-            (false, true) => std::fs::remove_file(self.get_path(directory))?,
+            (false, true) => fs_err::remove_file(self.get_path(directory))?,
             (false, false) => return Ok(()),
         }
         File::open(directory)?.sync_all()
@@ -147,9 +167,11 @@ pub fn write_redirect_file(directory: &Path, url: &str) -> io::Result<PathBuf> {
 fn publish_value(directory: &Path, name: &str, value: &str) -> io::Result<Publication> {
     let mut file = tempfile::NamedTempFile::new_in(directory)?;
     file.write_all(value.as_bytes())?;
-    file.as_file().lock()?;
+    let path = directory.join(name);
+    (file.as_file().lock()).map_err(|error| add_path_to_error(error, "lock", file.path()))?;
+    let file = (file.persist(&path)).map_err(|error| add_path_to_error(error, "replace", &path))?;
     Ok(Publication {
-        locked_file: file.persist(directory.join(name))?,
+        locked_file: File::from_parts(file, path),
     })
 }
 
@@ -161,6 +183,6 @@ fn read_published_value<T: FromStr>(path: &Path) -> io::Result<Option<T>> {
     match file.try_lock_shared() {
         Ok(()) => Ok(None),
         Err(TryLockError::WouldBlock) => Ok(io::read_to_string(file)?.parse().ok()),
-        Err(TryLockError::Error(error)) => Err(error),
+        Err(TryLockError::Error(error)) => Err(add_path_to_error(error, "lock", path)),
     }
 }

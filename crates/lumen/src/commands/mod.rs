@@ -41,6 +41,7 @@ use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::prelude::*;
 
 use crate::client::{Client, ClientError};
+use crate::data_directory::check_directory_owner;
 use crate::runtime::{
     build_runtime, get_core_count, limit_allocator_arenas, listen_for_termination,
 };
@@ -119,6 +120,17 @@ enum Command {
 }
 
 impl Command {
+    /// Whether the command itself creates files in the data directory.
+    fn writes_to_data_directory(&self) -> bool {
+        matches!(
+            self,
+            Self::Run(_)
+                | Self::Import(_)
+                | Self::Open(_)
+                | Self::Key(key::Arguments::Import { .. })
+        )
+    }
+
     async fn dispatch(self, context: &Context) -> anyhow::Result<Outcome> {
         match self {
             Self::Run(arguments) => run::run_command(context, arguments).await,
@@ -227,6 +239,9 @@ fn execute_command(mut command_line: CommandLine) -> anyhow::Result<Outcome> {
     let _log_flush_guard = initialize_logging(matches!(command_line.command, Command::Run(_)))?;
     // Log files, API connections and cluster peers each take descriptors.
     rlimit::increase_nofile_limit(u64::MAX)?;
+    if command_line.command.writes_to_data_directory() {
+        check_directory_owner(&command_line.context.get_data_directory()?)?;
+    }
     let mut core_count = get_core_count();
     if let Command::Run(arguments) = &mut command_line.command {
         arguments.move_secrets_to_environment()?;

@@ -230,3 +230,23 @@ async fn unreadable_api_token_is_not_replaced() -> Result<()> {
     assert!(path.is_symlink());
     Ok(())
 }
+
+#[test]
+fn root_creates_no_file_in_another_users_data_directory() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    if std::os::unix::fs::chown(&directory, Some(65_534), None).is_err() {
+        eprintln!("skipped: this test needs root");
+        return Ok(());
+    }
+    for arguments in [
+        &["run", "--new-network"][..],
+        &["import", "-"],
+        &["key", "import"],
+        &["open"],
+    ] {
+        let mut command = build_command(directory.path(), arguments);
+        assert_failure(&mut command, 1, "belongs to the user with ID 65534");
+    }
+    assert_eq!(std::fs::read_dir(&directory)?.count(), 0);
+    Ok(())
+}

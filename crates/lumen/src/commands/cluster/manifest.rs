@@ -35,7 +35,7 @@ impl Manifest {
     /// `None` if `directory` holds no cluster.
     pub fn read_file(directory: &Path) -> anyhow::Result<Option<Self>> {
         let path = Self::get_path(directory);
-        let content = match std::fs::read(&path) {
+        let content = match fs_err::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             result => result.with_context(|| format!("cannot read {}", path.display()))?,
         };
@@ -51,7 +51,7 @@ impl Manifest {
     }
 
     pub fn write_file(&self, directory: &Path) -> std::io::Result<()> {
-        std::fs::create_dir_all(directory)?;
+        fs_err::create_dir_all(directory)?;
         let mut file = tempfile::NamedTempFile::new_in(directory)?;
         file.write_all(&serde_json::to_vec_pretty(self)?)?;
         file.as_file().sync_all()?;

@@ -307,10 +307,10 @@ fn delete_cluster(directory: &Path, peers: &[PeerSpec]) -> std::io::Result<()> {
         result => result,
     };
     for peer in peers {
-        allow_absent(std::fs::remove_dir_all(&peer.data_directory))?;
-        allow_absent(std::fs::remove_file(peer.get_log_path()))?;
+        allow_absent(fs_err::remove_dir_all(&peer.data_directory))?;
+        allow_absent(fs_err::remove_file(peer.get_log_path()))?;
     }
-    std::fs::remove_file(Manifest::get_path(directory))?;
-    let _ = std::fs::remove_dir(directory);
+    fs_err::remove_file(Manifest::get_path(directory))?;
+    let _ = fs_err::remove_dir(directory);
     Ok(())
 }
