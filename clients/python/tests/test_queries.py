@@ -61,6 +61,12 @@ def test_invalid_filter_is_refused(reader, condition, expected):
         list(reader.list_records(filter=condition))
 
 
+def test_table_columns_are_distinct_in_any_case(writer):
+    key = AuthorKey.generate()
+    save_payloads(writer, key, [{"Date": 1, "date": 2}])
+    assert writer.read_table(author=key.author).column_names[5:] == ["Date", "date_"]
+
+
 def test_table_has_one_type_per_column_across_pages(writer, reader):
     key = AuthorKey.generate()
     payloads = [{"n": str(n), "size": n, "plot": n, "lat": "1,5"} for n in range(60)]

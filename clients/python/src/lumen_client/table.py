@@ -54,10 +54,12 @@ def join_pages(contents: Iterable[bytes]) -> pyarrow.Table:
     pages = [Page(content) for content in contents]
     names: dict[ColumnKey, str] = {}
     types: dict[str, pyarrow.DataType] = {}
+    lowercase_names: set[str] = set()
     for key in dict.fromkeys(key for page in pages for key in page.columns):
         _, name = key
-        while name in types:
+        while name.lower() in lowercase_names:
             name += "_"
+        lowercase_names.add(name.lower())
         names[key] = name
         types[name] = _unify_types(key, [page for page in pages if key in page.columns])
     tables = [

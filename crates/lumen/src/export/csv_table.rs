@@ -18,7 +18,8 @@ pub(super) fn write_table(
     output: &mut impl Write,
 ) -> anyhow::Result<()> {
     let mut header = create_writer();
-    header.write_record(table.build_header(escape_formula).keys())?;
+    let columns = table.build_header(escape_formula).columns;
+    header.write_record(columns.iter().map(|(name, _)| name))?;
     let mut contents = vec![Ok(header.into_inner()?)];
     let mut jobs = table.read_jobs(&mut records, JOBS_PER_BATCH)?;
     while !contents.is_empty() {

@@ -15,7 +15,7 @@ use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedW
 use parquet::schema::types::{ColumnDescPtr, Type};
 use rayon::prelude::*;
 
-use super::table::{TIMESTAMP_COLUMN_INDEX, Table, append_column};
+use super::table::{TIMESTAMP_COLUMN_INDEX, Table};
 
 /// A row group has about 32 MiB of records.
 const JOBS_PER_ROW_GROUP: usize = 128;
@@ -101,7 +101,7 @@ pub(super) fn write_table(
     let (mut copied_indexes, mut metadata) = (Vec::new(), None);
     if let Destination::ApiPage { copies_text: true } = destination {
         for (index, name) in table.iter_converted_columns() {
-            append_column(&mut header, format!("{name}:text"), ColumnType::Text);
+            header.append_column(format!("{name}:text"), ColumnType::Text);
             copied_indexes.push(index);
         }
         let value = serde_json::to_string(&copied_indexes)?;
@@ -110,9 +110,9 @@ pub(super) fn write_table(
             KeyValue::new(FIELDS_KEY.into(), table.describe_fields()),
         ]);
     }
-    let types = Vec::from_iter(header.values().copied());
-    let fields = (header.iter().enumerate())
-        .map(|(index, (name, &column_type))| build_field(index, name, column_type).map(Arc::new));
+    let types = Vec::from_iter(header.columns.iter().map(|(_, column_type)| *column_type));
+    let fields = (header.columns.iter().enumerate())
+        .map(|(index, (name, column_type))| build_field(index, name, *column_type).map(Arc::new));
     let schema = Type::group_type_builder("records")
         .with_fields(fields.collect::<Result<_, _>>()?)
         .build()?;

@@ -1,6 +1,7 @@
 //! The view of records as a table. Its columns depend on all records, so those are first stored as a stream.
 
 use std::borrow::Cow;
+use std::collections::HashSet;
 use std::io::{BufRead, Write};
 
 use bytes::Bytes;
@@ -63,16 +64,25 @@ pub(crate) fn encode_parquet_page<'a>(
     content
 }
 
-/// Underscores are appended to a `name` that is taken, so that no payload can imitate the metadata.
-pub(super) fn append_column(
-    header: &mut IndexMap<String, ColumnType>,
-    mut name: String,
-    column_type: ColumnType,
-) {
-    while header.contains_key(&name) {
-        name.push('_');
+/// The names and types of a table's columns.
+pub(super) struct Header {
+    pub columns: Vec<(String, ColumnType)>,
+    /// SQL engines match the columns of a Parquet file in any case.
+    ignores_case: bool,
+    keys: HashSet<String>,
+}
+
+impl Header {
+    /// Underscores are appended to a `name` that is taken, so that no payload can imitate the metadata.
+    pub fn append_column(&mut self, mut name: String, column_type: ColumnType) {
+        while !self.keys.insert(match self.ignores_case {
+            true => name.to_lowercase(),
+            false => name.clone(),
+        }) {
+            name.push('_');
+        }
+        self.columns.push((name, column_type));
     }
-    header.insert(name, column_type);
 }
 
 impl Table {
@@ -147,21 +157,22 @@ impl Table {
     }
 
     /// The name and type of each column, metadata included.
-    pub(super) fn build_header(
-        &self,
-        escape_name: impl Fn(Cow<str>) -> Cow<str>,
-    ) -> IndexMap<String, ColumnType> {
+    pub(super) fn build_header(&self, escape_name: impl Fn(Cow<str>) -> Cow<str>) -> Header {
         let metadata = METADATA_COLUMNS
             .iter()
             .chain(&OPAQUE_COLUMNS)
             .take(self.count_metadata_columns());
-        let mut header: IndexMap<String, _> =
-            (metadata.map(|&name| (name.into(), ColumnType::Text))).collect();
-        header[TIMESTAMP_COLUMN_INDEX] = ColumnType::Integer;
+        let mut header = Header {
+            columns: Vec::new(),
+            ignores_case: self.is_parquet,
+            keys: HashSet::new(),
+        };
+        metadata.for_each(|&name| header.append_column(name.into(), ColumnType::Text));
+        header.columns[TIMESTAMP_COLUMN_INDEX].1 = ColumnType::Integer;
         for (name, column) in &self.columns {
             let name = escape_name(name.into()).into_owned();
             let column_type = column.declared_type.or(column.inference.get_type());
-            append_column(&mut header, name, column_type.unwrap_or(ColumnType::Text));
+            header.append_column(name, column_type.unwrap_or(ColumnType::Text));
         }
         header
     }
@@ -264,5 +275,27 @@ impl Table {
             }
         }
         Some(cells)
+    }
+}
+
+#[test]
+fn parquet_columns_are_distinct_in_any_case() {
+    let payload = br#"{"Date": 1, "date": 2, "DATE": 3, "Record_ID": 4}"#;
+    let key = lumen_core::SecretKey::from_bytes([1; 32]);
+    let record = lumen_core::VerifiedRecord::sign(&key, lumen_core::Timestamp(0), payload).unwrap();
+    for (format, expected) in [
+        (
+            ExportFormat::Parquet,
+            ["Date", "date_", "DATE__", "Record_ID_"],
+        ),
+        (ExportFormat::Csv, ["Date", "date", "DATE", "Record_ID"]),
+    ] {
+        let mut table = Table::new(format, None).unwrap();
+        table.add_record(&record);
+        let columns = table.build_header(|name| name).columns;
+        assert!(
+            columns[5..].iter().map(|(name, _)| name).eq(expected),
+            "{columns:?}"
+        );
     }
 }
