@@ -17,6 +17,7 @@ use rustix::process::Pid;
 
 const API_ADDRESS_FILE: &str = "api-address";
 const API_TOKEN_FILE: &str = "api-token";
+const MONITORING_TOKEN_FILE: &str = "monitoring-token";
 const NETWORK_FILE: &str = "network.state";
 const PID_FILE: &str = "pid";
 const REDIRECT_FILE: &str = "open-page.html";
@@ -38,9 +39,26 @@ pub fn publish_api_address(directory: &Path, address: SocketAddr) -> io::Result<
     publish_value(directory, API_ADDRESS_FILE, &address.to_string())
 }
 
-/// Returns the API token, first replacing one that is absent or damaged.
-pub fn load_or_create_api_token(directory: &Path) -> io::Result<String> {
-    match read_api_token(directory) {
+/// The bearer tokens of the HTTP API, which stay the same across restarts.
+pub struct ApiTokens {
+    /// Permits every request.
+    pub full_access: String,
+    /// Permits only reading the metrics and the status.
+    pub monitoring: String,
+}
+
+impl ApiTokens {
+    /// Reads the tokens, first replacing one that is absent or damaged.
+    pub fn load_or_create(directory: &Path) -> io::Result<Self> {
+        Ok(Self {
+            full_access: load_or_create_token(directory, API_TOKEN_FILE)?,
+            monitoring: load_or_create_token(directory, MONITORING_TOKEN_FILE)?,
+        })
+    }
+}
+
+fn load_or_create_token(directory: &Path, name: &str) -> io::Result<String> {
+    match read_token(directory, name) {
         Ok(token) if hex::decode_to_slice(&token, &mut [0; TOKEN_BYTES]).is_ok() => {
             return Ok(token);
         }
@@ -55,7 +73,7 @@ pub fn load_or_create_api_token(directory: &Path) -> io::Result<String> {
         _ => {}
     }
     let token = hex::encode(rand::random::<[u8; TOKEN_BYTES]>());
-    publish_value(directory, API_TOKEN_FILE, &token)?
+    publish_value(directory, name, &token)?
         .locked_file
         .sync_all()?;
     File::open(directory)?.sync_all()?;
@@ -64,7 +82,11 @@ pub fn load_or_create_api_token(directory: &Path) -> io::Result<String> {
 
 /// Reads the token of the HTTP API, which stays the same across restarts.
 pub fn read_api_token(directory: &Path) -> io::Result<String> {
-    Ok(fs_err::read_to_string(directory.join(API_TOKEN_FILE))?
+    read_token(directory, API_TOKEN_FILE)
+}
+
+fn read_token(directory: &Path, name: &str) -> io::Result<String> {
+    Ok(fs_err::read_to_string(directory.join(name))?
         .trim()
         .to_owned())
 }

@@ -14,15 +14,23 @@ use super::error::ApiError;
 
 /// These use POST only because their parameters need a body.
 const QUERY_PATHS: [&str; 2] = ["/v1/new-records", "/v1/write-lookup"];
+const MONITORING_PATHS: [&str; 2] = ["/metrics", "/v1/status"];
 
-/// Passes on a request that has the API token.
+/// Passes on a request that has the API token, or the monitoring token if that permits it.
 pub(super) async fn admit_request(
     state: SharedState,
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
     let token = get_bearer_token(request.headers())?;
-    if !bool::from(token.as_bytes().ct_eq(state.token.as_bytes())) {
+    let is_equal = |expected: &str| bool::from(token.as_bytes().ct_eq(expected.as_bytes()));
+    if is_equal(&state.tokens.monitoring) {
+        if !request.method().is_safe() || !MONITORING_PATHS.contains(&request.uri().path()) {
+            return Err(ApiError::Forbidden(
+                "the monitoring token permits only GET /metrics and GET /v1/status",
+            ));
+        }
+    } else if !is_equal(&state.tokens.full_access) {
         return Err(ApiError::Unauthorized);
     }
     run_request(state, request, next).await

@@ -41,6 +41,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use self::error::ApiError;
+use crate::data_directory::ApiTokens;
 
 /// The most authenticated requests in progress. Further ones get `overloaded`.
 const MAX_CONCURRENT_REQUESTS: usize = 2048;
@@ -50,7 +51,7 @@ pub(crate) struct ApiState {
     peer: Peer,
     executor: Arc<dyn Executor>,
     data_directory: PathBuf,
-    token: String,
+    tokens: ApiTokens,
     /// The listen port to which a later run returns, if this run uses a substitute.
     preferred_port: Option<u16>,
     page_sessions: page_sessions::PageSessions,
@@ -159,7 +160,7 @@ pub(crate) fn build_router(
     peer: Peer,
     executor: Arc<dyn Executor>,
     data_directory: PathBuf,
-    token: String,
+    tokens: ApiTokens,
     preferred_port: Option<u16>,
     state_files: StateFiles,
     shutdown: CancellationToken,
@@ -169,7 +170,7 @@ pub(crate) fn build_router(
         peer,
         executor,
         data_directory,
-        token,
+        tokens,
         preferred_port,
         page_sessions: Default::default(),
         uploads: Default::default(),

@@ -21,7 +21,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Context, Outcome};
-use crate::data_directory::Marker;
+use crate::data_directory::{ApiTokens, Marker};
 use crate::runtime::{SystemClock, ThreadPoolExecutor, listen_for_termination};
 use crate::{api, data_directory};
 
@@ -52,7 +52,7 @@ pub(super) async fn run_command(
     })?;
     // The directory stays locked until the process ends, and so must the PID file.
     std::mem::forget(pid_publication);
-    let token = data_directory::load_or_create_api_token(&directory)?;
+    let tokens = retry_with_reserve(&*file_system, || Ok(ApiTokens::load_or_create(&directory)?))?;
     let files = StateFiles::new(file_system.clone());
     limits.merge_with_stored(&files)?.apply_to(&mut config);
     config.is_paused = Marker::Paused.is_set(&directory)?;
@@ -106,7 +106,7 @@ pub(super) async fn run_command(
         peer.clone(),
         executor,
         directory.clone(),
-        token,
+        tokens,
         preferred_port,
         StateFiles::new(file_system.clone()),
         shutdown.clone(),
