@@ -27,6 +27,14 @@ pub(super) fn format_ring_share(address_count: u64) -> String {
     format!("{percent:.precision$}%")
 }
 
+/// The state of a running peer. A pause takes precedence over the state of its slice.
+pub(super) fn format_peer_state(status: &lumen_peer::PeerStatus) -> &'static str {
+    match status.is_paused {
+        true => "paused",
+        false => format_state(status.state),
+    }
+}
+
 pub(super) fn format_state(state: ChunkState) -> &'static str {
     match state {
         ChunkState::Syncing => "syncing",

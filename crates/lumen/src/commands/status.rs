@@ -4,7 +4,7 @@ use indicatif::HumanCount;
 use lumen_core::ChunkState;
 use lumen_peer::{PeerStatus, ReachabilityState};
 
-use super::format::{format_bytes, format_fields, format_range, format_state};
+use super::format::{format_bytes, format_fields, format_peer_state, format_range};
 use super::{Context, Outcome};
 
 #[derive(clap::Args)]
@@ -28,6 +28,7 @@ pub(super) async fn run_command(
 
 fn format_status(status: &PeerStatus) -> String {
     let explanation = match status.state {
+        _ if status.is_paused => "no network traffic",
         ChunkState::Syncing => "looking for records that this peer missed",
         ChunkState::Partial => "in sync with the online peers, but older records may be missing",
         ChunkState::Complete => "the slice is up to date",
@@ -51,7 +52,7 @@ fn format_status(status: &PeerStatus) -> String {
     let mut text = format_fields([
         (
             "State",
-            format!("{}: {explanation}", format_state(status.state)),
+            format!("{}: {explanation}", format_peer_state(status)),
         ),
         ("Slice", format_range(status.slice)),
         ("Records", HumanCount(status.record_count).to_string()),

@@ -50,6 +50,7 @@ async fn exit_codes_distinguish_error_usage_absence_and_pending() -> Result<()> 
     assert_failure(&mut build(&["sync", &absent_id]), 3, "peer");
 
     build(&["pause"]).assert().success();
+    assert!(get_stdout(&mut build(&["status"])).contains("paused: no network traffic"));
     assert!(get_stdout(&mut build(&["status"])).contains("Problem: Network traffic is paused"));
     build(&["get", &absent_id]).assert().code(4);
     assert_failure(&mut build(&["sync"]), 4, "no online neighbor");

@@ -11,7 +11,7 @@ use serde::Serialize;
 use crate::client::Client;
 use crate::cluster::ClusterSpec;
 use crate::commands::Context;
-use crate::commands::format::{format_range, format_state, format_table};
+use crate::commands::format::{format_peer_state, format_range, format_table};
 use crate::data_directory::read_pid;
 
 const MAX_CONCURRENT_REQUESTS: usize = 64;
@@ -69,7 +69,7 @@ async fn get_process_status(spec: &ClusterSpec, index: usize) -> std::io::Result
 fn format_row(peer: &ProcessStatus) -> [String; 6] {
     let (state, record_count, slice) = match (&peer.status, peer.pid) {
         (Some(status), _) => (
-            format_state(status.state),
+            format_peer_state(status),
             status.record_count.to_string(),
             format_range(status.slice),
         ),
