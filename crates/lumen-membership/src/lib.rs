@@ -8,6 +8,7 @@ mod client;
 mod clock_probes;
 mod contacts;
 mod discovery;
+mod duplicate_identity;
 mod environment;
 mod extent;
 mod holders;

@@ -8,6 +8,7 @@ use lumen_net::{NetError, PeerAddress};
 use tokio::time::Instant;
 
 use super::contacts::Contacts;
+use super::duplicate_identity::DuplicateDetector;
 use super::links::Links;
 use super::merge_detector::MergeDetector;
 use super::message::{Contact, Entry};
@@ -48,6 +49,7 @@ pub(super) struct State {
     pub has_left: bool,
     pub view: View,
     pub links: Links,
+    pub duplicates: DuplicateDetector,
     pub table: RoutingTable<PeerAddress>,
     pub contacts: Contacts,
     pub time: NetworkTime,
@@ -109,6 +111,7 @@ impl State {
             replication,
             view: View::new(own.position),
             links: Links::default(),
+            duplicates: DuplicateDetector::default(),
             table: RoutingTable::new(own.position),
             own,
             unreached_positions: None,
@@ -432,6 +435,9 @@ impl State {
             > (self.own.signed.precedence(), self.own.signed.has_departed)
         {
             entry.signed.verify_record()?;
+            if entry.signed.precedence() > self.own.signed.precedence() {
+                (self.duplicates).add_conflict(entry.signed.record.clone(), self.now);
+            }
             self.update_own_record(|record| record.version = entry.signed.record.version);
         }
         Ok(())

@@ -122,6 +122,7 @@ pub(crate) fn get_status(
         .extend(remote_version.map(describe_version_conflict));
     status.problems.extend(find_problems(services, &status));
     status.problems.extend(reachability_problems);
+    (status.problems).extend(services.membership.find_duplicate_problem());
     status
 }
 

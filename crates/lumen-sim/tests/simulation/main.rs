@@ -6,6 +6,7 @@ mod catch_up;
 mod checker;
 mod crash_points;
 mod disk_faults;
+mod duplicate_peers;
 mod full_network;
 mod gossip;
 mod isolation;
