@@ -21,6 +21,6 @@ reaches the restored `log.end`. The own records of a removed snapshot stay known
 **Cost.** At most three more fsyncs per log file, and a compaction of the affected files after such a restore (arithmetic). A 0.2.0 peer that was killed before its upgrade
 repeats the handoffs since its snapshot. A backup of 0.2.0 that shortens the log is reported as damage.
 
-**Open.** A 0.2.0 backup with a full first log file and no snapshot changes no byte of the store if it is copied over a later directory of 0.2.0:
-`known_issue_backup_of_a_full_first_file_of_release_0_2_0_restores_no_replica`. The store thus cannot tell it from a plain upgrade. Only `slice.state` is older, and it has no log position.
-Rebuilding the index at every upgrade would keep the records. It was not tried, because each peer would repeat its uncompacted handoffs, which makes misses `unavailable` while any holder runs 0.2.0.
+**Third fix.** A 0.2.0 backup with a full first log file and no snapshot changes no byte of the store if it is copied over a later directory of 0.2.0, so the store cannot tell it from a plain upgrade.
+Every upgrade now indexes the deleted replicas of that one file again, which repeats the handoff of at most 64 MiB (arithmetic). Rebuilding the whole index would repeat all uncompacted handoffs, and would not notice a missing file.
+The test is `backup_of_a_full_first_file_of_release_0_2_0_restores_its_replicas`.
