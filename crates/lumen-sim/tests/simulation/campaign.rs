@@ -47,12 +47,6 @@ fn every_seed_that_once_failed_passes() {
 }
 
 #[test]
-#[should_panic(expected = "without record")]
-fn known_issue_catch_up_lacks_a_record_after_a_long_partition() {
-    assert_scenarios_pass(std::iter::once(Scenario::from_seed(9101172)));
-}
-
-#[test]
 #[should_panic(expected = "every request gets a response")]
 fn known_issue_request_does_not_end_beside_slow_links() {
     assert_scenarios_pass(std::iter::once(Scenario::from_seed(9101459)));

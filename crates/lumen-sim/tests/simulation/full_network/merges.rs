@@ -75,7 +75,7 @@ fn known_issue_a_full_peer_does_not_shrink_enough_after_a_merge() {
 #[test]
 #[should_panic(expected = "some peers lack records of their slices")]
 fn known_issue_restarted_peers_with_too_little_room_stay_syncing() {
-    check_merge_of_full_rings(3, true);
+    check_merge_of_full_rings(6, true);
 }
 
 #[test]

@@ -72,9 +72,15 @@ async fn create_bridged_network(simulation: &Simulation, writer_count: usize) ->
     simulation.set_replication(5);
     let peers = create_network(simulation, 11).await;
     sleep(Duration::from_mins(10)).await;
-    let record = simulation.create_records(1, 100);
-    let (mut writers, others): (Vec<_>, Vec<_>) = (peers.into_iter())
-        .partition(|it| it.peer().get_status().slice.contains(record[0].address()));
+    // The author and the bridge must not hold the record.
+    let (record, mut writers, others) = loop {
+        let record = simulation.create_records(1, 100);
+        let (holders, others): (Vec<_>, Vec<_>) = (peers.iter().cloned())
+            .partition(|it| it.peer().get_status().slice.contains(record[0].address()));
+        if others.len() >= 2 {
+            break (record, holders, others);
+        }
+    };
     let reader = writers.pop().unwrap();
     writers.truncate(writer_count - 1);
     writers.push(others[0].clone());
