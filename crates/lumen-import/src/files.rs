@@ -1,12 +1,14 @@
 //! Reads and replaces the small files that imports keep in the data directory.
 
-use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
 
+use fs_err::File;
+use lumen_store::add_path_to_error;
+
 /// `None` if the file does not exist.
 pub fn read_optional_file(path: &Path) -> io::Result<Option<Vec<u8>>> {
-    match std::fs::read(path) {
+    match fs_err::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         content => content.map(Some),
     }
@@ -17,7 +19,8 @@ pub fn replace_file(path: &Path, content: &[u8]) -> io::Result<()> {
     let directory = path.with_file_name("");
     let mut file = tempfile::NamedTempFile::new_in(&directory)?;
     file.write_all(content)?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
+    (file.as_file().sync_all())
+        .and_then(|()| Ok(file.persist(path)?))
+        .map_err(|error| add_path_to_error(error, "replace", path))?;
     File::open(directory)?.sync_all()
 }

@@ -1,15 +1,16 @@
 //! Publishes the new rows of a validated file.
 
-use std::fs::{File, TryLockError};
+use std::fs::TryLockError;
 use std::io::BufReader;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, bail};
+use fs_err::File;
 use indicatif::ProgressBar;
 use lumen_core::{MAX_FUTURE_OFFSET, Timestamp};
 use lumen_peer::Identity;
-use lumen_store::{OsFileSystem, StateFiles};
+use lumen_store::{OsFileSystem, StateFiles, add_path_to_error};
 use parking_lot::Mutex;
 use tokio::task::block_in_place;
 
@@ -208,7 +209,10 @@ fn lock_imports(data_directory: &Path) -> anyhow::Result<ImportLock> {
         Err(TryLockError::WouldBlock) => {
             bail!("another import is running on this peer: wait until it ends")
         }
-        result => Ok(result.map(|()| ImportLock(file))?),
+        Err(TryLockError::Error(error)) => {
+            Err(add_path_to_error(error, "lock", file.path()).into())
+        }
+        Ok(()) => Ok(ImportLock(file)),
     }
 }
 

@@ -6,11 +6,11 @@
 //! Each file covers one partition of the ring. It is a sequence of blocks, each preceded by its
 //! length as a big-endian u32 and its keyed BLAKE3 hash.
 
-use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
+use fs_err::File;
+use fs_err::os::unix::fs::OpenOptionsExt;
 use lumen_client::ring_walk::{Listing, RingWalk, get_first_id};
 use lumen_client::types::{IdSum, WriteListParameters};
 use lumen_client::{Client, retry_while_overloaded};

@@ -43,12 +43,12 @@ pub fn prepare_stamp(data_directory: &Path) -> io::Result<()> {
 /// Durably installs a valid stamp, unless [`invalidate_stamp`] was called after [`prepare_stamp`].
 pub fn commit_stamp(data_directory: &Path) -> io::Result<()> {
     let [source, target] = [PREPARED_STAMP_FILE, STAMP_FILE].map(|name| data_directory.join(name));
-    let result = std::fs::rename(source, &target).and_then(|()| {
-        let mut file = tempfile::NamedTempFile::new_in(data_directory)?;
-        file.write_all(format_change_time(&target.metadata()?).as_bytes())?;
-        file.as_file().sync_all()?;
-        file.persist(data_directory.join(CHANGE_TIME_FILE))?;
-        Ok(())
+    let result = fs_err::rename(source, &target).and_then(|()| {
+        let change_time = format_change_time(&fs_err::metadata(&target)?);
+        crate::files::replace_file(
+            &data_directory.join(CHANGE_TIME_FILE),
+            change_time.as_bytes(),
+        )
     });
     sync_if_changed(data_directory, result)
 }
@@ -72,7 +72,7 @@ pub fn replace_valid_stamp(data_directory: &Path) -> io::Result<()> {
 pub fn invalidate_stamp(data_directory: &Path) -> io::Result<()> {
     // In the reverse order, a concurrent commit could escape both removals.
     for name in [PREPARED_STAMP_FILE, STAMP_FILE] {
-        let result = std::fs::remove_file(data_directory.join(name));
+        let result = fs_err::remove_file(data_directory.join(name));
         sync_if_changed(data_directory, result)?;
     }
     Ok(())
@@ -81,7 +81,7 @@ pub fn invalidate_stamp(data_directory: &Path) -> io::Result<()> {
 /// `result` is that of removing or renaming a file that may be absent.
 fn sync_if_changed(directory: &Path, result: io::Result<()>) -> io::Result<()> {
     match result {
-        Ok(()) => File::open(directory)?.sync_all(),
+        Ok(()) => fs_err::File::open(directory)?.sync_all(),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         Err(error) => Err(error),
     }

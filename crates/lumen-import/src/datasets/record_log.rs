@@ -4,11 +4,11 @@
 //! It has an ID prefix and two little-endian u32: the tags of the dataset and of the import. All are
 //! random, so a damaged entry matches nothing, and leaves its record without a dataset.
 
-use std::fs::File;
 use std::io::{self, BufReader, Read, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
+use fs_err::File;
+use fs_err::os::unix::fs::OpenOptionsExt;
 use lumen_core::IdPrefix;
 
 use super::IdSet;
