@@ -3,17 +3,21 @@
 //! The peer holds a lock on `pid` and `api-address` for as long as it runs. A file without that
 //! lock is stale and is ignored, so no signal goes to a reused PID and no token to a reused port.
 
-use std::fs::{File, TryLockError};
+use std::fs::TryLockError;
 use std::io::{self, Write};
 use std::net::SocketAddr;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
+use fs_err::os::unix::fs::OpenOptionsExt;
+use fs_err::{File, PathExt};
+use lumen_store::add_path_to_error;
 use rustix::process::Pid;
 
 const API_ADDRESS_FILE: &str = "api-address";
 const API_TOKEN_FILE: &str = "api-token";
+const MONITORING_TOKEN_FILE: &str = "monitoring-token";
 const NETWORK_FILE: &str = "network.state";
 const PID_FILE: &str = "pid";
 const REDIRECT_FILE: &str = "open-page.html";
@@ -35,9 +39,26 @@ pub fn publish_api_address(directory: &Path, address: SocketAddr) -> io::Result<
     publish_value(directory, API_ADDRESS_FILE, &address.to_string())
 }
 
-/// Returns the API token, first replacing one that is absent or damaged.
-pub fn load_or_create_api_token(directory: &Path) -> io::Result<String> {
-    match read_api_token(directory) {
+/// The bearer tokens of the HTTP API, which stay the same across restarts.
+pub struct ApiTokens {
+    /// Permits every request.
+    pub full_access: String,
+    /// Permits only reading the metrics and the status.
+    pub monitoring: String,
+}
+
+impl ApiTokens {
+    /// Reads the tokens, first replacing one that is absent or damaged.
+    pub fn load_or_create(directory: &Path) -> io::Result<Self> {
+        Ok(Self {
+            full_access: load_or_create_token(directory, API_TOKEN_FILE)?,
+            monitoring: load_or_create_token(directory, MONITORING_TOKEN_FILE)?,
+        })
+    }
+}
+
+fn load_or_create_token(directory: &Path, name: &str) -> io::Result<String> {
+    match read_token(directory, name) {
         Ok(token) if hex::decode_to_slice(&token, &mut [0; TOKEN_BYTES]).is_ok() => {
             return Ok(token);
         }
@@ -52,7 +73,7 @@ pub fn load_or_create_api_token(directory: &Path) -> io::Result<String> {
         _ => {}
     }
     let token = hex::encode(rand::random::<[u8; TOKEN_BYTES]>());
-    publish_value(directory, API_TOKEN_FILE, &token)?
+    publish_value(directory, name, &token)?
         .locked_file
         .sync_all()?;
     File::open(directory)?.sync_all()?;
@@ -61,7 +82,11 @@ pub fn load_or_create_api_token(directory: &Path) -> io::Result<String> {
 
 /// Reads the token of the HTTP API, which stays the same across restarts.
 pub fn read_api_token(directory: &Path) -> io::Result<String> {
-    Ok(std::fs::read_to_string(directory.join(API_TOKEN_FILE))?
+    read_token(directory, API_TOKEN_FILE)
+}
+
+fn read_token(directory: &Path, name: &str) -> io::Result<String> {
+    Ok(fs_err::read_to_string(directory.join(name))?
         .trim()
         .to_owned())
 }
@@ -78,7 +103,24 @@ pub fn read_pid(directory: &Path) -> io::Result<Option<Pid>> {
 
 /// Whether a peer has founded or joined a network in `directory`.
 pub fn has_network(directory: &Path) -> io::Result<bool> {
-    directory.join(NETWORK_FILE).try_exists()
+    directory.join(NETWORK_FILE).fs_err_try_exists()
+}
+
+/// Fails if this process is root's and `directory` is another user's, who could not open the files that it
+/// creates there. The owner is that of the peer's files, or else that of the directory.
+pub fn check_directory_owner(directory: &Path) -> io::Result<()> {
+    let metadata = (directory.join(NETWORK_FILE).metadata()).or_else(|_| directory.metadata());
+    match metadata.map(|metadata| metadata.uid()) {
+        Ok(owner_id) if owner_id != 0 && rustix::process::geteuid().is_root() => {
+            let message = format!(
+                "{} belongs to the user with ID {owner_id}, who could not read the files that root \
+                would create there. Run this command as that user, for example with `sudo -u '#{owner_id}'`",
+                directory.display()
+            );
+            Err(io::Error::new(io::ErrorKind::PermissionDenied, message))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// A flag that is set while an empty file exists, so that it also works on a full disk.
@@ -106,7 +148,7 @@ impl Marker {
 
     /// Reads the flag.
     pub fn is_set(self, directory: &Path) -> io::Result<bool> {
-        self.get_path(directory).try_exists()
+        self.get_path(directory).fs_err_try_exists()
     }
 
     /// Sets or clears the flag durably. Blocks.
@@ -119,7 +161,7 @@ impl Marker {
                     .mode(0o600)
                     .open(self.get_path(directory))?,
             ),
-            (false, true) => std::fs::remove_file(self.get_path(directory))?,
+            (false, true) => fs_err::remove_file(self.get_path(directory))?,
             (false, false) => return Ok(()),
         }
         File::open(directory)?.sync_all()
@@ -147,9 +189,11 @@ pub fn write_redirect_file(directory: &Path, url: &str) -> io::Result<PathBuf> {
 fn publish_value(directory: &Path, name: &str, value: &str) -> io::Result<Publication> {
     let mut file = tempfile::NamedTempFile::new_in(directory)?;
     file.write_all(value.as_bytes())?;
-    file.as_file().lock()?;
+    let path = directory.join(name);
+    (file.as_file().lock()).map_err(|error| add_path_to_error(error, "lock", file.path()))?;
+    let file = (file.persist(&path)).map_err(|error| add_path_to_error(error, "replace", &path))?;
     Ok(Publication {
-        locked_file: file.persist(directory.join(name))?,
+        locked_file: File::from_parts(file, path),
     })
 }
 
@@ -161,6 +205,6 @@ fn read_published_value<T: FromStr>(path: &Path) -> io::Result<Option<T>> {
     match file.try_lock_shared() {
         Ok(()) => Ok(None),
         Err(TryLockError::WouldBlock) => Ok(io::read_to_string(file)?.parse().ok()),
-        Err(TryLockError::Error(error)) => Err(error),
+        Err(TryLockError::Error(error)) => Err(add_path_to_error(error, "lock", path)),
     }
 }

@@ -9,6 +9,7 @@ mod clock_probes;
 mod contacts;
 mod contacts_migration;
 mod discovery;
+mod duplicate_identity;
 mod environment;
 mod extent;
 mod holders;

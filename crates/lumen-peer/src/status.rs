@@ -46,7 +46,7 @@ pub struct PeerStatus {
     /// Those of them that are on 4 machines, and wait only for a quorum of their voters.
     #[serde(default)]
     pub replicated_write_count: u64,
-    /// The pending writes that damage has destroyed, until they return or are dismissed.
+    /// The writes that damage has left without a record and a receipt, until they return or are dismissed.
     #[serde(default)]
     pub lost_write_count: u64,
     /// The number of online neighbors.
@@ -130,6 +130,7 @@ pub(crate) fn get_status(
         .extend(remote_version.map(describe_version_conflict));
     status.problems.extend(find_problems(services, &status));
     status.problems.extend(reachability_problems);
+    (status.problems).extend(services.membership.find_duplicate_problem());
     status
 }
 

@@ -11,17 +11,18 @@ use parking_lot::RwLock;
 
 use crate::author_tag::add_author_tags;
 use crate::catalog::Catalog;
-use crate::damaged_writes::identify_damaged_writes;
 use crate::frame::{ControlEntry, LOG_VERSION, LogEntry, RECORD_OVERHEAD_BYTES};
 use crate::log_end::{LogEnd, LogEndWriter};
 use crate::log_files::{CacheMode, LogFiles, format_log_name, read_existing_bytes};
 use crate::log_reader::LogReader;
 use crate::reads::{MAX_MERGED_GAP_BYTES, read_indexed_records};
 use crate::scanner::LogItem;
-use crate::snapshot::Snapshot;
+use crate::snapshot::{LOST_WRITES_VERSION, SNAPSHOT_VERSION, Snapshot, UNTAGGED_VERSION};
 use crate::snapshot_check::load_snapshot;
+use crate::write_ids::recover_write_ids;
+use crate::write_migration::migrate_loss_state;
 use crate::writer::{ActiveFile, MAX_TRAILER_BYTES, WRITE_BUFFER_BYTES};
-use crate::{File, FileSystem, StoreError};
+use crate::{File, FileSystem, Origin, Store, StoreError};
 
 /// A shorter gap holds no record.
 const MIN_RECORD_FRAME_BYTES: u64 = MIN_RECORD_BYTES as u64 + RECORD_OVERHEAD_BYTES;
@@ -31,16 +32,12 @@ pub(crate) struct Recovery {
     /// The newest log file, unless it is missing, truncated or partly unreadable.
     pub active_file: Option<ActiveFile>,
     pub log_end: LogEndWriter,
-    /// The content of `log.end` before recovery.
-    pub stored_end: LogEnd,
     /// The first file that the snapshot does not cover completely.
     pub replay_start: u32,
     pub snapshot_bytes: u64,
-    /// Whether the snapshot has an earlier version, so that its migration is repeated until it is replaced.
-    pub is_migrated: bool,
-    /// Whether replay kept records despite their tombstones, or writes of a removed snapshot or of damaged
-    /// frames. Only a snapshot makes that durable.
-    pub is_restored: bool,
+    /// Whether recovery has migrated the snapshot, kept records despite their tombstones, or changed the
+    /// state of writes. Only a snapshot makes that durable.
+    pub requires_snapshot: bool,
 }
 
 /// The end of a replayed file.
@@ -56,9 +53,8 @@ struct Tail {
     first_gap_offset: Option<u64>,
     /// The gaps of the whole file in which a read failed. They are neither torn writes nor damage.
     unreadable_gaps: Vec<Range<u64>>,
-    /// The other gaps of the whole file that precede a `Commit`, and the number of findings for them.
-    committed_gaps: Vec<Range<u64>>,
-    gap_finding_count: u64,
+    /// Whether a gap that precedes a `Commit` may have held a frame with an effect.
+    has_committed_gap: bool,
     has_ignored_tombstones: bool,
 }
 
@@ -124,7 +120,7 @@ fn recover_log(
     } else {
         stored_end.file_length
     };
-    let (snapshot, newer_catalog) = load_snapshot(
+    let (snapshot, newer_snapshot) = load_snapshot(
         log_files,
         &file_numbers,
         (last_file_number, min_length),
@@ -133,9 +129,10 @@ fn recover_log(
     let Snapshot {
         mut catalog,
         file_length: snapshot_bytes,
-        lacks_author_tags,
-        ..
+        version: snapshot_version,
     } = snapshot;
+    let has_loss_state = snapshot_version < SNAPSHOT_VERSION
+        && migrate_loss_state(log_files.file_system.clone(), &mut catalog.lost_writes)?;
     catalog.admission_quota_bytes = stored_end.admission_quota_bytes;
     catalog.min_tombstone_position = stored_end.min_tombstone_position;
     catalog.log_end_file_number = (stored_end.total_length > 0).then_some(stored_end.file_number);
@@ -159,9 +156,8 @@ fn recover_log(
 
     let mut truncated_files = Vec::new();
     let mut active_file = None;
-    let mut has_torn_tail = false;
+    let mut has_gap = false;
     let mut has_ignored_tombstones = false;
-    let (mut committed_gaps, mut gap_finding_count) = (Vec::new(), 0);
     // What remains of the bytes that `stored_end.total_length` counts.
     let mut remaining_length = 0;
     for &file_number in &file_numbers {
@@ -185,13 +181,7 @@ fn recover_log(
                 ignores_tombstones,
             )?;
             has_ignored_tombstones |= tail.has_ignored_tombstones;
-            committed_gaps.extend(
-                tail.committed_gaps
-                    .iter()
-                    .map(|gap| (file_number, gap.clone())),
-            );
-            gap_finding_count += tail.gap_finding_count;
-            has_torn_tail |= tail.gap_bytes > MAX_TRAILER_BYTES;
+            has_gap |= tail.has_committed_gap || tail.gap_bytes > MAX_TRAILER_BYTES;
             valid_length = (tail.first_gap_offset)
                 .unwrap_or(u64::MAX)
                 .min(catalog.files.get_length(file_number));
@@ -222,23 +212,30 @@ fn recover_log(
     }
     catalog.index_staged_records();
     discard_lost_files(&mut catalog, &file_numbers, truncated_files);
-    if let Some(newer_catalog) = &newer_catalog {
-        catalog.add_missing_writes_of(newer_catalog);
-        if is_from_earlier_release {
-            // Without a `log.end` of the backup, a truncation looks the same.
-            catalog.damage.add_range(AddressRange::FULL);
-        }
+    if is_from_earlier_release && replay_start > 0 {
+        has_ignored_tombstones |= restore_first_file(log_files, &mut catalog)?;
     }
-    // Any other damage may have destroyed the receipts.
-    let has_all_receipts = !has_torn_tail && catalog.damage.finding_count == gap_finding_count;
-    let lost_ids = (is_from_earlier_release && has_all_receipts)
-        .then(|| identify_damaged_writes(log_files, &catalog, committed_gaps))
-        .flatten()
-        .unwrap_or_default();
-    for &id in &lost_ids {
-        catalog.add_missing_write(id, None);
+    if is_from_earlier_release
+        && (newer_snapshot.as_ref()).is_some_and(|snapshot| snapshot.version < LOST_WRITES_VERSION)
+    {
+        // Without a `log.end` of the backup, a truncation looks the same. A snapshot of a later version
+        // shows a restore, or an interrupted upgrade.
+        catalog.damage.add_range(AddressRange::FULL);
     }
-    if lacks_author_tags {
+    let (has_log_end, event_count) = (stored_end.total_length > 0, catalog.damage.event_count);
+    // Without `log.end`, damage to the last commit looks like a torn write.
+    let is_loss_uncounted = !has_log_end && (has_gap || catalog.damage.finding_count > 0);
+    for id in (newer_snapshot.iter()).flat_map(|snapshot| snapshot.catalog.iter_known_writes()) {
+        catalog.add_lost_write(id);
+    }
+    let is_loss_possible = is_loss_uncounted || catalog.get_write_count() < stored_end.write_count;
+    recover_write_ids(&*log_files.file_system, &mut catalog, is_loss_possible);
+    catalog.check_write_counts(
+        (!is_loss_uncounted).then_some(stored_end),
+        !is_from_earlier_release,
+    );
+    let has_changed_writes = catalog.damage.event_count > event_count;
+    if snapshot_version == UNTAGGED_VERSION {
         add_author_tags(log_files, &mut catalog);
     }
     let lost_bytes = stored_end.total_length.saturating_sub(remaining_length);
@@ -256,21 +253,14 @@ fn recover_log(
     obsolete_numbers.retain(|number| catalog.files.get(*number).is_none());
     let mut log_end = LogEndWriter::new(log_files.file_system.clone(), stored_end);
     // The writer is about to truncate the newest file, which can remove the trace of damage.
-    if has_damage || has_ignored_tombstones || !obsolete_numbers.is_empty() {
-        let value = match has_ignored_tombstones {
+    if has_damage || has_changed_writes || has_ignored_tombstones || !obsolete_numbers.is_empty() {
+        let mut value = LogEnd::from_catalog(&catalog);
+        if has_ignored_tombstones {
             // Every later replay must ignore the same tombstones.
-            true => LogEnd {
-                has_unacknowledged_damage: has_damage,
-                min_tombstone_position: catalog.min_tombstone_position,
-                ..stored_end
-            },
-            // The counts are compared again if this start fails before it has stored the result.
-            false => LogEnd {
-                write_count: stored_end.write_count,
-                revocation_count: stored_end.revocation_count,
-                ..LogEnd::from_catalog(&catalog)
-            },
-        };
+            value.file_number = stored_end.file_number;
+            value.file_length = stored_end.file_length;
+            value.total_length = stored_end.total_length;
+        }
         match log_end.sync_value(value) {
             // A peer on a full disk must start. Maintenance repeats the call.
             Err(StoreError::Full) => {}
@@ -284,11 +274,13 @@ fn recover_log(
         catalog,
         active_file,
         log_end,
-        stored_end,
         replay_start,
         snapshot_bytes,
-        is_migrated: lacks_author_tags,
-        is_restored: has_ignored_tombstones || newer_catalog.is_some() || !lost_ids.is_empty(),
+        requires_snapshot: (UNTAGGED_VERSION..SNAPSHOT_VERSION).contains(&snapshot_version)
+            || has_loss_state
+            || has_ignored_tombstones
+            || has_changed_writes
+            || newer_snapshot.is_some(),
     })
 }
 
@@ -308,11 +300,9 @@ fn replay_file(
         gap_bytes: 0,
         first_gap_offset: None,
         unreadable_gaps: Vec::new(),
-        committed_gaps: Vec::new(),
-        gap_finding_count: 0,
+        has_committed_gap: false,
         has_ignored_tombstones: false,
     };
-    let mut gaps = Vec::new();
     let reader = LogReader::open(log_files, file_number, CacheMode::Cached);
     for item in reader.scan_range(start_offset..file_length) {
         let frame = match item {
@@ -325,7 +315,6 @@ fn replay_file(
             LogItem::Gap(range) => {
                 tail.first_gap_offset.get_or_insert(range.start);
                 tail.gap_bytes += range.end - range.start;
-                gaps.push(range);
                 continue;
             }
         };
@@ -335,21 +324,27 @@ fn replay_file(
             {
                 catalog.files.mark_stale(file_number)
             }
-            LogEntry::Control(ControlEntry::Tombstones { ref records, .. })
-                if ignores_tombstones
-                    || (file_number, frame.offset) < catalog.min_tombstone_position =>
+            LogEntry::Control(ControlEntry::Tombstones {
+                file_number: target_file_number,
+                ref records,
+            }) if ignores_tombstones
+                || (file_number, frame.offset) < catalog.min_tombstone_position =>
             {
                 catalog.min_tombstone_position = (catalog.min_tombstone_position)
                     .max((file_number, frame.offset + frame.length));
                 catalog.index_staged_records();
                 catalog.files.add_garbage(file_number, frame.length);
-                for (id, _) in records {
+                // Only a record whose file still exists can be kept. The others are no loss.
+                let (kept, removed): (Vec<_>, Vec<_>) = (records.iter())
+                    .filter_map(|record| Some((*record, catalog.get_location(&record.0)?)))
+                    .partition(|(_, location)| has_log_file(log_files, location.file_number()));
+                let removed = Vec::from_iter(removed.into_iter().map(|(record, _)| record));
+                catalog.apply_tombstones(target_file_number, &removed);
+                for (_, location) in kept {
                     // Compaction moves the record past the position that its tombstone names.
-                    if let Some(location) = catalog.get_location(id) {
-                        catalog.files.mark_stale(location.file_number());
-                        catalog.damage.event_count += 1;
-                        tail.has_ignored_tombstones = true;
-                    }
+                    catalog.files.mark_stale(location.file_number());
+                    catalog.damage.event_count += 1;
+                    tail.has_ignored_tombstones = true;
                 }
             }
             _ => catalog.apply_frame(file_number, &frame),
@@ -367,12 +362,9 @@ fn replay_file(
             ) => {
                 if commit == ControlEntry::Commit && tail.gap_bytes >= MIN_RECORD_FRAME_BYTES {
                     report_gap(catalog, file_number);
-                    tail.gap_finding_count += 1;
                 }
-                if commit == ControlEntry::Commit {
-                    tail.committed_gaps.append(&mut gaps);
-                }
-                gaps.clear();
+                tail.has_committed_gap |=
+                    commit == ControlEntry::Commit && tail.gap_bytes > MAX_TRAILER_BYTES;
                 tail = Tail {
                     uncommitted_range: frame.offset..frame.offset,
                     commit,
@@ -400,12 +392,35 @@ fn replay_file(
     Ok(tail)
 }
 
+/// Indexes the replicas that later files have deleted from the first log file. A backup with only that file
+/// leaves no trace in a store of 0.2.0 that it is copied over. Returns whether there are any.
+fn restore_first_file(log_files: &LogFiles, catalog: &mut Catalog) -> Result<bool, StoreError> {
+    let (mut backup, file_length) = (Catalog::default(), catalog.files.get_length(0));
+    replay_file(log_files, &mut backup, 0, file_length, false)?;
+    backup.index_staged_records();
+    let mut entries = Vec::from_iter(backup.index.get_snapshot().iter_range(AddressRange::FULL));
+    entries.retain(|entry| {
+        Store::get_origin(entry) == Origin::Replica && catalog.get_location(&entry.id).is_none()
+    });
+    if entries.is_empty() {
+        return Ok(false);
+    }
+    catalog.index.insert_batch(&entries);
+    (entries.iter()).for_each(|entry| catalog.account_for_replica(entry));
+    catalog.files.mark_stale(0);
+    catalog.min_tombstone_position = catalog.files.get_end_position();
+    Ok(true)
+}
+
 /// Whether a compacted file still exists, and has entries of which replay has found no copy.
 fn is_file_required(log_files: &LogFiles, catalog: &mut Catalog, file_number: u32) -> bool {
     catalog.index_staged_records();
     (catalog.files.get(file_number)).is_some_and(|file| file.reference_count > 0)
-        && !(log_files.open_file(file_number))
-            .is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+        && has_log_file(log_files, file_number)
+}
+
+fn has_log_file(log_files: &LogFiles, file_number: u32) -> bool {
+    !(log_files.open_file(file_number)).is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
 }
 
 /// Reports damage in a part of a file for which no index entries tell the addresses.
