@@ -150,7 +150,8 @@ impl Voting {
     pub fn learn_histories(&self, tally: &Tally) {
         self.merge_histories(tally.histories());
         let mut cache = self.cached_histories.lock();
-        for (range, history) in tally.histories().iter() {
+        // The single addresses of reads would only evict the useful entries.
+        for (range, history) in tally.histories().iter().filter(|it| it.0.length() > 1) {
             if cache.iter_parts(range).any(|(_, cached)| cached != history) {
                 if cache.iter().count() >= MAX_CACHED_RANGE_COUNT {
                     *cache = HistoryMap::default();
