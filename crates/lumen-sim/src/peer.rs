@@ -42,7 +42,7 @@ impl DiskImage {
     pub(crate) fn add_missing_files(&mut self, disk: &SimulatedDisk) {
         let merged_disk = disk.clone_image();
         self.disk.copy_files_to(&merged_disk);
-        self.disk = merged_disk;
+        self.disk = merged_disk.clone_image();
     }
 }
 

@@ -124,7 +124,11 @@ fn merge_completes_every_chunk_in_few_rounds() {
             .await;
         // Both sides count a round.
         let rounds_per_peer = (count_rounds() - initial_round_count) / 2 / peers.len() as u64;
-        assert!(rounds_per_peer <= 8, "rounds_per_peer is {rounds_per_peer}");
+        // One catch-up, one collect and one spread, each with 9 voters.
+        assert!(
+            rounds_per_peer <= 3 * 9,
+            "rounds_per_peer is {rounds_per_peer}"
+        );
     });
 }
 
@@ -143,7 +147,7 @@ async fn isolate_small_groups(simulation: &Simulation, group_count: usize) -> Ve
 }
 
 #[test]
-fn small_group_uploads_its_records_before_it_withdraws() {
+fn small_group_keeps_4_copies_while_it_withdraws() {
     merge_small_groups(1);
 }
 
@@ -162,9 +166,8 @@ fn merge_small_groups(group_count: usize) {
         let has_withdrawn = || {
             let slices = Vec::from_iter(peers.iter().map(|peer| peer.peer().get_status().slice));
             for record in &records {
-                let mut holders = peers.iter().zip(&slices);
-                assert!(holders.any(|(peer, slice)| slice.contains(record.address())
-                    && peer.has_record(record.id())));
+                let copies = peers.iter().filter(|peer| peer.has_record(record.id()));
+                assert!(copies.count() >= 4);
             }
             slices[45..]
                 .iter()

@@ -116,7 +116,7 @@ fn peers_that_join_during_a_partition_deny_nothing() {
 fn peers_that_return_during_a_partition_deny_nothing() {
     #[rustfmt::skip]
     Schedule::new(8, [
-        Sleep(60), ShutDownInTurn(4..8, 2), Sleep(35), Join(6), WaitUntilComplete, Sleep(60),
+        Sleep(60), ShutDownInTurn(4..8, 2), Sleep(35), Join(6), Sleep(60),
         Partition(8..14), Sleep(60), Write(8, 20, 10), Start(4..8), Sleep(60), ShutDownInTurn(0..4, 2),
         Sleep(600), Probe(4..8),
     ]).assert_passes();
@@ -184,11 +184,15 @@ fn recovery_does_not_apply_to_a_later_loss_of_the_same_machines() {
 
 #[test]
 fn peers_beyond_a_partition_learn_of_departures() {
-    for departure_step in [Leave(0..4), ShutDownInTurn(0..4, 2)] {
+    // A shutdown without a successor keeps its vote until the others have noticed it.
+    for (departure_step, read_step) in [
+        (Leave(0..4), ExpectQuorum(8..10)),
+        (ShutDownInTurn(0..4, 10), ExpectQuorum(8..10)),
+        (ShutDownInTurn(0..4, 2), Probe(8..10)),
+    ] {
         #[rustfmt::skip]
         Schedule::new(10, [
-            Sleep(60), Partition(8..10), Sleep(60), departure_step, Sleep(35), Heal, Sleep(60),
-            ExpectQuorum(8..10),
+            Sleep(60), Partition(8..10), Sleep(60), departure_step, Sleep(35), Heal, Sleep(60), read_step,
         ]).assert_passes();
     }
 }
