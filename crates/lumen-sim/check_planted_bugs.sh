@@ -1,9 +1,8 @@
 #!/usr/bin/env bash
 # Usage: check_planted_bugs.sh [BUG...]
 #
-# Fails unless each of five classic bugs, and the removal of each safety rule of placement and repair,
-# is detected. All are planted in one temporary copy of the source, each behind a value of
-# $PLANTED_BUG. Without arguments, it also checks the rules of lumen-completeness.
+# Fails unless each of four classic bugs, and the removal of each listed safety rule, is detected.
+# All are planted in one temporary copy of the source, each behind a value of $PLANTED_BUG.
 set -euo pipefail
 
 repository=$(cd "$(dirname "$0")/../.." && pwd)
@@ -36,52 +35,52 @@ plant_bug() {
 plant_bug ack-before-fsync 'crash-in-disk-operation Durability.* is not fsynced' \
     lumen-store/src/writer.rs 'self.sync_data()?' '()'
 plant_bug replicas-on-one-machine 'pair-destruction Durability.* are on 3 machines' \
-    lumen-peer/src/writes/tally.rs 'other.machine_id == replica.machine_id' 'other.peer_id == replica.peer_id'
+    lumen-peer/src/writes/tally.rs 'machine_ids.insert(&self.signers[ballot].0.machine_id)' \
+    'machine_ids.insert(&self.signers[ballot].0.machine_id) | true'
 plant_bug deletion-before-handoff 'full-quotas Durability.* deleted record' \
     lumen-peer/src/repair/confirmations.rs 'machine_ids.len() >= self.required_count' 'true'
 plant_bug no-signature-check 'random-crash Integrity.*(invalid_signature|forged)' \
     lumen-peer/src/ingest.rs 'verify_batch(records)' \
     'records.into_iter().map(|bytes| lumen_core::Record::decode(bytes)
         .map(|record| unsafe { std::mem::transmute::<_, VerifiedRecord>(record) })).collect()'
-plant_bug not-found-while-syncing 'stale-group Integrity.* reported not_found' \
-    lumen-peer/src/reads/record.rs 'reads.wait_for_first_neighborhood().await' \
-    'reads.wait_for_first_neighborhood().await;
-     if reads.slice.get_slice().get_state_at(id.address()) == Some(lumen_core::ChunkState::Syncing) {
-         return Err(ReadError::NotFound);
-     }'
+
+# Quorums, in the whole peer. The model check of lumen-quorum covers each rule of the protocol.
+file=lumen-quorum/src/configuration.rs
+plant_bug minority-quorum 'even-partition Integrity|Listing|CatchUp' \
+    $file '2 * vote_count > self.voters.len() && 2 * (vote_count - discount) >= self.voters.len()' \
+    '3 * vote_count > self.voters.len()'
+plant_bug no-restart-discount 'test old_disk_images_do_not_count_toward_a_majority' \
+    $file 'restarted_count.min(self.get_divergence_bound())' 0
+plant_bug no-change-of-voters 'half-outage Availability' \
+    lumen-peer/src/reconfiguration/mod.rs 'plan.changes.is_empty()' \
+    'plan.changes.iter().all(|change| !change.history.is_founding())'
 
 # When a range is withdrawn, when a replica is deleted, and when `leave` succeeds.
-file=lumen-peer/src/slice/resizing.rs
 plant_bug withdrawal-without-holders 'range-shrink Availability|Convergence|Coverage' \
-    $file 'snapshot.is_held_by_others(held)' true
-plant_bug withdrawal-before-upload 'test small_group_uploads_its_records_before_it_withdraws' \
-    $file 'state.completeness.is_uploaded(range)' true
+    lumen-peer/src/slice/resizing.rs 'snapshot.is_held_by_others(it)' true
 plant_bug growth-during-deletion 'canceled-departure CatchUp.* of its slice' \
-    $file 'state.running_deletion_count > 0' false
+    lumen-peer/src/slice/manager.rs 'state.running_deletion_count > 0' false
 file=lumen-peer/src/slice/handoff.rs
 plant_bug deletion-after-growth 'canceled-departure CatchUp.* of its slice' \
-    $file 'state.completeness.has_grown_since(version)' false
+    $file 'state.table.has_grown_since(version)' false
 # A simulated job is canceled in the instant of the growth, which masks that rule, so both go.
 plant_bug deletion-after-growth 'canceled-departure CatchUp.* of its slice' \
     lumen-peer/src/repair/driver.rs 'queue.is_running(*id)' true
 plant_bug no-growth-check 'test confirmed_replica_is_not_deleted_once' \
-    $file 'state.completeness.has_grown_since(version)' false
+    $file 'state.table.has_grown_since(version)' false
 plant_bug deletion-before-stored-withdrawal 'test withdrawal_is_stored_before_its_records_are_deleted' \
     $file 'self.persist_state().await?' '()'
 file=lumen-peer/src/repair/confirmations.rs
 plant_bug declined-record-confirmed 'full-quotas Durability' $file '!declined_ids.contains(&entry.id)' true
 plant_bug own-machine-confirms 'shared-machine-departure Leave' \
     $file '*machine_id == self.own_machine_id' false
-plant_bug partial-holder-confirms 'staggered-outage Durability.* without a complete holder' \
+plant_bug partial-holder-confirms 'staggered-outage Durability.* with complete holders on' \
     $file 'chunk.state >= self.min_state' true
 file=lumen-peer/src/repair/delivery.rs
 plant_bug leave-without-own-records 'departure Leave' \
     $file '!departure.is_handed_off(&entry.id)' 'departure.add_handed_off_ids(&[entry.id], u64::MAX); false'
 plant_bug leave-by-counts 'test damage_to_a_handed_off_record' \
     lumen-peer/src/repair/leave.rs '!departure.is_handed_off(&entry.id)' false
-plant_bug no-recheck 'test recheck_alone_restores_a_save' lumen-peer/src/repair/mod.rs 'count < HANDOFF_MACHINE_COUNT' false
-plant_bug no-audit 'network-rollback Integrity|Listing' \
-    lumen-peer/src/repair/driver.rs 'queue.handle_reconnection(now)' '()'
 
 export CARGO_TARGET_DIR=$copy/target CARGO_PROFILE_RELEASE_LTO=off
 packages=(--quiet --release --package lumen-sim --package lumen-peer)
@@ -112,5 +111,4 @@ for name in "${names[@]}"; do
         exit_code=1
     fi
 done
-(($# > 0)) || "$repository/crates/lumen-completeness/check_rules.sh" || exit_code=1
 exit $exit_code

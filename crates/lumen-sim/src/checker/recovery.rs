@@ -6,6 +6,7 @@ use std::time::Duration;
 use lumen_core::{AddressRange, ChunkState, PeerId, Timestamp};
 use serde::Serialize;
 
+use super::admission::get_timestamp_limit_bounds;
 use super::availability::{get_admissible_writes, is_author_usable};
 use super::timeline::{Interval, Timeline};
 use super::{Observation, Property, ReadOutcome, Report, WriteOutcome};
@@ -158,7 +159,7 @@ fn is_stable(
     })
 }
 
-/// A3: an earlier write is no longer pending.
+/// A3: an earlier write is no longer pending, unless P4 may still require a voter to refuse it.
 pub(super) fn check_pending_writes(timeline: &Timeline, report: &mut Report) {
     for event in &timeline.events {
         if let Observation::WriteQueried {
@@ -175,7 +176,14 @@ pub(super) fn check_pending_writes(timeline: &Timeline, report: &mut Report) {
             )
             && let Some(record) = timeline.records.get(id)
             && let Some(deadline) = timeline.find_recovery_deadline(instant)
-            && record.submitted_at.saturating_add(deadline) <= event.time
+            && let interval = instant.extend_backward(deadline)
+            && record.submitted_at <= interval.start
+            && let limit =
+                get_timestamp_limit_bounds(timeline, timeline.get_peer(peer_id), interval)
+            && record
+                .verification
+                .as_ref()
+                .is_ok_and(|it| *it <= limit.start)
         {
             let message = format!(
                 "record {id:?} is pending at peer {peer_id:?} over {deadline:?} after the faults"

@@ -81,6 +81,27 @@ fn no_request_fails_after_the_deadline_unless_churn_has_just_taken_a_holder() {
 }
 
 #[test]
+fn write_may_stay_pending_while_a_clock_makes_it_a_future_record() {
+    for (offset_seconds, is_wrong) in [(0, true), (-240, false)] {
+        let (record, outcome) = (
+            create_record(SAVE_SECONDS + 299),
+            create_pending_outcome(&[1, 2, 3]),
+        );
+        let (machine, offset_us) = ("5".into(), offset_seconds * 1_000_000);
+        let query = Observation::WriteQueried {
+            peer_id: get_peer_id(0),
+            id: record.id(),
+            outcome: outcome.clone(),
+        };
+        let history = create_history(false)
+            .add_event(0, Observation::ClockSet { machine, offset_us })
+            .add_write(record.bytes(), outcome)
+            .add_event(SAVE_SECONDS + 100, query);
+        assert_eq!(history.has_violation(Property::Availability), is_wrong);
+    }
+}
+
+#[test]
 fn churn_fails_at_most_one_request_in_1000() {
     for add_request in [add_miss, add_write, add_listing] {
         let is_rate_wrong = |failure_count, request_count| {
