@@ -126,8 +126,11 @@ fn are_replicas_reachable(timeline: &Timeline, write: &AdmissibleWrite) -> bool 
     let (author, interval) = (write.author, write.interval);
     let recent = interval.extend_backward(RECOVERY_DEADLINE);
     let mut machines = BTreeSet::from([author.machine]);
-    timeline.peers.values().any(|peer| {
+    let neighbor_ids = (author.kept_neighbors.get(&interval.end))
+        .filter(|_| timeline.is_partitioned_during(recent));
+    timeline.peers.iter().any(|(peer_id, peer)| {
         is_usable(peer, interval)
+            && neighbor_ids.is_none_or(|ids| ids.contains(peer_id))
             && (peer.slices.get_values(interval)).all(|slice| !slice.range().is_empty())
             && !timeline.are_separated(author, peer, recent)
             && !author.is_disconnected_from(peer, interval)

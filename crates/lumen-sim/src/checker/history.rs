@@ -183,6 +183,12 @@ pub enum Observation {
     ReachabilityChanged {
         unreachable_ids: Vec<(BTreeSet<PeerId>, BTreeSet<PeerId>)>,
     },
+    /// The peer listed these neighbors at both the start and the end of a write that ends now. Beside a
+    /// partition, which can take the introducers of peers behind NAT, A1 then counts only those. Optional.
+    NeighborsKept {
+        peer_id: PeerId,
+        neighbor_ids: Vec<PeerId>,
+    },
 }
 
 /// The records for which a response to a listing accounts.

@@ -109,6 +109,8 @@ pub(super) struct PeerTimeline<'a> {
     data_loss_times: Vec<Timestamp>,
     /// When no surviving address led to a ring.
     pub isolation_times: Vec<Timestamp>,
+    /// See [`Observation::NeighborsKept`].
+    pub kept_neighbors: BTreeMap<Timestamp, &'a [PeerId]>,
     /// When `leave` succeeded.
     pub departure_times: Vec<Timestamp>,
     pub inventories: Vec<(Timestamp, &'a Inventory)>,
@@ -500,6 +502,12 @@ impl<'a> Timeline<'a> {
             }
             Observation::Left { peer_id, .. } => {
                 self.get_peer_mut(peer_id).departure_times.push(time)
+            }
+            Observation::NeighborsKept {
+                peer_id,
+                neighbor_ids,
+            } => {
+                (self.get_peer_mut(peer_id).kept_neighbors).insert(time, neighbor_ids);
             }
             Observation::PeerOffline { peer_id } => {
                 self.get_peer_mut(peer_id).online.set_value(time, false)

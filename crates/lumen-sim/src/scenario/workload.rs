@@ -292,7 +292,7 @@ async fn write_with_retries(
     retry_count: usize,
 ) -> (BTreeSet<MachineIndex>, Option<Duration>) {
     let (peer_id, started_at) = (peer.peer_id(), cluster.simulation.get_true_time());
-    let request = records.clone();
+    let (request, initial_neighbor_ids) = (records.clone(), list_neighbor_ids(peer));
     let mut unanswered_write = UnansweredWrite {
         simulation: cluster.simulation,
         peer_id,
@@ -317,6 +317,12 @@ async fn write_with_retries(
     let results = response.and_then(Result::ok).unwrap_or_default();
     if latency >= Some(WRITE_TIMEOUT) {
         record_unreachable_ring(cluster, peer);
+        let mut neighbor_ids = list_neighbor_ids(peer);
+        neighbor_ids.retain(|id| initial_neighbor_ids.contains(id));
+        (cluster.simulation).record_observation(Observation::NeighborsKept {
+            peer_id,
+            neighbor_ids,
+        });
     }
     let (mut machines, mut stores) = (BTreeSet::new(), DurableStores::default());
     for (index, record) in records.into_iter().enumerate() {
@@ -355,6 +361,11 @@ async fn write_with_retries(
         });
     }
     (machines, latency)
+}
+
+fn list_neighbor_ids(peer: &SimulatedPeer) -> Vec<PeerId> {
+    let neighbors = peer.is_online().then(|| peer.peer().get_neighbors());
+    Vec::from_iter(neighbors.iter().flatten().map(|it| it.peer_id()))
 }
 
 /// Inspects the disks of a newly saved record and returns their machines.

@@ -31,6 +31,26 @@ fn pending_write_lists_3_replicas_if_its_side_of_a_partition_has_them() {
 }
 
 #[test]
+fn author_that_has_lost_its_neighbors_needs_no_replicas_only_beside_a_partition() {
+    let count_underreplicated_writes = |history: History, neighbor_indexes: &[u8]| {
+        let neighbors = Observation::NeighborsKept {
+            peer_id: get_peer_id(0),
+            neighbor_ids: neighbor_indexes.iter().copied().map(get_peer_id).collect(),
+        };
+        let history = (history.add_event(SAVE_SECONDS, neighbors))
+            .add_write(create_record(1).bytes(), create_pending_outcome(&[1]));
+        check_history(&history.events).underreplicated_write_count
+    };
+    let create_partition = || History::new().add_partition(900, 5);
+    assert_eq!(count_underreplicated_writes(create_partition(), &[1, 2]), 0);
+    assert_eq!(
+        count_underreplicated_writes(create_partition(), &[1, 2, 3]),
+        1
+    );
+    assert_eq!(count_underreplicated_writes(History::new(), &[1, 2]), 1);
+}
+
+#[test]
 fn over_1_percent_of_the_replicable_writes_may_not_fail() {
     let is_failure_wrong = |saved_count| {
         let outcome = WriteOutcome::Saved([1, 2, 3].map(get_peer_id).into());
