@@ -111,7 +111,7 @@ impl Voting {
         if epoch > 0 {
             self.persist_state().await.ok()?;
         }
-        self.withhold_votes_of_failed_disk(&mut reply.ballot);
+        self.clear_ballot_of_failed_disk(&mut reply.ballot);
         Some(reply)
     }
 

@@ -34,10 +34,7 @@ fn periodic_audit_offers_no_save_while_the_lineage_is_unchanged() {
         let audit_bytes = measure_sent_bytes().await.saturating_sub(idle_bytes);
         let id_bytes = 16 * author.peer().get_status().store.own_record_count;
         // Each of the 3 audits would otherwise send all IDs.
-        assert!(
-            audit_bytes < id_bytes,
-            "{audit_bytes} of {id_bytes} bytes"
-        );
+        assert!(audit_bytes < id_bytes, "{audit_bytes} of {id_bytes} bytes");
     });
 }
 
