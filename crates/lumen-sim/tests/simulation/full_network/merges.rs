@@ -62,6 +62,7 @@ fn check_merge(seed: u64, restarts: bool, peer_count: usize, records_per_peer: u
 #[test]
 fn full_rings_shrink_and_converge_after_a_merge() {
     check_merge_of_full_rings(0, false);
+    check_merge_of_full_rings(3, false);
 }
 
 #[test]
@@ -71,18 +72,11 @@ fn full_rings_that_restart_at_the_merge_shrink_and_converge() {
 
 #[test]
 #[should_panic(expected = "some peers lack records of their slices")]
-fn known_issue_a_full_peer_does_not_shrink_enough_after_a_merge() {
-    check_merge_of_full_rings(3, false);
-}
-
-#[test]
-#[should_panic(expected = "some peers lack records of their slices")]
 fn known_issue_restarted_peers_with_too_little_room_stay_syncing() {
     check_merge_of_full_rings(6, true);
 }
 
 #[test]
-#[should_panic(expected = "some peers lack records of their slices")]
-fn known_issue_full_rings_of_four_peers_never_shrink_after_a_merge() {
+fn full_rings_of_four_peers_shrink_after_a_merge() {
     check_merge(0, false, 8, 50);
 }
