@@ -145,6 +145,15 @@ impl Ledger {
         parts.into_iter().map(add_histories).collect()
     }
 
+    /// The greatest epoch of a history, a vote floor or a reservation in `range`.
+    pub(crate) fn get_used_epoch(&self, range: AddressRange) -> Epoch {
+        let maps = [&self.histories, &self.dormant_histories];
+        let histories = maps.into_iter().flat_map(|map| map.iter_parts(range));
+        (histories.map(|(_, history)| history.get_max_epoch()))
+            .chain([self.vote_floors.get_max_epoch(range)])
+            .fold(self.reserved_epochs.get_max_epoch(range), Epoch::max)
+    }
+
     /// Merges `history` into `range`. A dormant lineage stays dormant. Returns whether anything changed.
     pub(crate) fn merge_history(&mut self, range: AddressRange, history: &History) -> bool {
         let mut has_changed = false;

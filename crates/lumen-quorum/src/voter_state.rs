@@ -10,6 +10,9 @@ use crate::encoding::{HistoryList, MAX_EPOCH};
 use crate::ledger::EpochMap;
 use crate::{Ballot, Epoch, HistoryMap, Incarnation, KnownHistories, Ledger, Lineage, ProbeReply};
 
+/// Each failed recovery leaves a lineage, and a ledger with too many could not be decoded.
+const MAX_LINEAGE_COUNT: usize = 100;
+
 /// The state of a voter before a piece of work.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct OpenBallot {
@@ -207,16 +210,10 @@ impl VoterState {
         epoch: Epoch,
         known: &KnownHistories,
     ) -> ProbeReply {
-        let mut used_epoch = 0;
+        let used_epochs = ranges.iter().map(|it| self.ledger.get_used_epoch(*it));
+        let used_epoch = used_epochs.max().unwrap_or(0);
         for &range in ranges {
-            let ledger = &mut self.ledger;
-            let parts = ledger.list_parts(range).into_iter();
-            used_epoch = parts
-                .flat_map(|(_, active, dormant)| [active.get_max_epoch(), dormant.get_max_epoch()])
-                .chain([ledger.vote_floors.get_max_epoch(range)])
-                .chain([ledger.reserved_epochs.get_max_epoch(range)])
-                .fold(used_epoch, Epoch::max);
-            (ledger.reserved_epochs).raise_epoch(range, epoch.min(MAX_EPOCH));
+            (self.ledger.reserved_epochs).raise_epoch(range, epoch.min(MAX_EPOCH));
         }
         ProbeReply {
             ballot: self.close_ballot(&self.open_ballot(ranges), known),
@@ -224,10 +221,15 @@ impl VoterState {
         }
     }
 
-    /// Merges the proposals of a recovery, unless a later probe has reserved a greater epoch.
+    /// Merges the proposals of a recovery, unless a greater epoch shows that the voters may have moved
+    /// to holders that the recovery does not ask. A withdrawal leaves that epoch only as a vote floor.
     pub fn accept_recovery(&mut self, proposals: &HistoryMap) -> bool {
         let is_accepted = proposals.iter().all(|(range, history)| {
-            self.ledger.reserved_epochs.get_max_epoch(range) <= history.get_max_epoch()
+            let mut parts = self.ledger.list_parts(range).into_iter();
+            self.ledger.get_used_epoch(range) <= history.get_max_epoch()
+                && parts.all(|(_, active, dormant)| {
+                    active.branches().len() + dormant.branches().len() < MAX_LINEAGE_COUNT
+                })
         });
         if is_accepted {
             self.merge_histories(proposals);

@@ -104,7 +104,9 @@ impl Checker {
 
     /// Whether an operation under `history` must find a record that was saved under `lineages`.
     fn is_required(&self, record: usize, lineages: &BTreeSet<Lineage>, history: &History) -> bool {
-        (history.branches().keys()).any(|it| lineages.contains(it))
+        // A recovery abandons nothing before it has collected.
+        (history.branches().iter())
+            .any(|(it, branch)| lineages.contains(it) || branch.installed.is_none())
             || self.abandoned_records >> record & 1 == 0
                 && !lineages.is_subset(&self.dormant_lineages)
     }

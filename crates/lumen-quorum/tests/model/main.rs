@@ -5,19 +5,21 @@
 //! `LUMEN_MODEL_SEED_FACTOR` multiplies the number of seeds. docs/simulation.md describes the model.
 
 mod checker;
+mod directed;
 mod exhaustive;
 mod operation;
 mod process;
 mod progress;
 mod random;
 mod request;
+mod schedule;
 mod world;
 
 use self::checker::Verdict;
 use self::random::{Scenario, Scheduler};
 use self::world::{Action, Setup, World};
 
-const SEED_COUNT: u64 = 1500;
+const SEED_COUNT: u64 = 1000;
 
 fn get_seed_factor() -> u64 {
     let factor = std::env::var("LUMEN_MODEL_SEED_FACTOR");

@@ -1,10 +1,12 @@
 //! Reads, writes, changes of voters, recoveries and probes of lineages, as `lumen-peer` runs them.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use lumen_core::AddressRange;
 use lumen_quorum::{
-    Attempt, Epoch, History, HistoryMap, KnownHistories, Lineage, Probe, ProbeReply, Rule, Tally,
+    Attempt, Configuration, Epoch, History, HistoryMap, KnownHistories, Lineage, Probe, ProbeReply,
+    Rule, Tally,
 };
 
 use crate::checker::{SavedRecords, Verdict};
@@ -34,7 +36,7 @@ type Holders = BTreeMap<usize, AddressRange>;
 #[derive(Clone, Hash)]
 pub struct ProbePhase {
     tally: Tally,
-    probe: Probe,
+    pub probe: Probe,
     voters: PeerSet,
     histories: HistoryMap,
     initial_fault_count: usize,
@@ -363,7 +365,7 @@ impl World {
         &mut self,
         phase: &ProbePhase,
         ranges: &[AddressRange],
-        create_history: impl Fn(&History, &std::sync::Arc<lumen_quorum::Configuration>, u64) -> History,
+        create_history: impl Fn(&History, &Arc<Configuration>, u64) -> History,
     ) -> Option<HistoryMap> {
         let indices = (0..self.peer_count).filter(|index| phase.voters >> index & 1 == 1);
         let voters =

@@ -37,6 +37,16 @@ fn a_repeated_proposal_adds_nothing() {
 }
 
 #[test]
+fn failed_recoveries_leave_a_ledger_that_can_be_decoded() {
+    let mut state = create_state(0, &create_history(1, 0..3));
+    for epoch in 2..200 {
+        let recovery = History::from_recovery(&create_configuration(epoch, [0]), epoch);
+        assert!(state.accept_recovery(&create_map(&recovery)) || epoch > 100);
+    }
+    assert_eq!(decode_copy(state.ledger()), *state.ledger());
+}
+
+#[test]
 fn failed_attempts_leave_a_history_that_can_be_decoded() {
     let add_proposal = |history: History, epoch: u64| {
         history.add_proposal(&create_configuration(epoch, [0, 1, 3 + epoch as u8 % 2]), 0)

@@ -43,6 +43,20 @@ fn a_new_configuration_ends_the_losses_and_joins_their_floors() {
 }
 
 #[test]
+fn a_loss_ends_no_vote_at_other_addresses() {
+    let history = create_history(1, 0..3);
+    let mut state = create_state(0, &history);
+    state.record_loss(AddressRange::new(100, 10));
+    state.merge_histories(&create_map(
+        &history.add_proposal(&create_configuration(2, 1..4), 0),
+    ));
+    assert_eq!(
+        state.ledger().list_named_ranges(),
+        [AddressRange::new(110, 90)]
+    );
+}
+
+#[test]
 fn too_many_lost_records_count_as_a_loss_of_unknown_ones() {
     let mut state = create_state(0, &create_history(1, 0..3));
     (0..5000).for_each(|index| state.record_lost_record(IdPrefix::from_u128(150 << 96 | index)));
