@@ -208,9 +208,12 @@ impl Throttle {
 
     /// For a message that has arrived in datagrams. A wait would not slow the senders of writes, and
     /// would delay the acknowledgements of own ones, so the transport's counter charges those.
+    /// The same holds for the requests by which voters are found and changed.
     pub fn for_received_datagrams(limits: &RateLimits, service: Service) -> Self {
         let mut direction = limits.download.clone();
-        direction.limiter.take_if(|_| service == Service::Write);
+        direction
+            .limiter
+            .take_if(|_| matches!(service, Service::Write | Service::Voting));
         Self::new(&direction, service)
     }
 

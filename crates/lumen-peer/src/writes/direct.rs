@@ -129,6 +129,8 @@ impl BatchSender {
             let is_silent = |peer: &Arc<PeerRecord>| silent_ids.contains(&peer.peer_id());
             let can_park = delivery == Delivery::First
                 && awaited.is_empty()
+                // Such a holder is late because it has asked for a delay.
+                && !(silent_ids.iter()).any(|id| writes.network.write_backoffs().is_avoided(id))
                 && self.tally.lock().lack_only_quorum(indices);
             // The voters have had one request's time already if a coordinator has asked them.
             let parking_delay = hedge_delay * if has_response { 1 } else { 2 };

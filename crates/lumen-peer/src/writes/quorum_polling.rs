@@ -22,14 +22,19 @@ use crate::membership::{Freshness, PeerRecord};
 const FULL_POLL_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_CONCURRENT_POLL_COUNT: usize = 32;
 
-/// Polls for the records that a client waits for. A poll does not outwait a dead voter, because the
-/// next may find it replaced.
+/// Polls for the records that a client waits for. The first polls do not outwait a dead voter, because
+/// the next may find it replaced. The pause and the timeout double while no quorum is found.
 pub(super) async fn run_waiter_polling_loop(writes: Arc<Writes>) {
+    let mut pause = HEDGE_DELAY;
     loop {
         (writes.wait_for_queue(|queue| queue.copies.has_parked_record().then_some(()))).await;
         let ids = writes.queue.lock().list_awaited_ids();
-        poll_voters(&writes, ids, TARGET_SAVE_LATENCY).await;
-        sleep(HEDGE_DELAY + get_saturation_margin(&writes)).await;
+        let has_progressed = poll_voters(&writes, ids, 3 * pause).await;
+        pause = match has_progressed {
+            true => HEDGE_DELAY,
+            false => TARGET_SAVE_LATENCY.min(2 * pause),
+        };
+        sleep(pause + get_saturation_margin(&writes)).await;
     }
 }
 
@@ -52,12 +57,14 @@ pub(super) async fn run_full_polling_loop(writes: Arc<Writes>) {
 }
 
 /// Queues those of the ascending `ids` that are parked, and have a quorum or are overdue.
-async fn poll_voters(writes: &Writes, mut ids: Vec<IdPrefix>, poll_timeout: Duration) {
+/// Returns false if it has polled and found no quorum.
+async fn poll_voters(writes: &Writes, mut ids: Vec<IdPrefix>, poll_timeout: Duration) -> bool {
     let overdue_ids = {
         let copies = &writes.queue.lock().copies;
         ids.retain(|id| copies.is_due(id));
         Vec::from_iter(ids.extract_if(.., |id| copies.is_overdue(id)))
     };
+    let is_idle = ids.is_empty();
     // The size does not matter to a poll.
     let create_record = |id| OutgoingRecord { id, byte_count: 0 };
     let records = ids.into_iter().map(create_record).collect();
@@ -67,7 +74,9 @@ async fn poll_voters(writes: &Writes, mut ids: Vec<IdPrefix>, poll_timeout: Dura
         .buffer_unordered(MAX_CONCURRENT_POLL_COUNT)
         .concat()
         .await;
+    let has_progressed = is_idle || !ready_ids.is_empty();
     enqueue_parked_records(writes, [ready_ids, overdue_ids].concat()).await;
+    has_progressed
 }
 
 async fn select_ids_with_quorum(

@@ -4,9 +4,12 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::Result;
-use lumen::cluster::poll_until;
+use lumen::cluster::{PeerProcess, poll_until};
 
-use crate::support::{BINARY, TIMEOUT, TestCluster, assert_failure, create_records_of_size};
+use crate::import_export::build_import;
+use crate::support::{
+    BINARY, TIMEOUT, TestCluster, assert_failure, create_records_of_size, get_stdout,
+};
 
 #[tokio::test]
 async fn put_fails_while_the_peer_stays_overloaded() -> Result<()> {
@@ -81,4 +84,28 @@ async fn put_with_unwritable_stdout_identifies_its_record() -> Result<()> {
     let id = stderr.split_once("the ID ").expect(&stderr).1[..64].parse()?;
     assert!(cluster.get_client(0).get_write_result(id).await?.is_some());
     Ok(())
+}
+
+#[tokio::test]
+async fn writes_without_a_quorum_are_reported_on_four_machines_and_saved_after_a_return()
+-> Result<()> {
+    let mut cluster = TestCluster::start_with(9, |spec| spec.replication = 9).await?;
+    let mut put = cluster.build_command(8, &["put", "--timeout-ms", "5000"]);
+    // The first peers are a majority however far the voters have grown.
+    cluster.peers[..5].iter_mut().for_each(PeerProcess::kill);
+    assert_failure(put.write_stdin("heron"), 4, "is on 4 machines");
+    // The rows fill several batches.
+    let rows = (0..300).map(|index| format!("{index},{}\n", "x".repeat(40_000)));
+    let table = format!("count,note\n{}", String::from_iter(rows));
+    let mut import = build_import(&cluster, 8, table, &[]);
+    assert_failure(&mut import, 4, "300 records are on 4 machines");
+    let text = get_stdout(&mut cluster.build_command(8, &["status"]));
+    assert!(text.contains("301, of which 301 on 4 machines"), "{text}");
+
+    futures::future::try_join_all(cluster.peers[..5].iter_mut().map(PeerProcess::restart)).await?;
+    poll_until("the writes to be saved", TIMEOUT, || async {
+        let status = cluster.get_client(8).get_status().await?;
+        Ok((status.pending_write_count == 0).then_some(()))
+    })
+    .await
 }
