@@ -189,8 +189,10 @@ impl BatchSender {
     ) -> Vec<Arc<PeerRecord>> {
         let mut holders = self.holders.lock().clone();
         holders.retain(|peer| includes_full_holders || !peer.is_full());
-        // Without spares, a fixed order would repeat a choice of holders that refuse.
-        if self.writes.config.is_push_enabled {
+        // Without spares, a fixed order would repeat a choice of holders that refuse or are
+        // beyond their download limits.
+        let has_avoided_holder = holders.iter().any(|peer| is_avoided(&self.writes, peer));
+        if self.writes.config.is_push_enabled && !has_avoided_holder {
             sort_by_seniority(&mut holders, self.batch.ids[indices[0]].address());
         }
         holders
@@ -290,6 +292,13 @@ impl BatchSender {
         let peer_id = recipient.peer.peer_id();
         let uploading = async {
             if self.batch.is_short() {
+                // Other holders may save the records during the delay.
+                (self
+                    .writes
+                    .network
+                    .write_backoffs()
+                    .wait_for_delay(&peer_id))
+                .await;
                 let indices = self.list_needed_indices(&recipient, indices);
                 return self.send_records(&recipient, &indices).await;
             }
