@@ -139,8 +139,8 @@ fn requested_round_lasts_as_long_as_it_progresses() {
 }
 
 /// The leaving peer has the only copies. Four uploads of them take 4 minutes.
-fn check_departure_of_a_slow_peer(bottleneck: Bottleneck, backlogs: &[(usize, usize)]) {
-    for &(record_count, payload_bytes) in backlogs {
+fn check_departure_of_a_slow_peer(bottleneck: Bottleneck) {
+    for (record_count, payload_bytes) in BACKLOGS {
         run_simulation(4, async |simulation| {
             simulation.add_peers(6).await;
             let peer = add_slow_peer(&simulation, bottleneck, 10_000).await;
@@ -157,19 +157,12 @@ fn check_departure_of_a_slow_peer(bottleneck: Bottleneck, backlogs: &[(usize, us
 
 #[test]
 fn peer_leaves_under_an_upload_limit() {
-    check_departure_of_a_slow_peer(Bottleneck::UploadLimit, &BACKLOGS);
+    check_departure_of_a_slow_peer(Bottleneck::UploadLimit);
 }
 
 #[test]
 fn peer_leaves_over_a_slow_link() {
-    check_departure_of_a_slow_peer(Bottleneck::Link, &BACKLOGS[..1]);
-}
-
-/// It fails with a third to a half of the seeds.
-#[test]
-#[should_panic(expected = "pending_handoff_count")]
-fn known_issue_departure_with_large_records_times_out_over_a_slow_link() {
-    check_departure_of_a_slow_peer(Bottleneck::Link, &BACKLOGS[1..]);
+    check_departure_of_a_slow_peer(Bottleneck::Link);
 }
 
 #[test]
