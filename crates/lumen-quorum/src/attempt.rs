@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use lumen_core::ranges::subtract_ranges;
 use lumen_core::{AddressRange, PeerId};
 use serde::{Deserialize, Serialize};
 
@@ -171,6 +172,12 @@ impl Attempt {
         let parts = parts.filter(|(_, history)| history.find_greatest_proposal().is_some());
         self.collected = parts.map(|(range, it)| (range, it.clone())).collect();
         self.tally = Tally::from_histories(Rule::Spread, self.collected.clone());
+    }
+
+    /// Installs nothing in `ranges`.
+    pub fn exclude_ranges(&mut self, ranges: impl IntoIterator<Item = AddressRange>) {
+        let remaining_ranges = subtract_ranges(self.collected.list_ranges(), ranges);
+        self.collected = self.collected.clip_to_ranges(&remaining_ranges);
     }
 
     /// Installs the proposals where the spread phase has had a quorum, and `state` has lost no record

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use lumen_core::ranges::RangeSet;
+use lumen_core::ranges::{RangeSet, subtract_ranges};
 use lumen_core::{Address, AddressRange, PeerId, RING_LENGTH};
 use lumen_quorum::{
     Attempt, Ballot, Configuration, Epoch, HistoryMap, KnownHistories, Probe, Rule, Tally,
@@ -20,12 +20,17 @@ use super::Reconfiguration;
 use super::planning::{Change, find_current_configuration};
 use crate::holder_selection::get_saturation_margin;
 use crate::membership::{Freshness, PeerRecord};
+use crate::placement::{align_outward, compute_chunk_length};
 use crate::replication::{run_collect_round, run_spread_round};
 
 /// A probe is repeated if a peer has seen its epoch.
 const MAX_PROBE_COUNT: usize = 3;
 /// How long a probe waits for the remaining peers once it has its quorums.
 const PROBE_GRACE_PERIOD: Duration = Duration::from_secs(1);
+
+/// A refused record leaves its address without a quorum. Beyond this many, their whole chunks are not
+/// installed, because full voters would otherwise split a history into a fragment per record.
+const MAX_REFUSAL_COUNT: usize = 1;
 
 /// The work of a phase.
 #[derive(Clone, Copy)]
@@ -170,6 +175,17 @@ impl Reconfiguration {
         let voting = self.services.voting.clone();
         let former_voters = attempt.tally.list_voters();
         self.run_phase(&mut attempt.tally, Phase::Spread).await;
+        let decided_ranges = attempt.tally.list_decided_ranges();
+        let gaps = subtract_ranges(vec![AddressRange::FULL], decided_ranges);
+        let refusals = Vec::from_iter(gaps.iter().filter(|gap| gap.length() == 1));
+        if refusals.len() > MAX_REFUSAL_COUNT {
+            let chunk_length = compute_chunk_length(self.slice.get_slice().range().length());
+            attempt.exclude_ranges(
+                refusals
+                    .into_iter()
+                    .map(|it| align_outward(*it, chunk_length)),
+            );
+        }
         let installed = voting.update_state(|state| attempt.install_proposals(state));
         let histories = installed.clone();
         self.services.executor().spawn_detached(async move {
