@@ -11,6 +11,7 @@ mod client;
 mod coordinated;
 mod copies;
 mod direct;
+mod direct_requests;
 mod dispatch;
 mod eligibility;
 mod forwarding;

@@ -4,6 +4,7 @@ import json
 import re
 from pathlib import Path
 
+import pytest
 from playwright.sync_api import Locator, Page, expect
 
 from import_page import write_file
@@ -149,3 +150,18 @@ def test_fetched_count_has_every_missed_record(page: Page, tmp_path: Path) -> No
         wait_for_text(page, "#record-count", "600")
 
         expect(page.locator("#fetched-count")).to_have_text("600")
+
+
+@pytest.mark.chromium_only
+def test_write_without_a_quorum_is_shown_on_four_machines(page: Page, tmp_path: Path) -> None:
+    """Of 9 peers, the 5 oldest are killed."""
+    with start_cluster(tmp_path / "cluster", 9) as directories:
+        kill_peers(directories[:5])
+        record_id = run_lumen(directories[8], "put", "--timeout-ms=1000", input=b"x", check=False)
+        open_page(page, directories[8])
+        wait_for_text(page, "#pending-detail", "all on 4 machines, waiting for a quorum")
+
+        page.locator("#lookup-id").fill(record_id)
+        page.locator("#lookup-id").press("Enter")
+
+        wait_for_text(page, "#lookup-result", "pending: on 4 machines")

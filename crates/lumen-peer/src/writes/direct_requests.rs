@@ -1,0 +1,209 @@
+//! The requests of `direct` to one peer: offers, uploads, repeated votes and pushes.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use lumen_core::PeerId;
+use lumen_net::NetError;
+use tokio::time::{Instant, timeout};
+
+use super::attempt::BatchSender;
+use super::client::{Request, is_avoided};
+use super::eligibility::{can_store, has_room};
+use super::message::{Content, Role};
+use super::timing::{ATTEMPT_TIMEOUT, SLOW_SAVE_LATENCY, TARGET_SAVE_LATENCY};
+use crate::holder_selection::report_failure;
+use crate::membership::PeerRecord;
+
+/// A holder acknowledges each part by itself, so that a slow link makes progress within a timeout.
+const MAX_UPLOAD_BYTES: usize = 64 << 10;
+
+/// A peer that is asked to acknowledge.
+#[derive(Clone)]
+pub(super) struct Recipient {
+    pub peer: Arc<PeerRecord>,
+    pub is_temporary: bool,
+    /// Its answer has shown whether it is a voter.
+    pub has_answered_offer: bool,
+}
+
+pub(super) enum Event {
+    /// The peer has acknowledged the records that it had, and can be sent the others.
+    OfferAnswered(Recipient),
+    Finished(PeerId, Result<(), NetError>),
+    VoterFound(Option<Arc<PeerRecord>>),
+}
+
+impl BatchSender {
+    /// Those of `indices` that still need a copy at `recipient`.
+    fn list_needed_indices(&self, recipient: &Recipient, indices: &[usize]) -> Vec<usize> {
+        let (tally, peer) = (self.tally.lock(), &recipient.peer);
+        let is_needed = |&index: &usize| match recipient.is_temporary {
+            _ if tally.is_saved(index) || tally.has_copy(index, peer.peer_id()) => false,
+            true => !tally.is_replicated(index),
+            false if recipient.has_answered_offer && !tally.needs_holder(index, peer.peer_id()) => {
+                false
+            }
+            false => peer.slice.range().contains(self.batch.ids[index].address()),
+        };
+        indices.iter().copied().filter(is_needed).collect()
+    }
+
+    pub(super) async fn offer_records(&self, recipient: Recipient, indices: &[usize]) -> Event {
+        let indices = self.list_needed_indices(&recipient, indices);
+        match self.send_ids(&recipient.peer, &indices).await {
+            Ok(()) if has_room(&self.writes, &recipient.peer) => Event::OfferAnswered(Recipient {
+                has_answered_offer: true,
+                ..recipient
+            }),
+            result => Event::Finished(recipient.peer.peer_id(), result),
+        }
+    }
+
+    /// Asks `peer` to verify and acknowledge the copies that it has.
+    async fn send_ids(&self, peer: &PeerRecord, indices: &[usize]) -> Result<(), NetError> {
+        let ids = indices.iter().map(|&index| self.batch.ids[index]).collect();
+        let request = self.create_request(peer, Role::HOLDER);
+        self.count_response(request.send_content(Content::Ids(ids)).await?, indices);
+        Ok(())
+    }
+
+    /// Brings the history of `voter` up to date, and asks it to vote for its copies again.
+    pub(super) async fn repeat_vote(&self, voter: Arc<PeerRecord>, indices: Vec<usize>) -> Event {
+        let histories = {
+            let votes = &self.tally.lock().votes;
+            (votes.is_stamp_behind(voter.peer_id())).then(|| votes.histories().clone())
+        };
+        let request = async {
+            if let Some(histories) = histories {
+                (self.writes.voting.send_history_map(&voter, &histories)).await?;
+            }
+            self.send_ids(&voter, &indices).await
+        };
+        Event::Finished(voter.peer_id(), request.await)
+    }
+
+    /// Sends the records that `recipient` lacks, each once.
+    pub(super) async fn upload_records(
+        &self,
+        recipient: Recipient,
+        mut indices: &[usize],
+    ) -> Event {
+        let peer_id = recipient.peer.peer_id();
+        let uploading = async {
+            if self.batch.is_short() {
+                // Other holders may save the records during the delay.
+                (self
+                    .writes
+                    .network
+                    .write_backoffs()
+                    .wait_for_delay(&peer_id))
+                .await;
+                let indices = self.list_needed_indices(&recipient, indices);
+                return self.send_records(&recipient, &indices).await;
+            }
+            while let Some(last_index) = self.upload_next_part(&recipient, indices).await? {
+                indices = &indices[indices.partition_point(|&index| index <= last_index)..];
+            }
+            Ok(())
+        };
+        Event::Finished(peer_id, uploading.await)
+    }
+
+    /// Returns the last index that it has sent. Uploads take turns, because on a slow uplink none of
+    /// several concurrent ones would arrive in time.
+    async fn upload_next_part(
+        &self,
+        recipient: &Recipient,
+        indices: &[usize],
+    ) -> Result<Option<usize>, NetError> {
+        if self.list_needed_indices(recipient, indices).is_empty() {
+            return Ok(None);
+        }
+        let (writes, peer_id) = (&*self.writes, recipient.peer.peer_id());
+        let _permit = writes
+            .network
+            .write_backoffs()
+            .acquire_permit(&peer_id)
+            .await;
+        let mut last_latency = self.uplink.lock().await;
+        let (mut indices, mut byte_count) = (self.list_needed_indices(recipient, indices), 0);
+        indices.retain(|&index| {
+            let is_first = byte_count == 0;
+            byte_count += self.batch.records[index].bytes().len();
+            is_first || byte_count <= MAX_UPLOAD_BYTES
+        });
+        let started_at = Instant::now();
+        let mut request = pin!(timeout(
+            ATTEMPT_TIMEOUT,
+            self.send_records(recipient, &indices)
+        ));
+        // Only another holder's latency shows that this one, and not the uplink, is slow.
+        let max_turn = last_latency.map_or(ATTEMPT_TIMEOUT, |it| TARGET_SAVE_LATENCY + 2 * it);
+        let result = match timeout(max_turn, &mut request).await {
+            Ok(result) => {
+                if matches!(result, Ok(Ok(()))) && !indices.is_empty() {
+                    *last_latency = Some(started_at.elapsed());
+                }
+                result
+            }
+            Err(_) => {
+                drop(last_latency);
+                request.await
+            }
+        };
+        if started_at.elapsed() > SLOW_SAVE_LATENCY {
+            writes.slow_receivers.lock().add_peer(peer_id);
+        }
+        result??;
+        // A peer that has refused this part would refuse the next.
+        let tally = self.tally.lock();
+        let is_stored = |index: &usize| tally.is_saved(*index) || tally.has_copy(*index, peer_id);
+        Ok(indices.last().copied().filter(is_stored))
+    }
+
+    async fn send_records(&self, recipient: &Recipient, indices: &[usize]) -> Result<(), NetError> {
+        if indices.is_empty() {
+            return Ok(());
+        }
+        let role = match recipient.is_temporary {
+            true => Role::TemporaryHolder,
+            false => Role::HOLDER,
+        };
+        let body = self.batch.encode_body(&self.writes, indices).await;
+        let request = self.create_request(&recipient.peer, role);
+        (request.send_body(body, |response| self.count_response(response, indices))).await
+    }
+
+    /// The pushes outlive the attempt if they need a dial or wait for the upload limit. An avoided
+    /// holder fetches the records by gossip.
+    pub(super) async fn start_pushes(&self, holders: &[Arc<PeerRecord>], indices: &[usize]) {
+        let holders = holders.iter().filter(|it| !is_avoided(&self.writes, it));
+        let selections = Vec::from_iter(holders.filter_map(|holder| {
+            let mut indices = indices.to_vec();
+            indices.retain(|&index| can_store(holder, &self.batch.ids[index]));
+            (!indices.is_empty()).then_some((holder, indices))
+        }));
+        let distinct = selections.iter().map(|(_, indices)| &**indices).collect();
+        let bodies = self.batch.encode_bodies(&self.writes, distinct).await;
+        let pushes = join_all(selections.iter().map(|(holder, indices)| {
+            let (writes, holder) = (self.writes.clone(), Arc::clone(holder));
+            let body = bodies[&**indices].clone();
+            async move {
+                let request = Request {
+                    services: &writes,
+                    peer: &holder,
+                    nonce: Default::default(),
+                    known: Default::default(),
+                    role: Role::PUSH,
+                };
+                if let Err(error) = request.send_body(body, drop).await {
+                    report_failure(&writes, holder.peer_id(), &error);
+                }
+            }
+        }));
+        (self.writes.executor()).spawn_detached(pushes.map(drop));
+    }
+}
