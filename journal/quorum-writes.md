@@ -1,0 +1,81 @@
+# Writes on voter quorums
+
+## Problem
+
+A write needed any 3 holders. Now it needs 5 of 9 particular ones, whom its author usually does not know, and it can be on 4 machines without being saved.
+The old code had five ways to send, and treated every unsaved write as a failure: it sent the whole body again, to everyone, every 30 s.
+
+All figures are simulated: 120 peers on home links with an 80 ms round trip, replication 18, and records of 300 B unless stated.
+Datagrams are those of the write service. Bytes are all traffic of the phase, background included.
+
+## Before and after
+
+Two seeds each, per record.
+
+| Load | Datagrams at ab73845 | Now | kB at ab73845 | Now | p50 at ab73845, ms | Now |
+|---|---|---|---|---|---|---|
+| Single writes of 100 authors | 27.7, 27.5 | 33.2, 33.1 | 21.0, 21.3 | 28.7, 28.9 | 94, 94 | 94, 95 |
+| The same, just after 6 peers were killed | 28.0, 27.8 | 33.4, 33.1 | 25.2, 25.1 | 33.8, 32.5 | 94, 93 | 94, 94 |
+| One author, 100 writes/s | 28.1, 27.2 | 30.8, 29.8 | 13.6, 13.6 | 15.7, 15.6 | 187, 187 | 188, 187 |
+| Single records of 30 kB | 1,127, 1,069 | 997, 960 | 778, 734 | 794, 795 | 376, 445 | 481, 483 |
+| A batch of 10,000 (the slower of two) | 11.2, 11.0 | 11.3, 11.1 | 8.7, 8.6 | 9.0, 8.9 | 3,981, 3,830 | 3,398, 3,414 |
+
+A small write has 9 responses instead of 5, and a response has the voter history if the author lacks it. Each request is still one datagram.
+A record of 30 kB takes 9 to 10 handshakes instead of 4, because its coordinator dials every voter.
+
+## What went
+
+| Old mechanism | Replacement |
+|---|---|
+| Sequential sending, handoff rounds for resubmissions at full holders, and the read-back of 0.2.0 holders | One request, the offer: IDs that a holder verifies and votes for. It also renews a vote after a change of the voters. A dead holder answers no offer, so it never occupies the uplink. |
+| Acknowledgements through delegates, their hedge, and substitutes at the coordinator | The coordinator reaches each voter itself. Delegates only push. |
+| Up to 5 hedged coordinators that each got the body | One gets it. Then the author asks the voters itself. |
+| Three selections of holders, for the author, the coordinator and the sequential path | `BatchTally::select_holders` |
+
+The coordinator stays: without it an import is uploaded 9 times, and a busy author handles 33 datagrams per write instead of 2.
+The sending code has 3,220 lines before and after. Temporary holders, the list of copies and the polls took what the deletions freed.
+
+## An author that does not know the voters
+
+At 40,000 peers that is nearly every write. By arithmetic, fetching the history first takes 2 round trips, and so does a coordinator.
+So the author guesses, and the responses correct it. One seed, with all peers started within 30 s:
+
+| Ask | Datagrams | p50, ms |
+|---|---|---|
+| The 9 holders that started first | 36.4 | 174 |
+| The first 13 | 37.5 | 96 |
+| All holders | 42.1 | 95 |
+| The first 9 in the very order that fills vacancies (chosen) | 33.7 | 94 |
+
+That order counts uptimes within 15 minutes as equal, so exact start times were the wrong key. The guess was not measured under churn.
+
+Two mistakes cost a round trip or bytes at first. An outdated history with few voters was trusted, so the author now always asks 9 machines.
+And a ballot covered only the record's address, so the cache learned nothing of use. Covering the history's whole range took a busy author from 19.7 to 16.5 kB per write.
+
+## Imports
+
+A coordinator now uploads at least 8 copies before the save, and the author preferred the few holders to which it was connected. The batch of 10,000, one seed:
+
+| Largest request | Coordinator | ms |
+|---|---|---|
+| 512 KiB | Connected | 7,356 |
+| 128 KiB | Connected | 6,670 |
+| 512 KiB | Random | 5,671 |
+| 256 KiB | Random | 4,266 |
+| 128 KiB | Random (chosen) | 3,977 |
+
+The smaller requests were not measured on real processes, where they mean more fsyncs.
+
+## Without a quorum
+
+A record with 3 copies leaves the retry loop, and the author polls its range. Retrying by ID was the first plan, but it costs 16 B and a disk read per record and voter each time,
+and its failures would keep the retry budget at 2 records for the ranges that do have a quorum.
+
+- An attempt first waited out its dead voters, 14 s for a large record, although they had been replaced after 2 s. It now ends once they are late and the copies exist.
+- Polls every second then starved themselves. Voting had 4% of an exhausted download limit, canceled polls filled that queue, and no write was saved for 30 s.
+  Polls now back off, and a received datagram of that service does not wait for the limit.
+
+## Costs that remain
+
+- A write is as slow as the voter that completes its quorum. With 4 of 8 voters behind 10 kB/s, each record of 64 KiB takes over 6 s; before, only the first few did. Its 4 copies come as soon as before.
+- An author does not count its own vote. If that vote would decide, the write waits until the dead voters are replaced. In a ring of 5 peers that was 10 s old, that took up to 11 s.
