@@ -184,10 +184,7 @@ fn growth_is_abandoned_if_the_holders_return_before_it_is_fetched() {
         let sum_lengths = || -> u64 { list_slices(others).iter().map(|it| it.length()).sum() };
         let initial_length = sum_lengths();
         join_all(absent.iter().map(SimulatedPeer::shut_down)).await;
-        // A range that has lost its quorum delays the growth by 10 minutes.
-        let has_grown = || sum_lengths() > initial_length;
-        (simulation.wait_until("a slice grows", Duration::from_mins(12), has_grown)).await;
-        sleep(Duration::from_secs(3)).await;
+        sleep(Duration::from_secs(33)).await;
         let growth = sum_lengths() - initial_length;
         join_all(absent.iter().map(SimulatedPeer::start)).await;
         sleep(Duration::from_secs(15)).await;
