@@ -157,10 +157,10 @@ impl Loader {
     }
 }
 
-/// At `time`, lets `peer` exit cleanly and starts a new peer at another address in its slot.
+/// At `time`, lets `peer` leave and starts a new peer at another address in its slot.
 async fn replace_peer(peer: &mut ObservedPeer<'_>, time: Timestamp) -> anyhow::Result<()> {
     peer.observe_until(time).await?;
-    peer.terminate_process().await?;
+    peer.retire_process().await?;
     peer.destroy_disk()?;
     peer.move_host()?;
     peer.start_process().await

@@ -217,6 +217,22 @@ impl<'a> ObservedPeer<'a> {
         Ok(has_left)
     }
 
+    /// Ends the peer once no range needs its vote, without recording a `leave`. After a mere shutdown,
+    /// a burst of departures can take a range's quorum with it.
+    pub async fn retire_process(&mut self) -> anyhow::Result<()> {
+        let client = self.get_process()?.client().clone();
+        self.record_offline()?;
+        let has_left = client.leave_network(LEAVE_TIMEOUT).await?.has_left;
+        anyhow::ensure!(
+            has_left,
+            "a peer with an empty store has not left after {LEAVE_TIMEOUT:?}"
+        );
+        if let Some(mut process) = self.process.take() {
+            process.wait_for_exit(LEAVE_TIMEOUT).await?;
+        }
+        Ok(())
+    }
+
     /// The network forms from one ticket. Its contacts can be gone later, so a peer that replaces
     /// another or starts under load is invited by one of its machine.
     async fn choose_ticket(&self) -> Option<String> {
