@@ -36,6 +36,7 @@ pub(crate) async fn run_collect_round(
         purpose: Purpose::Collect,
         omitted_ids: Vec::new(),
         priority: None,
+        is_small_difference_likely: false,
     };
     round.request_ballot(known_histories).await
 }
@@ -54,6 +55,7 @@ pub(crate) async fn run_spread_round(
         purpose: Purpose::Spread,
         omitted_ids: Vec::new(),
         priority: None,
+        is_small_difference_likely: false,
     };
     round.request_ballot(known_histories).await
 }
@@ -67,6 +69,8 @@ pub(super) struct VotingRound<'a> {
     pub omitted_ids: Vec<IdPrefix>,
     /// For the load permit of the work after the probe. A dead voter thus holds none.
     pub priority: Option<Priority>,
+    /// Whether to start on a short stream, which saves the probe's round trip unless the sides agree.
+    pub is_small_difference_likely: bool,
 }
 
 impl VotingRound<'_> {
@@ -94,6 +98,10 @@ impl VotingRound<'_> {
     ) -> Result<RoundOutcome, SyncError> {
         let permits = &self.replication.large_collect_permits;
         let (mut load_permit, mut permit) = (None, None);
+        let network = &self.replication.network;
+        let has_path = || network.has_datagram_path(&self.peer.address);
+        let mut skips_probe =
+            self.is_small_difference_likely && has_path() && !network.is_saturated();
         loop {
             // Each wait for a permit starts anew, because the rounds that run meanwhile usually fetch the
             // difference, and a deadline counts from the creation of the monitor.
@@ -106,16 +114,19 @@ impl VotingRound<'_> {
                 ballot_request: Some(request),
                 monitor: &monitor,
             };
-            let (count_difference, missing_count) =
+            let (count_difference, missing_count) = if std::mem::take(&mut skips_probe) {
+                (0, 0)
+            } else {
                 match initiator.probe_agreement(self.omitted_ids.clone()).await? {
                     Comparison::Equal(outcome) => return Ok(*outcome),
                     Comparison::Different {
                         count_difference,
                         missing_count,
                     } => (count_difference, missing_count),
-                };
+                }
+            };
             if let Some(priority) = self.priority.filter(|_| load_permit.is_none()) {
-                let acquire_permit = || self.replication.network.load().acquire_permit(priority);
+                let acquire_permit = || network.load().acquire_permit(priority);
                 load_permit = acquire_permit().now_or_never();
                 if load_permit.is_none() {
                     load_permit = Some(acquire_permit().await);
@@ -123,12 +134,7 @@ impl VotingRound<'_> {
                 }
             }
             let mut is_large_download = missing_count > MAX_SHORT_ROUND_COUNT_DIFFERENCE;
-            if count_difference <= MAX_SHORT_ROUND_COUNT_DIFFERENCE
-                && self
-                    .replication
-                    .network
-                    .has_datagram_path(&self.peer.address)
-            {
+            if count_difference <= MAX_SHORT_ROUND_COUNT_DIFFERENCE && has_path() {
                 match run_until_silence(&initiator, initiator.run_short_round()).await? {
                     Some(outcome) => return Ok(outcome),
                     None => is_large_download = true,
