@@ -9,6 +9,9 @@ A second path gave the same symptom. A kill during the upgrade left a new snapsh
 
 **Fix.** A tombstone is ignored only while the record's file exists. A snapshot of a later version beside an old `slice.state` is rebuilt without a report of damage.
 
+**Check** (real processes). Six peers of 0.2.0 with a quota of 4 MB handed records off to 16 new ones. Each was suspended and copied just after a compaction. The former code reported damage in 26 of
+the 32 copies, and the fixed code in none.
+
 **Test.** `upgrade_after_a_kill_takes_no_deleted_record_for_damage` fails if either fix is removed.
 
 **Lesson.** Both paths were found by reading what only an upgrade executes. The restore fix had tests for restores, and none for a plain upgrade after a kill.
