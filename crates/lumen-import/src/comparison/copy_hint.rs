@@ -33,21 +33,16 @@ struct Outline {
 }
 
 impl Outline {
-    fn from_payload(payload: &[u8], key_columns: &[u64]) -> Self {
+    fn from_payload(payload: &[u8], key_columns: &[u64], ignored_columns: &[u64]) -> Self {
         let members = Members::from_payload(payload).unwrap_or(Members(Vec::new()));
         let cells = (members.iter_cells())
-            .filter(|(name, text)| *name != SOURCE_COLUMN && !text.trim().is_empty())
+            .filter(|(_, text)| !text.trim().is_empty())
             .map(|(name, text)| (hash_cell(text.trim()), Column::from_name(name).key));
-        let mut cells = Vec::from_iter(cells);
+        let mut cells = Vec::from_iter(cells.filter(|cell| !ignored_columns.contains(&cell.1)));
         cells.sort_unstable();
         let filter = (cells.iter()).fold(0, |filter, (hash, _)| filter | 1 << (hash % 128));
-        let key = (!key_columns.is_empty())
-            .then(|| RowIdentity::from_members(&members, key_columns, &[]).key);
-        Self {
-            cells,
-            filter,
-            key: key.flatten(),
-        }
+        let key = RowIdentity::from_members(&members, key_columns, &[]).key;
+        Self { cells, filter, key }
     }
 
     fn resembles(&self, other: &Self) -> bool {
@@ -65,6 +60,7 @@ impl Outline {
             (other.cells.iter()).all(|cell| cell.1 != column || cell.0 == hash)
         };
         self.filter & !other.filter == 0
+            && !self.cells.is_empty()
             && 3 * self.cells.len() >= 2 * other.cells.len()
             && (self.cells.iter()).all(|cell| other_cells.any(|other| other.0 == cell.0))
             && self.cells.iter().all(is_consistent)
@@ -77,9 +73,7 @@ fn hash_cell(text: &str) -> u64 {
     if let Ok(number) = text.replace(',', ".").parse::<f64>() {
         return hash_value((number * 10.0).round().to_bits());
     }
-    let words = text
-        .split(is_separator)
-        .flat_map(|word| word.split(['T', 't']));
+    let words = text.split(|character| is_separator(character) || "Tt".contains(character));
     let hashes = words.map(|word| match word.parse::<u64>() {
         _ if word.is_empty() => 0,
         Ok(0) => 0,
@@ -105,8 +99,11 @@ pub fn find_similar_dataset(
     if sample.is_empty() || new_count == 0 {
         return Ok(None);
     }
-    let parse_row =
-        |payload: &[u8]| Outline::from_payload(payload, &comparison.file_rows.key_columns);
+    let key_columns = &comparison.file_rows.key_columns;
+    // A copy still has the columns that its dataset drops.
+    let mut ignored_columns = comparison.datasets.list_dropped_columns();
+    ignored_columns.push(Column::from_name(SOURCE_COLUMN).key);
+    let parse_row = |payload: &[u8]| Outline::from_payload(payload, key_columns, &ignored_columns);
     let outlines = Vec::from_iter(sample.values().map(|payload| parse_row(payload)));
     let (mut row_indexes, mut first_index) = (vec![None; outlines.len()], 0);
     comparison.file_rows.file.read_batches(|payloads| {

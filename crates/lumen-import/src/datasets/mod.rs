@@ -17,6 +17,7 @@ pub use record_log::{LOG_ENTRY_BYTES, NO_TAG};
 use serde::{Deserialize, Serialize};
 pub use settings::{Settings, WithheldColumns};
 
+use crate::columns::Column;
 use crate::files::{read_optional_file, replace_file};
 
 /// Has the [`State`].
@@ -81,6 +82,18 @@ impl Datasets {
     pub fn find_name(&self, tag: Option<u32>) -> Option<&str> {
         let mut datasets = self.state.datasets.iter();
         Some(&datasets.find(|dataset| Some(dataset.tag) == tag)?.name)
+    }
+
+    /// The distinct [`Column::key`] of the columns that any dataset drops.
+    pub fn list_dropped_columns(&self) -> Vec<u64> {
+        let names = self
+            .state
+            .datasets
+            .iter()
+            .flat_map(|dataset| &dataset.dropped_columns);
+        Vec::from_iter(BTreeSet::from_iter(
+            names.map(|name| Column::from_name(name).key),
+        ))
     }
 
     pub fn get_latest_file_digests(&self) -> &[u64] {

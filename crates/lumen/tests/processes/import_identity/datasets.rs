@@ -239,6 +239,9 @@ async fn only_a_copy_under_a_new_name_causes_a_question() -> Result<()> {
         &table,
         &["--dataset a", "--skip-equal-rows", "--source"],
     );
+    let located = "species,count,east,north,nest\nKite,1,4.4,51.2,oak\n";
+    importer.assert_new_count("g.csv --drop-columns east,north,nest", located, 1);
+    importer.assert_question("g(1).csv", located, &["--dataset g"]);
     let keyed = "occurrenceID,species,site,date\nx1,Coot,Pond,2024-05-01\n";
     importer.assert_new_count("e.csv", keyed, 1);
     importer.assert_question(
