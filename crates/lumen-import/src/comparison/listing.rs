@@ -79,7 +79,10 @@ impl RecordLister<'_> {
                 pending: true,
                 ..Default::default()
             };
-            let pending_ids = list_write_ids(self.client, parameters).await?;
+            let pending_ids = match published_rows.rows.is_empty() {
+                true => IdSet::default(),
+                false => list_write_ids(self.client, parameters).await?,
+            };
             let plan = block_in_place(|| self.comparison.pair_rows(published_rows, &pending_ids))?;
             if scope == Scope::Selection && plan.needs_all_records {
                 scope = Scope::Local;
