@@ -89,11 +89,16 @@ impl Peer {
             executor.run_disk_job(move || {
                 let files = StateFiles::new(file_system.clone());
                 let is_upgrade = PersistedState::is_from_earlier_release(&files)?;
+                // Once the store has created a log, no start could tell that the earlier one is lost.
+                let has_log = Store::has_log_file(file_system.clone())?;
+                if !has_log {
+                    voting::remove_ledger(&files)?;
+                }
                 let store = match is_upgrade {
                     true => Store::open_from_earlier_release(file_system, options),
                     false => Store::open(file_system, options),
                 };
-                store.map(|store| (Arc::new(store), is_upgrade))
+                store.map(|store| (Arc::new(store), is_upgrade, has_log))
             })
         };
         let network = Network::start(
@@ -144,15 +149,14 @@ impl Peer {
             try_write_contacts(&membership).await?;
             write_parameters().await?;
         }
-        let (store, is_upgrade) = opening_store.await?;
+        let (store, is_upgrade, has_log) = opening_store.await?;
         let voting = Voting::load(
             environment.clone(),
             network.clone(),
             membership.clone(),
             store.clone(),
-            stored_ledger,
-        )
-        .await?;
+            stored_ledger.filter(|_| has_log),
+        );
         if is_founder {
             voting.found_network().await?;
         }

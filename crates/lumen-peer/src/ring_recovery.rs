@@ -130,9 +130,14 @@ impl RingRecovery {
                 && (length <= neighborhood.known_range.length() || !neighborhood.is_known);
             if is_joined {
                 previous.range = AddressRange::new(previous.range.start(), length);
-                previous.missing_machines.append(&mut next.missing_machines);
-                previous.missing_machines.sort();
-                previous.missing_machines.dedup();
+                for (machines, further_machines) in [
+                    (&mut previous.missing_machines, &mut next.missing_machines),
+                    (&mut previous.damaged_machines, &mut next.damaged_machines),
+                ] {
+                    machines.append(further_machines);
+                    machines.sort();
+                    machines.dedup();
+                }
             }
             is_joined
         });

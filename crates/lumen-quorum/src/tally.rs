@@ -333,20 +333,21 @@ impl Tally {
         missing
     }
 
+    /// Whether the ballot of `voter` shows that its store has lost its vote at `address`.
+    pub fn has_lost_vote(&self, voter: &Voter, address: Address) -> bool {
+        self.find_latest_ballot(voter.peer_id)
+            .is_some_and(|ballot| {
+                let vote_floor = ballot.votes.get(address).and_then(|vote| vote.1);
+                let vote_floor = vote_floor.unwrap_or(0);
+                (self.list_required_configurations(address).iter())
+                    .all(|(_, it)| !it.admits_store(ballot.peer_id, ballot.store_id, vote_floor))
+            })
+    }
+
     /// [`Self::list_missing_votes`] by peer, without the stores that are known to have lost their votes.
     pub fn list_voters_to_ask(&self) -> BTreeMap<PeerId, Vec<AddressRange>> {
-        let has_lost_vote = |voter: &Voter, address: Address| {
-            self.find_latest_ballot(voter.peer_id)
-                .is_some_and(|ballot| {
-                    let vote_floor = ballot.votes.get(address).and_then(|vote| vote.1);
-                    let vote_floor = vote_floor.unwrap_or(0);
-                    (self.list_required_configurations(address).iter()).all(|(_, it)| {
-                        !it.admits_store(ballot.peer_id, ballot.store_id, vote_floor)
-                    })
-                })
-        };
         let missing = self.list_missing_votes().into_iter();
-        let missing = missing.filter(|(voter, part)| !has_lost_vote(voter, part.start()));
+        let missing = missing.filter(|(voter, part)| !self.has_lost_vote(voter, part.start()));
         group_by_peer(missing.map(|(voter, part)| (voter.peer_id, part)))
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use lumen_core::{Address, AddressRange, PeerId, VerifiedRecord};
 use lumen_peer::reads::ReadError;
 use lumen_quorum::HistoryMap;
+use lumen_sim::disk::CrashKind;
 use lumen_sim::{Direction, SimulatedPeer, Simulation, run_simulation};
 use tokio::time::sleep;
 
@@ -217,6 +218,67 @@ fn damage_to_different_records_at_most_voters_ends_no_quorum() {
 #[test]
 fn voters_that_refetch_one_damaged_record_have_their_votes_back() {
     assert_damage_is_repaired(8, |_| 0);
+}
+
+/// Kills `peer`, and removes all files but its state files.
+fn wipe_log(peer: &SimulatedPeer) {
+    peer.kill();
+    let file_system = peer.disk().mount();
+    for name in file_system.list_files().unwrap() {
+        if !name.ends_with(".state") {
+            file_system.remove_file(&name).unwrap();
+        }
+    }
+    file_system.sync_directory().unwrap();
+}
+
+#[test]
+fn wiped_voters_have_no_vote_after_a_crash_during_their_next_start() {
+    for operation_count in 0..40 {
+        run_simulation(11, async |simulation| {
+            let records = start_ring(&simulation, 5).await;
+            let peers = simulation.get_peers();
+            peers.iter().for_each(wipe_log);
+            for peer in &peers {
+                peer.schedule_crash(operation_count, CrashKind::ProcessKill);
+                let _ = peer.try_start().await;
+                peer.kill();
+                peer.disk().cancel_crash();
+            }
+            for peer in &peers {
+                peer.start().await;
+            }
+            sleep(SETTLING_DURATION / 4).await;
+            let result = read_record(&peers[1], &records[0]).await;
+            assert_eq!(
+                result,
+                Err(ReadError::Unavailable),
+                "operation_count is {operation_count}"
+            );
+        });
+    }
+}
+
+#[test]
+fn problem_names_the_online_voters_that_have_lost_their_records() {
+    run_simulation(12, async |simulation| {
+        let records = start_ring(&simulation, 5).await;
+        let peers = simulation.get_peers();
+        peers[2..].iter().for_each(wipe_log);
+        for peer in &peers[2..] {
+            peer.start().await;
+        }
+        sleep(SETTLING_DURATION).await;
+        let problems = peers[0].peer().get_status().problems;
+        let problem = problems
+            .iter()
+            .find(|it| it.code == "possible_loss")
+            .unwrap();
+        assert!(problem.message.contains("3 machines"), "{problem:?}");
+        assert!(problem.message.contains("are online") && !problem.message.contains("come back"));
+        peers[0].force_recovery().await;
+        assert_exact_reads(&simulation, &peers[4], &records).await;
+    });
 }
 
 #[test]

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::file_system::replace_file;
+use crate::file_system::{remove_file_if_present, replace_file};
 use crate::log_files::PAGE_BYTES;
 use crate::reserve::retry_with_reserve;
 use crate::{File, FileSystem, StoreError};
@@ -99,6 +99,13 @@ impl StateFiles {
         retry_with_reserve(&*self.file_system, || {
             Ok(self.write_copies(&format_file_name(name), &copy)?)
         })
+    }
+
+    /// Blocks until the removal is durable. A missing value is no error.
+    pub fn remove_value(&self, name: &str) -> Result<(), StoreError> {
+        let _guard = self.lock.lock();
+        remove_file_if_present(&*self.file_system, &format_file_name(name))?;
+        Ok(self.file_system.sync_directory()?)
     }
 
     fn write_copies(&self, file_name: &str, copy: &[u8]) -> io::Result<()> {

@@ -192,6 +192,11 @@ impl Store {
         Ok(store)
     }
 
+    /// Blocks. Whether the directory has a log file, without which `open` starts an empty log.
+    pub fn has_log_file(file_system: Arc<dyn FileSystem>) -> Result<bool, StoreError> {
+        Ok(!LogFiles::new(file_system).list_file_numbers()?.is_empty())
+    }
+
     /// Whether `open` found no earlier store in the directory.
     pub fn is_new(&self) -> bool {
         self.is_new

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::planning::Planner;
 pub use self::recovery::RecoveryError;
-use self::recovery::RecoveryProgress;
+use self::recovery::{RecoveryPlan, RecoveryProgress};
 pub(crate) use self::server::handle_stream;
 use crate::holder_selection::get_saturation_margin;
 use crate::replication::Replication;
@@ -43,6 +43,8 @@ pub(crate) struct Reconfiguration {
     replication: Arc<Replication>,
     planner: Mutex<Planner>,
     recoveries: Mutex<BTreeMap<AddressRange, RecoveryProgress>>,
+    /// The proposals of the recoveries that have failed.
+    unfinished_recoveries: Mutex<BTreeMap<AddressRange, RecoveryPlan>>,
 }
 
 impl Reconfiguration {
@@ -57,6 +59,7 @@ impl Reconfiguration {
             slice,
             replication,
             recoveries: Mutex::default(),
+            unfinished_recoveries: Mutex::default(),
         });
         let executor = reconfiguration.services.executor();
         executor.spawn_detached(run_proposer_loop(reconfiguration.clone()));

@@ -63,6 +63,17 @@ impl From<NetError> for RecoveryError {
 /// The response to [`Request::Recover`]; `None` while the recovery is running.
 pub(super) type RecoveryProgress = Option<Result<(), RecoveryError>>;
 
+/// The proposals of a recovery. A retry among the same holders repeats them, because each new lineage
+/// stays in every holder's ledger.
+#[derive(Clone)]
+pub(super) struct RecoveryPlan {
+    /// The holders with their incarnations.
+    holders: Vec<(PeerId, u64)>,
+    /// Those that have answered the probe.
+    participant_ids: Vec<PeerId>,
+    proposals: HistoryMap,
+}
+
 /// Which addresses a recovery restarts.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum RecoveryScope {
@@ -218,21 +229,27 @@ impl Reconfiguration {
         let own_record = self.services.membership.get_own_record();
         holders.retain(|holder| holder.peer_id() != own_record.peer_id());
         holders.insert(0, own_record);
-        let probe = self.probe_holders(&holders, &ranges, &mut tally).await?;
-        let ranges = scope.select_ranges(&tally);
-        let lineage_id = self.services.environment.with_rng(|rng| rng.random());
-        let create_proposal = |range: &AddressRange| {
-            let candidates = list_candidates(&holders, &probe, *range);
-            let voters = choose_voters(&candidates).into_iter();
-            let voters = voters.filter_map(|it| probe.identify_voter(it.peer_id, &it.machine_id));
-            let configuration = probe.create_configuration(voters.collect())?;
-            Some((*range, History::from_recovery(&configuration, lineage_id)))
+        let processes = Vec::from_iter(holders.iter().map(|it| (it.peer_id(), it.incarnation)));
+        let earlier_plan = self.unfinished_recoveries.lock().remove(&range);
+        let plan = match earlier_plan {
+            Some(plan) if plan.holders == processes && plan.proposals.list_ranges() == ranges => {
+                plan
+            }
+            _ => self.plan_recovery(&holders, &mut tally, scope).await?,
         };
-        let proposals: Option<HistoryMap> = ranges.iter().map(create_proposal).collect();
-        let proposals = proposals.ok_or(RecoveryError::Conflict)?;
-        let participants = holders.iter().filter(|it| probe.has_reply(it.peer_id()));
-        try_join_all(participants.map(|holder| self.request_acceptance(holder, &proposals)))
-            .await?;
+        let (proposals, ranges) = (plan.proposals.clone(), plan.proposals.list_ranges());
+        let participants =
+            (holders.iter()).filter(|it| plan.participant_ids.contains(&it.peer_id()));
+        let acceptance =
+            try_join_all(participants.map(|it| self.request_acceptance(it, &proposals))).await;
+        if acceptance != Err(RecoveryError::Conflict) {
+            let mut plans = self.unfinished_recoveries.lock();
+            if plans.len() >= MAX_RECOVERY_COUNT {
+                plans.pop_first();
+            }
+            plans.insert(range, plan);
+        }
+        acceptance?;
 
         // The proposals name this peer, so its slice grows over them.
         let mut slice_changes = self.slice.watch_slice();
@@ -255,10 +272,41 @@ impl Reconfiguration {
         if installed.list_ranges() != proposals.list_ranges() {
             return Err(RecoveryError::SpreadFailed);
         }
+        self.unfinished_recoveries.lock().remove(&range);
         if scope == RecoveryScope::WithoutQuorum && !ranges.is_empty() {
             tracing::warn!(?ranges, "the voters were restarted from the online holders");
         }
         Ok(())
+    }
+
+    /// Probes `holders`, and chooses voters among them for the ranges that `scope` still selects then.
+    async fn plan_recovery(
+        &self,
+        holders: &[Arc<PeerRecord>],
+        tally: &mut Tally,
+        scope: RecoveryScope,
+    ) -> Result<RecoveryPlan, RecoveryError> {
+        let probe = self
+            .probe_holders(holders, &scope.select_ranges(tally), tally)
+            .await?;
+        let ranges = scope.select_ranges(tally);
+        let lineage_id = self.services.environment.with_rng(|rng| rng.random());
+        let create_proposal = |range: &AddressRange| {
+            let candidates = list_candidates(holders, &probe, *range);
+            let voters = choose_voters(&candidates).into_iter();
+            let voters = voters.filter_map(|it| probe.identify_voter(it.peer_id, &it.machine_id));
+            let configuration = probe.create_configuration(voters.collect())?;
+            Some((*range, History::from_recovery(&configuration, lineage_id)))
+        };
+        let proposals: Option<HistoryMap> = ranges.iter().map(create_proposal).collect();
+        let holder_ids = holders.iter().map(|holder| holder.peer_id());
+        Ok(RecoveryPlan {
+            holders: Vec::from_iter(holders.iter().map(|it| (it.peer_id(), it.incarnation))),
+            participant_ids: holder_ids
+                .filter(|peer_id| probe.has_reply(*peer_id))
+                .collect(),
+            proposals: proposals.ok_or(RecoveryError::Conflict)?,
+        })
     }
 
     /// Reserves an unused epoch at all `holders`, and adds their ballots to `tally`. One whose disk has

@@ -23,7 +23,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 pub use self::monitor::MissingQuorum;
-pub(crate) use self::persistence::read_ledger;
+pub(crate) use self::persistence::{read_ledger, remove_ledger};
 pub(crate) use self::view::VoterView;
 use crate::Environment;
 use crate::membership::Membership;

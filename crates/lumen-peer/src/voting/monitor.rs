@@ -31,6 +31,8 @@ pub struct MissingQuorum {
     pub range: AddressRange,
     /// The machines of the voters that gave no vote. Empty if no reachable holder knows the voters.
     pub missing_machines: Vec<String>,
+    /// Those of them that are online, but have lost their votes with records of their disks.
+    pub damaged_machines: Vec<String>,
 }
 
 impl Voting {
@@ -53,23 +55,35 @@ impl Voting {
     /// Says which machines the slice waits for.
     pub fn find_problem(&self) -> Option<Problem> {
         let missing_quorums = self.missing_quorums.lock();
-        let machine_ids = missing_quorums.iter().flat_map(|it| &it.missing_machines);
-        let machine_ids = BTreeSet::from_iter(machine_ids);
-        let listed = machine_ids.iter().take(MAX_LISTED_MACHINE_COUNT);
-        let names = Vec::from_iter(listed.map(|machine_id| format!("{machine_id:?}"))).join(", ");
-        let cause = match machine_ids.len() {
-            0 => "no reachable holder knows its voters".to_owned(),
-            1 => format!("its voter on machine {names} is missing"),
-            count @ ..=MAX_LISTED_MACHINE_COUNT => {
-                format!("its voters on {count} machines ({names}) are missing")
+        let damaged =
+            BTreeSet::from_iter(missing_quorums.iter().flat_map(|it| &it.damaged_machines));
+        let missing = missing_quorums.iter().flat_map(|it| &it.missing_machines);
+        let missing = BTreeSet::from_iter(missing.filter(|it| !damaged.contains(it)));
+        let mut message =
+            "Part of this slice has no quorum. New records there stay pending, and a missing \
+            record is reported as unavailable."
+                .to_owned();
+        if !damaged.is_empty() {
+            let machines = format_machines(&damaged);
+            message += &format!(
+                " Its voters on {machines} are online, but have lost records from their disks."
+            );
+        }
+        message += &match (missing.is_empty(), damaged.is_empty()) {
+            (true, false) => {
+                " Run `lumen recover`, which keeps every record that a holder has.".to_owned()
             }
-            count => format!("its voters on {count} machines ({names} and others) are missing"),
+            (true, true) => {
+                " No reachable holder knows its voters. Start the earlier holders. Only if they \
+                are gone for good, run `lumen recover`."
+                    .to_owned()
+            }
+            (false, _) => format!(
+                " Its voters on {} are missing. Those peers only need to come back. Only if they are gone \
+                for good, run `lumen recover`.",
+                format_machines(&missing)
+            ),
         };
-        let message = format!(
-            "Part of this slice has no quorum, because {cause}. New records there stay pending, and a \
-            missing record is reported as unavailable. Those peers only need to come back. Only if they \
-            are gone for good, run `lumen recover`."
-        );
         (!missing_quorums.is_empty()).then(|| Problem::new("possible_loss", message))
     }
 
@@ -80,6 +94,16 @@ impl Voting {
     }
 }
 
+fn format_machines(machine_ids: &BTreeSet<&String>) -> String {
+    let listed = machine_ids.iter().take(MAX_LISTED_MACHINE_COUNT);
+    let names = Vec::from_iter(listed.map(|machine_id| format!("{machine_id:?}"))).join(", ");
+    match machine_ids.len() {
+        1 => format!("machine {names}"),
+        count @ ..=MAX_LISTED_MACHINE_COUNT => format!("{count} machines ({names})"),
+        count => format!("{count} machines ({names} and others)"),
+    }
+}
+
 impl MissingQuorum {
     /// The undecided ranges of `tally`.
     pub(crate) fn list_from_tally(tally: &Tally) -> Vec<Self> {
@@ -87,13 +111,19 @@ impl MissingQuorum {
         // A hint can name peers that were replaced long ago.
         missing_votes.retain(|(_, part)| !tally.histories().get(part.start()).is_empty());
         let describe_range = |range: AddressRange| {
-            let voters = missing_votes
-                .iter()
-                .filter(|(_, part)| part.overlaps(range));
-            let machine_ids = BTreeSet::from_iter(voters.map(|it| it.0.machine_id.to_string()));
+            let list_machines = |is_damage_only: bool| {
+                let voters = missing_votes.iter().filter(|(voter, part)| {
+                    part.overlaps(range)
+                        && (!is_damage_only || tally.has_lost_vote(voter, part.start()))
+                });
+                Vec::from_iter(BTreeSet::from_iter(
+                    voters.map(|it| it.0.machine_id.to_string()),
+                ))
+            };
             Self {
                 range,
-                missing_machines: machine_ids.into_iter().collect(),
+                missing_machines: list_machines(false),
+                damaged_machines: list_machines(true),
             }
         };
         let ranges = tally.list_undecided_ranges().into_iter();

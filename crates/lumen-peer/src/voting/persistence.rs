@@ -31,41 +31,31 @@ pub(crate) async fn read_ledger(environment: &Environment) -> Result<Option<Ledg
     }
 }
 
-async fn write_ledger(environment: &Environment, ledger: Ledger) -> Result<(), StoreError> {
-    let write_file =
-        move |files: StateFiles| files.write_value(STATE_FILE, FORMAT_VERSION, &ledger);
-    environment.run_state_file_job(write_file).await
+/// Blocks. Ends the store ID, and with it all votes.
+pub(crate) fn remove_ledger(files: &StateFiles) -> Result<(), StoreError> {
+    files.remove_value(STATE_FILE)
 }
 
 impl Voting {
-    /// Continues `stored_ledger`, unless it describes another store or peer.
-    pub async fn load(
+    /// Continues `stored_ledger`, unless it describes another peer.
+    pub fn load(
         environment: Arc<Environment>,
         network: Arc<Network>,
         membership: Arc<Membership>,
         store: Arc<Store>,
         stored_ledger: Option<Ledger>,
-    ) -> Result<Arc<Self>, StoreError> {
+    ) -> Arc<Self> {
         let own_record = membership.get_own_record();
         let own_id = own_record.peer_id();
-        let ledger = match stored_ledger {
-            Some(ledger) if ledger.peer_id() == own_id && !store.is_new() => ledger,
-            outdated_ledger => {
-                let ledger = Ledger::new(own_id, environment.with_rng(|rng| rng.random()));
-                // The next start could not tell that the store was lost.
-                if outdated_ledger.is_some() {
-                    write_ledger(&environment, ledger.clone()).await?;
-                }
-                ledger
-            }
-        };
+        let ledger = (stored_ledger.filter(|ledger| ledger.peer_id() == own_id))
+            .unwrap_or_else(|| Ledger::new(own_id, environment.with_rng(|rng| rng.random())));
         let state = State {
             voter: VoterState::new(ledger, own_record.incarnation),
             damaged_ranges: Default::default(),
             damage_count: 0,
             recovery_accepted_at: None,
         };
-        Ok(Arc::new(Self {
+        Arc::new(Self {
             own_id,
             environment,
             network,
@@ -77,7 +67,7 @@ impl Voting {
             persistence_lock: Arc::default(),
             missing_quorums: Mutex::default(),
             ranges_without_quorum: Default::default(),
-        }))
+        })
     }
 
     /// Durably makes this peer the sole voter of the whole ring.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use lumen_core::AddressRange;
 use lumen_net::{NetError, Service};
-use lumen_quorum::{Epoch, HistoryMap, KnownHistories, ProbeReply};
+use lumen_quorum::{Epoch, HistoryMap, KnownHistories, ProbeReply, VoterState};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -122,7 +122,15 @@ impl Voting {
 
     pub(crate) async fn accept_recovery(self: &Arc<Self>, proposals: &HistoryMap) -> bool {
         self.lock_state().recovery_accepted_at = Some(Instant::now());
-        self.update_state(|state| state.accept_recovery(proposals))
-            && self.persist_state().await.is_ok()
+        let accept = |state: &mut VoterState| {
+            let is_accepted = state.accept_recovery(proposals);
+            // An earlier try of the same recovery can have become dormant.
+            for (range, history) in proposals.iter().filter(|_| is_accepted) {
+                (history.branches().keys())
+                    .for_each(|lineage| state.set_dormant(range, *lineage, false));
+            }
+            is_accepted
+        };
+        self.update_state(accept) && self.persist_state().await.is_ok()
     }
 }
