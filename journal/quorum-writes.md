@@ -72,10 +72,10 @@ A record with 3 copies leaves the retry loop, and the author polls its range. Re
 and its failures would keep the retry budget at 2 records for the ranges that do have a quorum.
 
 - An attempt first waited out its dead voters, 14 s for a large record, although they had been replaced after 2 s. It now ends once they are late and the copies exist.
-- Polls every second then starved themselves. Voting had 4% of an exhausted download limit, canceled polls filled that queue, and no write was saved for 30 s.
+- With a download limit of 10 kB/s at every peer, no write was saved for over 20 s. By reading, canceled polls had filled the queue of the voting service, which has 4% of an exhausted limit.
   Polls now back off, and a received datagram of that service does not wait for the limit.
 
 ## Costs that remain
 
 - A write is as slow as the voter that completes its quorum. With 4 of 8 voters behind 10 kB/s, each record of 64 KiB takes over 6 s; before, only the first few did. Its 4 copies come as soon as before.
-- An author does not count its own vote. If that vote would decide, the write waits until the dead voters are replaced. In a ring of 5 peers that was 10 s old, that took up to 11 s.
+- An author does not count its own vote. If that vote would decide, the write waits until the dead voters are replaced. In a ring of 5 peers that was 10 s old, that took 10 s.
