@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use lumen_core::ranges::RangeSet;
 use lumen_core::{Address, AddressRange, IdPrefix};
 use lumen_net::MAX_BATCH_BYTES;
 use lumen_quorum::KnownHistories;
@@ -70,12 +71,11 @@ pub(crate) async fn list_records(
             scan.last_id = scan.records[max_record_count - 1].id().prefix();
             scan.records.truncate(max_record_count);
         }
-        for range in undecided_ranges {
-            let last_address = range.end().wrapping_sub(1).min(scan.last_id.address());
-            if range.start() <= last_address {
-                append_range(&mut page.uncovered_ranges, range.start(), last_address);
-            }
-        }
+        append_ranges(
+            &mut page.uncovered_ranges,
+            undecided_ranges,
+            scan.last_id.address(),
+        );
         page_bytes += scan
             .records
             .iter()
@@ -88,10 +88,33 @@ pub(crate) async fn list_records(
     Ok(page)
 }
 
-fn append_range(ranges: &mut Vec<AddressRange>, first: Address, last: Address) {
-    let adjacent = ranges.pop_if(|previous| previous.end() == first || previous.contains(first));
-    ranges.push(get_inclusive_range(
-        adjacent.map_or(first, AddressRange::start),
-        last,
-    ));
+/// Appends the addresses of `added_ranges` up to `last_address`, in ascending order.
+fn append_ranges(
+    ranges: &mut Vec<AddressRange>,
+    added_ranges: Vec<AddressRange>,
+    last_address: Address,
+) {
+    let mut set = RangeSet::from_iter(added_ranges);
+    set.remove(get_inclusive_range(0, last_address).complement());
+    ranges.drain(..).for_each(|range| set.insert(range));
+    ranges.extend(set.iter());
+}
+
+#[test]
+fn uncovered_range_across_address_zero_is_reported_at_both_ends() {
+    let wrapping = AddressRange::new(u32::MAX - 9, 30);
+    for (last_address, expected) in [
+        (
+            u32::MAX,
+            vec![
+                AddressRange::new(0, 20),
+                AddressRange::new(u32::MAX - 9, 10),
+            ],
+        ),
+        (9, vec![AddressRange::new(0, 10)]),
+    ] {
+        let mut ranges = Vec::new();
+        append_ranges(&mut ranges, vec![wrapping], last_address);
+        assert_eq!(ranges, expected);
+    }
 }

@@ -29,7 +29,7 @@ use crate::ring_walk::{get_inclusive_range, get_last_address, get_last_unknown_a
 /// Under load, a step starts after this long anyway, so that the client's request does not time out.
 const MAX_PERMIT_WAIT: Duration = Duration::from_secs(10);
 
-/// Scans from `query.scope.first_id` on, and also returns the ascending ranges without a quorum.
+/// Scans from `query.scope.first_id` on, and also returns the ranges without a quorum.
 /// They may extend beyond the scan.
 ///
 /// A step that lacks a quorum while listings congest the link is repeated once, alone.

@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{VoterView, Voting};
 use crate::holder_selection::compute_saturation_margin;
+use crate::membership::PeerRecord;
 
 /// Coalesces bursts of changes.
 const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
@@ -148,6 +149,15 @@ fn find_doubts(voting: &Voting, view: &VoterView) -> Doubts {
         if !view.suggests_quorum(&active) {
             doubts.ranges.insert(range);
         }
+        // A restarted voter may have lost its store, which only its catch-up shows.
+        for voter in active.iter_configurations().flat_map(|it| it.voters()) {
+            if let Some(record) = view.records.get(&voter.peer_id)
+                && record.incarnation != voter.incarnation
+                && !view.is_saturated
+            {
+                add_partial_ranges(&mut doubts.ranges, record, range);
+            }
+        }
         let returned =
             dormant.select_lineages(|it| view.suggests_branch_quorum(&dormant.branches()[it]));
         let installed = BTreeSet::from_iter(active.branches().values().map(|it| &it.installed));
@@ -155,11 +165,20 @@ fn find_doubts(voting: &Voting, view: &VoterView) -> Doubts {
             (doubts.competing_histories).insert(range, active.merge_with(&returned));
         }
     }
-    let chunks = view.records[&voting.own_id].slice.chunks().iter();
-    for chunk in chunks.filter(|chunk| chunk.state == ChunkState::Partial) {
-        (chunk.range.intersect(held_range)).for_each(|part| doubts.ranges.insert(part));
-    }
+    add_partial_ranges(
+        &mut doubts.ranges,
+        &view.records[&voting.own_id],
+        held_range,
+    );
     doubts
+}
+
+/// Adds the parts of `range` in which the peer of `record` is `partial`.
+fn add_partial_ranges(ranges: &mut RangeSet, record: &PeerRecord, range: AddressRange) {
+    let chunks = record.slice.chunks().iter();
+    for chunk in chunks.filter(|chunk| chunk.state == ChunkState::Partial) {
+        (chunk.range.intersect(range)).for_each(|part| ranges.insert(part));
+    }
 }
 
 pub(super) async fn run_monitor_loop(voting: Arc<Voting>) {
