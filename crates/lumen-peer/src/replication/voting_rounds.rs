@@ -29,15 +29,7 @@ pub(crate) async fn run_collect_round(
     range: AddressRange,
     known_histories: KnownHistories,
 ) -> Result<Ballot, SyncError> {
-    let round = VotingRound {
-        replication,
-        peer,
-        range,
-        purpose: Purpose::Collect,
-        omitted_ids: Vec::new(),
-        priority: None,
-        is_small_difference_likely: false,
-    };
+    let round = VotingRound::new(replication, peer, range, Purpose::Collect);
     round.request_ballot(known_histories).await
 }
 
@@ -48,15 +40,7 @@ pub(crate) async fn run_spread_round(
     range: AddressRange,
     known_histories: KnownHistories,
 ) -> Result<Ballot, SyncError> {
-    let round = VotingRound {
-        replication,
-        peer,
-        range,
-        purpose: Purpose::Spread,
-        omitted_ids: Vec::new(),
-        priority: None,
-        is_small_difference_likely: false,
-    };
+    let round = VotingRound::new(replication, peer, range, Purpose::Spread);
     round.request_ballot(known_histories).await
 }
 
@@ -73,7 +57,24 @@ pub(super) struct VotingRound<'a> {
     pub is_small_difference_likely: bool,
 }
 
-impl VotingRound<'_> {
+impl<'a> VotingRound<'a> {
+    pub fn new(
+        replication: &'a Arc<Replication>,
+        peer: &'a PeerRecord,
+        range: AddressRange,
+        purpose: Purpose,
+    ) -> Self {
+        Self {
+            replication,
+            peer,
+            range,
+            purpose,
+            omitted_ids: Vec::new(),
+            priority: None,
+            is_small_difference_likely: false,
+        }
+    }
+
     pub async fn request_ballot(
         &self,
         known_histories: KnownHistories,

@@ -88,14 +88,11 @@ impl Check {
         let uploaded_ids = other_units.flat_map(|unit| unit.uploaded_ids.iter().copied());
         let omitted_ids = Vec::from_iter(uploaded_ids.filter(|id| range.contains(id.address())));
         let round = VotingRound {
-            replication,
-            peer: &peer,
-            range,
-            purpose: Purpose::Collect,
             priority: Some(Priority::CatchUp),
             // Only the writes since the transfer's snapshots are missing then.
             is_small_difference_likely: !self.units.is_empty() && omitted_ids.is_empty(),
             omitted_ids,
+            ..VotingRound::new(replication, &peer, range, Purpose::Collect)
         };
         round.request_ballot(known_histories).await.ok()
     }
