@@ -15,15 +15,18 @@ use lumen_peer::replication::frame::{
 use lumen_quorum::KnownHistories;
 use lumen_sim::{SimulatedPeer, Simulation, run_simulation};
 use lumen_sync::{IndexEntry, RegionIndex, Round, RoundInput, RoundOptions};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::catch_up::append_records;
 use crate::own_records::damage_record;
 
+#[derive(Clone)]
 struct MockInitiator {
     network: Arc<Network>,
     responder: SimulatedPeer,
     address: PeerAddress,
+    /// Whether a round with a ballot never sends the requested records.
+    withholds_batches: bool,
 }
 
 impl MockInitiator {
@@ -42,6 +45,7 @@ impl MockInitiator {
             network,
             responder,
             address: ticket.contacts[0].clone(),
+            withholds_batches: false,
         }
     }
 
@@ -139,6 +143,7 @@ impl MockInitiator {
                     (0..offer.len()).for_each(|index| selection.requested.insert(index));
                     replies.push(Frame::Selection(selection));
                 }
+                Frame::Selection(_) if self.withholds_batches => {}
                 Frame::Selection(selection) => {
                     let indices = (0..records.len()).filter(|it| selection.requested.contains(*it));
                     replies
@@ -337,5 +342,25 @@ fn spread_to_a_full_store_withholds_only_the_votes_of_declined_records() {
         let records = simulation.create_records(1, 4000);
         let round = mock.run_voting_round(Purpose::Spread, &records, Timestamp::MAX);
         assert_eq!(round.await, (0, vec![records[0].address()]));
+    });
+}
+
+#[test]
+fn spread_withholds_only_the_vote_of_a_record_that_a_concurrent_round_fails_to_fetch() {
+    run_simulation(8, async |simulation| {
+        let mock = MockInitiator::create(&simulation).await;
+        let stalling = MockInitiator {
+            withholds_batches: true,
+            ..mock.clone()
+        };
+        let records = simulation.create_records(5, 100);
+        let first_round = stalling.run_voting_round(Purpose::Spread, &records[..1], Timestamp::MAX);
+        let second_round = async {
+            sleep(Duration::from_secs(1)).await;
+            (mock.run_voting_round(Purpose::Spread, &records, Timestamp::MAX)).await
+        };
+        let (_, result) = tokio::join!(timeout(Duration::from_secs(2), first_round), second_round);
+        assert_eq!(result, (0, vec![records[0].address()]));
+        assert_eq!(mock.responder.count_missing_records(&records), 1);
     });
 }
