@@ -1,0 +1,34 @@
+# Who proposes new voters, and when
+
+All figures are from the simulator, with the tests of `lumen-sim/tests/voters.rs`, unless marked.
+
+## One proposer per gap
+
+"The nearest holder of a maximal range proposes" makes every peer inside that range a proposer, because each is nearest at its own position and sees only its own slice. So each peer proposes only for the addresses up to the next complete holder,
+and farther holders wait 4 to 6 s per rank. A departure then costs about 12 small changes that do not conflict, and no peer's load grows with the ring. Histories fragment at peers' positions, and coalesce when a gap is next changed:
+after 60 departures and joins among 24 peers, there are under 4 ranges per peer.
+
+Only the founder proposes its first successor, for the whole ring. Several proposers would each draw a lineage.
+
+## Replacing a failed voter
+
+Membership needs up to 19 s to confirm a failure: a heartbeat, its timeout and the suspicion. The test kills the oldest of 24 peers every 6 s, 60 times. That is the worst order, because vacancies go to the longest uptime.
+
+| Rule | Result |
+|---|---|
+| Replace 15 s after the removal; 2 s if several are missing | A range lost its quorum, while it still named the 3rd victim. |
+| Replace at the removal if there is a successor | The same, with the 26th. |
+| Also replace suspected voters, and those that miss a probe, once two voters are in doubt | No range lost its quorum. |
+
+The grace period was a wrong guess. It was meant to spare a restarting voter a proposal, but its new incarnation needs one anyway. It remains, with 5 s, only before a configuration shrinks. Silence counts for nothing while the proposer is saturated.
+
+## Clean shutdowns
+
+The first rule never shrank a configuration for a shutdown, so that a stopped ring would not depend on its last 4 peers. On real processes, 4 of 8 peers that shut down a second apart then ended the quorum.
+Now a second stopping or offline voter shrinks the configuration if 4 others remain. If fewer remain, as when all stop at once, nothing changes.
+That still failed for shutdowns without a gap: each peer took itself for the only one, and left at once. A peer now waits 250 ms before it decides.
+
+## Retries
+
+Full voters refuse the same unsaved records in every spread. Two proposers retried that every 10 s, each second time with a new proposal: 1.7 to 2.0 MB in 2 minutes among 5 peers.
+A retry now doubles its interval up to 5 minutes while the candidates stay the same, and proposes anew only for other voters. That alone left 0.87 MB.
