@@ -68,12 +68,7 @@ fn full_rings_shrink_and_converge_after_a_merge() {
 #[test]
 fn full_rings_that_restart_at_the_merge_shrink_and_converge() {
     check_merge_of_full_rings(0, true);
-}
-
-#[test]
-#[should_panic(expected = "some peers lack records of their slices")]
-fn known_issue_restarted_peers_with_too_little_room_stay_syncing() {
-    check_merge_of_full_rings(6, true);
+    check_merge_of_full_rings(3, true);
 }
 
 #[test]
