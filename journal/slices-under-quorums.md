@@ -1,0 +1,76 @@
+# Slices and repair under voter quorums
+
+All figures are from the simulator, one seed each, unless they say otherwise.
+
+## Problem
+
+The slice manager fed a state machine of 29 events, which inferred completeness. Announcements, merge rounds, bridge detection and two checks of an author's saves
+existed to make that inference safe. With voters, no answer depends on any of them. What remained to decide: when slices grow, who may withdraw, and what an author still checks.
+
+## Growth without a quorum
+
+At ab73845, a partition made every small group cover the whole ring. Voters make that useless: a group without a quorum saves nothing, however many holders it has.
+
+| 60 peers, 600 records, replication 12 | ab73845 | Now |
+|---|---|---|
+| Groups of 6 for 9 minutes: slices that grew | 60 | 0 |
+| Records moved, until 2 minutes after the heal | 20,906 | 0 |
+| All complete after the heal | 43.2 s | 2.9 s |
+| The first and the last 30 peers: slices that grew, records moved | 1, 11 | 4, 275 |
+| Groups of 10 for 13 minutes: holders per address and group | 10 | 5.1 |
+
+The fourth row is worse. Probably the early peers had kept most votes, so their side had every quorum and repaired as after a loss for good.
+
+Outside its slice, a peer knows no voters, so it takes "no complete holder" for "no quorum". That signal lags a loss by seconds.
+
+| Option | Verdict |
+|---|---|
+| Require 3 complete holders | After `lumen recover`, a range can have 1 or 2, and would wait 10 minutes. Not built. |
+| Probe the voters before each growth | Exact, but a request per peer and range during every partition. Not built. |
+| One timer per address, since it has had under 4 holders: 20 s with a quorum, 10 minutes without | At a heal, the first complete holder appears before the others, and the 20 s are long over. It moved 121 records among 40 peers. |
+| A second timer, which starts when the quorum appears | Chosen. It moved none. |
+
+## A full network needs holders that only claim to be complete
+
+The plan had one meaning of `complete`: a catch-up with a quorum since the last reset. But a full peer cannot catch up, only complete holders confirm a handoff, and only a handoff makes room.
+The old code knew that for refused records. It also holds after a lost quorum: with a plain demotion, at least 7 of 24 full peers lacked records 10 minutes after a heal.
+So a range is advertised as `complete` again as soon as its quorum returns, and only the status waits for the catch-up. A restarted peer does the same where it was complete before, if it is full and complete holders are too few.
+That also fixed the three known issues of merging full rings.
+
+Two more deadlocks showed in the same tests:
+
+- With fewer than 4 lasting holders, the choice of voters kept a surplus voter, although placement had 4 others that ranked before it. A voter cannot withdraw, so it stayed full. Both now use one order.
+- A peer with room relieved only neighbors that advertised an allowance. One with 594 B left advertises none.
+
+**Open.** A change of voters spreads every record that the proposer has, saved or not. Full voters refuse those, the change is not installed, and the former voters cannot withdraw.
+After a burst of 3 quotas, about 1,000 to 1,100 of 1,500 writes stay pending, against under 750 at ab73845. At first each refused record also cut its address out of the install, and split the histories;
+now its whole chunk waits. Two ways out were not built: room that only changes of voters may use, and omitting the records that a quorum of the old voters lacks, which cannot have been saved.
+
+## The author's audit
+
+Within a lineage, the voters keep every saved record, so the recheck of recent saves went. But `lumen recover` can abandon every replica, and tells no author.
+
+| Option | Verdict |
+|---|---|
+| No audit | An online author with the last copy never delivers it. |
+| Flood a notice from the recovery | It misses authors beyond a partition, and needs a new protocol. Not built. |
+| Offer all saves every 4 minutes | Holders verify what they confirm: about 200 reads per second and peer at full scale (arithmetic). 515 kB sent in 12 minutes for 7,800 saves. |
+| Compare the lineages every 4 minutes, and offer where they changed | Chosen. 75 kB, which depends on the number of ranges and not of saves. |
+
+A start or resume still offers all saves, so the lineages need no file. The first version read them from a tally without ballots, which has none. It offered everything, and passed the test of a recovery; only the test of its cost showed that.
+
+## Failed disks
+
+A voter whose disk failed while it was idle stayed a voter, because only a write to the log marks the disk. A failed write of the voter state now probes the log.
+Such a peer also kept reporting the lineage from before a recovery, which it could not replace on disk. An author that heard of it needed a quorum of both, and its write stayed pending. A failed disk now sends no stamps.
+
+## Hedging on a slow uplink
+
+A handoff asked one more holder after every 15 s per running round, and after every failure. On a slow uplink the rounds starved each other until they timed out, and each timeout started another.
+The delay now grows fourfold per running round, and a failure starts no round while others run.
+
+| `leave` with records of 64 KiB | ab73845 | Now |
+|---|---|---|
+| A link of 10 kB/s | 596 s | 403 s; 292 to 452 s in 12 more seeds |
+| An upload limit of 10 kB/s | 374 s | 279 s |
+| One slow holder among 5 | 20 s | 30 s |
