@@ -76,7 +76,6 @@ fn records_in_flight_are_not_fetched() {
             .network()
             .set_default_link_profile(LinkProfile::HOME);
         let peers = simulation.add_peers(7).await;
-        sleep(VOTER_CHANGE_DURATION).await;
         let sum_status = |peers: &[SimulatedPeer]| {
             let statuses = peers.iter().map(|peer| peer.peer().get_status().sync);
             statuses.fold((0, 0), |sum, status| {

@@ -192,3 +192,15 @@ fn restart_during_a_brief_return_confirms_no_absence() {
         Schedule::new(10, steps.concat()).assert_passes();
     }
 }
+
+/// Only the voters 0 to 4 acknowledge the save. Without the discount of 2, the other 4 voters and the
+/// 2 images would be a quorum.
+#[test]
+fn two_images_among_nine_voters_hide_no_save() {
+    #[rustfmt::skip]
+    Schedule::new(9, [
+        Sleep(300), Join(1), WaitUntilComplete, TakeImage(0..2), Partition(5..9), Save(9),
+        Kill(0..5), Kill(9..10), Restore(0..2), Heal, Start(0..2), Sleep(660), Probe(0..2), Probe(5..9),
+        Start(2..5), Start(9..10), Sleep(60), ExpectQuorum(0..10),
+    ]).assert_passes();
+}

@@ -214,3 +214,20 @@ fn two_parts_of_the_smaller_side_deny_nothing_after_they_merge() {
         Heal, Partition(0..6), ShutDownInTurn(9..17, 2), Sleep(4200), Probe(0..9), Heal, Sleep(60), Probe(0..9),
     ]).assert_passes();
 }
+
+#[test]
+fn simultaneous_shutdowns_after_a_crash_keep_the_quorum() {
+    #[rustfmt::skip]
+    Schedule::new(11, [
+        Sleep(60), Save(0), Kill(5..6), ShutDown(6..11), Sleep(60), ExpectQuorum(0..5),
+    ]).assert_passes();
+}
+
+#[test]
+fn shutdowns_after_the_heal_of_a_bridged_partition_keep_the_quorum() {
+    #[rustfmt::skip]
+    check_bridged_network(&[
+        Partition(0..5), Sleep(20), Write(0, 100, 100), Sleep(60), Heal, Sleep(180),
+        ShutDownInTurn(0..5, 2), Sleep(35), ExpectQuorum(9..10),
+    ]);
+}

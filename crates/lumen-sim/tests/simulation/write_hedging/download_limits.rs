@@ -146,9 +146,11 @@ fn holders_with_slow_downlinks_delay_the_copies_of_only_the_first_large_writes()
                     let result = peers[0].peer().get_write_result(records[0].id()).await;
                     result.unwrap().unwrap().replicas.len()
                 };
+                let started_at = Instant::now();
                 let (_, replica_count) =
                     tokio::join!(peers[0].save_records(&records), count_replicas);
-                late_count += usize::from(replica_count < 3);
+                let is_save_late = started_at.elapsed() > Duration::from_secs(8);
+                late_count += usize::from(replica_count < 3 || is_save_late);
                 sleep(Duration::from_secs(15)).await;
             }
             assert!(late_count <= 4, "late_count is {late_count}");
