@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Disables each rule of mutations.toml in a copy of the crate, and fails unless a test then fails."""
+"""Disables each rule of mutations.toml in a copy of the crate, and fails unless a test then fails.
+
+A failure proves nothing unless the crate itself passes with the same LUMEN_MODEL_SEED_FACTOR.
+"""
 
 import argparse
 import json
@@ -42,7 +45,9 @@ def create_mutant(workspace: Path, name: str, mutation: Mutation) -> None:
 
 def build_tests(workspace: Path, mutations: dict[str, Mutation], target: str) -> dict[str, str]:
     """Returns the executable of the test `target` for each mutant that it must detect."""
-    names = [name for name, it in mutations.items() if (it["test"] == "rules") == (target == "rules")]
+    names = [
+        name for name, it in mutations.items() if (it["test"] == "rules") == (target == "rules")
+    ]
     if not names:
         return {}
     command = ["cargo", "test", "--no-run", "--message-format=json-render-diagnostics", "--quiet"]

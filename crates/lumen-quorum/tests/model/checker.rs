@@ -40,6 +40,8 @@ pub struct Checker {
     /// `fault_count` after each store's latest fault.
     pub latest_faults: BTreeMap<StoreId, usize>,
     cloned_store_ids: BTreeSet<StoreId>,
+    /// The store of a founder, whose divergence exceeds the bound of its first configuration.
+    pub founder_store_id: Option<StoreId>,
 }
 
 /// m in docs/quorums.md.
@@ -104,10 +106,16 @@ impl Checker {
 
     /// Whether an operation under `history` must find a record that was saved under `lineages`.
     fn is_required(&self, record: usize, lineages: &BTreeSet<Lineage>, history: &History) -> bool {
+        // A founder's old image can begin a second lineage. By itself, it confirms no absence.
+        let has_founder_fault =
+            (self.founder_store_id).is_some_and(|it| self.latest_faults.contains_key(&it));
+        let may_have_forked =
+            has_founder_fault && !(history.is_founding() && self.latest_faults.len() == 1);
         // A recovery abandons nothing before it has collected.
         (history.branches().iter())
             .any(|(it, branch)| lineages.contains(it) || branch.installed.is_none())
             || self.abandoned_records >> record & 1 == 0
+                && !may_have_forked
                 && !lineages.is_subset(&self.dormant_lineages)
     }
 

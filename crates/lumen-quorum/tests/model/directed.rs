@@ -1,14 +1,12 @@
-//! Schedules that random ones rarely reach. Each misses record 0 without a rule of mutations.toml.
-
-use lumen_core::AddressRange;
+//! Schedules that random ones rarely reach. Each fails under a mutation of mutations.toml.
 
 use crate::operation::OperationKind::{LineageProbe, Proposal, Read, Recovery, Takeover, Write};
-use crate::process::{LEFT_RANGE, Loss, WHOLE_RANGE};
+use crate::process::{LEFT_RANGE, Loss, RIGHT_RANGE, WHOLE_RANGE};
 use crate::schedule::{Schedule, create_peer_set};
 use crate::world::Action;
 use crate::world::LocalAction::{self, AdvanceDeletion, Lose, RefetchLostRecords, SetHeldRange};
 
-const WITHDRAW: LocalAction = SetHeldRange(AddressRange::EMPTY);
+const WITHDRAW: LocalAction = SetHeldRange(RIGHT_RANGE);
 const GROW: LocalAction = SetHeldRange(WHOLE_RANGE);
 const WITHDRAW_AND_DELETE: [LocalAction; 4] =
     [WITHDRAW, AdvanceDeletion, AdvanceDeletion, AdvanceDeletion];
@@ -155,6 +153,35 @@ fn two_configurations_of_one_epoch_are_installed() {
     schedule.check_outcome();
 }
 
+/// The range then needs a recovery, which the check of progress allows.
+#[test]
+fn an_install_reaches_only_voters_that_withdraw() {
+    let mut schedule = Schedule::new(6, 3);
+    schedule.save_record(&[0, 1]);
+    let proposal = schedule.propose_voters(&[3, 4, 5], &[0, 1]);
+    (0..2).for_each(|_| schedule.run_phase(proposal, &[0, 1, 4, 5]));
+    schedule.send_histories(3, &[0, 1]);
+    schedule.apply_locally(&[0, 1], &[WITHDRAW]);
+    schedule.apply_locally(&[3], &[LocalAction::Wipe]);
+    schedule.check_outcome();
+}
+
+#[test]
+fn a_founder_proposes_again_from_its_first_image() {
+    let mut schedule = Schedule::new(5, 1);
+    let proposal = schedule.propose_voters(&[0, 1, 2], &[3, 4]);
+    (0..2).for_each(|_| schedule.run_phase(proposal, &[0, 1, 2]));
+    schedule.send_histories(0, &[1, 2]);
+    schedule.save_record(&[1, 2]);
+    schedule.apply_locally(&[0], &[LocalAction::Revert]);
+    schedule.run_operation(Read, &[0, 3, 4]);
+    let proposal = schedule.run_probe(0, Proposal(create_peer_set(&[0, 3, 4])), &[0, 3, 4]);
+    schedule.apply_action(Action::AcceptFounder(proposal));
+    schedule.end_phase(proposal);
+    (0..2).for_each(|_| schedule.run_phase(proposal, &[0, 3, 4]));
+    schedule.check_outcome();
+}
+
 /// Peers 0 to 2 are the voters of epoch 3, and peers 3 to 5 those of a recovery with epoch 2.
 fn create_two_lineages() -> Schedule {
     let mut schedule = Schedule::new(6, 3);
@@ -176,9 +203,9 @@ fn a_voter_of_a_dormant_lineage_loses_or_deletes_a_record() {
         let probe = schedule.start_operation(0, LineageProbe);
         schedule.run_phase(probe, &[3, 4]);
         schedule.apply_locally(&[0], &actions);
-        let read = schedule.start_operation(2, Read);
-        schedule.run_phase(read, &[2, 0]);
+        schedule.apply_action(Action::CheckStaleReads);
         schedule.run_operation(LineageProbe, &[0, 1, 2]);
+        schedule.run_operation(LineageProbe, &[2, 1]);
         schedule.check_outcome();
     }
 }
@@ -193,6 +220,29 @@ fn a_proposal_of_one_lineage_is_collected_under_two() {
     }
     schedule.save_record(&[3, 4]);
     schedule.run_phase(proposal, &[0, 1]);
+    schedule.check_outcome();
+}
+
+/// Each side then denies the other's records, which the checker allows. The lineages must still join.
+#[test]
+fn a_partition_separates_the_lineages_of_two_concurrent_recoveries() {
+    let mut schedule = Schedule::new(6, 3);
+    schedule.apply_action(Action::Destroy(0b111));
+    let holders = [0, 1, 2, 3, 4, 5];
+    let recoveries = [(0, 0b111), (3, 0b111000)].map(|(index, voters)| {
+        let recovery = schedule.run_probe(index, Recovery(voters, 0), &holders);
+        schedule.end_phase(recovery);
+        schedule.run_phase(recovery, &holders);
+        (index, recovery)
+    });
+    for (index, recovery) in recoveries {
+        (0..2).for_each(|_| schedule.run_phase(recovery, &holders));
+        schedule.send_histories(index, &holders);
+    }
+    for side in [[0, 1], [1, 0], [3, 4], [4, 3]] {
+        schedule.run_operation(LineageProbe, &side);
+    }
+    schedule.save_record(&[0, 1]);
     schedule.check_outcome();
 }
 

@@ -168,7 +168,8 @@ impl Process {
             return;
         }
         if self.state.try_set_held_range(range) && is_growth {
-            self.deletion = None;
+            self.deletion
+                .take_if(|it| matches!(it, Deletion::Planned(_)));
         }
     }
 

@@ -27,6 +27,11 @@ impl World {
             process.store_ledger();
         }
         let may_recover = ADDRESSES.into_iter().any(|it| self.may_lack_quorum(it));
+        if may_recover {
+            let records = self.processes.iter().map(|it| it.disk.records);
+            self.checker.abandoned_records |=
+                records.fold(self.written_records, |lost, it| lost & !it);
+        }
         let voters: PeerSet = (1 << self.peer_count.min(MAX_VOTER_COUNT)) - 1;
         let initial_configurations = self.checker.configurations.clone();
         // Every clone has stopped, so any voters are within the bound.

@@ -101,6 +101,8 @@ impl World {
         if setup.voter_count > 1 {
             checker.try_add_configuration(&configuration, 0);
             lineage.id = 1;
+        } else {
+            checker.founder_store_id = Some(0);
         }
         let history = History::from_installed(lineage, configuration);
         let histories = HistoryMap::from_iter([(WHOLE_RANGE, history)]);
