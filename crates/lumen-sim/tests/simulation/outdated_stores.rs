@@ -1,7 +1,13 @@
 //! Stores that were complete once, and return while the newer stores are offline.
 
+use std::time::Duration;
+
+use futures::future::join_all;
+use lumen_peer::reads::ReadError;
 use lumen_sim::scenario::Step::*;
 use lumen_sim::scenario::{Schedule, Step};
+use lumen_sim::{SimulatedPeer, run_simulation};
+use tokio::time::sleep;
 
 const WEEK_HOURS: u64 = 7 * 24;
 
@@ -203,4 +209,46 @@ fn two_images_among_nine_voters_hide_no_save() {
         Kill(0..5), Kill(9..10), Restore(0..2), Heal, Start(0..2), Sleep(660), Probe(0..2), Probe(5..9),
         Start(2..5), Start(9..10), Sleep(60), ExpectQuorum(0..10),
     ]).assert_passes();
+}
+
+/// The witness holds no range any more, and is the only online peer of the earlier network.
+#[test]
+fn withdrawn_witness_exposes_a_founder_image_also_after_its_departure() {
+    run_simulation(3, async |simulation| {
+        let founder = simulation.add_peers(1).await.remove(0);
+        sleep(Duration::from_mins(6)).await;
+        let image = founder.disk().clone_image();
+        let mut holders = simulation.add_peers(5).await;
+        let witness = holders.remove(0);
+        sleep(Duration::from_mins(20)).await;
+        let progress = witness.peer().leave_network(Duration::from_mins(1)).await;
+        assert_eq!(progress, Default::default());
+        founder.kill();
+        founder.restore_disk(image);
+        let id = holders[0]
+            .save_records(&simulation.create_records(1, 100))
+            .await[0]
+            .id;
+        for holder in &holders {
+            holder.shut_down().await;
+        }
+        sleep(Duration::from_mins(11)).await;
+
+        founder.start().await;
+        let readers =
+            Vec::from_iter((0..3).map(|_| simulation.create_peer(simulation.allocate_machine())));
+        join_all(readers.iter().map(SimulatedPeer::start)).await;
+        sleep(Duration::from_mins(5)).await;
+        witness.shut_down().await;
+        sleep(Duration::from_mins(1)).await;
+        for reader in &readers {
+            assert_eq!(
+                reader.peer().read_record(id).await,
+                Err(ReadError::Unavailable)
+            );
+        }
+        join_all(holders.iter().map(SimulatedPeer::start)).await;
+        sleep(Duration::from_mins(10)).await;
+        assert!(readers[0].peer().read_record(id).await.is_ok());
+    });
 }

@@ -285,3 +285,41 @@ fn future_own_record_prevents_no_withdrawal_after_a_merge() {
         });
     }
 }
+
+/// The round trips of an author, 3 holders and a reader rise by 1.2 s. All but the reader shut down.
+#[test]
+fn saturated_shutdowns_without_a_partition_keep_the_quorum() {
+    run_simulation(1, async |simulation| {
+        simulation.set_replication(5);
+        let peers = create_network(&simulation, 11).await;
+        sleep(Duration::from_mins(10)).await;
+        let records = simulation.create_records(1, 100);
+        let (mut writers, others): (Vec<_>, Vec<_>) = (peers.into_iter())
+            .partition(|it| it.peer().get_status().slice.contains(records[0].address()));
+        let reader = writers.pop().unwrap();
+        writers.truncate(3);
+        writers.push(others[0].clone());
+        writers[3].save_records(&records).await;
+        let profile = LinkProfile {
+            latency: Duration::from_millis(600),
+            ..Default::default()
+        };
+        for peer in writers.iter().chain([&reader]) {
+            (simulation.network()).set_link_profile(peer.machine(), profile);
+        }
+        let absent_records = simulation.create_records(20, 10);
+        let read_absent_records = async |peer: &SimulatedPeer| {
+            let peer = peer.peer();
+            join_all(absent_records.iter().map(|it| peer.read_record(it.id()))).await
+        };
+        let reads = writers.iter().chain([&reader]).map(read_absent_records);
+        let _ = tokio::time::timeout(Duration::from_secs(4), join_all(reads)).await;
+        join_all(writers.iter().map(SimulatedPeer::shut_down)).await;
+        sleep(Duration::from_mins(11)).await;
+        assert!(reader.peer().read_record(records[0].id()).await.is_ok());
+        assert_eq!(
+            read_absent_records(&reader).await,
+            vec![Err(lumen_peer::reads::ReadError::NotFound); 20]
+        );
+    });
+}
