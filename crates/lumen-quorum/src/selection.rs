@@ -61,10 +61,14 @@ pub fn rate_seniority(started_at: Timestamp, is_public: bool, peer_id: PeerId) -
 /// `candidates` has every current voter. The result has at most one peer per machine, and never exactly
 /// 2 peers, which would tolerate no failure and be twice as likely to have one.
 pub fn choose_voters(candidates: &[Candidate]) -> Vec<&Candidate> {
+    let is_departing =
+        |it: &&Candidate| it.is_voter && matches!(it.fitness, Fitness::Stopping | Fitness::Offline);
+    let has_several_departures = candidates.iter().filter(is_departing).count() > 1;
     let get_rank = |candidate: &Candidate| match (candidate.is_voter, candidate.fitness) {
         (true, Fitness::Ready | Fitness::Pending) => Some(0),
         (false, Fitness::Ready) => Some(1),
         (true, Fitness::Surplus) => Some(2),
+        (false, Fitness::Surplus) if candidate.is_complete && has_several_departures => Some(2),
         (true, Fitness::Stopping) => Some(3),
         (true, Fitness::Full) => Some(4),
         (false, Fitness::Surplus | Fitness::Full) if candidate.is_complete => Some(5),
@@ -83,11 +87,12 @@ pub fn choose_voters(candidates: &[Candidate]) -> Vec<&Candidate> {
     ranked.retain(|candidate| machine_ids.insert(&candidate.machine_id));
 
     // One stopping voter may be restarting. Several would use up the quorum, unless the whole ring stops.
-    let count_peers =
-        |is_counted: fn(&Candidate) -> bool| ranked.iter().filter(|it| is_counted(it)).count();
-    let keeps_stopping_voters =
-        count_peers(|it| matches!(it.fitness, Fitness::Stopping | Fitness::Offline)) <= 1
-            || count_peers(|it| it.fitness <= Fitness::Pending) < MIN_VOTER_COUNT;
+    let keeps_stopping_voters = !has_several_departures
+        || ranked
+            .iter()
+            .filter(|it| it.fitness <= Fitness::Pending)
+            .count()
+            < MIN_VOTER_COUNT;
     // A surplus voter stays until its successor has caught up.
     let lasting_machine_ids = BTreeSet::from_iter(candidates.iter().filter_map(|candidate| {
         let is_lasting = candidate.fitness <= Fitness::Pending

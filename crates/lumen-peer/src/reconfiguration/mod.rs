@@ -33,8 +33,9 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
 /// The longest time without a plan.
 const MAX_IDLE_DURATION: Duration = Duration::from_secs(60);
-/// How long a clean shutdown waits for its votes to be handed over.
+/// How long a clean shutdown waits for its votes to be handed over, and the limit of that under saturation.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_HANDOVER_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The state of the proposer and of the recoveries.
 pub(crate) struct Reconfiguration {
@@ -75,16 +76,21 @@ impl Reconfiguration {
             let ledger = self.services.voting.get_ledger();
             view.is_some_and(|view| self.planner.lock().has_successor(&view, &ledger))
         };
+        let margin = get_saturation_margin(&self.services);
         let handover = async {
             // Voters that stop at the same time learn of each other meanwhile.
             if !(self.services.membership.get_neighborhood().neighbors).is_empty() {
-                sleep(PLANNING_INTERVAL).await;
+                sleep(PLANNING_INTERVAL + margin / 4).await;
             }
             while has_successor() {
                 sleep(PLANNING_INTERVAL / 4).await;
             }
         };
-        let _ = timeout(HANDOVER_TIMEOUT, handover).await;
+        let _ = timeout(
+            MAX_HANDOVER_TIMEOUT.min(HANDOVER_TIMEOUT + 4 * margin),
+            handover,
+        )
+        .await;
     }
 }
 

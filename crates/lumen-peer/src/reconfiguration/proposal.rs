@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use lumen_core::ranges::{RangeSet, subtract_ranges};
 use lumen_core::{Address, AddressRange, PeerId, RING_LENGTH};
@@ -197,13 +197,34 @@ impl Reconfiguration {
             let peers = (holders.iter().map(|it| (it.peer_id(), &ranges)))
                 .chain(others.map(|(peer_id, ranges)| (*peer_id, ranges)));
             let (voting, histories) = (&voting, &histories);
-            join_all(
-                peers
-                    .filter(|_| !ranges.is_empty())
-                    .map(|(peer_id, ranges)| async move {
-                        let peer = voting.find_voter(peer_id, ranges[0].start()).await?;
-                        voting.send_history_map(&peer, histories).await.ok()
-                    }),
+            let send_histories = |(peer_id, ranges): (PeerId, &Vec<AddressRange>)| {
+                let address = ranges.first().map(|range| range.start());
+                async move {
+                    let peer = voting.find_voter(peer_id, address?).await?;
+                    voting.send_history_map(&peer, histories).await.ok()
+                }
+            };
+            // The former voters forget the history when they withdraw, so the new ones are told first.
+            let configurations = histories.iter().flat_map(|it| it.1.iter_installed());
+            let voter_ids = BTreeSet::from_iter(
+                configurations
+                    .flat_map(|it| it.voters())
+                    .map(|it| it.peer_id),
+            );
+            let (voters, others): (Vec<_>, Vec<_>) = peers
+                .filter(|_| !ranges.is_empty())
+                .partition(|it| voter_ids.contains(&it.0));
+            let mut first_requests =
+                FuturesUnordered::from_iter(voters.into_iter().map(send_histories));
+            let mut stored_count = 0;
+            while 2 * stored_count <= voter_ids.len()
+                && let Some(result) = first_requests.next().await
+            {
+                stored_count += usize::from(result.is_some());
+            }
+            join(
+                first_requests.count(),
+                join_all(others.into_iter().map(send_histories)),
             )
             .await;
         });

@@ -109,6 +109,17 @@ impl Voting {
                 })
                 .map(|(range, history)| (range, history.clone()))
                 .collect();
+            // Only this peer may know the proposal that has ended the quorum of a lineage.
+            let dormant =
+                self.read_state(|it| it.ledger().dormant_histories().clip_to_ranges(&shared));
+            for (range, history) in dormant.iter() {
+                for (part, remote) in tally.histories().iter_parts(range) {
+                    let branches = history.select_lineages(|it| remote.branches().contains_key(it));
+                    if remote.merge_with(&branches) != *remote {
+                        own.merge_history(part, &branches);
+                    }
+                }
+            }
             if sends_updates && !own.is_empty() {
                 let _ = self.send_history_map(&source, &own).await;
             }

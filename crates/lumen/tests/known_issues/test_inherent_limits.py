@@ -29,7 +29,6 @@ def test_one_machine_cannot_save_a_write(cluster: Cluster) -> None:
 
 
 @pytest.mark.timeout(200)
-@expect_failure("the range stays partial until `lumen recover`")
 def test_range_completes_without_one_of_its_last_holders(
     cluster: Cluster, is_control: bool
 ) -> None:
