@@ -18,7 +18,10 @@ Membership needs up to 19 s to confirm a failure: a heartbeat, its timeout and t
 |---|---|
 | Replace 15 s after the removal; 2 s if several are missing | A range lost its quorum, while it still named the 3rd victim. |
 | Replace at the removal if there is a successor | The same, with the 26th. |
-| Also replace suspected voters, and those that miss a probe, once two voters are in doubt | No range lost its quorum. |
+| Also replace suspected voters, and those that miss a probe, once two voters are in doubt | It passed, and failed again after unrelated changes had shifted the schedule: the proposer was the next victim, and the next holder waited 9 to 11 s. |
+| Also divide the delays of takeovers by 5 then | 15 of 16 seeds pass. |
+
+So this rate is the limit: 3 of 9 voters die within one detection time, and a fourth and fifth follow within 12 s. The brief's churn is 125 times slower.
 
 The grace period was a wrong guess. It was meant to spare a restarting voter a proposal, but its new incarnation needs one anyway. It remains, with 5 s, only before a configuration shrinks. Silence counts for nothing while the proposer is saturated.
 
@@ -27,8 +30,9 @@ The grace period was a wrong guess. It was meant to spare a restarting voter a p
 The first rule never shrank a configuration for a shutdown, so that a stopped ring would not depend on its last 4 peers. On real processes, 4 of 8 peers that shut down a second apart then ended the quorum.
 Now a second stopping or offline voter shrinks the configuration if 4 others remain. If fewer remain, as when all stop at once, nothing changes.
 That still failed for shutdowns without a gap: each peer took itself for the only one, and left at once. A peer now waits 250 ms before it decides.
+With replication 5 and round trips of 1.2 s, 3 stopping voters had no successor, and the 3 s were too short. Holders outside their target ranges now stand in, and the timeout grows to 15 s under saturation.
 
 ## Retries
 
 Full voters refuse the same unsaved records in every spread. Two proposers retried that every 10 s, each second time with a new proposal: 1.7 to 2.0 MB in 2 minutes among 5 peers.
-A retry now doubles its interval up to 5 minutes while the candidates stay the same, and proposes anew only for other voters. That alone left 0.87 MB.
+A retry now doubles its interval up to 5 minutes while the candidates stay the same, and proposes anew only for other voters. That alone left 0.87 MB; [slices-under-quorums](slices-under-quorums.md) has the rest.

@@ -53,6 +53,9 @@ The [quorum tester](quorum-fault-test.md), a model, found two within 20 minutes.
 | Wiped voters that were killed during their next start voted with an empty store. | The store created its log before the ledger was replaced. The author had seen that window, and wrongly counted it as one reverted disk: a failing start repeats at every voter. |
 | A listing omitted records without naming the range. | The tally joins ranges across address 0, and the listing assumed that none wraps. |
 
+The [test reviewer](test-change-review-7.md), a model, found one that is open. A founder's image from before its first neighbors can start a second lineage while every later holder is offline. A peer that had left exposed that before, by its claim,
+and now has only a floor. It is outside the bound, which is 0 for a sole voter. A check of floors at the founder's first proposal would miss a witness that arrives a second later, so it was not built; the witness would have to keep its lineage.
+
 ## Availability
 
 AVAILABILITY

@@ -80,6 +80,7 @@ pub fn choose_voters(candidates: &[Candidate]) -> Vec<&Candidate> {
     ranked.sort_by_key(|it| {
         (
             get_rank(it),
+            !it.is_voter,
             rate_seniority(it.started_at, it.is_public, it.peer_id),
         )
     });

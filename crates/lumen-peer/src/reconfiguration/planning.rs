@@ -27,6 +27,8 @@ const TAKEOVER_DELAY: Duration = Duration::from_secs(5);
 /// The further delay per nearer holder that can propose, of which at most [`MAX_RANK`] count.
 const RANK_DELAY: Duration = Duration::from_secs(4);
 const MAX_RANK: usize = 8;
+/// Shortens those delays where several voters have failed, since the nearest holder may be the next.
+const ENDANGERED_DELAY_DIVISOR: u32 = 5;
 /// The interval of the tries of one change doubles between these limits while no candidate changes.
 /// Full voters, for example, refuse the same records each time.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -115,7 +117,12 @@ impl Planner {
         for (index, change) in changes.iter().enumerate() {
             let Some(delay) = change.delay else { continue };
             let need = self.continue_need(change);
-            let rank_delay = (RANK_DELAY + 4 * margin).mul_f64(self.delay_factor);
+            let divisor = match self.is_endangered(view, &change.history) {
+                true => ENDANGERED_DELAY_DIVISOR,
+                false => 1,
+            };
+            let delay = delay / divisor;
+            let rank_delay = (RANK_DELAY / divisor + 4 * margin).mul_f64(self.delay_factor);
             let mut due_at = need.needed_at + delay + rank_delay * change.rank.min(MAX_RANK) as u32;
             if let Some((first_time, latest_time)) = need.try_times {
                 let interval = 2 * (latest_time - first_time);
@@ -306,6 +313,16 @@ impl Planner {
             }
         }
         candidates
+    }
+
+    /// Whether several voters of a configuration of `history` are offline or silent.
+    fn is_endangered(&self, view: &VoterView, history: &History) -> bool {
+        let has_failed = |it: &&Voter| {
+            !view.records.contains_key(&it.peer_id) || self.is_silent(view, it.peer_id)
+        };
+        !view.is_saturated
+            && (history.iter_configurations())
+                .any(|it| it.voters().iter().filter(has_failed).count() > 1)
     }
 
     /// Whether an online peer has failed a recent probe of membership or of this proposer.
