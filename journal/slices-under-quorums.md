@@ -20,6 +20,7 @@ At ab73845, a partition made every small group cover the whole ring. Voters make
 | Groups of 10 for 13 minutes: holders per address and group | 10 | 5.1 |
 
 The fourth row is worse. Probably the early peers had kept most votes, so their side had every quorum and repaired as after a loss for good.
+A test of an even partition then failed for that reason. So placement now also waits, at 6 or more holders, after a quarter of the neighbors have gone. The row is from before that.
 
 Outside its slice, a peer knows no voters, so it takes "no complete holder" for "no quorum". That signal lags a loss by seconds.
 

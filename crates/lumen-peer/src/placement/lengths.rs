@@ -149,16 +149,15 @@ pub(crate) fn measure_length_through(position: Address, range: AddressRange) -> 
 }
 
 /// How long a slice at `position` may stay below its repair length, if each missing address has
-/// holders on at least `machine_count` machines. `is_quorum_missing` tells whether any range nearby
-/// lacks a quorum, which usually means a partition whose other side has further copies.
+/// holders on at least `machine_count` machines. `is_partition_likely` means that further copies may be out of reach.
 pub fn compute_grace_period(
     position: Address,
     machine_count: usize,
-    is_quorum_missing: bool,
+    is_partition_likely: bool,
 ) -> Duration {
     if machine_count < MIN_WRITABLE_MACHINE_COUNT {
         Duration::ZERO
-    } else if is_quorum_missing {
+    } else if is_partition_likely {
         // A partition of up to 10 minutes then moves no slice.
         2 * LONG_GRACE_PERIOD + 2 * SHORT_GRACE_PERIOD * (position % 256) / 256
     } else if machine_count < SUFFICIENT_MACHINE_COUNT {

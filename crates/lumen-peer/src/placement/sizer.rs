@@ -24,6 +24,9 @@ const INITIAL_MAX_LENGTH_FACTOR: u64 = 3;
 /// How long a slice that has replaced a holder keeps its length, although that holder has recovered.
 const REPLACEMENT_DURATION: Duration = Duration::from_hours(24);
 
+/// A departed neighbor is remembered for the longest grace period.
+const DEPARTURE_LIFETIME: Duration = Duration::from_mins(11);
+
 /// What a [`Sizer`] needs to know at one instant.
 #[derive(Clone, Copy, Debug)]
 pub struct SizingInput {
@@ -65,6 +68,9 @@ pub struct Sizer {
     /// The holders that had a maximum length of 0 when the slice grew, each with the age at that time.
     #[serde(skip)]
     replacement_ages: BTreeMap<PeerId, Duration>,
+    /// The age at which each recent neighbor was last online.
+    #[serde(skip)]
+    last_seen_ages: BTreeMap<PeerId, Duration>,
     /// The ranges with too few holders to save a write.
     #[serde(skip)]
     pub(super) shortages: RangeTimers,
@@ -161,6 +167,24 @@ impl Sizer {
         // A slice that a full disk has reduced to a few addresses would otherwise need 60 steps.
         let chunk_length = compute_chunk_length(length.max(repair_length / 4));
         repair_length.min(length + GROWTH_STEP_CHUNK_COUNT * chunk_length)
+    }
+
+    /// Records the online neighbors, and returns those that have departed within [`DEPARTURE_LIFETIME`].
+    pub(super) fn record_neighbors(
+        &mut self,
+        elapsed: Duration,
+        peer_ids: impl Iterator<Item = PeerId>,
+    ) -> Vec<PeerId> {
+        let age = self.age + elapsed;
+        let online_ids = BTreeSet::from_iter(peer_ids);
+        (self.last_seen_ages).extend(online_ids.iter().map(|peer_id| (*peer_id, age)));
+        (self.last_seen_ages).retain(|_, seen_age| age < *seen_age + DEPARTURE_LIFETIME);
+        (self
+            .last_seen_ages
+            .keys()
+            .copied()
+            .filter(|it| !online_ids.contains(it)))
+        .collect()
     }
 
     /// Records that the slice grows to replace the holders with `peer_ids`.

@@ -22,6 +22,9 @@ const MIN_SHORTAGE_WITHOUT_QUORUM: Duration = Duration::from_mins(10);
 /// lost. After a heal, the other holders appear meanwhile.
 const MIN_SHORTAGE_WITH_QUORUM: Duration = Duration::from_secs(20);
 
+/// With this many holders and a quorum, a range waits out the partition that a mass loss suggests.
+const SUFFICIENT_COUNT_AFTER_MASS_LOSS: usize = 6;
+
 static NO_PEERS: BTreeSet<PeerId> = BTreeSet::new();
 
 /// A peer and its neighborhood at one instant.
@@ -167,6 +170,12 @@ impl Snapshot<'_> {
         let scarce_ranges = (missing_ranges.iter().copied().flat_map(count_sources))
             .filter_map(|(part, count)| (count < MIN_WRITABLE_MACHINE_COUNT).then_some(part));
         let scarce_ranges = Vec::from_iter(scarce_ranges);
+        let neighbor_ids = self
+            .neighborhood
+            .neighbors
+            .iter()
+            .map(|peer| peer.peer_id());
+        let departed_ids = sizer.record_neighbors(elapsed, neighbor_ids);
         let ranges_without_quorum = match missing_ranges.is_empty() {
             true => Vec::new(),
             false => self.list_ranges_without_quorum(),
@@ -192,16 +201,27 @@ impl Snapshot<'_> {
                 .chain(overdue_ranges),
         );
         let ranges = subtract_ranges(ranges, undecided_ranges);
+        if ranges.is_empty() {
+            return shortfall;
+        }
         let machine_counts = Vec::from_iter(ranges.iter().copied().flat_map(count_holders));
         let writable_ranges = ranges.iter().flat_map(|it| it.intersect(writable_range));
         let min_length =
             (writable_ranges.map(|it| measure_length_through(position, it))).fold(0, u64::max);
         let compute_length =
             |threshold| compute_repair_length(position, machine_counts.iter().copied(), threshold);
-        let is_quorum_missing = !ranges_without_quorum.is_empty();
-        // Only the worst shortfalls are urgent then.
-        let urgent_length = compute_length(MIN_WRITABLE_MACHINE_COUNT as u8).min(writable_length);
-        shortfall.repair_length = match is_quorum_missing && urgent_length > self.length {
+        // The other side of a partition has further copies, so only the worst shortfalls are urgent.
+        let sufficient_count = match ranges_without_quorum.is_empty() {
+            false => Some(MIN_WRITABLE_MACHINE_COUNT),
+            true => self
+                .has_lost_many_neighbors(&departed_ids)
+                .then_some(SUFFICIENT_COUNT_AFTER_MASS_LOSS),
+        };
+        let urgent_length = sufficient_count.map_or(0, |count| {
+            let count = threshold.min(count as u8);
+            compute_length(count).min(self.compute_length(count, self.get_credible_suspicions()))
+        });
+        shortfall.repair_length = match urgent_length > self.length {
             true => urgent_length,
             false => compute_length(threshold).max(min_length),
         };
@@ -209,9 +229,19 @@ impl Snapshot<'_> {
         let min_machine_count = (machine_counts.iter())
             .filter_map(|(part, count)| part.overlaps(repaired_range).then_some(*count))
             .fold(usize::MAX, usize::min);
+        let is_partition_likely = sufficient_count.is_some_and(|count| min_machine_count >= count);
         shortfall.grace_period =
-            compute_grace_period(position, min_machine_count, is_quorum_missing);
+            compute_grace_period(position, min_machine_count, is_partition_likely);
         shortfall
+    }
+
+    /// Whether `departed_ids` were over a quarter of the peers in the known range.
+    fn has_lost_many_neighbors(&self, departed_ids: &[PeerId]) -> bool {
+        let known_range = self.neighborhood.known_range;
+        let lost_ids = departed_ids
+            .iter()
+            .filter(|it| known_range.contains(it.position()));
+        3 * lost_ids.count() > self.neighborhood.neighbors.len()
     }
 
     /// The known addresses at which neither this peer nor an unsuspected neighbor is complete.
