@@ -58,4 +58,27 @@ and now has only a floor. It is outside the bound, which is 0 for a sole voter. 
 
 ## Availability
 
-AVAILABILITY
+Real processes, one run per case, in a namespace with the default replication. Each side is probed for 60 s with 120 writes and 600 misses. Each cell has ab73845 and then voter quorums.
+The first was a release build and the second a development build, at different times on a machine with a load of 35 to 60. No record that was saved before the fault was missed by either.
+
+| Peers | Fault | Side | Writes saved | Misses `unavailable` | The other side's saves `not_found` | Normal after |
+|---|---|---|---|---|---|---|
+| 8 | kill-25% | 6 | 100%; 100% | 0%; 0% |  | 9 s; 0 s |
+| 8 | kill-50% | 4 | 100%; 0% | 100%; 100% |  | `recover`; `recover` |
+| 8 | partition-1/3 | 3 | 0%; 0% | 100%; 100% | 0%; 0% | 8 s; 2 s |
+| 8 | partition-1/3 | 5 | 100%; 100% | 35.7%; 0% | none saved; none saved | 8 s; 2 s |
+| 8 | isolate-4 | 4 | 100%; 0% | 100%; 100% | 0%; none saved | 10 s; 2 s |
+| 8 | isolate-4 | 4 | 100%; 0% | 100%; 100% | 0%; none saved | 10 s; 2 s |
+| 8 | restart-all-but-1 | 7 | 100%; 100% | 2.8%; 0% |  | 5 s; 4 s |
+| 8 | restart-wipe-2 | 8 | 100%; 100% | 5%; 0% |  | 5 s; 4 s |
+| 48 | kill-25% | 36 | 100%; 100% | 99.8%; 0% |  | `recover`; 1 s |
+| 48 | kill-50% | 24 | 100%; 47.5% | 100%; 50.2% |  | `recover`; `recover` |
+| 48 | partition-1/3 | 16 | 100%; 9.2% | 100%; 83.8% | 0%; 0% | 9 s; 1 s |
+| 48 | partition-1/3 | 32 | 100%; 89.2% | 100%; 16% | 0%; 0% | 9 s; 1 s |
+| 48 | isolate-4 | 4 | 99.2%; 0% | 100%; 100% | 0%; 0% | 11 s; 4 s |
+| 48 | isolate-4 | 44 | 100%; 100% | 2.3%; 0% | 100%; none saved | 11 s; 4 s |
+| 48 | restart-all-but-1 | 47 | 100%; 100% | 4.2%; 0% |  | 7 s; 7 s |
+| 48 | restart-wipe-2 | 48 | 100%; 100% | 3.2%; 0% |  | 6 s; 5 s |
+
+Writes are worse wherever a side lacks half of the voters: those that ab73845 saved are now `pending`. That includes 11% on the larger side of a partition, and half after the loss of half of the machines.
+Misses are better or equal in every case, and a loss of a quarter no longer needed `lumen recover` in this run; by arithmetic, about 5% of the ranges do.
