@@ -24,7 +24,7 @@ pub(crate) use self::server::handle_stream;
 use crate::holder_selection::get_saturation_margin;
 use crate::replication::Replication;
 use crate::services::Services;
-use crate::slice::SliceManager;
+use crate::slice::{ROOM_SHORTAGE_DURATION, SliceManager};
 
 /// Coalesces bursts of changes.
 const PLANNING_INTERVAL: Duration = Duration::from_millis(250);
@@ -103,8 +103,10 @@ async fn run_proposer_loop(reconfiguration: Arc<Reconfiguration>) {
         neighborhood_changes.mark_unchanged();
         slice_changes.mark_unchanged();
         let plan = services.voting.get_view().map(|view| {
+            let lacks_room = slice.has_room_shortage(ROOM_SHORTAGE_DURATION);
             let (ledger, slice) = (services.voting.get_ledger(), slice.get_slice());
-            (reconfiguration.planner.lock()).plan_changes(&view, &ledger, &slice, margin)
+            (reconfiguration.planner.lock())
+                .plan_changes(&view, &ledger, &slice, margin, lacks_room)
         });
         let plan = plan.unwrap_or_default();
         if plan.changes.is_empty() {

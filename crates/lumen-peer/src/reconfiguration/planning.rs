@@ -106,6 +106,7 @@ impl Planner {
         ledger: &Ledger,
         slice: &Slice,
         margin: Duration,
+        lacks_room: bool,
     ) -> Plan {
         let now = Instant::now();
         let mut replan_times = self.update_timers(view, ledger);
@@ -118,7 +119,11 @@ impl Planner {
             let rank_delay = (RANK_DELAY + 4 * margin).mul_f64(self.delay_factor);
             let mut due_at = need.needed_at + delay + rank_delay * change.rank.min(MAX_RANK) as u32;
             if let Some((first_time, latest_time)) = need.try_times {
-                let interval = 2 * (latest_time - first_time);
+                // A proposer without room cannot collect, so it retries early only if something changes.
+                let interval = match lacks_room && change.is_proposed {
+                    true => MAX_RETRY_INTERVAL,
+                    false => 2 * (latest_time - first_time),
+                };
                 due_at = latest_time + interval.clamp(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL);
             }
             needs.insert(change.range, need);

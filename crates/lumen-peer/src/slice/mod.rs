@@ -15,6 +15,7 @@ pub(crate) use chunk_table::SliceVersion;
 pub(crate) use manager::SliceManager;
 pub(crate) use persistence::{LastHolders, PersistedState};
 pub(crate) use protocol::handle_stream;
+pub(crate) use resizing::ROOM_SHORTAGE_DURATION;
 
 pub(crate) fn start_tasks(slice: &Arc<SliceManager>) {
     let executor = slice.executor();

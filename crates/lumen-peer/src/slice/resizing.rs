@@ -32,7 +32,7 @@ const MISSING_BYTES_FACTOR: u64 = 4;
 const MAX_CATCH_UP_STEP_COUNT: u64 = 32;
 const DENSITY_SOURCE_COUNT: usize = 3;
 /// Exceeds the intervals at which catch-up and gossip offer a missing record again.
-const ROOM_SHORTAGE_DURATION: Duration = Duration::from_mins(3);
+pub(crate) const ROOM_SHORTAGE_DURATION: Duration = Duration::from_mins(3);
 
 pub(super) async fn run_resizing_loop(slice: Arc<SliceManager>) {
     let mut neighborhood_changes = slice.membership.watch_neighborhood();
