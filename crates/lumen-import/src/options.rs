@@ -111,6 +111,10 @@ pub struct ImportOptions {
     #[arg(skip)]
     #[serde(skip)]
     pub withheld_columns: WithheldColumns,
+    /// The hashes of the rows that other datasets omit by `--skip-lines`.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub foreign_skipped_rows: foldhash::HashSet<u64>,
 }
 
 impl ImportOptions {
@@ -136,6 +140,7 @@ impl ImportOptions {
             file_name: _,
             file_modified_ms: _,
             withheld_columns: _,
+            foreign_skipped_rows: _,
             // The reader refuses a name that matches nothing.
             table: _,
             timestamp_column,

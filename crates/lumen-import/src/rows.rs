@@ -8,17 +8,17 @@ use anyhow::{Context, bail, ensure};
 use lumen_core::{MAX_PAYLOAD_BYTES, RecordError, Timestamp};
 use lumen_query::{Members, encode_object};
 
-use super::columns::{Column, check_column_count, check_column_names};
+use super::columns::{Column, MAX_COLUMN_COUNT, check_column_count, check_column_names};
 use super::comparison::DroppedRow;
 use super::coordinates::CoordinateFilter;
-use super::datasets::NamedLines;
+use super::datasets::{NamedLines, hash_texts};
 use super::json_filter::{JsonFilter, Value};
 use super::locations::RowLocations;
 use super::privacy::{PrivacyFilter, RowFindings, find_row_mark, has_annotation_mark};
 use super::row_errors::RowErrors;
 use super::selection::Selection;
 use super::timestamps::TimestampCollector;
-use super::validation::ColumnNames;
+use super::validation::{ColumnNames, MemberNames};
 use super::{
     FileSummary, ImportOptions, InvalidCoordinates, Question, SOURCE_COLUMN, TableSummary,
     ValidatedFile,
@@ -47,10 +47,12 @@ pub struct RowCollector<'a> {
     pub row_link: Option<RowLink>,
     pub named_lines: NamedLines,
     dropped_rows: Vec<DroppedRow>,
+    private_indexes: Vec<usize>,
     /// What extension rows inherit: the text of the timestamp, and whether the row is private.
     core_rows: foldhash::HashMap<u64, (Box<str>, bool)>,
     entries: BufWriter<File>,
     columns: ColumnNames,
+    member_names: MemberNames,
     errors: RowErrors,
 }
 
@@ -69,10 +71,12 @@ impl<'a> RowCollector<'a> {
             row_link: None,
             named_lines: NamedLines::default(),
             dropped_rows: Vec::new(),
+            private_indexes: Vec::new(),
             core_rows: Default::default(),
             selection: Selection::new(options),
             entries: BufWriter::with_capacity(64 << 10, entries),
             columns: Default::default(),
+            member_names: Default::default(),
             errors: RowErrors::default(),
         })
     }
@@ -120,15 +124,29 @@ impl<'a> RowCollector<'a> {
         &mut self,
         line_number: u64,
         blank_line_count: u64,
-        texts: impl IntoIterator<Item = &'t str>,
+        texts: impl IntoIterator<Item = &'t str> + Clone,
         add_row: impl FnOnce(&mut Self) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let is_selected = self.selection.select_row(line_number, blank_line_count);
         let is_named = !is_selected || self.options.keep_lines.contains(&line_number);
-        if !self.named_lines.add_row(line_number, texts, is_named) || !is_selected {
+        if !self
+            .named_lines
+            .add_row(line_number, texts.clone(), is_named)
+            || !is_selected
+        {
             return Ok(());
         }
-        match add_row(self).with_context(|| self.locations.describe_current_line(line_number)) {
+        let (row_index, foreign_rows) =
+            (self.summary.row_count, &self.options.foreign_skipped_rows);
+        let result = add_row(self);
+        if self.summary.row_count > row_index
+            && !is_named
+            && !foreign_rows.is_empty()
+            && foreign_rows.contains(&hash_texts(texts))
+        {
+            self.named_lines.foreign_indexes.push(row_index);
+        }
+        match result.with_context(|| self.locations.describe_current_line(line_number)) {
             Err(error) if !error.is::<Question>() && !error.is::<std::io::Error>() => {
                 self.errors.add_error(line_number, &error)
             }
@@ -168,7 +186,15 @@ impl<'a> RowCollector<'a> {
         let mut findings = RowFindings::from_texts([json.trim_start()]);
         let mut filter = JsonFilter {
             keep_member: |name: &str, value: Value| {
-                self.privacy.filter_cell(&mut findings, name, value)
+                let is_kept = self.privacy.filter_cell(&mut findings, name, value);
+                if is_kept
+                    && !matches!(value, Value::Text(""))
+                    && self.member_names.len() < MAX_COLUMN_COUNT
+                    && !self.member_names.contains(name)
+                {
+                    self.member_names.insert(name.into());
+                }
+                is_kept
             },
             is_compacting: json.contains('\n'),
         };
@@ -246,6 +272,7 @@ impl<'a> RowCollector<'a> {
     ) -> anyhow::Result<()> {
         let timestamp_text = self.link_row(&mut findings, cells)?;
         let describe_row = || self.locations.describe_current_line(line_number);
+        let is_private = findings.mark.is_some();
         if !self.privacy.filter_row(findings, describe_row) {
             self.dropped_rows.extend(DroppedRow::from_payload(
                 &payload,
@@ -293,6 +320,8 @@ impl<'a> RowCollector<'a> {
         }
         check_column_count(self.columns.len())?;
         self.locations.add_row(line_number);
+        self.private_indexes
+            .extend(is_private.then_some(self.summary.row_count));
         self.add_entry(&payload)
     }
 
@@ -343,6 +372,9 @@ impl<'a> RowCollector<'a> {
             self.summary.row_count > 0 || self.summary.format == super::ImportFormat::Records,
             "the file has no data rows, or the options omit all of them"
         );
+        if self.privacy.footer_mark.is_some() {
+            self.private_indexes = Vec::from_iter(0..self.summary.row_count);
+        }
         let mut entries = self.entries.into_inner()?;
         entries.rewind()?;
         Ok(ValidatedFile {
@@ -351,7 +383,9 @@ impl<'a> RowCollector<'a> {
             path,
             columns: self.columns,
             locations: self.locations,
-            named_rows: self.named_lines.rows,
+            member_names: self.member_names,
+            named_lines: self.named_lines,
+            private_indexes: self.private_indexes,
             dropped_rows: self.dropped_rows,
             timestamps,
         })

@@ -11,6 +11,7 @@ use lumen_core::Timestamp;
 use lumen_query::Members;
 
 use super::comparison::DroppedRow;
+use super::datasets::NamedLines;
 use super::formats::{open_seekable_file, read_file};
 use super::locations::RowLocations;
 use super::rows::RowCollector;
@@ -23,6 +24,8 @@ const PREVIEW_ROW_COUNT: usize = 5;
 /// The name of each column, and whether a row has a value in it.
 pub(super) type ColumnNames = indexmap::IndexMap<String, bool, foldhash::fast::RandomState>;
 
+pub(super) type MemberNames = indexmap::IndexSet<String, foldhash::fast::RandomState>;
+
 /// The content of a valid file. Later changes to the file do not affect it.
 pub struct ValidatedFile {
     /// What the file contains, without the rows and table counts that [`Self::create_preview`] adds.
@@ -33,8 +36,11 @@ pub struct ValidatedFile {
     pub(super) path: PathBuf,
     pub(super) columns: ColumnNames,
     pub(super) locations: RowLocations,
-    /// The line and the hash of each row that `--skip-lines` or `--keep-lines` names.
-    pub(super) named_rows: Vec<(u64, u64)>,
+    /// The names of the JSON members that have a value and are not dropped, at any depth.
+    pub(super) member_names: MemberNames,
+    pub(super) named_lines: NamedLines,
+    /// The ascending indexes of the rows that `--private-rows include` has kept.
+    pub(super) private_indexes: Vec<usize>,
     pub(super) dropped_rows: Vec<DroppedRow>,
     /// Empty without a timestamp column. `None` is the signing time.
     pub(super) timestamps: Vec<Option<Timestamp>>,

@@ -51,6 +51,11 @@ impl RowIdentity {
         }
         row
     }
+
+    /// What the cell adds to the digest of its row.
+    pub fn hash_cell(name: &str, text: &str) -> u64 {
+        hash_nested_value(Column::from_name(name).key, text, 0)
+    }
 }
 
 /// A row that `--private-rows drop` omits. It may have been published before it got its mark.

@@ -9,6 +9,7 @@ mod plan;
 mod published_rows;
 mod questions;
 pub mod stamp;
+mod withheld_rows;
 
 pub use digest_cache::{CACHE_ENTRY_BYTES, DigestCache};
 pub use history::{ImportHistory, hash_file};

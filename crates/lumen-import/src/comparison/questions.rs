@@ -27,6 +27,8 @@ impl Comparison<'_> {
         let question = (settings.ask_about_columns(file).filter(|_| has_new_rows))
             .or(self.ask_about_equal_rows(plan)?)
             .or(self.ask_about_copy(plan))
+            .or(self.ask_about_withheld_rows(plan))
+            .or(self.ask_about_included_rows(plan))
             .or(self.ask_about_changes(plan)?)
             .or(settings.ask_about_omitted_rows().filter(|_| has_new_rows));
         let Some(mut question) = question else {
@@ -70,23 +72,28 @@ impl Comparison<'_> {
         (!plan.exposed_indexes.is_empty()).then_some(note)
     }
 
-    fn describe_rows(&self, indexes: &[usize]) -> String {
+    pub(super) fn describe_rows(&self, indexes: &[usize]) -> String {
         let locations = &self.file_rows.file.locations;
         let examples = indexes.iter().map(|&index| locations.describe_row(index));
         format_examples(indexes.len(), examples)
     }
 
-    /// Every respelling, rounding or renaming adds a row and removes one.
+    /// Every respelling, rounding or renaming adds a row and removes one. With a key it only changes
+    /// a row, as does another file with the same keys, and success would conceal that it is not published.
     fn ask_about_changes(&self, plan: &ImportPlan) -> io::Result<Option<Question>> {
         let (file, settings) = (self.file_rows.file, self.file_rows.settings);
         let new_indexes = Vec::from_iter(plan.iter_new_indexes());
         let lacking_count = plan.missing_count + plan.changed_indexes.len();
-        if settings.options.append || new_indexes.is_empty() || lacking_count == 0 {
+        let is_subset = new_indexes.is_empty() && plan.changed_indexes.is_empty();
+        if settings.options.append || is_subset || lacking_count == 0 {
             return Ok(None);
         }
         let mut lines = vec![format!(
-            "the file has {}, and also lacks or changes {}{}",
-            format_count(new_indexes.len(), "new row"),
+            "the file {}lacks or changes {}{}",
+            match new_indexes.len() {
+                0 => String::new(),
+                count => format!("has {}, and also ", format_count(count, "new row")),
+            },
             format_count(lacking_count, "published row"),
             (settings.dataset.as_ref()).map_or(String::new(), |dataset| format!(
                 " of the dataset {:?}",
@@ -111,6 +118,7 @@ impl Comparison<'_> {
             true => {
                 "Publish the new rows, although an edited or re-saved row is then published twice"
             }
+            false if new_indexes.is_empty() => "Continue without publishing the changes",
             false => "Publish the rows with new keys",
         };
         let mut question = Question::new(QuestionKind::PublishedRows, lines.join("\n"))

@@ -11,11 +11,11 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use lumen_client::import_log::{DatasetList, DatasetSummary};
 use lumen_core::IdPrefix;
-pub use named_lines::NamedLines;
+pub use named_lines::{NamedLines, hash_texts};
 use record_log::RecordLog;
 pub use record_log::{LOG_ENTRY_BYTES, NO_TAG};
 use serde::{Deserialize, Serialize};
-pub use settings::{Settings, WithheldColumns};
+pub use settings::{Settings, WITHHELD_ROWS, WithheldColumns};
 
 use crate::columns::Column;
 use crate::files::{read_optional_file, replace_file};
@@ -42,6 +42,12 @@ pub struct Dataset {
     /// The hashes of the rows that `--skip-lines` and `--keep-lines` have named.
     skipped_rows: Vec<u64>,
     kept_rows: Vec<u64>,
+    /// Those of `skipped_rows` that did not look like observations, such as totals.
+    #[serde(default)]
+    suspicious_rows: Vec<u64>,
+    /// The keys and digests of the rows that `--private-rows drop` has omitted.
+    #[serde(default)]
+    pub private_rows: BTreeSet<u64>,
     /// The hash of the file that `--last-line` applied to.
     content_hash: Option<String>,
 }
@@ -94,6 +100,10 @@ impl Datasets {
         Vec::from_iter(BTreeSet::from_iter(
             names.map(|name| Column::from_name(name).key),
         ))
+    }
+
+    pub fn iter_datasets(&self) -> impl Iterator<Item = &Dataset> {
+        self.state.datasets.iter()
     }
 
     pub fn get_latest_file_digests(&self) -> &[u64] {

@@ -9,6 +9,10 @@ pub struct NamedLines {
     pub first_line: Option<u64>,
     /// The line and the hash of each named or found row, in the order of the file.
     pub rows: Vec<(u64, u64)>,
+    /// The skipped lines that do not look like observations.
+    pub suspicious_lines: Vec<u64>,
+    /// The ascending indexes of the imported rows that another dataset skips.
+    pub foreign_indexes: Vec<usize>,
 }
 
 impl NamedLines {
@@ -50,7 +54,7 @@ impl NamedLines {
 }
 
 /// Is stored, so it must never change. Ignores blank cells and whitespace around values.
-fn hash_texts<'a>(texts: impl IntoIterator<Item = &'a str>) -> u64 {
+pub fn hash_texts<'a>(texts: impl IntoIterator<Item = &'a str>) -> u64 {
     let mut hasher = blake3::Hasher::new();
     let texts = texts.into_iter().map(str::trim).enumerate();
     for (index, text) in texts.filter(|(_, text)| !text.is_empty()) {

@@ -44,6 +44,8 @@ const REUSED_OPTIONS: [&str; 16] = [
 const LINE_LIST_OPTIONS: [&str; 2] = ["skip_lines", "keep_lines"];
 /// The value of `--forget` for the omitted rows that the file no longer has.
 const MISSING_ROWS: &str = "missing-rows";
+/// The value of `--forget` for the withheld rows that have lost their mark or their dataset.
+pub const WITHHELD_ROWS: &str = "withheld-rows";
 
 /// The columns that earlier imports of a dataset have dropped.
 #[derive(Clone, Debug, Default)]
@@ -90,7 +92,7 @@ impl Settings {
         let (mut settings, input) =
             Self::new(datasets, path, given_options).context(failure.clone())?;
         loop {
-            settings.merge_options(given_options)?;
+            settings.merge_options(datasets, given_options)?;
             settings.find_named_lines(&input, path, timestamp_limit, progress)?;
             let mut error = match validate_open_file(
                 input.try_clone()?,
@@ -128,12 +130,14 @@ impl Settings {
         options: &ImportOptions,
     ) -> anyhow::Result<(Self, File)> {
         let is_known = |name: &&String| {
-            *name == MISSING_ROWS || REUSED_OPTIONS.contains(&name.replace('-', "_").as_str())
+            [MISSING_ROWS, WITHHELD_ROWS].contains(&name.as_str())
+                || REUSED_OPTIONS.contains(&name.replace('-', "_").as_str())
         };
         if let Some(name) = options.forget.iter().find(|name| !is_known(name)) {
             let names = REUSED_OPTIONS.join(", ").replace('_', "-");
-            let message =
-                format!("--forget names {name:?}, but its values are {names} and {MISSING_ROWS}");
+            let message = format!(
+                "--forget names {name:?}, but its values are {names}, {MISSING_ROWS} and {WITHHELD_ROWS}"
+            );
             bail!(Question::for_inapplicable_option("forget", message));
         }
         let name = options
@@ -233,10 +237,22 @@ impl Settings {
         options
     }
 
-    fn merge_options(&mut self, given_options: &ImportOptions) -> anyhow::Result<()> {
+    fn merge_options(
+        &mut self,
+        datasets: &Datasets,
+        given_options: &ImportOptions,
+    ) -> anyhow::Result<()> {
         let mut options = given_options.to_map();
         options.extend(self.reused_options.clone());
         self.options = serde_json::from_value(options.into())?;
+        let tag = self.dataset.as_ref().map(|dataset| dataset.tag);
+        let other_datasets = datasets
+            .iter_datasets()
+            .filter(|other| Some(other.tag) != tag);
+        self.options.foreign_skipped_rows = other_datasets
+            .flat_map(|other| &other.skipped_rows)
+            .copied()
+            .collect();
         if let Some(dataset) = &self.dataset {
             let mut added_columns = DropList::from_values(&given_options.add_columns);
             let names = dataset
@@ -268,29 +284,32 @@ impl Settings {
             return Ok(());
         }
         // The search needs the lines above the header, which are known only by number.
-        let earlier: ImportOptions = serde_json::from_value(earlier_lines.into())?;
-        let search_options = ImportOptions {
-            skip_lines: earlier.skip_lines.clone(),
-            keep_lines: earlier.keep_lines.clone(),
-            ..self.options.clone()
+        let mut earlier: ImportOptions = serde_json::from_value(earlier_lines.into())?;
+        let search_rows = |earlier: &ImportOptions| {
+            let search_options = ImportOptions {
+                skip_lines: earlier.skip_lines.clone(),
+                keep_lines: earlier.keep_lines.clone(),
+                ..self.options.clone()
+            };
+            let mut collector = RowCollector::new(&search_options)?;
+            let hashes = dataset.skipped_rows.iter().chain(&dataset.kept_rows);
+            collector.named_lines = NamedLines::for_search(hashes.copied());
+            // The validation reports an error of the file, and rows that are not found cause a question.
+            let _ = read_file(
+                input.try_clone()?,
+                path,
+                timestamp_limit,
+                progress,
+                &mut collector,
+            );
+            anyhow::Ok(collector.named_lines)
         };
-        let mut collector = RowCollector::new(&search_options)?;
-        collector.named_lines = NamedLines::for_search(
-            dataset
-                .skipped_rows
-                .iter()
-                .chain(&dataset.kept_rows)
-                .copied(),
-        );
-        // The validation reports an error of the file, and rows that are not found cause a question.
-        let _ = read_file(
-            input.try_clone()?,
-            path,
-            timestamp_limit,
-            progress,
-            &mut collector,
-        );
-        let mut found = collector.named_lines;
+        let mut found = search_rows(&earlier)?;
+        // The header may have moved to a line that was skipped.
+        if found.first_line.is_none() {
+            earlier.skip_lines.clear();
+            found = search_rows(&earlier)?;
+        }
         let (mut skip_lines, missing_rows) = found.take_lines(&dataset.skipped_rows);
         let (mut keep_lines, _) = found.take_lines(&dataset.kept_rows);
         let is_title = |line: &u64| Some(*line) < found.first_line;
@@ -317,7 +336,20 @@ impl Settings {
     }
 
     pub fn get_given_source(&self) -> Option<&str> {
-        (self.options.source.as_deref()).filter(|_| !self.reused_options.contains_key("source"))
+        (self.options.source.as_deref()).filter(|_| !self.is_reused("source"))
+    }
+
+    pub fn is_reused(&self, option: &str) -> bool {
+        self.reused_options.contains_key(option)
+    }
+
+    pub fn is_forgotten(&self, name: &str) -> bool {
+        self.options.forget.iter().any(|value| value == name)
+    }
+
+    /// The values of `--forget`, and `name`.
+    pub fn extend_forget_list(&self, name: &str) -> Vec<String> {
+        [&self.options.forget[..], &[name.into()]].concat()
     }
 
     /// A reused option cannot be omitted, so this offers to forget it instead.
@@ -326,7 +358,7 @@ impl Settings {
             if choice.action == ChoiceAction::Remove
                 && self.reused_options.contains_key(&choice.option)
             {
-                let names = [&self.options.forget[..], &[choice.option.replace('_', "-")]].concat();
+                let names = self.extend_forget_list(&choice.option.replace('_', "-"));
                 (choice.option, choice.action) = ("forget".into(), ChoiceAction::Set(names.into()));
             }
         }
@@ -373,8 +405,14 @@ impl Settings {
             .chain([crate::SOURCE_COLUMN]);
         let keys = foldhash::HashSet::from_iter(names.map(|name| Column::from_name(name).key));
         let mut added_columns = DropList::from_values(&self.options.add_columns);
+        // Nested names can be data, as in a map of counts, so they matter only beside a dropped one.
+        let nested_names = (file.member_names.iter()).filter(|name| {
+            !dataset.dropped_columns.is_empty() && !file.columns.contains_key(*name)
+        });
         let names = (file.columns.iter())
-            .filter_map(|(name, &has_value)| has_value.then_some(name.as_str()));
+            .filter_map(|(name, &has_value)| has_value.then_some(name))
+            .chain(nested_names)
+            .map(String::as_str);
         Vec::from_iter(names.filter(|name| {
             !keys.contains(&Column::from_name(name).key) && !added_columns.match_column(name)
         }))
@@ -416,10 +454,14 @@ impl Settings {
         )
     }
 
-    /// Whether the missing rows are no longer withheld. A row that is newly omitted replaces one.
+    /// Whether the missing rows are no longer withheld. A newly omitted row may be unrelated to them,
+    /// so it replaces only a row such as a total, which would otherwise cause a question of its own.
     fn are_missing_rows_resolved(&self) -> bool {
+        let is_suspicious =
+            |hash| (self.dataset.iter()).any(|dataset| dataset.suspicious_rows.contains(hash));
         self.missing_rows.len() <= self.added_omission_count
-            || self.options.forget.iter().any(|name| name == MISSING_ROWS)
+            && self.missing_rows.iter().all(is_suspicious)
+            || self.is_forgotten(MISSING_ROWS)
     }
 
     /// An omitted row that was edited looks new.
@@ -435,9 +477,9 @@ impl Settings {
                 ChoiceAction::Enter("LINE,...".into()),
             )
             .with_choice(
-                "Publish the new rows",
+                "Publish the new rows, once each such row is omitted or deleted",
                 "forget",
-                [&self.options.forget[..], &[MISSING_ROWS.into()]].concat(),
+                self.extend_forget_list(MISSING_ROWS),
             );
         (!self.are_missing_rows_resolved()).then_some(question)
     }
@@ -447,6 +489,7 @@ impl Settings {
         &self,
         file: &ValidatedFile,
         has_key: bool,
+        private_rows: BTreeSet<u64>,
         now: Timestamp,
     ) -> Option<Dataset> {
         let mut dataset = self.dataset.clone()?;
@@ -468,6 +511,7 @@ impl Settings {
         let names = file
             .columns
             .keys()
+            .chain(&file.member_names)
             .filter(|name| !self.is_dataset_stored || added_columns.match_column(name));
         dataset.columns.extend(names.cloned());
         (dataset.dropped_columns).retain(|name| self.options.withheld_columns.contains(name));
@@ -477,7 +521,8 @@ impl Settings {
         (dataset.columns).retain(|name| !dataset.dropped_columns.contains(name));
         let list_hashes = |lines: &[u64]| {
             Vec::from_iter(
-                file.named_rows
+                file.named_lines
+                    .rows
                     .iter()
                     .filter(|row| lines.contains(&row.0))
                     .map(|row| row.1),
@@ -488,6 +533,13 @@ impl Settings {
         if !self.are_missing_rows_resolved() {
             dataset.skipped_rows.extend(&self.missing_rows);
         }
+        (dataset.suspicious_rows)
+            .retain(|hash| self.missing_rows.contains(hash) && dataset.skipped_rows.contains(hash));
+        (dataset.suspicious_rows).extend(list_hashes(&file.named_lines.suspicious_lines));
+        if self.is_forgotten(WITHHELD_ROWS) {
+            dataset.private_rows.clear();
+        }
+        dataset.private_rows.extend(private_rows);
         Some(dataset)
     }
 }

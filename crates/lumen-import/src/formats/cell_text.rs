@@ -268,7 +268,8 @@ fn add_affixes(value: String, section: &Section, is_padded: bool) -> CellText {
         prefix.retain(|character| !"-−(".contains(character));
         suffix.retain(|character| !"-−)".contains(character));
     }
-    let labeled_value = format!("{prefix}{value}{suffix}").trim().to_owned();
+    let displayed_value = format!("{prefix}{value}{suffix}");
+    let labeled_value = displayed_value.trim().to_owned();
     let prefix = prefix.trim_start();
     let has_token = |is_match: fn(&Token) -> bool| section.tokens.iter().any(is_match);
     let has_digits = has_token(|token| matches!(token, Token::Digit(_)));
@@ -284,6 +285,9 @@ fn add_affixes(value: String, section: &Section, is_padded: bool) -> CellText {
     let may_be_unit = prefix.is_empty()
         && suffix.starts_with(' ')
         && value.bytes().all(|byte| byte.is_ascii_digit());
+    if has_code_prefix && !has_digits {
+        return (displayed_value, None);
+    }
     if has_code_prefix || is_padded && !may_be_unit {
         return (labeled_value, None);
     }

@@ -109,6 +109,9 @@ pub fn read_table(
         if collector.selection.is_past_end(line_number) {
             continue;
         }
+        if suspicion.is_some() && collector.options.skip_lines.contains(&line_number) {
+            collector.named_lines.suspicious_lines.push(line_number);
+        }
         let texts = row.iter_cells().map(|(text, _)| text);
         collector.check_row(line_number, row.blank_line_count, texts, |collector| {
             if let Some(description) = suspicion {

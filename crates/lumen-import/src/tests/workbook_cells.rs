@@ -440,6 +440,7 @@ fn text_keeps_its_displayed_prefix() {
     let cell = r#"<c s="5" t="inlineStr"><is><t>12b</t></is></c>"#;
     for (code, expected) in [
         (r#""P"@"#, "P12b"),
+        (r#""P"@\ "#, "P12b "),
         (r#""P"0"#, "12b"),
         (r#""P"0;@"#, "12b"),
     ] {

@@ -80,7 +80,7 @@ enum Command {
     /// Print the payload of a record
     Get(get::Arguments),
     /// Save each row of a file as a record
-    Import(import::Arguments),
+    Import(Box<import::Arguments>),
     /// List the recent and the unfinished imports
     Imports(imports::Arguments),
     /// List the datasets, with the options that their next imports reuse
@@ -138,7 +138,7 @@ impl Command {
             Self::Invite => invite::run_command(context).await,
             Self::Put(arguments) => put::run_command(context, arguments).await,
             Self::Get(arguments) => get::run_command(context, arguments).await,
-            Self::Import(arguments) => import::run_command(context, arguments).await,
+            Self::Import(arguments) => import::run_command(context, *arguments).await,
             Self::Imports(arguments) => imports::run_command(context, arguments).await,
             Self::Datasets => datasets::run_command(context).await,
             Self::Export(arguments) => export::run_command(context, arguments).await,

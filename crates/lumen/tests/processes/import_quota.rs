@@ -70,7 +70,13 @@ async fn long_rows_after_published_short_ones_count_with_their_own_size() -> Res
 async fn rows_with_published_keys_are_reported_as_pending() -> Result<()> {
     let (cluster, directory) = (TestCluster::start(1).await?, tempfile::tempdir()?);
     let path = directory.path().join("list.csv");
-    let arguments = ["import", path.to_str().unwrap(), "--key", "species"];
+    let arguments = [
+        "import",
+        path.to_str().unwrap(),
+        "--key",
+        "species",
+        "--append",
+    ];
     for table in [
         "species,count\nArdea,1\nOtis,2\n",
         "species,count,site\nArdea,1,marsh\nOtis,2,field\n",

@@ -90,7 +90,11 @@ async fn file_that_adds_and_lacks_rows_needs_append() -> Result<()> {
 async fn published_key_gets_no_second_row_also_after_key_import() -> Result<()> {
     let mut importer = Importer::start().await?;
     importer.assert_new_count("a.csv", "occurrenceID,species\n1,Heron\n2,Stork\n", 2);
-    let notes = importer.assert_new_count("a.csv", "occurrenceID,species\n1,Egret\n2,Stork\n", 0);
+    let notes = importer.assert_new_count(
+        "a.csv --append",
+        "occurrenceID,species\n1,Egret\n2,Stork\n",
+        0,
+    );
     assert!(
         notes.contains("Changed, but not published again"),
         "{notes}"
@@ -153,7 +157,7 @@ async fn later_import_withholds_what_the_first_one_did() -> Result<()> {
         &edited,
         &["no longer has 1 row that an earlier import omitted"],
     );
-    importer.assert_new_count("a.csv --skip-lines 4", &edited, 1);
+    importer.assert_new_count("a.csv --skip-lines 4 --forget missing-rows", &edited, 1);
     importer.assert_new_count("a.csv", &edited, 0);
     let text = importer.export_text();
     assert!(
@@ -327,5 +331,107 @@ async fn no_edit_of_a_value_repeats_a_row_or_hides_a_new_one() -> Result<()> {
             expected,
         );
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn keyed_file_with_only_changed_rows_needs_append() -> Result<()> {
+    let importer = Importer::start().await?;
+    importer.assert_new_count("a.csv", "occurrenceID,species\n1,Heron\n2,Stork\n", 2);
+    let overwritten = "occurrenceID,species\n1,Crane\n2,Swan\n";
+    let expected = ["changes 2 published rows", "Changed: 2 rows", "--append"];
+    importer.assert_question("a.csv", overwritten, &expected);
+    importer.assert_new_count("a.csv --append", overwritten, 0);
+    importer.assert_new_count("a.csv", "occurrenceID,species\n1,Heron\n", 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn private_row_that_loses_its_mark_causes_a_question() -> Result<()> {
+    let importer = Importer::start().await?;
+    let marked = "species,count,sensitive\nHeron,1,\nOrchid,2,yes\n";
+    importer.assert_new_count("a.csv --private-rows drop --source ann", marked, 1);
+    importer.assert_new_count("a.csv --dry-run", &format!("{marked}Orchid,2,\n"), 1);
+    importer.assert_new_count("a.csv", "species,count\nHeron,1\n", 0);
+    let unmarked = "species,count\nHeron,1\nOrchid,2\n";
+    let expected = ["an earlier import withheld 1 row (line 3)"];
+    importer.assert_question("a.csv", unmarked, &expected);
+    let keyed = "occurrenceID,species,sensitive\n1,Swan,\n2,Orchid,yes\n";
+    importer.assert_new_count("b.csv --private-rows drop", keyed, 1);
+    importer.assert_question("b.csv", &keyed.replace("Orchid,yes", "Ophrys,"), &expected);
+    importer.assert_new_count("a.csv --forget withheld-rows", unmarked, 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn copy_without_the_dataset_does_not_publish_a_withheld_row() -> Result<()> {
+    let importer = Importer::start().await?;
+    let table = "species,date\nOrchid,2024-05-01\nHeron,2024-05-02\nCoot,2024-05-03\n";
+    importer.assert_new_count("a.csv --skip-lines 2", table, 2);
+    let expected = "an earlier import withheld 1 row (line 2)";
+    importer.assert_question("b.csv --skip-equal-rows", table, &[expected]);
+    let arguments = ["import", "-", "--skip-equal-rows"];
+    let mut command = importer.cluster.build_command(0, &arguments);
+    assert_failure(command.write_stdin(table), 1, expected);
+    importer.assert_new_count("b.csv --skip-equal-rows --skip-lines 2", table, 0);
+    importer.assert_new_count("unrelated.csv", "species,date\nOrchid,2024-05-01\n", 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn newly_omitted_row_replaces_only_a_total() -> Result<()> {
+    let importer = Importer::start().await?;
+    let table = "species,count\nOrchid,1\nHeron,2\nTotal,3\n";
+    importer.assert_new_count("a.csv --skip-lines 2,4", table, 1);
+    let table = "species,count\nOrchid,1\nHeron,2\nCoot,4\nTotal,7\n";
+    importer.assert_new_count("a.csv --skip-lines 5", table, 1);
+    importer.assert_question(
+        "a.csv --skip-lines 5",
+        "species,count\nOrchid,2\nHeron,2\nCoot,4\nEagle,1\nTotal,7\n",
+        &["no longer has 1 row that an earlier import omitted"],
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn omitted_row_is_found_after_the_header_moves_to_its_line() -> Result<()> {
+    let importer = Importer::start().await?;
+    let table = "species,count\nOrchid,1\nHeron,2\n";
+    importer.assert_new_count("a.csv --skip-lines 2", table, 1);
+    importer.assert_new_count("a.csv", &format!("Spring list\n{table}Coot,4\n"), 1);
+    assert!(!importer.export_text().contains("Orchid"));
+    Ok(())
+}
+
+#[tokio::test]
+async fn reused_inclusion_does_not_cover_a_new_private_row() -> Result<()> {
+    let importer = Importer::start().await?;
+    let table = "species,remark\nHeron,private\n";
+    importer.assert_new_count("a.csv --private-rows include", table, 1);
+    let table = format!("{table}Coot,pond\n");
+    importer.assert_new_count("a.csv", &table, 1);
+    let table = format!("{table}Orchid,do not publish\n");
+    importer.assert_question("a.csv", &table, &["marked private: 1 row (line 4)"]);
+    importer.assert_new_count("a.csv --private-rows include", &table, 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn renamed_nested_member_that_was_dropped_causes_a_question() -> Result<()> {
+    let importer = Importer::start().await?;
+    let format_row = |species: &str, name: &str| {
+        format!(
+            "{}\n",
+            json!({"properties": {"species": species, name: "oak"}})
+        )
+    };
+    let mut rows = format_row("Heron", "nest");
+    importer.assert_new_count("a.jsonl --format jsonl --drop-columns nest", &rows, 1);
+    rows += &format_row("Kite", "tree");
+    importer.assert_question("a.jsonl", &rows, &["1 column of the file: \"tree\""]);
+    importer.assert_new_count("a.jsonl --drop-columns tree", &rows, 1);
+    rows += &format_row("Coot", "habitat");
+    importer.assert_new_count("a.jsonl --add-columns habitat", &rows, 1);
+    importer.assert_new_count("a.jsonl", &(rows + &format_row("Swan", "habitat")), 1);
     Ok(())
 }
