@@ -1,4 +1,4 @@
-# Review of the changed tests from ab73845 to 72a04614
+# Review of the changed tests from ab73845 to 69fb351c
 
 The test reviewer, a model that wrote none of the changes, read the diffs of the checker, the scenarios, the guarantees and the tests.
 It ran only the cases under "Restored" and "Strict forms that fail". All figures are from simulation, with one run per seed.
@@ -17,11 +17,14 @@ These ran on commits from b8b95086 to bf039841. The results for ab73845 are what
 | `gossip_leaves_a_slow_uplink_to_the_outbox` | The load starts 5 s later, after the change of voters | Rounds send 10 or more records over the slow uplink. |
 | `save_just_before_a_kill_is_not_lost_to_damage_that_includes_the_log_end` | Renamed, without `lost_write_count == 0` | The count stays 1, although only a replica was damaged and all writes are `saved`. |
 
+Since then, 1ca935bf has restored the second as a passing test, with a fix that the reviewer did not run. The first is now an expected failure, a known issue and an assumption of P3. It remains a regression from ab73845.
+
 ## Open objections
 
 | Subject | What is weaker | Strict form |
 |---|---|---|
 | `members_save_writes_after_one_author_has_filled_the_network` | A passing test became an expected failure, and a known issue. It panics before it checks that the other members still save. | Fix the regression. Until then, check the members' saves in a passing test. |
+| `test_holders_with_a_backlog_do_not_confirm_absence` | This expected failure on real processes was deleted, instead of becoming a passing test. | Keep its schedule, and require no 404 for a saved record. |
 | `is_revert_bound_exceeded`, `OldDisk`, `LongOutage` | Nine voters tolerate 2 reverted disks, but the checker judges no miss after 2. Both faults now revert one machine at a time, also in the regression seeds. | Judge 2 reverts where 9 machines hold the address, and restore the faults. |
 | `check_recoveries` | One offline peer or one damaged disk permits `lumen recover`. So a recovery after a few flipped bits passes. | Permit it only after an address has lost several holders for good. |
 | `check_timely_saves` | It required 99% of the writes to be saved in time under every fault but a partition. During faults other than churn, 4 copies now suffice. | Keep the 99% while there is no partition, and at most one holder is impaired. |
