@@ -25,6 +25,10 @@ use crate::membership::PeerRecord;
 const HEDGE_LATENCY_FACTOR: u32 = 3;
 /// How often one attempt asks a voter again whose history was behind or has changed.
 const MAX_REVOTE_COUNT: usize = 2;
+/// In a new partition most known peers are silent. So each timeout multiplies the number of peers that
+/// replace them by this factor, up to [`MAX_SELECTION_COUNT`] times the number that is needed.
+const SELECTION_GROWTH_FACTOR: usize = 4;
+const MAX_SELECTION_COUNT: usize = 16;
 
 /// What the holders may have of the records.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -64,9 +68,15 @@ impl BatchSender {
         let started_at = Instant::now();
         let mut asked_at = started_at;
         let mut first_latency = has_response.then_some(ROUND_TRIP_TIME);
+        let (mut selection_count, mut extra_selection_count) = (1, 0);
         loop {
-            let recipients =
+            let mut recipients =
                 self.select_recipients(indices, &mut unasked, &mut unasked_temporary, &awaited);
+            for _ in 0..std::mem::take(&mut extra_selection_count) {
+                let extra =
+                    self.select_recipients(indices, &mut unasked, &mut unasked_temporary, &[]);
+                recipients.extend(extra);
+            }
             for recipient in recipients {
                 asked_at = Instant::now();
                 awaited.push(recipient.peer.clone());
@@ -121,6 +131,11 @@ impl BatchSender {
                         if first_latency.is_some() && !writes.network.is_saturated() {
                             report_failure(writes, peer.peer_id(), &NetError::Timeout);
                         }
+                    }
+                    let is_replicated = indices.iter().all(|&it| self.tally.lock().is_replicated(it));
+                    if !is_replicated && !writes.network.is_saturated() {
+                        selection_count = MAX_SELECTION_COUNT.min(SELECTION_GROWTH_FACTOR * selection_count);
+                        extra_selection_count = selection_count - 1;
                     }
                     continue;
                 }

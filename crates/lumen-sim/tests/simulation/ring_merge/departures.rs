@@ -231,3 +231,15 @@ fn shutdowns_after_the_heal_of_a_bridged_partition_keep_the_quorum() {
         ShutDownInTurn(0..5, 2), Sleep(35), ExpectQuorum(9..10),
     ]);
 }
+
+/// The authors still list the peers beyond the partition, and most of those that they ask are silent.
+#[test]
+fn write_reaches_4_machines_of_a_small_side_in_a_new_partition() {
+    let write_steps = (0..5).map(|index| vec![Write(index, 1, 100)]).collect();
+    let steps = [Sleep(30), Partition(0..5), Concurrently(write_steps), Heal];
+    Schedule {
+        replication: 5,
+        ..Schedule::new(48, steps)
+    }
+    .assert_passes();
+}
