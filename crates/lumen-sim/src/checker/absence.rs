@@ -2,13 +2,16 @@
 //!
 //! The rule compares two times. It is void only where the test itself has left the fault model.
 
-use lumen_core::{Address, PeerId, RecordId, Timestamp};
+use lumen_core::{Address, ChunkState, PeerId, RecordId, Timestamp};
 
 use super::Report;
-use super::timeline::{Interval, PeerTimeline, RecordTimeline, Timeline};
+use super::timeline::{Interval, PeerTimeline, RecordTimeline, Timeline, count_distinct_machines};
 
 /// A network with fewer machines has a sole voter, and tolerates no reverted disk.
 const MIN_REPLICATED_MACHINE_COUNT: usize = 3;
+
+/// An address with complete holders on this many machines tolerates two reverted ones instead of one.
+const MAX_VOTER_MACHINE_COUNT: usize = 9;
 
 /// What the miss of a record means.
 #[derive(Clone, Copy, PartialEq)]
@@ -89,10 +92,8 @@ fn is_abandoned(
     })
 }
 
-/// Whether, by `time`, two machines that held `address` were reverted at once, or a sole voter was.
+/// Whether, by `time`, more machines that held `address` were reverted at once than it tolerates.
 /// A disk counts as reverted until its peer is complete again.
-///
-/// Nine voters tolerate two reverted machines, but the checker does not know the voters.
 pub(super) fn is_revert_bound_exceeded(
     timeline: &Timeline,
     address: Address,
@@ -104,14 +105,29 @@ pub(super) fn is_revert_bound_exceeded(
             rollback.end <= time && (peer.get_states(address, *rollback)).any(|it| it.is_some())
         })
         .collect();
-    reverts.iter().any(|(peer, rollback)| {
-        let before_image = Interval::new(Timestamp::MIN, rollback.start);
-        let reverted = Interval::new(rollback.end, peer.find_completion_time(rollback.end));
-        timeline.count_machines(|_, other| other.is_online_during(before_image))
-            < MIN_REPLICATED_MACHINE_COUNT
-            || reverts.iter().any(|(other, other_rollback)| {
-                other.machine != peer.machine
-                    && reverted.overlaps(Interval::from_instant(other_rollback.end))
-            })
+    reverts.iter().any(|(_, latest_rollback)| {
+        let concurrent = reverts.iter().filter(|(peer, rollback)| {
+            (rollback.end..=peer.find_completion_time(rollback.end)).contains(&latest_rollback.end)
+        });
+        let machine_count = count_distinct_machines(concurrent.clone().map(|(peer, _)| *peer));
+        (concurrent.map(|(_, rollback)| compute_revert_bound(timeline, address, rollback.start)))
+            .any(|bound| machine_count > bound)
     })
+}
+
+/// How many machines may be reverted, if one of them returns to `image_time`.
+fn compute_revert_bound(timeline: &Timeline, address: Address, image_time: Timestamp) -> usize {
+    let (past, instant) = (
+        Interval::new(Timestamp::MIN, image_time),
+        Interval::from_instant(image_time),
+    );
+    let holder_count = timeline.count_machines(|_, peer| {
+        peer.is_online_throughout(instant)
+            && (peer.get_states(address, instant)).all(|it| it == Some(ChunkState::Complete))
+    });
+    match timeline.count_machines(|_, peer| peer.is_online_during(past)) {
+        ..MIN_REPLICATED_MACHINE_COUNT => 0,
+        _ if holder_count < MAX_VOTER_MACHINE_COUNT => 1,
+        _ => 2,
+    }
 }

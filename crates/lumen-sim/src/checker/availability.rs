@@ -9,7 +9,7 @@ use super::recovery::RECOVERY_DEADLINE;
 use super::timeline::{Interval, PeerTimeline, Timeline, count_distinct_machines};
 use super::{Observation, Property, REQUIRED_MACHINE_COUNT, ReadOutcome, Report, WriteOutcome};
 
-/// The share of the replicable writes that admission control may refuse.
+/// The share of the writes that admission control may refuse, or that a fault may delay.
 const MAX_FAILED_PERCENT: u64 = 1;
 
 /// A write of a valid record that every peer must accept.
@@ -95,6 +95,45 @@ pub(super) fn check_replication(timeline: &Timeline, report: &mut Report) {
         );
         report.add_violation(Property::Availability, write.interval.end, message);
     }
+}
+
+/// Beside any one failed holder, under any packet faults and clocks, 99% of the writes are saved.
+pub(super) fn check_timely_saves(timeline: &Timeline, report: &mut Report) {
+    let writes = get_admissible_writes(timeline)
+        .filter(|write| is_author_usable(timeline, write) && is_savable(timeline, write));
+    let (saved_writes, late_writes): (Vec<_>, Vec<_>) =
+        writes.partition(|write| matches!(write.outcome, WriteOutcome::Saved(_)));
+    let write_count = (saved_writes.len() + late_writes.len()) as u64;
+    if 100 * late_writes.len() as u64 > MAX_FAILED_PERCENT * write_count.max(100) {
+        let write = &late_writes[0];
+        let message = format!(
+            "{} of {write_count} writes with at most one failed holder were not saved, such as {:?} at peer {:?} ({:?})",
+            late_writes.len(),
+            write.id,
+            write.author_id,
+            write.outcome
+        );
+        report.add_violation(Property::Availability, write.interval.end, message);
+    }
+}
+
+/// Whether there is no recent partition, 4 other machines hold the address, and of all machines that
+/// have held it, at most one has failed recently or has ever lost data.
+fn is_savable(timeline: &Timeline, write: &AdmissibleWrite) -> bool {
+    let (address, past) = (
+        write.id.address(),
+        Interval::new(Timestamp::MIN, write.interval.end),
+    );
+    let recent = write.interval.extend_backward(RECOVERY_DEADLINE);
+    let (failed_peers, working_peers): (Vec<_>, Vec<_>) = (timeline.iter_possible_holders(address))
+        .filter(|peer| peer.get_states(address, past).any(|state| state.is_some()))
+        .partition(|peer| !is_usable(peer, recent) || peer.has_lost_data_during(past));
+    let holders = (working_peers.into_iter()).filter(|peer| {
+        peer.machine != write.author.machine && peer.is_holder_throughout(address, write.interval)
+    });
+    !timeline.is_partitioned_during(recent)
+        && count_distinct_machines(failed_peers.into_iter()) <= 1
+        && count_distinct_machines(holders) >= REQUIRED_MACHINE_COUNT
 }
 
 /// Whether the peer is online with a working disk and link throughout `interval`.

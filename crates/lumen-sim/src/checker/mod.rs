@@ -165,6 +165,7 @@ pub fn check_history(events: &[Event]) -> Report {
         admission::check_stored_records,
         check_round_costs,
         availability::check_replication,
+        availability::check_timely_saves,
         availability::check_final_writes,
         availability::check_final_reads,
         availability::check_peer_failures,

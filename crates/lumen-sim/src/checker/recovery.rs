@@ -1,6 +1,7 @@
 //! A2 to A4: `unavailable`, `partial` and `pending` end soon after the faults, are rare under churn,
 //! and need an operator only after a loss for good.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lumen_core::{AddressRange, ChunkState, PeerId, Timestamp};
@@ -213,7 +214,7 @@ pub(super) fn check_partial_chunks(timeline: &Timeline, report: &mut Report) {
     }
 }
 
-/// A4: `lumen recover` runs at most once, succeeds, and follows a loss for good.
+/// A4: `lumen recover` runs at most once, succeeds, and follows a loss that a quorum need not survive.
 pub(super) fn check_recoveries(timeline: &Timeline, report: &mut Report) {
     let mut is_first = true;
     for event in &timeline.events {
@@ -225,19 +226,29 @@ pub(super) fn check_recoveries(timeline: &Timeline, report: &mut Report) {
         else {
             continue;
         };
-        let past = Interval::new(Timestamp::MIN, *started_at);
-        let has_loss = timeline.peers.values().any(|peer| {
-            let instant = Interval::from_instant(*started_at);
-            peer.is_online_during(past)
-                && (!peer.is_online_during(instant) || peer.has_lost_data_during(past))
-        });
+        let has_loss = has_lost_two_holders(timeline, *started_at);
         let description = match error {
             _ if !std::mem::take(&mut is_first) => "was needed a second time".into(),
-            _ if !has_loss => "was needed without a loss for good".into(),
+            _ if !has_loss => "was needed although no address lost 2 machines for good".into(),
             Some(error) => format!("failed: {error}"),
             None => continue,
         };
         let message = format!("`lumen recover` at peer {peer_id:?} {description}");
         report.add_violation(Property::Availability, event.time, message);
     }
+}
+
+/// Whether two machines that have held a common address are offline at `time`, or have lost data.
+fn has_lost_two_holders(timeline: &Timeline, time: Timestamp) -> bool {
+    let past = Interval::new(Timestamp::MIN, time);
+    let lost_peers = timeline.peers.values().filter(|peer| {
+        !peer.is_online_during(Interval::from_instant(time)) || peer.has_lost_data_during(past)
+    });
+    let lost_ranges = BTreeSet::from_iter(lost_peers.flat_map(|peer| {
+        (peer.slices.get_values(past)).map(|slice| (peer.machine, slice.range()))
+    }));
+    lost_ranges.iter().any(|(machine, range)| {
+        (lost_ranges.iter())
+            .any(|(other, other_range)| other != machine && range.overlaps(*other_range))
+    })
 }

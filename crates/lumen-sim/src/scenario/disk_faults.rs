@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lumen_core::ChunkState;
-use tokio::sync::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
 use super::cluster::Cluster;
@@ -11,13 +11,15 @@ use super::workload::write_large_records;
 use crate::SimulatedPeer;
 use crate::checker::Observation;
 
-/// The fault model allows one reverted disk at a time, which counts until its peer is complete.
+/// The fault model allows one reverted disk at a time, or two among 9 voters. A disk counts until its
+/// peer is complete.
 pub(super) async fn restore_old_disks(cluster: &Cluster<'_>) {
-    let revert_lock = Mutex::new(());
+    let has_9_voters = cluster.scenario.replication >= 9;
+    let revert_permits = Semaphore::new(1 + usize::from(has_9_voters));
     let restore_disk = async |peer: SimulatedPeer| {
         let image = peer.take_image();
         cluster.sleep_randomly(10.0..90.0).await;
-        let _guard = revert_lock.lock().await;
+        let _permit = revert_permits.acquire().await;
         if peer.is_online() {
             cluster.restore_image(&peer, image);
             (cluster.start_peers(std::slice::from_ref(&peer), 0.1..30.0)).await;

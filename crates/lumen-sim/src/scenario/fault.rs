@@ -78,7 +78,7 @@ define_faults! {
     WrongClocks => clock_faults::set_wrong_clocks,
     /// Clocks step by 4 minutes, an hour or a day during rounds.
     ClockSteps => clock_faults::step_clocks,
-    /// One peer at a time returns with an earlier image of its disk.
+    /// Peers return with an earlier image of their disk, as many at once as the fault model allows.
     OldDisk => disk_faults::restore_old_disks,
     /// Peers return with an empty disk.
     EmptyDisk => disk_faults::erase_disks,
@@ -98,7 +98,7 @@ define_faults! {
     SlowLink => capacity_faults::limit_links,
     /// Every quota but one fills up, and then 2 holders stop.
     FullQuotas => capacity_faults::fill_quotas,
-    /// The whole network stops twice, for up to 10 days. One machine may return with an old image.
+    /// The whole network stops twice, for up to 10 days. Up to 2 machines return with an old image.
     LongOutage => outage_faults::stop_network_twice,
     /// After an outage of up to 10 days, former holders return long before the last ones.
     StaggeredOutage => outage_faults::stagger_outage,

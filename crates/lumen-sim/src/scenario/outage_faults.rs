@@ -173,10 +173,10 @@ pub(super) async fn roll_back_network(cluster: &Cluster<'_>) {
 }
 
 /// The whole network stops for a long time, twice. In between it saves records, and the second time
-/// one machine may return with an image from before the first.
+/// up to 2 machines return with an image from before the first.
 pub(super) async fn stop_network_twice(cluster: &Cluster<'_>) {
     sleep(SETTLING_TIME).await;
-    let mut images = take_images(&choose_machine_peers(cluster, cluster.draw_number(0..=1)));
+    let mut images = take_images(&choose_machine_peers(cluster, cluster.draw_number(0..=2)));
     let mut ids = write_random_batch(cluster).await;
     for is_last_outage in [false, true] {
         let peers = cluster.simulation.get_online_peers();

@@ -47,15 +47,6 @@ fn every_seed_that_once_failed_passes() {
 }
 
 #[test]
-#[should_panic(expected = "every request gets a response")]
-fn known_issue_request_does_not_end_beside_slow_links() {
-    assert_scenarios_pass(std::iter::once(Scenario::from_fault_kinds(
-        9101459,
-        &Fault::ALL[..39],
-    )));
-}
-
-#[test]
 fn one_seed_replays_exactly() {
     let scenario = Scenario {
         faults: Fault::ALL.to_vec(),

@@ -70,8 +70,9 @@ fn recovery_excuses_only_later_misses_of_the_records_that_no_reachable_holder_ha
 }
 
 #[test]
-fn reverted_disks_excuse_a_miss_only_if_two_holders_were_reverted_at_once() {
-    let revert_first = || History::new().restore_disk(SAVE_SECONDS + 10, 1, 500);
+fn reverted_disks_excuse_a_miss_only_if_two_of_eight_holders_were_reverted_at_once() {
+    let revert_first =
+        || (History::new().stop_peers(100, &[6, 7])).restore_disk(SAVE_SECONDS + 10, 1, 500);
     let is_wrong = |history: History, age_seconds| {
         is_miss_wrong(history.restore_disk(SAVE_SECONDS + 50, 2, 500), age_seconds)
     };
@@ -89,6 +90,17 @@ fn reverted_disks_excuse_a_miss_only_if_two_holders_were_reverted_at_once() {
     let (peer_id, machine) = (get_peer_id(2), "1".into());
     let shared_machine = revert_first().add_event(1, Observation::PeerOnline { peer_id, machine });
     assert!(is_wrong(shared_machine, 100));
+}
+
+#[test]
+fn nine_holders_tolerate_two_reverted_disks() {
+    let revert_disks = |disk_count| {
+        (0..disk_count).fold(History::new().stop_peers(100, &[7]), |history, index| {
+            history.restore_disk(SAVE_SECONDS + 10, index, 500)
+        })
+    };
+    assert!(is_miss_wrong(revert_disks(2), 100));
+    assert!(!is_miss_wrong(revert_disks(3), 100));
 }
 
 #[test]

@@ -51,6 +51,23 @@ fn author_that_has_lost_its_neighbors_needs_no_replicas_only_beside_a_partition(
 }
 
 #[test]
+fn writes_are_saved_beside_one_failed_holder() {
+    let is_delay_wrong = |failed_indexes: &[u8]| {
+        let history = (History::new().stop_peers(500, failed_indexes)).stop_peers(2000, &[0]);
+        (1..=2)
+            .fold(history, |history, seconds| {
+                history.add_write(
+                    create_record(seconds).bytes(),
+                    create_pending_outcome(&[1, 2, 3]),
+                )
+            })
+            .has_violation(Property::Availability)
+    };
+    assert!(is_delay_wrong(&[8]));
+    assert!(!is_delay_wrong(&[7, 8]));
+}
+
+#[test]
 fn over_1_percent_of_the_replicable_writes_may_not_fail() {
     let is_failure_wrong = |saved_count| {
         let outcome = WriteOutcome::Saved([1, 2, 3].map(get_peer_id).into());

@@ -134,7 +134,7 @@ fn recovery_follows_a_loss_succeeds_and_is_not_repeated() {
     History::new()
         .add_recovery(2000, None)
         .assert_violations(&expected);
-    let lose_peer = || History::new().stop_peers(1500, &[5]);
+    let lose_peer = || History::new().stop_peers(1500, &[4, 5]);
     (lose_peer().start_peers(1600, &[5]).add_recovery(2000, None)).assert_violations(&expected);
     lose_peer().add_recovery(2000, None).assert_violations(&[]);
     lose_peer()
