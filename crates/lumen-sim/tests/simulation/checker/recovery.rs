@@ -105,7 +105,7 @@ fn write_may_stay_pending_while_a_clock_makes_it_a_future_record() {
 fn churn_fails_at_most_one_request_in_1000() {
     for add_request in [add_miss, add_write, add_listing] {
         let is_rate_wrong = |failure_count, request_count| {
-            let history = create_history(false).stop_peers(SAVE_SECONDS + 190, &[5]);
+            let history = create_history(false).stop_peers(SAVE_SECONDS + 190, &[4, 5]);
             (0..request_count)
                 .fold(history, |history, index| {
                     add_request(history, 200, index < failure_count)
