@@ -65,8 +65,7 @@ impl BatchSender {
         let (mut awaited, mut silent_ids) = (Vec::<Arc<PeerRecord>>::new(), BTreeSet::new());
         let mut revote_counts = BTreeMap::<PeerId, usize>::new();
         let mut needs_search = delivery == Delivery::Repeated;
-        let started_at = Instant::now();
-        let mut asked_at = started_at;
+        let (mut asked_at, mut first_ask_times) = (Instant::now(), BTreeMap::new());
         let mut first_latency = has_response.then_some(ROUND_TRIP_TIME);
         let (mut selection_count, mut extra_selection_count) = (1, 0);
         loop {
@@ -79,6 +78,7 @@ impl BatchSender {
             }
             for recipient in recipients {
                 asked_at = Instant::now();
+                (first_ask_times.entry(recipient.peer.peer_id())).or_insert(asked_at);
                 awaited.push(recipient.peer.clone());
                 silent_ids.insert(recipient.peer.peer_id());
                 requests.push(match needs_offer {
@@ -142,10 +142,11 @@ impl BatchSender {
                 // A poll finds out sooner than the late requests whether a quorum is possible.
                 () = sleep_until(asked_at + parking_delay), if can_park => None,
             };
+            let get_latency = |peer_id| first_ask_times.get(&peer_id).map(Instant::elapsed);
             match event {
                 None => return,
                 Some(Event::OfferAnswered(recipient)) => {
-                    first_latency.get_or_insert(started_at.elapsed());
+                    first_latency = first_latency.or(get_latency(recipient.peer.peer_id()));
                     // An upload on a stream may wait for others, so it is never late.
                     if self.batch.is_short() {
                         asked_at = Instant::now();
@@ -158,7 +159,7 @@ impl BatchSender {
                     awaited.retain(|peer| peer.peer_id() != peer_id);
                     silent_ids.remove(&peer_id);
                     match result {
-                        Ok(()) => drop(first_latency.get_or_insert(started_at.elapsed())),
+                        Ok(()) => first_latency = first_latency.or(get_latency(peer_id)),
                         Err(error) => report_failure(writes, peer_id, &error),
                     }
                 }
