@@ -156,11 +156,11 @@ impl PeerTimeline<'_> {
 
     /// Whether the peer is online with a working disk throughout `interval`.
     pub fn is_healthy_throughout(&self, interval: Interval) -> bool {
-        self.is_online_throughout(interval)
-            && self
-                .impaired
-                .get_values(interval)
-                .all(|is_impaired| !is_impaired)
+        self.is_online_throughout(interval) && !self.is_impaired_during(interval)
+    }
+
+    pub fn is_impaired_during(&self, interval: Interval) -> bool {
+        self.impaired.get_values(interval).any(|it| *it)
     }
 
     pub fn has_lost_data_since(&self, start: Timestamp) -> bool {
