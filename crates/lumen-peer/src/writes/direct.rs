@@ -133,7 +133,8 @@ impl BatchSender {
                         }
                     }
                     let is_replicated = indices.iter().all(|&it| self.tally.lock().is_replicated(it));
-                    if !is_replicated && !writes.network.is_saturated() {
+                    // Further uploads on streams would compete with the late ones.
+                    if !is_replicated && self.batch.is_short() && !writes.network.is_saturated() {
                         selection_count = MAX_SELECTION_COUNT.min(SELECTION_GROWTH_FACTOR * selection_count);
                         extra_selection_count = selection_count - 1;
                     }
