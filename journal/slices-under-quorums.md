@@ -31,6 +31,8 @@ Outside its slice, a peer knows no voters, so it takes "no complete holder" for 
 | One timer per address, since it has had under 4 holders: 20 s with a quorum, 10 minutes without | At a heal, the first complete holder appears before the others, and the 20 s are long over. It moved 121 records among 40 peers. |
 | A second timer, which starts when the quorum appears | Chosen. It moved none. |
 
+A group that has grown must not fetch its gain at the heal, before it has seen enough holders to shrink. It fetched 932 of 3,528 such records in one run; with a delay of 3 s, none of 3,476.
+
 ## A full network needs holders that only claim to be complete
 
 The plan had one meaning of `complete`: a catch-up with a quorum since the last reset. But a full peer cannot catch up, only complete holders confirm a handoff, and only a handoff makes room.
@@ -60,6 +62,7 @@ Within a lineage, the voters keep every saved record, so the recheck of recent s
 | Compare the lineages every 4 minutes, and offer where they changed | Chosen. 75 kB, which depends on the number of ranges and not of saves. |
 
 A start or resume still offers all saves, so the lineages need no file. The first version read them from a tally without ballots, which has none. It offered everything, and passed the test of a recovery; only the test of its cost showed that.
+The second read them from the cache, which is not updated for a single address, so it missed a recovery. The audit now uses the replies themselves.
 
 ## Failed disks
 

@@ -64,7 +64,7 @@ pub struct Sizer {
     next_step_age: Option<Duration>,
     /// Whether the slice has grown by a step since this process started or joined.
     #[serde(skip)]
-    pub(super) has_grown: bool,
+    pub(crate) has_grown: bool,
     /// The holders that had a maximum length of 0 when the slice grew, each with the age at that time.
     #[serde(skip)]
     replacement_ages: BTreeMap<PeerId, Duration>,

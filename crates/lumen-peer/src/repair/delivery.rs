@@ -100,8 +100,7 @@ pub(super) async fn run_delivery_job(repair: &Repair, job: Job) -> Progress {
 
 /// The lineages of the addresses of `range` whose voter history is known.
 async fn fetch_lineages(repair: &Repair, range: AddressRange) -> RingMap<Vec<Lineage>> {
-    repair.voting.refresh_histories(&[range]).await;
-    let histories = repair.voting.get_cached_histories(&[range]);
+    let histories = repair.voting.refresh_histories(&[range]).await;
     (histories
         .iter()
         .map(|(part, it)| (part, it.branches().keys().copied().collect())))

@@ -194,6 +194,10 @@ impl ChunkTable {
         merge_ranges(entries.map(|(range, _)| range))
     }
 
+    pub fn is_any_quorum_missing(&self) -> bool {
+        (self.entries.iter_range(self.range)).any(|(_, entry)| entry.is_quorum_missing)
+    }
+
     fn iter_chunks(&self, get_state: fn(&Entry) -> ChunkState) -> impl Iterator<Item = Chunk> {
         (self.entries.iter_range(self.range)).map(move |(range, entry)| Chunk {
             range,

@@ -29,6 +29,8 @@ pub(super) struct SliceState {
     pub postponed_ranges: Vec<AddressRange>,
     /// Since when only a delay or the voter histories have prevented a withdrawal.
     pub withdrawal_due_at: Option<Instant>,
+    /// When a slice that has grown last lacked a quorum.
+    pub quorum_missed_at: Option<Instant>,
     pub max_slice_length: u64,
     /// When `max_slice_length` last fell, or was first advertised in this epoch.
     pub max_length_reduced_at: Instant,
@@ -69,6 +71,7 @@ impl SliceManager {
             persisted,
             postponed_ranges: Vec::new(),
             withdrawal_due_at: None,
+            quorum_missed_at: None,
             max_slice_length: 0,
             max_length_reduced_at: Instant::now(),
             room_shortage_at: None,

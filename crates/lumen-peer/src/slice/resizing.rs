@@ -27,6 +27,9 @@ const SETTLED_RESIZE_INTERVAL: Duration = Duration::from_secs(15);
 const MAX_LENGTH_PROPAGATION_DELAY: Duration = Duration::from_secs(3);
 /// How long catch-up omits a range that is withdrawn as soon as its votes are handed over.
 const MAX_WITHDRAWAL_WAIT: Duration = Duration::from_mins(1);
+/// How long after a heal catch-up omits what the slice has gained without a quorum. The returning
+/// holders appear meanwhile, and the slice usually shrinks again.
+const HEAL_SETTLING_DELAY: Duration = Duration::from_secs(3);
 /// The bytes that a restarted store is assumed to lack, per byte that it has.
 const MISSING_BYTES_FACTOR: u64 = 4;
 const MAX_CATCH_UP_STEP_COUNT: u64 = 32;
@@ -307,6 +310,18 @@ fn resize_slice(slice: &SliceManager, neighborhood: &Neighborhood, elapsed: Dura
         (state.table).promote_as_lagging(round_outward(snapshot.position, snapshot.stored_length));
     }
     state.postponed_ranges = list_ranges_beyond_room(slice, state, &snapshot);
+    if state.persisted.sizing.sizer.has_grown && state.table.is_any_quorum_missing() {
+        state.quorum_missed_at = Some(Instant::now());
+    }
+    if (state.quorum_missed_at).is_some_and(|time| time.elapsed() < HEAL_SETTLING_DELAY) {
+        let stored_range = round_outward(snapshot.position, snapshot.stored_length);
+        let partial_ranges = state.table.list_ranges(ChunkState::Partial);
+        (state.postponed_ranges).extend(
+            partial_ranges
+                .iter()
+                .flat_map(|it| it.subtract(stored_range)),
+        );
+    }
     if due_range.contains_range(state.table.range()) {
         state.withdrawal_due_at = None;
     } else if (state.withdrawal_due_at.get_or_insert_with(Instant::now)).elapsed()

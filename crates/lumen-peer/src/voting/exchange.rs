@@ -8,7 +8,7 @@ use futures::StreamExt;
 use lumen_core::ranges::{RangeSet, subtract_ranges};
 use lumen_core::{AddressRange, ChunkState};
 use lumen_net::NetError;
-use lumen_quorum::Rule;
+use lumen_quorum::{HistoryMap, Rule};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
@@ -80,13 +80,17 @@ impl Voting {
     }
 
     /// Learns the histories of `ranges` from a few holders, so that the next operation asks the
-    /// current voters at once.
-    pub async fn refresh_histories(self: &Arc<Self>, ranges: &[AddressRange]) {
+    /// current voters at once. Returns their stamps, merged.
+    pub async fn refresh_histories(self: &Arc<Self>, ranges: &[AddressRange]) -> HistoryMap {
         self.exchange_histories(ranges, false).await
     }
 
     /// With `sends_updates`, a holder whose history is behind is sent the own.
-    async fn exchange_histories(self: &Arc<Self>, ranges: &[AddressRange], sends_updates: bool) {
+    async fn exchange_histories(
+        self: &Arc<Self>,
+        ranges: &[AddressRange],
+        sends_updates: bool,
+    ) -> HistoryMap {
         let mut sources = self.find_history_sources(ranges.to_vec()).await;
         sources.retain(|source| source.peer_id() != self.own_id);
         let exchange = |source: Arc<PeerRecord>| async move {
@@ -96,7 +100,7 @@ impl Voting {
             let shared = Vec::from_iter(shared);
             let mut tally = self.create_tally(Rule::Probe, &shared);
             let Some(ballot) = self.request_stamps(source.clone(), &tally).await else {
-                return;
+                return HistoryMap::default();
             };
             tally.add_ballot(source.peer_id(), &ballot);
             self.learn_histories(&tally);
@@ -123,9 +127,16 @@ impl Voting {
             if sends_updates && !own.is_empty() {
                 let _ = self.send_history_map(&source, &own).await;
             }
+            tally.histories().clone()
         };
-        let exchanges = futures::stream::iter(sources);
-        (exchanges.for_each_concurrent(MAX_CONCURRENT_EXCHANGE_COUNT, exchange)).await
+        let mut exchanges =
+            futures::stream::iter(Vec::from_iter(sources.into_iter().map(exchange)))
+                .buffer_unordered(MAX_CONCURRENT_EXCHANGE_COUNT);
+        let mut histories = HistoryMap::default();
+        while let Some(stamps) = exchanges.next().await {
+            histories.merge_map(&stamps);
+        }
+        histories
     }
 }
 

@@ -132,14 +132,9 @@ impl Voting {
         }
     }
 
-    /// The histories of `ranges` that the latest operations have learned.
-    pub fn get_cached_histories(&self, ranges: &[AddressRange]) -> HistoryMap {
-        self.cached_histories.lock().clip_to_ranges(ranges)
-    }
-
     /// Starts an operation on `ranges`, with the own and the cached histories as hints.
     pub fn create_tally(&self, rule: Rule, ranges: &[AddressRange]) -> Tally {
-        let mut hints = self.get_cached_histories(ranges);
+        let mut hints = self.cached_histories.lock().clip_to_ranges(ranges);
         let own = self.read_state(|state| state.ledger().histories().clip_to_ranges(ranges));
         for (range, history) in own.iter() {
             hints.insert(range, history.clone());
