@@ -329,8 +329,9 @@ impl Session {
             (unsent, others)
         };
         let (unsent, others) = self.replication.executor().run_compute_job(job).await;
-        if let Withheld::After(_) = withheld {
-            self.add_unconfirmed_records(unsent.iter().map(|entry| entry.id));
+        if let (Withheld::After(_), Some(unconfirmed)) = (withheld, &self.unconfirmed) {
+            let future = &mut unconfirmed.lock().future;
+            (unsent.iter()).for_each(|entry| future.add_address({ entry.id }.address()));
         }
         Ok(others)
     }
@@ -342,7 +343,7 @@ impl Session {
         };
         let mut unconfirmed = unconfirmed.lock();
         ids.into_iter()
-            .for_each(|id| unconfirmed.add_address(id.address()));
+            .for_each(|id| unconfirmed.failed.add_address(id.address()));
         true
     }
 
