@@ -8,7 +8,7 @@
 //! A peer samples only the few machines to which it sends requests, and small samples give
 //! neighbors different medians. So each entry of the view relays its peer's clock, and network time
 //! is the median of the online machines in the view. One peer can forge every clock that it relays, so that median
-//! is clamped to the middle half of the own samples.
+//! is clamped to the middle half of the own samples. A [`Holdover`] overrides it after a mass loss.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -17,6 +17,7 @@ use std::time::Duration;
 use lumen_core::Timestamp;
 use tokio::time::Instant;
 
+use super::mass_loss::Holdover;
 use super::pause_detector::PauseDetector;
 use super::record::MachineHash;
 use super::timing::{REQUEST_TIMEOUT, SLOW_ROUND_TRIP, SUSPICION_TIMEOUT};
@@ -83,6 +84,7 @@ pub(super) struct NetworkTime {
     /// The response to an earlier request may predate a suspend.
     last_jump_at: Instant,
     jump: Option<Jump>,
+    holdover: Option<Holdover>,
     pub pause_detector: PauseDetector,
 }
 
@@ -97,6 +99,7 @@ impl NetworkTime {
             view_offsets_us: Vec::new(),
             last_jump_at: now,
             jump: None,
+            holdover: None,
             pause_detector: PauseDetector::default(),
         }
     }
@@ -118,15 +121,17 @@ impl NetworkTime {
         if length >= SLOW_ROUND_TRIP {
             if self.has_median() && !self.is_uncertain(now) {
                 self.jump = Some(Jump {
-                    min_offset_us: self.compute_median_us(),
+                    min_offset_us: self.compute_offset_us(),
                     deadline: now + SUSPICION_TIMEOUT,
                 });
             }
             self.samples.clear();
             self.sample_offsets_us.clear();
             self.view_clocks.clear();
+            self.holdover = None;
             self.last_jump_at = now;
         }
+        self.holdover.take_if(|holdover| holdover.poll_expiry(now));
         self.own_offset_us = offset_us;
         (length >= SLOW_ROUND_TRIP).then_some(length)
     }
@@ -217,6 +222,9 @@ impl NetworkTime {
         let mut clocks = Vec::from_iter(clocks);
         clocks.sort_unstable_by_key(|(machine, reading)| (*machine, Reverse(reading.read_at)));
         clocks.dedup_by_key(|(machine, _)| *machine);
+        if let Some(holdover) = &mut self.holdover {
+            holdover.set_online_machines(clocks.iter().map(|(machine, _)| *machine));
+        }
         let readings = clocks.iter().map(|(_, reading)| *reading);
         let mut offsets = Vec::from_iter(readings.map(|reading| self.get_offset_us(reading)));
         offsets.sort_unstable();
@@ -224,6 +232,18 @@ impl NetworkTime {
         let is_view_sampled = (2..=self.samples.len()).contains(&self.view_offsets_us.len());
         if is_view_sampled || self.samples.len() >= SAMPLES_AFTER_JUMP {
             self.jump = None;
+        }
+    }
+
+    /// Starts a holdover unless one is running. Call it before the failed machines' clocks are removed.
+    pub fn start_holdover(&mut self, now: Instant) {
+        if self.holdover.is_none() && self.has_median() && self.is_confirmed() {
+            let machines = self.view_clocks.iter().map(|(machine, _)| *machine);
+            self.holdover = Some(Holdover::new(
+                self.compute_median_us(),
+                machines.collect(),
+                now,
+            ));
         }
     }
 
@@ -291,7 +311,15 @@ impl NetworkTime {
             })
     }
 
-    /// The lower median of the known clocks; the own clock with fewer than 2 samples.
+    /// The offset of the holdover, or else the median. Within the tolerance, the median is more precise.
+    fn compute_offset_us(&self) -> i64 {
+        let median_us = self.compute_median_us();
+        (self.holdover.as_ref().map(|holdover| holdover.offset_us))
+            .filter(|offset_us| offset_us.abs_diff(median_us) > RELAY_TOLERANCE_US)
+            .unwrap_or(median_us)
+    }
+
+    /// The lower median of the known clocks, or the time of a holdover; the own clock with fewer than 2 samples.
     pub fn get_time(&self, now: Instant) -> Timestamp {
         let offset_us = match &self.jump {
             // Time advances only as far as the own clock and every sample agree.
@@ -299,7 +327,7 @@ impl NetworkTime {
                 .map_or(i64::MIN, |&lowest_us| lowest_us.min(self.own_offset_us))
                 .max(jump.min_offset_us),
             Some(jump) if !self.has_median() => self.own_offset_us.max(jump.min_offset_us),
-            _ => self.compute_median_us(),
+            _ => self.compute_offset_us(),
         };
         Timestamp(offset_us.saturating_add(self.get_elapsed_us(now)))
     }

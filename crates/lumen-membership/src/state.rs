@@ -466,6 +466,9 @@ impl State {
         let remaining = self.list_machines(self.view.iter_online());
         let lost = self.list_machines(failed_members.iter().filter(|it| !it.signed.has_departed));
         let lost_count = lost.difference(&remaining).count();
+        if lost_count > 0 {
+            self.time.start_holdover(now);
+        }
         let is_mass_loss = self
             .mass_losses
             .record_losses(lost_count, remaining.len(), now);

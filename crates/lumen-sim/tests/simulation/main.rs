@@ -7,6 +7,7 @@ mod crash_points;
 mod disk_faults;
 mod duplicate_peers;
 mod full_network;
+mod future_records;
 mod gossip;
 mod growth;
 mod handoff;

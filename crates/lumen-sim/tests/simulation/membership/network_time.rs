@@ -137,8 +137,9 @@ fn every_peer_has_the_median_of_all_clocks_also_after_steps() {
     });
 }
 
+/// Otherwise the faster side saves records that P4 forbids to everybody for minutes after the heal.
 #[test]
-fn each_side_of_a_partition_has_the_median_of_its_own_clocks() {
+fn both_sides_of_a_long_partition_keep_the_median_of_all_clocks() {
     const SLOW_US: i64 = -240_000_000;
     run_test(async |simulation| {
         let ring = create_ring(&simulation, 14).await;
@@ -149,11 +150,10 @@ fn each_side_of_a_partition_has_the_median_of_its_own_clocks() {
         }
         sleep_seconds(60).await;
         (simulation.network()).partition_machines(machines[..7].to_vec(), Direction::Both);
-        sleep_seconds(30).await;
         for _ in 0..60 {
             sleep_seconds(30).await;
-            for (index, peer) in ring.peers.iter().enumerate() {
-                let expected_us = simulation.get_true_time().0 + SLOW_US * i64::from(index >= 7);
+            let expected_us = simulation.get_true_time().0 + SLOW_US;
+            for peer in &ring.peers {
                 let error_us = peer.membership.get_network_time().0 - expected_us;
                 assert!(error_us.abs() < 1_000_000, "the error is {error_us} us");
             }
@@ -228,4 +228,37 @@ fn isolated_peer_with_a_wrong_clock_continues_network_time() {
         sleep_seconds(1800).await;
         assert_network_time(&ring.peers[0], simulation.get_true_time());
     });
+}
+
+#[test]
+fn holdover_spans_a_partition_and_its_heal_but_at_most_an_hour() {
+    for offset_us in [DAY_US, -DAY_US] {
+        run_test(async |simulation| {
+            let ring = create_ring(&simulation, 8).await;
+            let machines = Vec::from_iter(ring.peers.iter().map(|peer| peer.setup.machine));
+            for machine in &machines[5..] {
+                simulation.get_clock(*machine).set_offset_us(offset_us);
+            }
+            let assert_true_time = async |duration_seconds| {
+                for _ in 0..duration_seconds {
+                    sleep_seconds(1).await;
+                    for peer in &ring.peers {
+                        let error_us =
+                            peer.membership.get_network_time().0 - simulation.get_true_time().0;
+                        assert!(error_us.abs() < 1_000_000, "the error is {error_us} us");
+                    }
+                }
+            };
+            sleep_seconds(120).await;
+            (simulation.network()).partition_machines(machines[4..].to_vec(), Direction::Both);
+            assert_true_time(600).await;
+            simulation.network().heal_partitions();
+            assert_true_time(180).await;
+            (simulation.network()).partition_machines(machines[4..].to_vec(), Direction::Both);
+            assert_true_time(3500).await;
+            sleep_seconds(200).await;
+            let expected = Timestamp(simulation.get_true_time().0 + offset_us);
+            assert_network_time(&ring.peers[4], expected);
+        });
+    }
 }

@@ -1,0 +1,93 @@
+//! Records that one side of a partition dates in the future, because most of its clocks are ahead.
+
+use std::time::Duration;
+
+use lumen_core::VerifiedRecord;
+use lumen_sim::{
+    Direction, SimulatedPeer, Simulation, UNFILTERED_QUERY, list_all_pages, run_simulation,
+};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::reads::{add_voters, get_sorted_ids};
+use crate::writes::{HEAL_TIMEOUT, wait_until_outbox_is_empty};
+
+const DAY_US: i64 = 86_400_000_000;
+
+/// Starts 8 voters, sets the clocks of the last 3 a day ahead, saves records, and cuts off the last 4.
+async fn partition_fast_clocks(
+    simulation: &Simulation,
+) -> (Vec<SimulatedPeer>, Vec<VerifiedRecord>) {
+    let peers = add_voters(simulation, 8).await;
+    for peer in &peers[5..] {
+        simulation.get_clock(peer.machine()).set_offset_us(DAY_US);
+    }
+    sleep(Duration::from_secs(120)).await;
+    let records = simulation.create_records(200, 100);
+    peers[0].save_records(&records).await;
+    (simulation.network()).partition_machines(4..8, Direction::Both);
+    sleep(Duration::from_secs(45)).await;
+    (peers, records)
+}
+
+/// Lets `author` sign `record_count` payloads with its network time.
+async fn write_payloads(author: &SimulatedPeer, record_count: usize) {
+    let writing = author.call_peer(async move |peer| {
+        let timeout = Duration::from_secs(20);
+        let writes =
+            (0..record_count).map(|it| peer.write_payload(it.to_string().into(), None, timeout));
+        futures::future::join_all(writes).await
+    });
+    for result in writing.await.unwrap() {
+        assert_eq!(result.unwrap().replicas.len(), 3);
+    }
+}
+
+#[test]
+fn replicas_of_future_writes_cost_only_the_votes_at_their_addresses() {
+    run_simulation(1, async |simulation| {
+        let (peers, records) = partition_fast_clocks(&simulation).await;
+        // A restart ends the holdover, so that the side has the median of its own clocks.
+        for peer in &peers[4..] {
+            peer.start().await;
+        }
+        sleep(Duration::from_secs(60)).await;
+        for author in &peers[4..] {
+            let error_us =
+                author.peer().get_status().network_time_us - simulation.get_true_time().0;
+            assert!(error_us > DAY_US / 2, "error_us = {error_us}");
+            write_payloads(author, 500).await;
+        }
+        simulation.network().heal_partitions();
+        sleep(HEAL_TIMEOUT).await;
+        let expected = (get_sorted_ids(&records), Vec::new());
+        assert_eq!(list_all_pages(&peers[0], UNFILTERED_QUERY).await, expected);
+
+        peers[0].start().await;
+        let new_peer = simulation.add_peer(simulation.allocate_machine()).await;
+        let duration = simulation.wait_until_complete().await;
+        assert!(duration < HEAL_TIMEOUT, "duration = {duration:?}");
+        for _ in 0..3 {
+            for reader in [&peers[1], &new_peer] {
+                assert_eq!(list_all_pages(reader, UNFILTERED_QUERY).await, expected);
+            }
+            sleep(HEAL_TIMEOUT).await;
+        }
+    });
+}
+
+#[test]
+fn side_with_most_clocks_ahead_saves_its_writes_after_the_heal() {
+    run_simulation(2, async |simulation| {
+        let (peers, records) = partition_fast_clocks(&simulation).await;
+        write_payloads(&peers[7], 100).await;
+        simulation.network().heal_partitions();
+        let deadline = Instant::now() + HEAL_TIMEOUT;
+        wait_until_outbox_is_empty(&simulation, &peers[7], HEAL_TIMEOUT).await;
+        sleep_until(deadline).await;
+        let (ids, uncovered_ranges) = list_all_pages(&peers[0], UNFILTERED_QUERY).await;
+        assert_eq!(
+            (ids.len(), uncovered_ranges),
+            (records.len() + 100, Vec::new())
+        );
+    });
+}
