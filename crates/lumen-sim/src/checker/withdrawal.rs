@@ -46,7 +46,7 @@ pub(super) fn check_confirmations(timeline: &Timeline, report: &mut Report) {
         let interval = Interval::new(withdrawn_at, event.time);
         // A store without room for its slice confirms the records that it has, or none could make room.
         let was_full = |other: &PeerTimeline| {
-            other.is_impaired_during(interval)
+            other.is_impaired_during(Interval::new(Timestamp::MIN, event.time))
                 && (other.get_states(address, interval)).any(|it| it == Some(ChunkState::Partial))
         };
         let holders = (timeline.iter_possible_holders(address)).filter(|other| {

@@ -145,6 +145,43 @@ fn deletion_needs_4_complete_holders() {
 }
 
 #[test]
+fn partial_holder_confirms_a_deletion_only_if_it_has_been_full() {
+    for is_impaired in [false, true] {
+        let (mut history, peer_id) = (History::new(), get_peer_id(3));
+        let deletion = Observation::DeletionInspected {
+            peer_id: get_peer_id(9),
+            id: history.record.id(),
+            durable_peer_ids: (0..9).map(get_peer_id).collect(),
+        };
+        for index in 3..PEER_COUNT {
+            history = history.add_slice(
+                SAVE_SECONDS + 1,
+                index,
+                AddressRange::FULL,
+                ChunkState::Syncing,
+            );
+        }
+        let history = history
+            .add_event(
+                SAVE_SECONDS + 1,
+                Observation::DiskImpaired {
+                    peer_id,
+                    is_impaired,
+                },
+            )
+            .add_slice(SAVE_SECONDS + 2, 3, AddressRange::FULL, ChunkState::Partial)
+            .add_slice(
+                SAVE_SECONDS + 5,
+                9,
+                AddressRange::EMPTY,
+                ChunkState::Syncing,
+            )
+            .add_event(SAVE_SECONDS + 10, deletion);
+        assert_eq!(history.has_violation(Property::Durability), !is_impaired);
+    }
+}
+
+#[test]
 fn copy_that_was_damaged_before_its_confirmation_does_not_justify_a_deletion() {
     let is_deletion_wrong = |damage_seconds| {
         let (history, peer_id) = (History::new(), get_peer_id(3));
