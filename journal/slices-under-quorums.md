@@ -72,10 +72,11 @@ Such a peer also kept reporting the lineage from before a recovery, which it cou
 ## Hedging on a slow uplink
 
 A handoff asked one more holder after every 15 s per running round, and after every failure. On a slow uplink the rounds starved each other until they timed out, and each timeout started another.
-The delay now grows fourfold per running round, and a failure starts no round while others run.
+The delay now grows fourfold per running round, and a failure starts no round while others run. Nor does a delay during which half of the own upload limit was used;
+before that rule, the second row was 279 s.
 
 | `leave` with records of 64 KiB | ab73845 | Now |
 |---|---|---|
 | A link of 10 kB/s | 596 s | 403 s; 292 to 452 s in 12 more seeds |
-| An upload limit of 10 kB/s | 374 s | 279 s |
+| An upload limit of 10 kB/s | 374 s | 184 s |
 | One slow holder among 5 | 20 s | 30 s |

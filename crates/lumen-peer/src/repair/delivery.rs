@@ -216,21 +216,29 @@ async fn offer_records(
         (offered, started_at, result)
     };
     let (mut peers, mut rounds) = (peers.into_iter(), FuturesUnordered::new());
-    let mut has_round_failed = false;
+    let count_sent_bytes = || repair.network.transport().get_traffic().bytes_sent;
+    let mut may_hedge = true;
     while !confirmations.list_unconfirmed(range).is_empty() {
         let select_records = |peer: Arc<PeerRecord>| {
             let offered = confirmations.list_unconfirmed(peer.slice.range());
             (!offered.is_empty()).then_some((peer, offered))
         };
-        if (rounds.is_empty() || !(has_round_failed || repair.network.is_saturated()))
+        if (rounds.is_empty() || may_hedge && !repair.network.is_saturated())
             && let Some((peer, offered)) = peers.find_map(select_records)
         {
             progress.offered_count += offered.len();
             rounds.push(run_offer(peer, offered));
         }
         let hedge_delay = HEDGE_DELAY * HEDGE_DELAY_FACTOR.pow(rounds.len().clamp(1, 4) as u32 - 1);
+        let initial_bytes = count_sent_bytes();
         let result = timeout(hedge_delay, rounds.next()).await;
-        has_round_failed = matches!(result, Ok(Some((_, _, Err(_)))));
+        may_hedge = match &result {
+            Ok(round) => matches!(round, Some((_, _, Ok(_)))),
+            // With over half of the upload limit in use, another round would mostly slow the others.
+            Err(_) => (repair.config.limits.upload_bytes_per_second).is_none_or(|limit| {
+                2 * (count_sent_bytes() - initial_bytes) / hedge_delay.as_secs() < limit
+            }),
+        };
         let (offered, started_at, outcome) = match result {
             Ok(Some((offered, started_at, Ok(outcome)))) => (offered, started_at, outcome),
             Ok(Some(_)) | Err(_) => continue,
