@@ -147,6 +147,23 @@ fn write_without_a_reachable_holder_goes_to_other_peers_which_hand_it_off() {
 }
 
 #[test]
+#[should_panic(expected = "status: Pending")]
+fn known_issue_four_peers_cut_off_from_a_large_ring_replicate_a_batch_late() {
+    // In the second ring, the author's view has none of the other 3.
+    for (seed, peer_count) in [(5, 48), (3, 150)] {
+        run_simulation(seed, async |simulation| {
+            simulation.set_replication(5);
+            let author = &start_ring(&simulation, peer_count).await[0];
+            (simulation.network()).partition_machines(0..4, Direction::Both);
+            let records = simulation.create_records(300, 300);
+            write_replicated_records(&simulation, author, &records, WRITE_TIMEOUT).await;
+            simulation.network().heal_partitions();
+            wait_until_outbox_is_empty(&simulation, author, HEAL_TIMEOUT).await;
+        });
+    }
+}
+
+#[test]
 fn dead_voters_delay_no_small_write_and_no_large_one_for_long() {
     run_simulation(4, async |simulation| {
         let peers = start_ring(&simulation, 9).await;
