@@ -75,6 +75,25 @@ and its failures would keep the retry budget at 2 records for the ranges that do
 - With a download limit of 10 kB/s at every peer, no write was saved for over 20 s. By reading, canceled polls had filled the queue of the voting service, which has 4% of an exhausted limit.
   Polls now back off, and a received datagram of that service does not wait for the limit.
 
+## A few peers cut off from a large ring
+
+The partition tester, a model, cut 4 of 48 real peers off at replication 5, and gave one 300 writes. After 30 s, 204 to 300 of them lacked their 4 copies.
+The view lists the dead peers for over 20 s, each attempt waits for several of them in turn, and the failures cut the retry budget to 2 records.
+
+`minority.rs` now runs beside the attempts. The simulation of that case, with the author's 300 records on all 4 machines:
+
+| Ring | Writes start after the cut | Before | Now |
+|---|---|---|---|
+| 48 peers | 0 s | Within 30 s in 1 of 12 seeds | Within 12 s, 6 seeds |
+| 48 peers | 12 or 19 s | Not measured | Within 12 s, 10 runs |
+| 48 peers | 22 or 26 s | Not measured | Within 24 s, 10 runs |
+| 150 peers | 0, 25 or 45 s | Not measured | Within 15 s, 14 runs |
+
+- The first plan was to use the peers heard from recently. By reading, dead peers count as recent for 30 s, and live ones may never have sent anything. At 150 peers, the view had 0 to 2 of the other 3. So the author pings.
+- Look-ups were a wrong guess for the only cause: a seed whose view was the whole ring failed too.
+- A write that is merely slow costs 8 pings every 3 s, and no further body, because most of the sample responds.
+- The slowest case starts just as the view loses its last dead peers. The sample then responds, and the ordinary attempts make the copies. Why they take up to 24 s was not traced.
+
 ## Costs that remain
 
 - A write is as slow as the voter that completes its quorum. With 4 of 8 voters behind 10 kB/s, each record of 64 KiB takes over 6 s; before, only the first few did. Its 4 copies come as soon as before.

@@ -24,6 +24,7 @@ mod persistence;
 mod probe_scheduler;
 mod probes;
 pub mod public_contacts;
+mod reachability;
 mod record;
 pub mod routing;
 mod search;

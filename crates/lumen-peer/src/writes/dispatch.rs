@@ -18,14 +18,14 @@ use super::tally::Receipt;
 use super::timing::{HEDGE_DELAY, MAX_RETRY_INTERVAL, ROUND_TRIP_TIME, TARGET_SAVE_LATENCY};
 use super::{MAX_ATTEMPT_COUNT, REPLICA_COUNT, Writes};
 use crate::holder_selection::get_saturation_margin;
-use crate::membership::{Freshness, Holders};
+use crate::membership::{Freshness, Holders, PeerRecord};
 
 const MAX_PAGE_COUNT: usize = 256;
 /// The pause after a page, for each earlier page still in flight. An idle peer sends at once; a
 /// busy one collects concurrent writes into one request.
 const BATCHING_DELAY_PER_PAGE: Duration = Duration::from_millis(4);
 /// The number of outbox entries that the retry loop lists at once.
-const RETRY_PAGE_RECORD_COUNT: usize = 1024;
+pub(super) const RETRY_PAGE_RECORD_COUNT: usize = 1024;
 
 pub(super) async fn run_dispatch_loop(writes: Arc<Writes>) {
     let page_permits = Arc::new(Semaphore::new(MAX_PAGE_COUNT));
@@ -92,17 +92,12 @@ async fn save_group(
         && !writes.network.is_paused()
         && (allows_temporary_holders || !holders.peers.is_empty())
     {
-        let (sent_count, mut finished_ids) = (ids.len(), BTreeSet::new());
-        let attempt = run_attempt(
-            writes,
-            &holders,
-            allows_temporary_holders,
-            ids,
-            &mut finished_ids,
-        );
-        if let Err(error) = attempt.await {
-            tracing::warn!(%error, "writes stay pending because the store failed");
-        }
+        let temporary_holders = match allows_temporary_holders {
+            true => list_temporary_holders(writes, &holders, ids[0].address()),
+            false => Vec::new(),
+        };
+        let sent_count = ids.len();
+        let finished_ids = run_attempt(writes, &holders, temporary_holders, ids).await;
         let byte_count: usize = records.iter().map(|record| record.byte_count).sum();
         records.retain(|record| !finished_ids.contains(&record.id));
         let (latency, is_saturated) = (started_at.elapsed(), writes.network.is_saturated());
@@ -129,19 +124,29 @@ async fn save_group(
     records
 }
 
-/// Adds the records that the attempt saves or parks to `finished_ids`, and releases them.
-async fn run_attempt(
+/// Returns the records that the attempt has saved or parked, and released.
+pub(super) async fn run_attempt(
     writes: &Arc<Writes>,
     holders: &Holders,
-    allows_temporary_holders: bool,
+    temporary_holders: Vec<Arc<PeerRecord>>,
+    ids: Vec<IdPrefix>,
+) -> BTreeSet<IdPrefix> {
+    let mut finished_ids = BTreeSet::new();
+    let attempt = try_run_attempt(writes, holders, temporary_holders, ids, &mut finished_ids);
+    if let Err(error) = attempt.await {
+        tracing::warn!(%error, "writes stay pending because the store failed");
+    }
+    finished_ids
+}
+
+async fn try_run_attempt(
+    writes: &Arc<Writes>,
+    holders: &Holders,
+    temporary_holders: Vec<Arc<PeerRecord>>,
     ids: Vec<IdPrefix>,
     finished_ids: &mut BTreeSet<IdPrefix>,
 ) -> Result<(), StoreError> {
     let _permit = writes.attempt_permits.acquire().await;
-    let temporary_holders = match allows_temporary_holders {
-        true => list_temporary_holders(writes, holders, ids[0].address()),
-        false => Vec::new(),
-    };
     let batch = read_batch(writes, ids).await?;
     let record_count = batch.ids.len();
     let mut attempt = Attempt::start(writes, holders, temporary_holders, batch);

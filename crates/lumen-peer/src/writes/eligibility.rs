@@ -36,6 +36,11 @@ pub(super) fn sort_by_seniority(holders: &mut [Arc<PeerRecord>], address: Addres
     });
 }
 
+/// Whether `peer` would keep a record outside its slice: it has room, and is not leaving.
+pub(super) fn accepts_temporary_records(peer: &PeerRecord) -> bool {
+    peer.allowance_bytes.is_none() && !peer.target_range.is_empty()
+}
+
 /// The known peers that would keep a record outside their slices, nearest to `address` first.
 pub(super) fn list_temporary_holders(
     services: &Services,
@@ -44,11 +49,8 @@ pub(super) fn list_temporary_holders(
 ) -> Vec<Arc<PeerRecord>> {
     let neighborhood = services.membership.get_neighborhood();
     let mut peer_ids = BTreeSet::from([services.identity.peer_key.peer_id()]);
-    let peers = (holders.peers.iter().chain(&neighborhood.neighbors)).filter(|peer| {
-        peer.allowance_bytes.is_none()
-            && !peer.target_range.is_empty()
-            && peer_ids.insert(peer.peer_id())
-    });
+    let peers = (holders.peers.iter().chain(&neighborhood.neighbors))
+        .filter(|peer| accepts_temporary_records(peer) && peer_ids.insert(peer.peer_id()));
     let mut peers = Vec::from_iter(peers.cloned());
     peers.sort_by_key(|peer| get_ring_distance(address, peer.position()));
     peers
@@ -85,7 +87,10 @@ fn iter_usable_holders(
         .cloned()
 }
 
-fn has_enough_machines(services: &Services, peers: impl Iterator<Item = Arc<PeerRecord>>) -> bool {
+pub(super) fn has_enough_machines(
+    services: &Services,
+    peers: impl Iterator<Item = Arc<PeerRecord>>,
+) -> bool {
     let mut machine_ids = BTreeSet::from([services.config.machine_id.clone()]);
     let mut peers = peers.filter(|peer| machine_ids.insert(peer.machine_id.clone()));
     peers.nth(REPLICA_COUNT - 1).is_some()

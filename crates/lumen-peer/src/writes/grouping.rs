@@ -91,8 +91,12 @@ pub(super) fn group_by_holders(
             let resolved: Vec<_> = run.extract_if(.., is_resolved).collect();
             runs.push(run.split_off(run.partition_point(|record| *record < median)));
             runs.push(run);
+            let groups = split_by_size(resolved).into_iter().map(|records| Group {
+                records,
+                ..empty_group.clone()
+            });
             Some((
-                stream::iter(split_by_size(&empty_group, resolved)),
+                stream::iter(Vec::from_iter(groups)),
                 (runs, lookups, failure_count),
             ))
         },
@@ -100,28 +104,25 @@ pub(super) fn group_by_holders(
     groups.flatten()
 }
 
-fn split_by_size(empty_group: &Group, records: Vec<OutgoingRecord>) -> Vec<Group> {
-    let mut groups: Vec<Group> = Vec::new();
-    let mut group_bytes = 0;
+/// Divides `records` into parts that each fit one request.
+pub(super) fn split_by_size(records: Vec<OutgoingRecord>) -> Vec<Vec<OutgoingRecord>> {
+    let mut parts: Vec<Vec<OutgoingRecord>> = Vec::new();
+    let mut part_bytes = 0;
     for record in records {
-        group_bytes += record.byte_count;
-        match groups.last_mut() {
-            Some(group)
-                if group_bytes <= MAX_GROUP_BYTES
-                    && group.records.len() < MAX_REQUEST_RECORD_COUNT =>
+        part_bytes += record.byte_count;
+        match parts.last_mut() {
+            Some(part)
+                if part_bytes <= MAX_GROUP_BYTES && part.len() < MAX_REQUEST_RECORD_COUNT =>
             {
-                group.records.push(record)
+                part.push(record)
             }
             _ => {
-                group_bytes = record.byte_count;
-                groups.push(Group {
-                    records: vec![record],
-                    ..empty_group.clone()
-                });
+                part_bytes = record.byte_count;
+                parts.push(vec![record]);
             }
         }
     }
-    groups
+    parts
 }
 
 /// Reads records from the store, omitting damaged and unreadable ones.

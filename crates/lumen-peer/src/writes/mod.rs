@@ -19,6 +19,7 @@ mod grouping;
 mod late_coordinators;
 mod losses;
 pub mod message;
+mod minority;
 mod obstacles;
 mod push_buffer;
 mod queue;
@@ -283,5 +284,6 @@ pub(crate) fn start_tasks(writes: &Arc<Writes>) {
     executor.spawn_detached(dispatch::run_retry_loop(writes.clone()));
     executor.spawn_detached(quorum_polling::run_waiter_polling_loop(writes.clone()));
     executor.spawn_detached(quorum_polling::run_full_polling_loop(writes.clone()));
+    executor.spawn_detached(minority::run_minority_loop(writes.clone()));
     executor.spawn_detached(replica::run_push_loop(writes.clone()));
 }

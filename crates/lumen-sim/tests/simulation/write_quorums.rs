@@ -147,8 +147,7 @@ fn write_without_a_reachable_holder_goes_to_other_peers_which_hand_it_off() {
 }
 
 #[test]
-#[should_panic(expected = "status: Pending")]
-fn known_issue_four_peers_cut_off_from_a_large_ring_replicate_a_batch_late() {
+fn four_peers_cut_off_from_a_large_ring_replicate_a_batch_within_the_timeout() {
     // In the second ring, the author's view has none of the other 3.
     for (seed, peer_count) in [(5, 48), (3, 150)] {
         run_simulation(seed, async |simulation| {
