@@ -16,11 +16,11 @@ async fn every_endpoint_refuses_an_unknown_parameter() -> Result<()> {
     let description: Value = serde_json::from_slice(&client.get_bytes("/openapi.json").await?)?;
     for (path, operations) in description["paths"].as_object().unwrap() {
         for method in operations.as_object().unwrap().keys() {
-            let target = format!("{}?dry_run=true", path.replace("{id}", "1"));
+            let target = format!("{}?no_such_parameter=true", path.replace("{id}", "1"));
             let request = client.build_request(method.to_uppercase().parse::<Method>()?, &target);
             let response = client.send_request(request, Default::default()).await?;
             assert_eq!(response.status(), 400, "{method} {target}");
-            assert!(str::from_utf8(response.body())?.contains("dry_run"));
+            assert!(str::from_utf8(response.body())?.contains("no_such_parameter"));
         }
     }
     Ok(())
