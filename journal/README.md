@@ -15,7 +15,7 @@ time, so its mechanisms and figures may have been replaced. The [manual](../docs
 | Transport and NAT | [transport](transport.md), [nat-transport](nat-transport.md), [home-network](home-network.md), [exchanges](exchanges.md), [datagram-budget](datagram-budget.md), [relay](relay.md), [send-buffers](send-buffers.md), [stream-response-times](stream-response-times.md), [wire-evolution](wire-evolution.md) |
 | Storage | [store-log-format](store-log-format.md), [store-open-time](store-open-time.md), [parallel-indexing](parallel-indexing.md), [full-disk](full-disk.md), [write-status-after-damage](write-status-after-damage.md), [file-system-faults](file-system-faults.md), [author-tags](author-tags.md) |
 | Import, queries and the web page | [import-content](import-content.md), [import-formats](import-formats.md), [import-datasets](import-datasets.md), [import-duplicates](import-duplicates.md), [import-cache](import-cache.md), [import-log](import-log.md), [import-throughput](import-throughput.md), [incremental-listing](incremental-listing.md), [researcher-queries](researcher-queries.md), [web-page](web-page.md), [peer-process](peer-process.md), [interface-timings](interface-timings.md) |
-| Simulation and the checker | [crate-interfaces](crate-interfaces.md), [simulation](simulation.md), [checker-for-absence](checker-for-absence.md), [quorum-model](quorum-model.md), [campaign-triage](campaign-triage.md), [misbehaving-peers](misbehaving-peers.md), [large-simulation](large-simulation.md) |
+| Simulation and the checker | [crate-interfaces](crate-interfaces.md), [simulation](simulation.md), [checker-for-absence](checker-for-absence.md), [strict-checker](strict-checker.md), [quorum-model](quorum-model.md), [campaign-triage](campaign-triage.md), [misbehaving-peers](misbehaving-peers.md), [large-simulation](large-simulation.md) |
 | Large runs | [full-stores](full-stores.md), [archive-loader](archive-loader.md), [real-scale-runs](real-scale-runs.md), [all-public-scale](all-public-scale.md) |
 | Independent checks, in order | [independent-check](independent-check.md), [final-check](final-check.md), [third-check](third-check.md), [fourth-check](fourth-check.md), [fifth-check](fifth-check.md), [sixth-check](sixth-check.md), [seventh-check](seventh-check.md) |
 | Reviews | [code-review](code-review.md), [checker-review](checker-review.md), [caveat-review](caveat-review.md), [cryptography-review](cryptography-review.md), [transport-review](transport-review.md), [import-review](import-review.md), [import-fault-test](import-fault-test.md), [test-change-review](test-change-review.md), [test-change-review-2](test-change-review-2.md), [test-change-review-3](test-change-review-3.md), [test-change-review-4](test-change-review-4.md), [test-change-review-5](test-change-review-5.md), [test-change-review-6](test-change-review-6.md), [test-change-review-7](test-change-review-7.md), [exception-review](exception-review.md), [exception-review-2](exception-review-2.md), [transport-review-2](transport-review-2.md), [release-0.2.0-user-check](release-0.2.0-user-check.md) |
