@@ -28,8 +28,9 @@ use crate::voting::protocol::Request;
 const RETRY_DURATION: Duration = Duration::from_secs(60);
 /// The longest delay between two tries. It is random, so that concurrent recoveries stop colliding.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(3);
-/// How long the holders have to make the abandoned lineage dormant.
-const SETTLING_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long the holders have to make the abandoned lineage dormant. They wait 20 s before they do
+/// that with the lineage of a failed try.
+const SETTLING_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A request is answered after this time even if the recovery is still running.
 const MAX_RESPONSE_DELAY: Duration = Duration::from_secs(1);

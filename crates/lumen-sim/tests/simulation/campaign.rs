@@ -46,6 +46,15 @@ fn every_seed_that_once_failed_passes() {
     assert_scenarios_pass(scenarios.into_iter());
 }
 
+/// The longest regression seed. A range once confirmed absence after 24 hours without its history.
+#[test]
+fn partition_of_25_hours_passes() {
+    assert_scenarios_pass(std::iter::once(Scenario::from_fault_kinds(
+        232350,
+        &Fault::ALL[..27],
+    )));
+}
+
 #[test]
 fn one_seed_replays_exactly() {
     let scenario = Scenario {
