@@ -36,3 +36,7 @@ With replication 5 and round trips of 1.2 s, 3 stopping voters had no successor,
 
 Full voters refuse the same unsaved records in every spread. Two proposers retried that every 10 s, each second time with a new proposal: 1.7 to 2.0 MB in 2 minutes among 5 peers.
 A retry now doubles its interval up to 5 minutes while the candidates stay the same, and proposes anew only for other voters. That alone left 0.87 MB; [slices-under-quorums](slices-under-quorums.md) has the rest.
+
+## A recovery that outlives its failed try
+
+A try that some holders refuse leaves an unfinished lineage at the others. They keep it active for 20 s, in case the recovery goes on. The recovery also waited 20 s for the range to settle, and so reported a conflict just before that ended. It now waits 60 s.
