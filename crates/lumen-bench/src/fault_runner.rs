@@ -22,6 +22,7 @@ use crate::plan::{convert_unix_seconds, format_machine_name, get_true_time, slee
 use crate::summary::{SUMMARY_FILE, write_summary};
 
 const MAX_CLOCK_OFFSET_MS: u32 = 240_000;
+const DESTROYED_MACHINE_COUNT: usize = 2;
 /// The port of machine 0, by which partitions select it. In the test's own network namespace, every port is free.
 const FIRST_PORT: u32 = 10_000;
 const FOUNDING_TIMEOUT: Duration = Duration::from_secs(60);
@@ -172,11 +173,18 @@ impl Runner<'_> {
         .await
     }
 
-    /// Injects the faults of whole machines. Each machine adds the faults of single peers.
-    async fn inject_faults(&mut self) -> anyhow::Result<()> {
+    /// Returns all machine indexes. The first `DESTROYED_MACHINE_COUNT` are destroyed, and the
+    /// next one gets `--recover`.
+    fn shuffle_machines(&self) -> Vec<u32> {
         let mut indexes: Vec<_> = (0..self.arguments.machine_count).collect();
         indexes.shuffle(&mut ChaCha8Rng::seed_from_u64(self.arguments.seed));
-        let (destroyed_indexes, surviving_indexes) = indexes.split_at(2);
+        indexes
+    }
+
+    /// Injects the faults of whole machines. Each machine adds the faults of single peers.
+    async fn inject_faults(&mut self) -> anyhow::Result<()> {
+        let indexes = self.shuffle_machines();
+        let (destroyed_indexes, surviving_indexes) = indexes.split_at(DESTROYED_MACHINE_COUNT);
         let (first_half, second_half) = surviving_indexes.split_at(surviving_indexes.len() / 2);
         self.partition_network(&first_half[..2], false, 0.1, 0.25)
             .await?;
@@ -266,6 +274,9 @@ impl Runner<'_> {
                 .args(ports.map(|port| format!("--machines=127.0.0.1:{port}")))
                 .args(arguments.network.is_all_public.then_some("--all-public"))
                 .arg(format!("--relays={}", arguments.network.relay_count));
+        }
+        if machine_index == self.shuffle_machines()[DESTROYED_MACHINE_COUNT] {
+            command.arg("--recover");
         }
         match &self.ticket {
             Some(ticket) => command.env("LUMEN_JOIN", ticket),

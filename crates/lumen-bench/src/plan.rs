@@ -12,6 +12,7 @@ use lumen::runtime::SystemClock;
 use lumen::workload::Workload;
 use lumen_core::{MAX_FUTURE_OFFSET, RecordId, Timestamp, VerifiedRecord};
 use lumen_peer::Clock;
+use lumen_sim::checker::RECOVERY_DEADLINE;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
@@ -77,6 +78,15 @@ impl Plan {
         let duration = Duration::from_secs(self.convergence_seconds);
         self.get_load_end()
             .saturating_add(duration.mul_f64(fraction))
+    }
+
+    /// The time of `lumen recover`. Quorums get up to `RECOVERY_DEADLINE` after the load to return
+    /// without it, provided that as much time remains afterward to save the pending writes.
+    pub fn get_recovery_time(&self) -> Timestamp {
+        let max_delay =
+            Duration::from_secs(self.convergence_seconds).saturating_sub(RECOVERY_DEADLINE);
+        self.get_load_end()
+            .saturating_add(RECOVERY_DEADLINE.min(max_delay))
     }
 
     /// The time at which reads and churn end.

@@ -57,7 +57,7 @@ pub(super) fn check_shards(
                     .push(started_at..*time);
                 continue;
             }
-            Entry::Leave { .. } => {
+            Entry::Leave { .. } | Entry::Observed(Observation::Recovered { .. }) => {
                 (shard_entries.iter_mut()).for_each(|entries| entries.push((*time, entry)));
                 continue;
             }
@@ -138,6 +138,14 @@ impl Shard<'_> {
 
     fn add_entry(&mut self, time: Timestamp, entry: &Entry) {
         let observation = match *entry {
+            Entry::Observed(ref observation @ Observation::Recovered { peer_id, .. }) => {
+                // The loss that justifies a recovery can be in another shard.
+                let lost_peers = (self.run.peers.values())
+                    .filter(|peer| peer.has_lost_data_during(Timestamp::MIN..time));
+                self.named_peers
+                    .extend(lost_peers.map(|peer| peer.peer_id).chain([peer_id]));
+                observation.clone()
+            }
             Entry::Observed(ref observation) => self.restrict_listing(observation.clone()),
             Entry::Write {
                 peer_id,

@@ -108,6 +108,10 @@ pub struct Arguments {
     /// The longest absence or suspension of a peer
     #[arg(long, default_value_t = 120.0)]
     max_downtime_seconds: f64,
+    /// Run `lumen recover --force` once after the load, on the first peer. Set it on one machine,
+    /// and only if others are destroyed
+    #[arg(long = "recover")]
+    should_recover: bool,
     /// Replaces the clock offset that the seed gives this machine
     #[arg(long, allow_negative_numbers = true)]
     clock_offset_ms: Option<i64>,

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use lumen::cluster::{ClusterSpec, PeerProcess, PeerSpec};
+use lumen::api::RecoveryParameters;
+use lumen::cluster::{ClusterSpec, PeerProcess, PeerSpec, poll_until};
 use lumen_core::{AddressRange, ChunkState, IdPrefix, PeerId, Slice, Timestamp};
 use lumen_peer::PeerStatus;
 use lumen_sim::checker::Observation;
@@ -39,6 +40,7 @@ const MAX_INSPECTION_ATTEMPT_COUNT: usize = 5;
 /// One peer in this many has each limit. It is prime, so that every kind of host has some.
 const LIMIT_PERIOD: usize = 11;
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(120);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(super) struct ObservedPeer<'a> {
     machine: &'a Machine,
@@ -215,6 +217,38 @@ impl<'a> ObservedPeer<'a> {
             self.inspect_disk().await?;
         }
         Ok(has_left)
+    }
+
+    /// Requests `recover --force`. If every range has a quorum, that changes and records nothing.
+    pub async fn recover_ring(&mut self) -> anyhow::Result<()> {
+        // A peer that churn has just started cannot reach the voters yet.
+        poll_until("the peer to join the ring", STATUS_TIMEOUT, || async {
+            let status = self.get_status().await?;
+            Ok((!status.slice.is_empty() && status.state != ChunkState::Syncing).then_some(()))
+        })
+        .await?;
+        let (client, started_at) = (self.get_process()?.client().clone(), get_true_time());
+        let parameters = RecoveryParameters {
+            dry_run: Some(false),
+            force: Some(true),
+        };
+        let response = tokio::select! {
+            response = timeout(RECOVERY_TIMEOUT, client.recover_ring(&parameters)) => response,
+            Err(error) = self.observe_until(Timestamp::MAX) => return Err(error),
+        };
+        let report = response
+            .with_context(|| format!("recover has not finished after {RECOVERY_TIMEOUT:?}"))?
+            .context("recover failed")?;
+        let (seconds, slot_index) = (started_at.0 / 1_000_000, self.slot_index);
+        eprintln!("{seconds}: peer {slot_index}: {report:?}");
+        if report.ranges_without_quorum.is_empty() {
+            return Ok(());
+        }
+        self.record_observation(|peer_id| Observation::Recovered {
+            peer_id,
+            started_at,
+            error: report.failures.first().map(|it| format!("{it:?}")),
+        })
     }
 
     /// Ends the peer once no range needs its vote, without recording a `leave`. After a mere shutdown,

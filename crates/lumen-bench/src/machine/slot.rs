@@ -39,6 +39,8 @@ pub(super) async fn run_slot(
         rng: machine.create_rng(&format!("slot {slot_index}")),
         week_old_files: Vec::new(),
         leave_time: None,
+        recovery_time: (machine.arguments.should_recover && slot_index == 0)
+            .then(|| machine.arguments.plan.get_recovery_time()),
     };
     if let Err(error) = slot.run_peers().await {
         if machine.ticket.get().is_none() {
@@ -67,6 +69,7 @@ struct Slot<'a> {
     /// Empty unless the present peer ran before the archive was loaded.
     week_old_files: Vec<StateFileCopy>,
     leave_time: Option<Timestamp>,
+    recovery_time: Option<Timestamp>,
 }
 
 impl Slot<'_> {
@@ -156,7 +159,7 @@ impl Slot<'_> {
         self.observe_until(end).await
     }
 
-    /// Also runs the slot's `leave` if that is due, which can last beyond `end`.
+    /// Also runs the slot's `leave` or `recover` if that is due, which can last beyond `end`.
     async fn observe_until(&mut self, end: Timestamp) -> anyhow::Result<()> {
         if let Some(time) = self.leave_time.take_if(|time| *time < end) {
             self.peer.observe_until(time).await?;
@@ -164,6 +167,10 @@ impl Slot<'_> {
             if self.peer.leave_network().await? {
                 self.inject_fault(Fault::Replacement, end).await?;
             }
+        }
+        if let Some(time) = self.recovery_time.take_if(|time| *time < end) {
+            self.peer.observe_until(time).await?;
+            self.peer.recover_ring().await?;
         }
         self.peer.observe_until(end).await
     }
