@@ -180,7 +180,8 @@ fn author_without_a_current_history_saves_in_one_round_trip_with_one_datagram_pe
     run_simulation(5, async |simulation| {
         let peers = start_ring(&simulation, 40).await;
         // These addresses are outside the author's slice, and need no look-up.
-        let range = AddressRange::new(peers[0].peer_id().position().wrapping_sub(1 << 27), 1 << 26);
+        let slice = peers[0].peer().get_status().slice;
+        let range = AddressRange::new(slice.start().wrapping_sub(1 << 27), 1 << 26);
         let record = create_records_in_range(&simulation, range, 1).remove(0);
         let histories = peers[0].peer().get_voter_histories();
         assert!(histories.get(record.address()).is_empty());
