@@ -101,8 +101,16 @@ impl BatchSender {
                     .write_backoffs()
                     .wait_for_delay(&peer_id))
                 .await;
-                let indices = self.list_needed_indices(&recipient, indices);
-                return self.send_records(&recipient, &indices).await;
+                let needed_indices = self.list_needed_indices(&recipient, indices);
+                // The pushes omit a selected holder, also if the save precedes its request.
+                if needed_indices.is_empty()
+                    && self.writes.config.is_push_enabled
+                    && !(recipient.is_temporary || recipient.has_answered_offer)
+                {
+                    let holders = std::slice::from_ref(&recipient.peer);
+                    self.start_pushes(holders, indices).await;
+                }
+                return self.send_records(&recipient, &needed_indices).await;
             }
             while let Some(last_index) = self.upload_next_part(&recipient, indices).await? {
                 indices = &indices[indices.partition_point(|&index| index <= last_index)..];
