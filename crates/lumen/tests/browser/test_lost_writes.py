@@ -1,11 +1,25 @@
 """Pending rows that damage on disk destroys."""
 
+import re
+import time
 from pathlib import Path
 
 from playwright.sync_api import Page, expect
 
 from import_page import write_file
 from peers import get_status, open_page, run_cluster_command, run_lumen
+
+
+def look_up_until_available(page: Page, record_id: str) -> None:
+    """After a restart, the peer may be unable to search the network for up to 60 s."""
+    result, deadline = page.locator("#lookup-result"), time.monotonic() + 60
+    page.locator("#lookup-id").fill(record_id)
+    while time.monotonic() < deadline:
+        page.locator("#lookup-id").press("Enter")
+        expect(result).to_contain_text(re.compile("This write was lost|retry later"))
+        if "retry later" not in result.inner_text():
+            return
+        page.wait_for_timeout(1000)
 
 
 def test_destroyed_pending_rows_are_lost_until_they_are_imported_again(
@@ -27,8 +41,7 @@ def test_destroyed_pending_rows_are_lost_until_they_are_imported_again(
         expect(page.locator("#pending-detail")).to_have_text("but 4 writes lost to disk damage")
         expect(page.locator("#problems")).to_contain_text("up to 3 of its rows were lost")
         expect(page.locator("#import-log")).to_contain_text("Unfinished: at least 0 of 3 rows")
-        page.locator("#lookup-id").fill(record_id)
-        page.locator("#lookup-id").press("Enter")
+        look_up_until_available(page, record_id)
         expect(page.locator("#lookup-result")).to_contain_text("This write was lost")
         page.goto("about:blank")
         run_cluster_command(peer, "stop")
