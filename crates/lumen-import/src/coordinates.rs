@@ -1,5 +1,9 @@
 //! Finds latitudes and longitudes that are out of range, and applies `--invalid-coordinates`.
 
+use lumen_query::Members;
+use serde_json::value::RawValue;
+
+use super::json_filter::{MAX_NESTING_DEPTH, is_nested};
 use super::vocabulary::{is_listed, split_words};
 use super::{InvalidCoordinates, Question, QuestionKind, format_count};
 
@@ -26,36 +30,70 @@ pub struct CoordinateFilter {
 impl CoordinateFilter {
     /// Returns whether the row with `cells` has no invalid coordinate.
     pub fn check_row(&mut self, cells: &[(&str, &str)], describe_row: impl Fn() -> String) -> bool {
-        for &(name, text) in cells {
+        let Some(cause) = self.find_invalid_cell(cells, MAX_NESTING_DEPTH) else {
+            return true;
+        };
+        self.invalid_row_count += 1;
+        if self.first_invalid_rows.len() < MAX_NAMED_ROW_COUNT {
+            let message = format!("{}: {cause}", describe_row());
+            self.first_invalid_rows.push(message);
+        }
+        false
+    }
+
+    /// Searches `depth` levels of JSON below `cells` too.
+    fn find_invalid_cell(&mut self, cells: &[(&str, &str)], depth: usize) -> Option<String> {
+        cells.iter().find_map(|&(name, text)| {
+            if is_nested(text) {
+                let is_geometry =
+                    name == "coordinates" && cells.iter().any(|cell| cell.0 == "type");
+                return self.search_json(name, text, is_geometry, depth.checked_sub(1)?);
+            }
             // Excludes most cells faster than parsing them.
             let digits = text.trim_ascii_start().trim_start_matches(['-', '+']);
             let ([b'9', b'0'..=b'9', ..] | [b'0'..=b'9', b'0'..=b'9', b'0'..=b'9', ..]) =
                 digits.as_bytes()
             else {
-                continue;
+                return None;
             };
             let limit = match self.limits.get(name) {
                 Some(&limit) => limit,
                 None => *(self.limits.entry(name.into())).or_insert(infer_limit(name, cells)),
             };
-            let number = || {
-                digits
-                    .trim_end_matches([' ', '°'])
-                    .replace(',', ".")
-                    .parse()
-            };
-            if limit.is_finite() && number().is_ok_and(|degrees: f64| degrees > limit) {
-                self.invalid_row_count += 1;
-                if self.first_invalid_rows.len() < MAX_NAMED_ROW_COUNT {
-                    self.first_invalid_rows.push(format!(
-                        "{}: column {name:?} is {text:.60}, which is not between -{limit} and {limit} degrees",
-                        describe_row()
-                    ));
-                }
-                return false;
-            }
+            let digits = limit
+                .is_finite()
+                .then_some(digits.trim_end_matches([' ', '°']))?;
+            let degrees: f64 = digits.replace(',', ".").parse().ok()?;
+            (degrees > limit).then(|| format!(
+                "column {name:?} is {text:.60}, which is not between -{limit} and {limit} degrees"
+            ))
+        })
+    }
+
+    /// With `is_geometry`, an array of numbers is a position of GeoJSON.
+    fn search_json(
+        &mut self,
+        name: &str,
+        json: &str,
+        is_geometry: bool,
+        depth: usize,
+    ) -> Option<String> {
+        if let Some(members) = Members::from_payload(json.as_bytes()) {
+            let texts = Vec::from_iter(members.iter_cells());
+            let cells = Vec::from_iter(texts.iter().map(|(name, text)| (*name, text.as_ref())));
+            return self.find_invalid_cell(&cells, depth);
         }
-        true
+        let items: Vec<&RawValue> = serde_json::from_str(json).ok()?;
+        let mut items = items.into_iter().map(RawValue::get).peekable();
+        if is_geometry && is_nested(items.peek()?) {
+            return items
+                .find_map(|item| self.search_json(name, item, true, depth.checked_sub(1)?));
+        }
+        let cells = match is_geometry {
+            true => Vec::from_iter(["longitude", "latitude"].into_iter().zip(items)),
+            false => Vec::from_iter(items.map(|item| (name, item))),
+        };
+        self.find_invalid_cell(&cells, depth)
     }
 
     /// Asks about invalid rows if `choice` is absent. Otherwise returns the note for the preview.

@@ -4,7 +4,7 @@ use anyhow::ensure;
 use lumen_query::{Members, encode_object, get_cell_text};
 use serde_json::value::{RawValue, to_raw_value};
 
-const MAX_NESTING_DEPTH: usize = 32;
+pub const MAX_NESTING_DEPTH: usize = 32;
 
 /// The value of a cell or of a member.
 #[derive(Clone, Copy)]

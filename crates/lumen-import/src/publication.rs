@@ -8,14 +8,14 @@ use std::sync::Arc;
 use anyhow::{Context, bail};
 use fs_err::File;
 use indicatif::ProgressBar;
-use lumen_core::{MAX_FUTURE_OFFSET, Timestamp};
+use lumen_core::{IdPrefix, MAX_FUTURE_OFFSET, Timestamp};
 use lumen_peer::Identity;
 use lumen_store::{OsFileSystem, StateFiles, add_path_to_error};
 use parking_lot::Mutex;
 use tokio::task::block_in_place;
 
 use super::comparison::stamp::replace_valid_stamp;
-use super::comparison::{Comparison, DigestCache, RecordLister};
+use super::comparison::{Comparison, DigestCache, RecordLister, list_write_ids};
 use super::datasets::{Datasets, Settings};
 use super::quota::{check_backup_quota, check_table_quota};
 use super::recorder::ImportRecorder;
@@ -25,6 +25,7 @@ use super::{
     FileSummary, ImportFormat, ImportOptions, ImportReport, ImportResult, ValidatedFile,
     start_phase,
 };
+use lumen_client::types::WriteListParameters;
 use lumen_client::{Client, ClientError};
 
 const LOCK_FILE: &str = "import-lock";
@@ -124,6 +125,7 @@ async fn import_rows(
     let row_count = file.summary.row_count;
     let (mut signer, mut summary, mut report) =
         (None, file.summary.clone(), ImportReport::default());
+    let mut pending_ids = Vec::new();
     if file.summary.format != ImportFormat::Records {
         let state_files = StateFiles::new(OsFileSystem::open_without_lock(data_directory)?);
         let key = Identity::read_author_key(&state_files)?
@@ -140,7 +142,7 @@ async fn import_rows(
         report.new_count = plan.iter_new_indexes().count();
         report.changed_count = plan.changed_indexes.len();
         report.missing_count = plan.missing_count;
-        report.pending_count = plan.pending_count;
+        pending_ids.extend(&plan.pending_ids);
         summary = block_in_place(|| file.create_preview(Some(&plan.timestamp_offsets)))?;
         comparison.update_notes(&plan, &mut summary.notes);
         check_table_quota(client, &file, &plan.timestamp_offsets).await?;
@@ -168,7 +170,7 @@ async fn import_rows(
             Some(signer) => signer.lock().sign_new_rows(entries),
             None => Ok(entries),
         };
-        report.pending_count += submit_entries(
+        let submitted_ids = submit_entries(
             client,
             session,
             BufReader::new(file.entries),
@@ -177,6 +179,7 @@ async fn import_rows(
         )
         .await
         .context("the import is incomplete; repeating it publishes only the remaining rows")?;
+        pending_ids.extend(submitted_ids);
         if let Some(signer) = signer {
             block_in_place(|| signer.lock().finish());
         }
@@ -185,12 +188,30 @@ async fn import_rows(
             tracing::warn!(%error, "cannot write the import stamp");
         }
     }
+    report.pending_count = count_pending_records(client, &pending_ids).await?;
     if !summary.omissions.is_empty() && !options.dry_run {
         let omissions = summary.omissions.join(" ");
         bail!("{row_count} records are published, but not all. {omissions}");
     }
     summary.notes.extend_from_slice(&summary.omissions);
     Ok((summary, report))
+}
+
+/// Counts those of `ids`, which were pending, that are not saved by now.
+async fn count_pending_records(client: &Client, ids: &[IdPrefix]) -> anyhow::Result<usize> {
+    if ids.is_empty() {
+        return Ok(0);
+    }
+    let parameters = WriteListParameters {
+        pending: true,
+        ..Default::default()
+    };
+    let pending_ids = list_write_ids(client, parameters).await?;
+    // The listing also omits a record that is lost or unreadable.
+    let status = client.get_status().await?;
+    let is_damaged = status.lost_write_count > 0 || status.store.missing_pending_record_count > 0;
+    let is_pending = |id: &&IdPrefix| is_damaged || pending_ids.contains(id);
+    Ok(ids.iter().filter(is_pending).count())
 }
 
 struct ImportLock(File);

@@ -18,10 +18,10 @@ use super::privacy::{PrivacyFilter, RowFindings, find_row_mark, has_annotation_m
 use super::row_errors::RowErrors;
 use super::selection::Selection;
 use super::timestamps::TimestampCollector;
-use super::validation::{ColumnNames, MemberNames};
+use super::validation::{ColumnNames, MemberNames, PrivateCells};
 use super::{
-    FileSummary, ImportOptions, InvalidCoordinates, Question, SOURCE_COLUMN, TableSummary,
-    ValidatedFile,
+    FileSummary, ImportOptions, InvalidCoordinates, PrivateColumns, Question, SOURCE_COLUMN,
+    TableSummary, ValidatedFile,
 };
 use lumen_client::record_file::write_entry;
 
@@ -48,6 +48,7 @@ pub struct RowCollector<'a> {
     pub named_lines: NamedLines,
     dropped_rows: Vec<DroppedRow>,
     private_indexes: Vec<usize>,
+    private_cells: PrivateCells,
     /// What extension rows inherit: the text of the timestamp, and whether the row is private.
     core_rows: foldhash::HashMap<u64, (Box<str>, bool)>,
     entries: BufWriter<File>,
@@ -72,6 +73,7 @@ impl<'a> RowCollector<'a> {
             named_lines: NamedLines::default(),
             dropped_rows: Vec::new(),
             private_indexes: Vec::new(),
+            private_cells: PrivateCells::new(),
             core_rows: Default::default(),
             selection: Selection::new(options),
             entries: BufWriter::with_capacity(64 << 10, entries),
@@ -270,10 +272,11 @@ impl<'a> RowCollector<'a> {
         cells: &[(&str, &str)],
         mut payload: Vec<u8>,
     ) -> anyhow::Result<()> {
+        self.privacy.resolve_marks(&mut findings);
         let timestamp_text = self.link_row(&mut findings, cells)?;
         let describe_row = || self.locations.describe_current_line(line_number);
         let is_private = findings.mark.is_some();
-        if !self.privacy.filter_row(findings, describe_row) {
+        if !self.privacy.filter_row(&findings, describe_row) {
             self.dropped_rows.extend(DroppedRow::from_payload(
                 &payload,
                 describe_row(),
@@ -322,6 +325,12 @@ impl<'a> RowCollector<'a> {
         self.locations.add_row(line_number);
         self.private_indexes
             .extend(is_private.then_some(self.summary.row_count));
+        if self.options.private_columns == Some(PrivateColumns::Include) {
+            for column in findings.private_cells {
+                let indexes = self.private_cells.entry(column).or_default();
+                indexes.push(self.summary.row_count);
+            }
+        }
         self.add_entry(&payload)
     }
 
@@ -381,11 +390,13 @@ impl<'a> RowCollector<'a> {
             summary: self.summary,
             entries,
             path,
+            modified_at: None,
             columns: self.columns,
             locations: self.locations,
             member_names: self.member_names,
             named_lines: self.named_lines,
             private_indexes: self.private_indexes,
+            private_cells: self.private_cells,
             dropped_rows: self.dropped_rows,
             timestamps,
         })

@@ -38,13 +38,9 @@ impl RowSigner {
         let file_rows = &comparison.file_rows;
         let (file, settings) = (file_rows.file, file_rows.settings);
         let file_digests = hash_file(file, &settings.options, &file_rows.identities);
-        let dataset = settings.update_dataset(
-            file,
-            !file_rows.keys.is_empty(),
-            file_rows.hash_private_rows(),
-            now,
-        );
-        let dataset_tag = dataset.as_ref().map_or(NO_TAG, |dataset| dataset.tag);
+        let mut dataset = settings.update_dataset(file, !file_rows.keys.is_empty(), now);
+        file_rows.update_private_rows(&mut dataset);
+        let dataset_tag = dataset.tag;
         let mut datasets = comparison.datasets.clone();
         let latest_digests = plan.iter_new_indexes().next().map(|_| file_digests);
         (datasets.record_import(dataset, &plan.adopted_ids, latest_digests))

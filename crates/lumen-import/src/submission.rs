@@ -1,16 +1,17 @@
 //! Sends batches of records to the peer.
 
 use std::io::{self, BufRead};
-use std::sync::atomic::{AtomicUsize, Ordering};
+
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use lumen_core::MIN_RECORD_BYTES;
+use lumen_core::{IdPrefix, MIN_RECORD_BYTES};
 use lumen_peer::REQUIRED_MACHINE_COUNT;
 use lumen_peer::writes::WriteTimeout;
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use lumen_client::record_file::read_entry;
@@ -47,14 +48,14 @@ pub(super) fn read_batch(reader: &mut impl BufRead, batch: &mut Vec<Bytes>) -> i
 }
 
 /// Submits the records that `create_records` makes of each batch of `entries`, on a blocking
-/// thread. Returns the number that are pending.
+/// thread. Returns the IDs of those that were pending at the end of their batch.
 pub(super) async fn submit_entries(
     client: &Client,
     session: WriteSession,
     mut entries: impl BufRead + Send + 'static,
     mut create_records: impl FnMut(Vec<Bytes>) -> anyhow::Result<Vec<Bytes>> + Send + 'static,
     progress: &ProgressBar,
-) -> anyhow::Result<usize> {
+) -> anyhow::Result<Vec<IdPrefix>> {
     let (sender, mut receiver) = mpsc::channel(1);
     let producer = tokio::task::spawn_blocking(move || {
         loop {
@@ -65,15 +66,15 @@ pub(super) async fn submit_entries(
             }
         }
     });
-    let pending_count = AtomicUsize::new(0);
+    let pending_ids = Mutex::default();
     stream::poll_fn(move |context| receiver.poll_recv(context))
         .map(Ok)
         .try_for_each_concurrent(CONCURRENT_BATCH_COUNT, |records| {
-            submit_within_quota(client, session, records, &pending_count, progress)
+            submit_within_quota(client, session, records, &pending_ids, progress)
         })
         .await?;
     producer.await??;
-    Ok(pending_count.into_inner())
+    Ok(pending_ids.into_inner())
 }
 
 /// A peer hands replicas off to make room for own records only once it has stored some of these. So
@@ -82,7 +83,7 @@ async fn submit_within_quota(
     client: &Client,
     session: WriteSession,
     records: Vec<Bytes>,
-    pending_count: &AtomicUsize,
+    pending_ids: &Mutex<Vec<IdPrefix>>,
     progress: &ProgressBar,
 ) -> anyhow::Result<()> {
     let mut remainder = &records[..];
@@ -93,7 +94,7 @@ async fn submit_within_quota(
             client,
             session,
             &remainder[..part_length],
-            pending_count,
+            pending_ids,
             progress,
         )
         .await
@@ -135,17 +136,17 @@ async fn submit_batch(
     client: &Client,
     session: WriteSession,
     records: &[Bytes],
-    pending_count: &AtomicUsize,
+    pending_ids: &Mutex<Vec<IdPrefix>>,
     progress: &ProgressBar,
 ) -> anyhow::Result<()> {
     let timeout = if count_reachable_machines(client).await? >= REQUIRED_MACHINE_COUNT {
         SAVE_TIMEOUT
-    } else if pending_count.load(Ordering::Relaxed) == 0 {
+    } else if pending_ids.lock().is_empty() {
         STARTUP_SAVE_TIMEOUT
     } else {
         OFFLINE_SAVE_TIMEOUT
     };
-    let without_quorum = match pending_count.load(Ordering::Relaxed) {
+    let without_quorum = match pending_ids.lock().len() {
         0 => QUORUM_TIMEOUT,
         _ => Duration::ZERO,
     };
@@ -170,7 +171,7 @@ async fn submit_batch(
             bail!("record {} is refused: {}", result.id, error.message);
         }
         if result.status == WriteStatus::Pending {
-            pending_count.fetch_add(1, Ordering::Relaxed);
+            pending_ids.lock().push(result.id.prefix());
         }
     }
     progress.inc(records.len() as u64);

@@ -26,6 +26,9 @@ pub(super) type ColumnNames = indexmap::IndexMap<String, bool, foldhash::fast::R
 
 pub(super) type MemberNames = indexmap::IndexSet<String, foldhash::fast::RandomState>;
 
+/// The indexes of the rows with an included private value, by its column and whether that is private as a whole.
+pub(super) type PrivateCells = indexmap::IndexMap<(String, bool), Vec<usize>>;
+
 /// The content of a valid file. Later changes to the file do not affect it.
 pub struct ValidatedFile {
     /// What the file contains, without the rows and table counts that [`Self::create_preview`] adds.
@@ -34,6 +37,8 @@ pub struct ValidatedFile {
     pub(super) entries: File,
     /// Tells the file from another one with equal rows.
     pub(super) path: PathBuf,
+    /// `None` for a pipe.
+    pub(super) modified_at: Option<Timestamp>,
     pub(super) columns: ColumnNames,
     pub(super) locations: RowLocations,
     /// The names of the JSON members that have a value and are not dropped, at any depth.
@@ -41,6 +46,7 @@ pub struct ValidatedFile {
     pub(super) named_lines: NamedLines,
     /// The ascending indexes of the rows that `--private-rows include` has kept.
     pub(super) private_indexes: Vec<usize>,
+    pub(super) private_cells: PrivateCells,
     pub(super) dropped_rows: Vec<DroppedRow>,
     /// Empty without a timestamp column. `None` is the signing time.
     pub(super) timestamps: Vec<Option<Timestamp>>,
@@ -173,11 +179,27 @@ pub(super) fn validate_open_file(
     timestamp_limit: Timestamp,
     progress: &ProgressBar,
 ) -> anyhow::Result<ValidatedFile> {
+    let modified_at = match options.file_name {
+        Some(_) => options
+            .file_modified_ms
+            .map(|time_ms| time_ms.saturating_mul(1000)),
+        None => {
+            let time = path
+                .metadata()
+                .ok()
+                .filter(|metadata| metadata.is_file())
+                .and_then(|metadata| metadata.modified().ok());
+            time.and_then(|time| Some(jiff::Timestamp::try_from(time).ok()?.as_microsecond()))
+        }
+    };
     let mut collector = RowCollector::new(options)?;
     let read_result = read_file(file, path, timestamp_limit, progress, &mut collector);
     let path = options
         .file_name
         .clone()
         .or_else(|| path.canonicalize().ok());
-    collector.finish_validation(read_result, timestamp_limit, path.unwrap_or_default())
+    let mut file =
+        collector.finish_validation(read_result, timestamp_limit, path.unwrap_or_default())?;
+    file.modified_at = modified_at.map(Timestamp);
+    Ok(file)
 }

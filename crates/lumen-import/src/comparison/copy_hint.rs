@@ -11,7 +11,7 @@ use super::identity::{RowIdentity, hash_value};
 use super::published_rows::{PublishedRows, format_values};
 use super::{Comparison, ImportPlan};
 use crate::columns::{Column, hash_characters, is_separator};
-use crate::datasets::Owners;
+use crate::datasets::{NO_TAG, Owners};
 use crate::{MIN_ROWS_PER_JOB, SOURCE_COLUMN};
 
 /// Fewer sampled records can resemble new rows by chance.
@@ -128,7 +128,8 @@ pub fn find_similar_dataset(
     })?;
     let mut samples_by_tag = BTreeMap::<_, Vec<_>>::new();
     for ((id, payload), row_index) in sample.into_iter().zip(row_indexes) {
-        let matches = samples_by_tag.entry(owners.get(id).copied()).or_default();
+        let tag = owners.get(id).copied().filter(|&tag| tag != NO_TAG);
+        let matches = samples_by_tag.entry(tag).or_default();
         matches.push(row_index.map(|row_index| (row_index, payload)));
     }
     Ok(samples_by_tag.into_iter().rev().find_map(|(tag, samples)| {

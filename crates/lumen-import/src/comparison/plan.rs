@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use super::Comparison;
 use super::copy_hint::{SimilarDataset, find_similar_dataset};
 use super::published_rows::{MAX_EXAMPLE_COUNT, PublishedRow, PublishedRows};
-use crate::datasets::{IdSet, Owners};
+use crate::datasets::{IdSet, NO_TAG, Owners};
 
 /// What to do with each row of a file.
 #[derive(Default)]
@@ -17,10 +17,12 @@ pub struct ImportPlan {
     /// its record differs from those of identical rows.
     pub timestamp_offsets: Vec<Option<u32>>,
     /// The published rows of the file that are not yet saved.
-    pub pending_count: usize,
+    pub pending_ids: Vec<IdPrefix>,
     /// The ascending indexes of the rows that equal a record outside the dataset, each with the tag
     /// of that record's dataset.
     pub equal_rows: Vec<(usize, Option<u32>)>,
+    /// The index and the timestamp of those that were imported by an earlier release or another peer.
+    pub unlogged_rows: Vec<(usize, Timestamp)>,
     /// The ascending indexes of the rows whose key is published with other values.
     pub changed_indexes: Vec<usize>,
     /// The ascending indexes of the dropped private rows that are published.
@@ -87,7 +89,7 @@ impl Comparison<'_> {
             if let Some(index) = key_index {
                 if plan.timestamp_offsets[index].take().is_some() {
                     plan.changed_indexes.push(index);
-                    plan.pending_count += usize::from(pending_ids.contains(&row.id));
+                    plan.pending_ids.extend(pending_ids.get(&row.id));
                 }
             } else if let Some(index) = row.dropped_index {
                 plan.exposed_indexes.push(index as usize);
@@ -108,7 +110,8 @@ impl Comparison<'_> {
     /// An import without a dataset is compared with all records alike.
     fn get_owner(&self, owners: &Owners, row: &PublishedRow) -> Option<u32> {
         let dataset = self.file_rows.settings.dataset.as_ref();
-        dataset.and(owners.get(&row.id).copied())
+        let tag = owners.get(&row.id).copied();
+        dataset.and(tag.filter(|&tag| tag != NO_TAG))
     }
 
     /// Removes from `rows` the records that equal a row of the file, and makes the other rows new.
@@ -145,10 +148,13 @@ impl Comparison<'_> {
             for (&index, row) in indexes.iter().zip(usable_rows) {
                 is_paired[start + paired_count] = true;
                 paired_count += 1;
-                plan.pending_count += usize::from(pending_ids.contains(&row.id));
+                plan.pending_ids.extend(pending_ids.get(&row.id));
                 if !row.is_member {
                     plan.equal_rows.push((index, self.get_owner(owners, row)));
                     plan.adopted_ids.push(row.id);
+                    if !owners.contains_key(&row.id) {
+                        plan.unlogged_rows.push((index, row.timestamp));
+                    }
                 }
             }
             if paired_count == indexes.len() {

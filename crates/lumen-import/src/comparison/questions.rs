@@ -24,13 +24,19 @@ impl Comparison<'_> {
     pub fn check_plan(&self, plan: &ImportPlan) -> anyhow::Result<()> {
         let (file, settings) = (self.file_rows.file, self.file_rows.settings);
         let has_new_rows = plan.iter_new_indexes().next().is_some();
+        let private_count = settings.get_stored_dataset().map_or(0, |dataset| {
+            self.file_rows.find_missing_private_rows(dataset).len()
+        });
         let question = (settings.ask_about_columns(file).filter(|_| has_new_rows))
             .or(self.ask_about_equal_rows(plan)?)
             .or(self.ask_about_copy(plan))
             .or(self.ask_about_withheld_rows(plan))
             .or(self.ask_about_included_rows(plan))
+            .or(self.ask_about_included_values(plan))
             .or(self.ask_about_changes(plan)?)
-            .or(settings.ask_about_omitted_rows().filter(|_| has_new_rows));
+            .or(settings
+                .ask_about_omitted_rows(private_count)
+                .filter(|_| has_new_rows));
         let Some(mut question) = question else {
             return Ok(());
         };

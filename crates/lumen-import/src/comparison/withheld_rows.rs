@@ -4,21 +4,48 @@ use std::collections::BTreeSet;
 
 use super::identity::RowIdentity;
 use super::{Comparison, FileRows, ImportPlan};
-use crate::datasets::WITHHELD_ROWS;
-use crate::{ChoiceAction, Question, QuestionKind, SOURCE_COLUMN};
+use crate::datasets::{Dataset, MISSING_ROWS, WITHHELD_ROWS};
+use crate::{ChoiceAction, Question, QuestionKind, SOURCE_COLUMN, format_names};
 
 impl FileRows<'_> {
-    /// The keys of the dropped private rows, and the digests that they would have without their marks.
-    pub fn hash_private_rows(&self) -> BTreeSet<u64> {
-        let source_digest = self
-            .settings
-            .options
-            .source
-            .as_deref()
-            .map_or(0, |source| RowIdentity::hash_cell(SOURCE_COLUMN, source));
+    /// For each dropped private row, the digest that it would have without its mark, and its key.
+    fn iter_private_rows(&self) -> impl Iterator<Item = (u64, Option<u64>)> {
+        let source = self.settings.options.source.as_deref();
+        let source_digest = source.map_or(0, |name| RowIdentity::hash_cell(SOURCE_COLUMN, name));
         let identities = self.file.dropped_rows.iter().map(|row| row.identity);
-        let hashes = identities.map(|row| [Some(row.digest.wrapping_add(source_digest)), row.key]);
-        hashes.flatten().flatten().collect()
+        identities.map(move |row| (row.digest.wrapping_add(source_digest), row.key))
+    }
+
+    fn hash_private_rows(&self) -> BTreeSet<u64> {
+        let hashes = self
+            .iter_private_rows()
+            .flat_map(|(digest, key)| [Some(digest), key]);
+        hashes.flatten().collect()
+    }
+
+    /// The rows that `dataset` has dropped as private, and that the file has neither with nor without a mark.
+    pub(super) fn find_missing_private_rows(&self, dataset: &Dataset) -> BTreeSet<u64> {
+        if dataset.marked_rows.is_empty()
+            || self.settings.is_forgotten(MISSING_ROWS)
+            || self.settings.has_other_source()
+        {
+            return BTreeSet::new();
+        }
+        let mut hashes = &dataset.marked_rows - &self.hash_private_rows();
+        hashes.retain(|hash| !self.digests.contains(hash) && !self.keys.contains_key(hash));
+        hashes
+    }
+
+    pub fn update_private_rows(&self, dataset: &mut Dataset) {
+        dataset.marked_rows = self.find_missing_private_rows(dataset);
+        let hashes = self
+            .iter_private_rows()
+            .map(|(digest, key)| key.unwrap_or(digest));
+        dataset.marked_rows.extend(hashes);
+        if self.settings.is_forgotten(WITHHELD_ROWS) {
+            dataset.private_rows.clear();
+        }
+        dataset.private_rows.extend(self.hash_private_rows());
     }
 }
 
@@ -49,15 +76,78 @@ impl Comparison<'_> {
                 && file.private_indexes.binary_search(index).is_err()
                 || is_copy && (file.named_lines.foreign_indexes.binary_search(index)).is_ok()
         }));
+        let (cause, indexes) = match indexes.is_empty() {
+            false => ("withheld", indexes),
+            true => (
+                "left no options, and may have withheld",
+                self.find_passed_rows(plan),
+            ),
+        };
         (!indexes.is_empty()).then(|| {
             let message = format!(
-                "an earlier import withheld {} that this one would publish. A private mark may have been lost, or the file is a copy without the options of its dataset",
+                "an earlier import {cause} {} that this one would publish. A private mark may have been lost, or the file is a copy without the options of its dataset",
                 self.describe_rows(&indexes)
             );
             Question::new(QuestionKind::PrivateData, message)
                 .with_action("Omit them", "skip_lines", ChoiceAction::Enter("LINE,...".into()))
                 .with_choice("Publish them", "forget", settings.extend_forget_list(WITHHELD_ROWS))
         })
+    }
+
+    /// The new rows that an import with unknown options has seemingly read without publishing them:
+    /// those above its last row, or all if the file is older than its records.
+    fn find_passed_rows(&self, plan: &ImportPlan) -> Vec<usize> {
+        let (file, options) = (self.file_rows.file, &self.file_rows.settings.options);
+        let is_answered = !options.skip_lines.is_empty() || options.last_line.is_some();
+        let Some(&(last_index, _)) = plan.unlogged_rows.iter().max().filter(|_| !is_answered)
+        else {
+            return Vec::new();
+        };
+        let is_unchanged = plan
+            .unlogged_rows
+            .iter()
+            .all(|&(_, timestamp)| file.modified_at.is_some_and(|time| time < timestamp));
+        let mut indexes = Vec::from_iter(plan.iter_new_indexes());
+        // Another file can have a few equal rows.
+        let is_version =
+            indexes.partition_point(|&index| index < last_index) <= plan.unlogged_rows.len();
+        indexes.retain(|&index| is_version && (is_unchanged || index < last_index));
+        indexes
+    }
+
+    /// An earlier `--private-columns include` was an answer about whole columns, and about the
+    /// other private values of that time.
+    pub(super) fn ask_about_included_values(&self, plan: &ImportPlan) -> Option<Question> {
+        let (file, settings) = (self.file_rows.file, self.file_rows.settings);
+        let dataset = settings
+            .get_stored_dataset()
+            .filter(|_| settings.is_reused("private_columns"))?;
+        let (mut names, mut indexes) = (Vec::new(), BTreeSet::new());
+        for ((name, is_whole), row_indexes) in &file.private_cells {
+            let mut new_indexes = row_indexes
+                .iter()
+                .filter(|&&index| plan.timestamp_offsets[index].is_some())
+                .peekable();
+            if !(*is_whole && dataset.included_columns.contains(name))
+                && new_indexes.peek().is_some()
+            {
+                names.push(name);
+                indexes.extend(new_indexes);
+            }
+        }
+        let message = format!(
+            "an earlier import included private values, but those in {} are new: {}",
+            format_names(&names),
+            self.describe_rows(&Vec::from_iter(indexes))
+        );
+        let question = Question::new(QuestionKind::PrivateData, message)
+            .with_choice(
+                "Publish the rows without private values",
+                "private_columns",
+                "drop",
+            )
+            .with_choice("Publish them too", "private_columns", "include");
+        (!names.is_empty()).then_some(question)
     }
 
     /// An earlier `--private-rows include` was an answer about the rows of that time.

@@ -15,7 +15,7 @@ pub use named_lines::{NamedLines, hash_texts};
 use record_log::RecordLog;
 pub use record_log::{LOG_ENTRY_BYTES, NO_TAG};
 use serde::{Deserialize, Serialize};
-pub use settings::{Settings, WITHHELD_ROWS, WithheldColumns};
+pub use settings::{MISSING_ROWS, Settings, WITHHELD_ROWS, WithheldColumns};
 
 use crate::columns::Column;
 use crate::files::{read_optional_file, replace_file};
@@ -48,6 +48,12 @@ pub struct Dataset {
     /// The keys and digests of the rows that `--private-rows drop` has omitted.
     #[serde(default)]
     pub private_rows: BTreeSet<u64>,
+    /// The key, or else the digest, of each of those rows that the file is expected to have.
+    #[serde(default)]
+    pub marked_rows: BTreeSet<u64>,
+    /// The columns that are private as a whole, and that `--private-columns include` has published.
+    #[serde(default)]
+    pub included_columns: BTreeSet<String>,
     /// The hash of the file that `--last-line` applied to.
     content_hash: Option<String>,
 }
@@ -56,6 +62,9 @@ pub struct Dataset {
 struct State {
     /// The most recently imported is last.
     datasets: Vec<Dataset>,
+    /// What the imports without a dataset have withheld.
+    #[serde(default)]
+    streams: Dataset,
     /// The history entries of the latest file with new rows. They reach the history only once all rows
     /// are published, because another import can publish rows that equal the remaining ones.
     latest_file_digests: Vec<u64>,
@@ -93,17 +102,16 @@ impl Datasets {
     /// The distinct [`Column::key`] of the columns that any dataset drops.
     pub fn list_dropped_columns(&self) -> Vec<u64> {
         let names = self
-            .state
-            .datasets
-            .iter()
+            .iter_datasets()
             .flat_map(|dataset| &dataset.dropped_columns);
         Vec::from_iter(BTreeSet::from_iter(
             names.map(|name| Column::from_name(name).key),
         ))
     }
 
+    /// The last one stands for all imports without a dataset.
     pub fn iter_datasets(&self) -> impl Iterator<Item = &Dataset> {
-        self.state.datasets.iter()
+        self.state.datasets.iter().chain([&self.state.streams])
     }
 
     pub fn get_latest_file_digests(&self) -> &[u64] {
@@ -113,11 +121,19 @@ impl Datasets {
     /// Durably stores an import of `dataset`, before its first record is signed.
     pub fn record_import(
         &mut self,
-        dataset: Option<Dataset>,
+        dataset: Dataset,
         adopted_ids: &[IdPrefix],
         file_digests: Option<[u64; 2]>,
     ) -> anyhow::Result<()> {
-        if let Some(dataset) = dataset {
+        if dataset.tag == NO_TAG {
+            let streams = &mut self.state.streams;
+            streams
+                .skipped_rows
+                .retain(|hash| !dataset.skipped_rows.contains(hash));
+            streams.skipped_rows.extend(dataset.skipped_rows);
+            streams.private_rows.extend(dataset.private_rows);
+            streams.dropped_columns.extend(dataset.dropped_columns);
+        } else {
             (self.record_log).append_ids(adopted_ids.iter().copied(), dataset.tag, NO_TAG)?;
             self.state.datasets.retain(|other| other.tag != dataset.tag);
             self.state.datasets.push(dataset);
@@ -132,10 +148,9 @@ impl Datasets {
         )?)
     }
 
-    /// Omits those of `ids` that belong to no dataset.
+    /// Has [`NO_TAG`] for those of `ids` that were signed without a dataset, and omits the unknown ones.
     pub fn find_owners(&self, ids: &IdSet) -> io::Result<Owners> {
-        let tags =
-            foldhash::HashSet::from_iter(self.state.datasets.iter().map(|dataset| dataset.tag));
+        let tags = foldhash::HashSet::from_iter(self.iter_datasets().map(|dataset| dataset.tag));
         let mut owners = Owners::default();
         self.record_log.read_entries(|entry| {
             if ids.contains(&entry.id) {
@@ -143,7 +158,10 @@ impl Datasets {
                     owners.remove(&entry.id);
                 }
                 if tags.contains(&entry.dataset_tag) {
-                    owners.entry(entry.id).or_insert(entry.dataset_tag);
+                    let tag = owners.entry(entry.id).or_insert(NO_TAG);
+                    if *tag == NO_TAG {
+                        *tag = entry.dataset_tag;
+                    }
                 }
             }
         })?;

@@ -43,7 +43,7 @@ const REUSED_OPTIONS: [&str; 16] = [
 ];
 const LINE_LIST_OPTIONS: [&str; 2] = ["skip_lines", "keep_lines"];
 /// The value of `--forget` for the omitted rows that the file no longer has.
-const MISSING_ROWS: &str = "missing-rows";
+pub const MISSING_ROWS: &str = "missing-rows";
 /// The value of `--forget` for the withheld rows that have lost their mark or their dataset.
 pub const WITHHELD_ROWS: &str = "withheld-rows";
 
@@ -339,6 +339,15 @@ impl Settings {
         (self.options.source.as_deref()).filter(|_| !self.is_reused("source"))
     }
 
+    /// Whether `--source` names other observations than in the previous import.
+    pub fn has_other_source(&self) -> bool {
+        let earlier_source = self
+            .get_stored_dataset()
+            .and_then(|dataset| dataset.options.get("source")?.as_str());
+        self.get_given_source()
+            .is_some_and(|source| Some(source) != earlier_source)
+    }
+
     pub fn is_reused(&self, option: &str) -> bool {
         self.reused_options.contains_key(option)
     }
@@ -464,11 +473,17 @@ impl Settings {
             || self.is_forgotten(MISSING_ROWS)
     }
 
-    /// An omitted row that was edited looks new.
-    pub fn ask_about_omitted_rows(&self) -> Option<Question> {
+    /// An omitted row that was edited looks new. The file lacks `private_count` dropped private rows.
+    pub fn ask_about_omitted_rows(&self, private_count: usize) -> Option<Question> {
+        let row_count = private_count
+            + if self.are_missing_rows_resolved() {
+                0
+            } else {
+                self.missing_rows.len()
+            };
         let message = format!(
             "the file no longer has {} that an earlier import omitted. Such a row may have been edited, and be among the new rows",
-            format_count(self.missing_rows.len(), "row")
+            format_count(row_count, "row")
         );
         let question = Question::new(QuestionKind::PrivateData, message)
             .with_action(
@@ -481,18 +496,13 @@ impl Settings {
                 "forget",
                 self.extend_forget_list(MISSING_ROWS),
             );
-        (!self.are_missing_rows_resolved()).then_some(question)
+        (row_count > 0).then_some(question)
     }
 
-    /// The dataset after the import of `file`. `has_key` says whether its rows were compared by key.
-    pub fn update_dataset(
-        &self,
-        file: &ValidatedFile,
-        has_key: bool,
-        private_rows: BTreeSet<u64>,
-        now: Timestamp,
-    ) -> Option<Dataset> {
-        let mut dataset = self.dataset.clone()?;
+    /// The dataset after the import of `file`, with [`NO_TAG`] if it has none.
+    /// `has_key` says whether its rows were compared by key.
+    pub fn update_dataset(&self, file: &ValidatedFile, has_key: bool, now: Timestamp) -> Dataset {
+        let mut dataset = self.dataset.clone().unwrap_or_default();
         (dataset.imported_at_us, dataset.content_hash) = (now.0, self.content_hash.clone());
         dataset.options = self.options.to_map();
         (dataset.options).retain(|name, _| {
@@ -536,11 +546,11 @@ impl Settings {
         (dataset.suspicious_rows)
             .retain(|hash| self.missing_rows.contains(hash) && dataset.skipped_rows.contains(hash));
         (dataset.suspicious_rows).extend(list_hashes(&file.named_lines.suspicious_lines));
-        if self.is_forgotten(WITHHELD_ROWS) {
-            dataset.private_rows.clear();
-        }
-        dataset.private_rows.extend(private_rows);
-        Some(dataset)
+        let included_columns = file.private_cells.keys().filter(|(_, is_whole)| *is_whole);
+        dataset
+            .included_columns
+            .extend(included_columns.map(|(name, _)| name.clone()));
+        dataset
     }
 }
 

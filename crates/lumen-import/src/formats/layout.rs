@@ -16,7 +16,8 @@ pub const SAMPLE_ROW_COUNT: usize = 100;
 /// The names of the header that the preview repeats.
 const NOTED_NAME_COUNT: usize = 4;
 /// With the usual column names, these start a row of metadata above a header, as in `Author,Ann`.
-const METADATA_WORDS: &str = "title project survey author* by export* created source version wind";
+const METADATA_WORDS: &str = "title project survey author* by export* created source version wind \
+    start end on of visit";
 
 pub struct Layout {
     /// The rows above the header.
@@ -183,13 +184,10 @@ impl Layout {
             // Unlike `Site,North pond` and `Date,2024-01-31`, these have the shape of a table.
             let starts_table = titles.get(index + 1).is_some_and(|next_row| {
                 let next_count = next_row.iter_values().count();
-                let name = next_row.iter_values().next().unwrap_or_default();
-                let is_metadata = is_observation_column(name)
-                    || (split_words(name).iter()).any(|word| is_listed(METADATA_WORDS, word));
                 next_count > 1 && has_column_names(row)
                     || next_count == value_count
-                        && (value_count > 2 || value_count == 2 && !is_metadata)
-                        && !row.text.contains(':')
+                        && (value_count > 2 || value_count == 2 && !is_metadata(next_row, row))
+                        && !row.iter_values().next().unwrap_or_default().contains(':')
             });
             let has_title_shape = is_comment(row) && has_column_names(header)
                 || is_table
@@ -308,4 +306,15 @@ pub fn infer_cell_count<'a>(rows: impl Iterator<Item = &'a Row>, column_count: u
 
 fn is_comment(row: &Row) -> bool {
     row.text.starts_with('#')
+}
+
+/// Whether `row` starts with a label such as `Start time`. A value such as `Plot A` has another word or
+/// a digit, or repeats that of `previous_row`.
+fn is_metadata(row: &Row, previous_row: &Row) -> bool {
+    let label = row.iter_values().next().unwrap_or_default();
+    let is_known = |word: &String| is_observation_column(word) || is_listed(METADATA_WORDS, word);
+    label.contains(char::is_alphabetic)
+        && !label.contains(char::is_numeric)
+        && previous_row.iter_values().next() != Some(label)
+        && split_words(label).iter().all(is_known)
 }

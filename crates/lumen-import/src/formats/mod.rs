@@ -5,6 +5,7 @@ mod archive;
 mod backup;
 mod cell_text;
 mod colors;
+mod column_totals;
 mod comments;
 mod delimited;
 mod descriptor;

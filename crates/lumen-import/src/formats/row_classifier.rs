@@ -2,6 +2,7 @@
 
 use clap::ValueEnum;
 
+use super::column_totals::ColumnTotals;
 use super::delimited::spans_rows;
 use super::layout::{Layout, SAMPLE_ROW_COUNT, has_column_names, infer_cell_count};
 use super::row::Row;
@@ -19,8 +20,6 @@ const SUMMARY_WORDS: &str =
 /// A note starts with one of these.
 const NOTE_WORDS: &str = "export* generated created printed downloaded source note notes copyright page end eof \
     last legend rows row records bron quelle erstellt geexporteerd fuente";
-/// An observation often equals the sum of fewer numbers above it, as in 1, 2, 3.
-const MIN_ADDEND_COUNT: usize = 4;
 const MIN_WORDS_IN_NOTE: usize = 4;
 /// A note is split at its commas.
 const MAX_VALUES_IN_NOTE: usize = 4;
@@ -206,8 +205,7 @@ pub struct RowClassifier {
     /// The sampled rows with `cell_count` cells.
     regular_rows: Profile,
     total_labels: foldhash::HashSet<&'static str>,
-    /// For each column that can have a total: its index, and the sum and count of its numbers so far.
-    sums: Vec<(usize, f64, usize)>,
+    totals: ColumnTotals,
     follows_other_header: bool,
     /// See [`MIN_VALUES_IN_DENSE_ROW`].
     is_dense: bool,
@@ -231,18 +229,12 @@ impl RowClassifier {
                 regular_rows.add_row(row, width);
             }
         }
-        let has_numbers = |&index: &usize| {
-            (layout.sample.iter()).any(|row| parse_number(row.get_text(index)).is_some())
-        };
         Self {
             header: layout.header.clone(),
             width,
             cell_count,
             total_labels: TOTAL_LABELS.split(' ').collect(),
-            sums: (0..width)
-                .filter(has_numbers)
-                .map(|index| (index, 0.0, 0))
-                .collect(),
+            totals: ColumnTotals::new(&layout.sample, width),
             regular_rows,
             separator,
             later_rows: Some(later_rows),
@@ -283,20 +275,8 @@ impl RowClassifier {
         } else if self.earlier_rows.row_count < SAMPLE_ROW_COUNT {
             self.earlier_rows.add_row(row, self.width);
         }
-        for (index, sum, count) in &mut self.sums {
-            if let Some(number) = parse_number(row.get_text(*index)) {
-                (*sum, *count) = (*sum + number, *count + 1);
-            }
-        }
+        self.totals.add_row(row);
         None
-    }
-
-    /// Whether a number in `row` is the sum of at least `min_count` numbers, all those above it.
-    fn has_sum(&self, row: &Row, min_count: usize) -> bool {
-        self.sums.iter().any(|&(index, sum, count)| {
-            let is_sum = |number: f64| (number / sum - 1.0).abs() < 1e-9;
-            count >= min_count && parse_number(row.get_text(index)).is_some_and(is_sum)
-        })
     }
 
     fn describe_label(&self, row: &Row) -> Option<&'static str> {
@@ -360,8 +340,7 @@ impl RowClassifier {
         if deviation.is_other_header(row) {
             Some(SuspiciousRow::OTHER_HEADER)
         } else if deviation.is_total(row, profile)
-            || (starts_block || ends_block)
-                && self.has_sum(row, if is_sparser { 2 } else { MIN_ADDEND_COUNT })
+            || (starts_block || ends_block) && self.totals.is_summary(row, is_sparser)
         {
             Some("a total")
         } else if deviation.is_note(self.is_dense, self.width) || starts_block && is_first_short_row
@@ -407,22 +386,4 @@ impl RowClassifier {
             None
         }
     }
-}
-
-/// Accepts a decimal comma, without the cost of an exact conversion. Returns `None` for 0, which would
-/// make any number equal the sum of a sparse column.
-fn parse_number(text: &str) -> Option<f64> {
-    let (mut digits, mut divisor, mut is_fraction) = (0.0, 1.0, false);
-    for (index, byte) in text.trim_ascii().bytes().enumerate() {
-        match byte {
-            b'0'..=b'9' => digits = 10.0 * digits + f64::from(byte - b'0'),
-            b'-' if index == 0 => divisor = -1.0,
-            b'.' | b',' if !is_fraction => is_fraction = true,
-            _ => return None,
-        }
-        if is_fraction && byte.is_ascii_digit() {
-            divisor *= 10.0;
-        }
-    }
-    Some(digits / divisor).filter(|number| number.is_normal())
 }

@@ -12,7 +12,7 @@ use quick_xml::events::{BytesStart, Event};
 use zip::ZipArchive;
 
 use super::cell_text::{DateSystem, TimeSeries};
-use super::colors::{Color, ConditionalStyle, Palette, RunScanner};
+use super::colors::{Color, ConditionalStyle, Palette, RunScanner, StyleScanner};
 use super::comments::{MarkedComments, read_entry, resolve_target};
 use super::lines::MAX_ROW_BYTES;
 use super::workbook::WORKBOOK_PATH;
@@ -20,13 +20,14 @@ use crate::privacy::has_annotation_mark;
 use crate::vocabulary::is_listed;
 
 const RELATIONSHIPS_PATH: &str = "xl/_rels/workbook.xml.rels";
-const STYLES_PATH: &str = "xl/styles.xml";
 const THEME_PATH: &str = "xl/theme/theme1.xml";
 const AGGREGATE_FUNCTIONS: &str = "SUM* SUBTOTAL *AGGREGATE AVERAGE* MEDIAN COUNT*";
 /// The conditions that select no observed value.
 const PLACEHOLDER_CONDITIONS: &str = "containsErrors containsBlanks";
 /// The rows of a sheet in Excel. It also bounds the hidden and merged ranges.
 pub const MAX_ROW_COUNT: u32 = 1 << 20;
+const MAX_FORMAT_COUNT: usize = 1 << 20;
+const TOO_MANY_FORMATS: &str = "the sheet has too many conditional formats";
 /// No text is legible in a lower row, in points, or in a narrower column, in characters.
 const MIN_ROW_HEIGHT: f64 = 2.0;
 const MIN_COLUMN_WIDTH: f64 = 0.75;
@@ -76,10 +77,7 @@ pub struct WorkbookProperties {
 pub fn read_workbook_properties(
     archive: &mut ZipArchive<&File>,
 ) -> anyhow::Result<WorkbookProperties> {
-    let palette = Palette::from_xml(
-        read_entry(archive, THEME_PATH)?,
-        read_entry(archive, STYLES_PATH)?,
-    )?;
+    let palette = Palette::from_theme(&read_entry(archive, THEME_PATH)?.unwrap_or_default());
     let mut read_entry =
         |path| read_entry(archive, path)?.with_context(|| format!("it lacks {path:?}"));
     let (workbook, relationships) = (read_entry(WORKBOOK_PATH)?, read_entry(RELATIONSHIPS_PATH)?);
@@ -137,16 +135,16 @@ pub fn scan_sheet(
     let (palette, needs_recalculation) = (&properties.palette, properties.needs_recalculation);
     let mut reader =
         quick_xml::Reader::from_reader(BufReader::with_capacity(64 << 10, source).take(0));
+    reader.config_mut().expand_empty_elements = true;
     scan.blank_marked_rows = scan
         .marked_comments
         .keys()
         .map(|(row_index, _)| *row_index)
         .collect();
     let (mut is_shared_string, mut is_in_formula, mut is_in_page_header) = (false, false, false);
-    let mut buffer = Vec::new();
+    let (mut buffer, mut follows_start) = (Vec::new(), false);
     let (mut runs, mut column_number, mut shared_index) = (RunScanner::default(), 0_u32, None);
-    // The `sqref` of the current conditional formats.
-    let mut references = String::new();
+    let mut format_reader: Option<ConditionalFormatReader> = None;
     let (mut value_count, mut has_value) = (0, false);
     let (mut row_number, mut lacks_result, mut is_text) = (0, false, false);
     loop {
@@ -158,12 +156,19 @@ pub fn scan_sheet(
             "row {row_number} has a cell beyond the maximum of {MAX_ROW_BYTES} bytes"
         );
         let event = event?;
+        if let Some(reader) = format_reader.take()
+            && !matches!(event, Event::Eof)
+        {
+            format_reader = reader.add_event(&event, palette, &mut scan)?;
+            continue;
+        }
+        let has_content = !std::mem::replace(&mut follows_start, matches!(event, Event::Start(_)));
         runs.add_event(&event, palette);
         is_in_formula |=
             matches!(&event, Event::Start(element) if element.local_name().as_ref() == "f");
         is_in_page_header |= matches!(&event, Event::Start(element) if element.local_name().as_ref() == "headerFooter");
         match event {
-            Event::Start(element) | Event::Empty(element) => match element.local_name().as_ref() {
+            Event::Start(element) => match element.local_name().as_ref() {
                 "c" => {
                     column_number = column_number.saturating_add(1);
                     if let Some(reference) = element.try_get_attribute("r")? {
@@ -199,26 +204,7 @@ pub fn scan_sheet(
                         .push(get_index("min")?..=get_index("max")?);
                 }
                 "conditionalFormatting" => {
-                    references = parse_attribute(&element, "sqref")?.unwrap_or_default()
-                }
-                "cfRule" => {
-                    let condition: String = parse_attribute(&element, "type")?.unwrap_or_default();
-                    let index: Option<usize> = parse_attribute(&element, "dxfId")?;
-                    if let Some(&style) =
-                        index.and_then(|index| palette.conditional_styles.get(index))
-                        && !is_listed(PLACEHOLDER_CONDITIONS, &condition)
-                    {
-                        let formats = &mut scan.conditional_formats;
-                        formats.extend(
-                            references
-                                .split_whitespace()
-                                .map(|text| (parse_range(text), style)),
-                        );
-                        ensure!(
-                            formats.len() <= MAX_ROW_COUNT as usize,
-                            "the sheet has too many conditional formats"
-                        );
-                    }
+                    format_reader = Some(ConditionalFormatReader::new(&element)?)
                 }
                 "mergeCell" => {
                     ensure!(
@@ -240,7 +226,7 @@ pub fn scan_sheet(
                 "f" => is_in_formula = false,
                 "headerFooter" => is_in_page_header = false,
                 "row" => is_shared_string = false,
-                "v" | "t" => has_value = true,
+                "v" | "t" => has_value |= has_content,
                 "c" if lacks_result => bail!(
                     "row {row_number} has a formula without a result. Open the workbook in a spreadsheet program, recalculate all formulas and save it"
                 ),
@@ -303,6 +289,75 @@ pub fn scan_sheet(
             Event::Eof => return Ok(scan),
             _ => {}
         }
+    }
+}
+
+/// Reads the rules for one list of ranges. A rule that refers to another sheet is in an extension of
+/// the file format, where it contains its style and precedes its ranges.
+#[derive(Default)]
+struct ConditionalFormatReader {
+    references: String,
+    is_in_references: bool,
+    /// `None` in a rule for placeholders.
+    rule: Option<StyleScanner>,
+    styles: Vec<ConditionalStyle>,
+}
+
+impl ConditionalFormatReader {
+    fn new(element: &BytesStart) -> anyhow::Result<Self> {
+        let references = parse_attribute(element, "sqref")?.unwrap_or_default();
+        Ok(Self {
+            references,
+            ..Self::default()
+        })
+    }
+
+    /// After the last event, adds the formats to `scan` and returns `None`.
+    fn add_event(
+        mut self,
+        event: &Event,
+        palette: &Palette,
+        scan: &mut SheetScan,
+    ) -> anyhow::Result<Option<Self>> {
+        match event {
+            Event::Start(element) if element.local_name().as_ref() == "cfRule" => {
+                let condition: String = parse_attribute(element, "type")?.unwrap_or_default();
+                if !is_listed(PLACEHOLDER_CONDITIONS, &condition) {
+                    let index = parse_attribute(element, "dxfId")?.unwrap_or(usize::MAX);
+                    self.styles.extend(palette.conditional_styles.get(index));
+                    self.rule = Some(StyleScanner::default());
+                }
+            }
+            Event::Start(element) => {
+                self.is_in_references = element.local_name().as_ref() == "sqref";
+                if let Some(rule) = &mut self.rule {
+                    rule.add_element(element, palette);
+                }
+            }
+            Event::Text(text) if self.is_in_references => self.references += text.as_ref(),
+            Event::End(element) if element.local_name().as_ref() == "cfRule" => {
+                self.styles.extend(
+                    self.rule
+                        .take()
+                        .into_iter()
+                        .flat_map(StyleScanner::into_styles),
+                );
+            }
+            Event::End(element) if element.local_name().as_ref() == "conditionalFormatting" => {
+                for text in self.references.split_whitespace() {
+                    let formats = &mut scan.conditional_formats;
+                    formats.extend(self.styles.iter().map(|&style| (parse_range(text), style)));
+                    ensure!(formats.len() <= MAX_FORMAT_COUNT, TOO_MANY_FORMATS);
+                }
+                return Ok(None);
+            }
+            _ => {}
+        }
+        ensure!(
+            self.styles.len() + self.references.len() <= MAX_FORMAT_COUNT,
+            TOO_MANY_FORMATS
+        );
+        Ok(Some(self))
     }
 }
 

@@ -23,6 +23,7 @@ use crate::rows::RowCollector;
 use crate::{CellLabels, PrivateColumns, Question, QuestionKind, format_names};
 
 pub const WORKBOOK_PATH: &str = "xl/workbook.xml";
+const STYLES_PATH: &str = "xl/styles.xml";
 const SHARED_STRINGS_PATH: &str = "xl/sharedStrings.xml";
 /// The cell reader keeps the shared strings, the styles and the list of sheets in memory.
 const MAX_SHARED_STRING_BYTES: u64 = 128 << 20;
@@ -34,11 +35,11 @@ pub fn read_workbook(input: &InputFile, collector: &mut RowCollector) -> anyhow:
     verify_checksums(&mut archive).context("the workbook is damaged")?;
     let mut properties =
         read_workbook_properties(&mut archive).context("the workbook is damaged")?;
-    if let Some(index) = find_entry(&archive, SHARED_STRINGS_PATH) {
-        let result = properties
-            .palette
-            .scan_shared_strings(archive.by_index(index)?);
-        result.context("the workbook is damaged")?;
+    for path in [STYLES_PATH, SHARED_STRINGS_PATH] {
+        if let Some(index) = find_entry(&archive, path) {
+            let result = properties.palette.scan_part(archive.by_index(index)?);
+            result.context("the workbook is damaged")?;
+        }
     }
     // Both readers share the file's offset, so all scans precede the cell reader.
     let mut scans = HashMap::new();

@@ -75,6 +75,9 @@ const OPEN_VALUES: &str = "open public none visible openbaar öffentlich";
 /// In these columns, the value `private` describes the land.
 const LAND_WORDS: &str = "land* owner* ownership property tenure habitat";
 
+const WEATHER_WORDS: &str = "weather wind* cloud* rain* precipitation temp temperature fog beaufort \
+    sea swell glare tide secchi turbidity";
+
 const PAIR_SEPARATORS: [char; 6] = [',', ';', '|', '&', '{', '}'];
 /// A longer text before a colon is a sentence.
 const MAX_EMBEDDED_NAME_BYTES: usize = 40;
@@ -101,8 +104,12 @@ pub enum ColumnRole {
     AmbiguousFlag,
     /// A negation makes the row private, as in `public`.
     Consent,
-    /// Some values make the row private, as in `visibility`.
+    /// Some values make the row private, as in `accessRights`.
     Access,
+    /// The same, and so does a code other than 0 in a table without [`Self::Weather`].
+    Visibility,
+    /// As in `wind`. It shows that a `visibility` is a distance.
+    Weather,
     /// It describes what was withheld from the row, as in `informationWithheld`.
     Withholding,
 }
@@ -183,10 +190,14 @@ impl ColumnRole {
             && has_only(&[AMBIGUOUS_FLAG_WORDS, ROW_WORDS, LOCATION_WORDS])
         {
             Self::AmbiguousFlag
+        } else if has_word("visibility") && has_only(&["visibility locality", ROW_WORDS]) {
+            Self::Visibility
         } else if has_word(ACCESS_WORDS) {
             Self::Access
         } else if has_word(LAND_WORDS) {
             Self::Land
+        } else if has_word(WEATHER_WORDS) {
+            Self::Weather
         } else {
             Self::Ordinary
         }
@@ -224,7 +235,7 @@ impl ColumnRole {
             {
                 true
             }
-            Self::Access if is_value_listed(RESTRICTED_VALUES, text) => true,
+            Self::Access | Self::Visibility if is_value_listed(RESTRICTED_VALUES, text) => true,
             _ if iter_embedded_cells(text).next().is_none() => has_private_mark(text),
             _ => text
                 .split(PAIR_SEPARATORS)
@@ -292,7 +303,10 @@ fn iter_embedded_cells(text: &str) -> impl Iterator<Item = (ColumnRole, &str)> {
             && name.split_whitespace().count() <= 2;
         let role = is_name.then(|| Column::from_name(name).role)?;
         let value = value.trim_matches([' ', '"', '\'']);
-        let is_relevant = !matches!(role, ColumnRole::Ordinary | ColumnRole::Land);
+        let is_relevant = !matches!(
+            role,
+            ColumnRole::Ordinary | ColumnRole::Land | ColumnRole::Weather
+        );
         (is_relevant && !value.is_empty()).then_some((role, value))
     })
 }

@@ -57,8 +57,10 @@ pub fn is_marked_name(name: &str) -> bool {
 pub struct RowFindings {
     /// Why the whole row is private.
     pub mark: Option<String>,
+    /// The same, unless the table describes the weather.
+    visibility_mark: Option<String>,
     /// The columns with a private value, and whether each is private as a whole.
-    private_cells: Vec<(String, bool)>,
+    pub private_cells: Vec<(String, bool)>,
     has_telephone_label: bool,
 }
 
@@ -83,6 +85,7 @@ pub struct PrivacyFilter<'a> {
     pub dropped_columns: indexmap::IndexSet<String, foldhash::fast::RandomState>,
     /// Each column with a private value: the location of the first, and whether it is private as a whole.
     private_columns: IndexMap<String, (String, bool)>,
+    has_weather_column: bool,
     private_row_count: usize,
     first_private_rows: Vec<String>,
     /// The hashes of recent cells without any finding. Most cells repeat, and the search for marks
@@ -100,6 +103,7 @@ impl<'a> PrivacyFilter<'a> {
             hidden_columns: Vec::new(),
             dropped_columns: Default::default(),
             private_columns: IndexMap::new(),
+            has_weather_column: false,
             private_row_count: 0,
             first_private_rows: Vec::new(),
             public_cell_hashes: vec![0; PUBLIC_CELL_CACHE_LENGTH],
@@ -122,7 +126,8 @@ impl<'a> PrivacyFilter<'a> {
             return true;
         }
         let is_kept = self.inspect_cell(findings, name, value, false);
-        if is_kept && findings.mark.is_none() && findings.private_cells.is_empty() {
+        let has_mark = findings.mark.is_some() || findings.visibility_mark.is_some();
+        if is_kept && !has_mark && findings.private_cells.is_empty() {
             self.public_cell_hashes[index] = hash;
         }
         is_kept
@@ -140,6 +145,14 @@ impl<'a> PrivacyFilter<'a> {
             && findings.mark.is_none()
         {
             findings.mark = find_row_mark([(name, text)]);
+        }
+        self.has_weather_column |= role == ColumnRole::Weather;
+        if let (ColumnRole::Visibility, Value::Text(text)) = (role, value)
+            && let Ok(code @ 1..10) = text.trim().trim_end_matches(".0").parse::<u8>()
+        {
+            findings.visibility_mark = Some(format!(
+                "column {name:?} is {code}, which can be a code for restricted access. If it is a distance, add its unit to the name"
+            ));
         }
         let mut is_dropped =
             self.drop_list.match_column(name) || self.options.withheld_columns.contains(name);
@@ -168,9 +181,20 @@ impl<'a> PrivacyFilter<'a> {
         !(is_dropped || drops_private && is_private)
     }
 
+    /// Call this after the last cell of a row.
+    pub fn resolve_marks(&self, findings: &mut RowFindings) {
+        if findings.mark.is_none() && !self.has_weather_column {
+            findings.mark = findings.visibility_mark.take();
+        }
+    }
+
     /// Returns whether the row stays.
-    pub fn filter_row(&mut self, findings: RowFindings, describe_row: impl Fn() -> String) -> bool {
-        if let Some(mark) = findings.mark {
+    pub fn filter_row(
+        &mut self,
+        findings: &RowFindings,
+        describe_row: impl Fn() -> String,
+    ) -> bool {
+        if let Some(mark) = &findings.mark {
             self.private_row_count += 1;
             if self.first_private_rows.len() < MAX_NAMED_ROW_COUNT {
                 self.first_private_rows
@@ -180,7 +204,7 @@ impl<'a> PrivacyFilter<'a> {
                 return false;
             }
         }
-        for (name, is_private_column) in findings.private_cells {
+        for (name, is_private_column) in findings.private_cells.iter().cloned() {
             if self.private_columns.len() < MAX_COLUMN_COUNT {
                 self.private_columns
                     .entry(name)

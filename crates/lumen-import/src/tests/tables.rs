@@ -267,7 +267,12 @@ fn header_that_may_be_an_observation_is_shown_and_needs_confirmation() {
 #[test]
 fn table_of_two_columns_is_no_title() {
     let table = format!("\nLaji,Määrä,Paikka\n{}", "Varis,3,Lampi\n".repeat(40));
-    for title in ["Laji,Määrä\nTiainen,2\n", "Laji,Ikä\nTiainen,nuori\n"] {
+    for title in [
+        "Laji,Määrä\nTiainen,2\n",
+        "Laji,Ikä\nTiainen,nuori\n",
+        "Ruutu,Määrä\nPlot A,2\nPlot B,3\n",
+        "Ruutu,Määrä\nSite 1,2\n",
+    ] {
         assert_error(format!("{title}{table}"), "", "two tables");
     }
     let metadata = "Project,Spring\nSite,North pond\nDate,2024-01-31\nWind,3\n";
@@ -280,6 +285,10 @@ fn total_is_recognized_by_its_label_or_its_sum() {
         "Art,Anzahl\nMeise,2\nAmsel,3\nErgebnis,5\n",
         "laji;paino\nA;1,5\nB;2\nC;0\nD;3\nE;4\nYhteensä;10,5\n",
         "laji,paikka,määrä\nA,Lampi,2\nB,Suo,3\nYhteensä,,5\n",
+        "laji,määrä\nA,12\nB,5\nYhteensä,17\n",
+        "laji,määrä\nA,1\nB,2\nC,4\nKeskiarvo,2.33\n",
+        "laji,vuosi,paino\nA,2024,11\nB,2024,19\nC,2024,12\nKeskiarvo,2024,14\n",
+        "laji,paikka,määrä\nA,Lampi,2\nB,Suo,6\nKeskiarvo,,4\n",
     ] {
         assert_error(content, "", "a total");
     }
@@ -301,6 +310,19 @@ fn coordinate_out_of_range_needs_a_decision() {
         }
     }
     assert_error(r#"[{"lat":1,"long":950}]"#, "", "item 1: column \"long\"");
+    for place in [
+        r#"{"lat":950.1}"#,
+        r#"[{"gps":{"lon":-181}}]"#,
+        r#"{"type":"LineString","coordinates":[[4,50,950],[4,95]]}"#,
+    ] {
+        assert_error(
+            format!(r#"[{{"n":1,"place":{place}}}]"#),
+            "",
+            "1 row with an invalid coordinate",
+        );
+    }
+    let point = r#"[{"n":1,"geometry":{"type":"Point","coordinates":[120,50,950]}}]"#;
+    assert_eq!(get_preview(point, "").row_count, 1);
     let content = "species,verbatimLatitude,lat_utm,longitud\nOwl,5012,5612345,350\n";
     assert_eq!(get_preview(content, "").row_count, 1);
 }

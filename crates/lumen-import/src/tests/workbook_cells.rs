@@ -410,6 +410,39 @@ fn column_that_conditional_formatting_can_hide_is_private() {
 }
 
 #[test]
+fn column_that_a_scale_or_a_rule_for_another_sheet_can_hide_is_private() {
+    let create_rule = |content: &str| {
+        format!(
+            r#"<conditionalFormatting sqref="B2:B4"><cfRule>{content}</cfRule></conditionalFormatting>"#
+        )
+    };
+    let create_scale = |color: &str| {
+        create_rule(&format!(
+            r#"<colorScale><color rgb="FFFFFFFF"/><color rgb="{color}"/></colorScale>"#
+        ))
+    };
+    let create_extension = |style: &str| {
+        format!(
+        "<extLst><x14:conditionalFormatting><x14:cfRule><xm:f>Lists!A1</xm:f><x14:dxf>{style}</x14:dxf>
+        </x14:cfRule><xm:sqref>B2:B4</xm:sqref></x14:conditionalFormatting></extLst>")
+    };
+    for (format, is_hidden) in [
+        (create_scale("FF000000"), true),
+        (create_scale("FF63BE7B"), false),
+        (create_rule(r#"<iconSet showValue="0"/>"#), true),
+        (create_extension(WHITE_FONT), true),
+        (
+            create_extension(&WHITE_FONT.replace("font", "border")),
+            false,
+        ),
+    ] {
+        let workbook = create_themed_workbook(&(create_sheet(TABLE) + &format), Vec::new());
+        let columns = get_preview(workbook, "--private-columns drop").columns;
+        assert_eq!(columns == ["species", "lon"], is_hidden, "{format}");
+    }
+}
+
+#[test]
 fn value_that_the_color_of_its_format_hides_is_private() {
     for (code, expected) in [
         ("[White]0.00", false),

@@ -6,6 +6,7 @@ use anyhow::Result;
 use lumen::client::Client;
 use lumen::cluster::poll_until;
 use lumen::import_log::{ImportEntry, ImportState};
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::support::{BINARY, TIMEOUT, TestCluster, assert_failure, get_stdout};
 
@@ -85,6 +86,31 @@ async fn interrupted_import_is_a_problem_until_it_is_repeated_or_dismissed() -> 
             ImportState::Continued
         ]
     );
+    Ok(())
+}
+
+#[tokio::test]
+async fn import_succeeds_if_its_pending_rows_are_saved_before_its_end() -> Result<()> {
+    let cluster = TestCluster::start(4).await?;
+    let (client, file) = (cluster.get_client(0), tempfile::NamedTempFile::new()?);
+    let path = file.path().to_str().unwrap();
+    client.set_paused(true).await?;
+    std::fs::write(path, "species,count\nArdea,1\n")?;
+    assert_eq!(start_import(&cluster, path).await?.wait()?.code(), Some(4));
+    std::fs::write(path, "species,count\nArdea,1\nOtis,2\n")?;
+    let mut child = start_import(&cluster, path).await?;
+    let peer = &cluster.peers[0];
+    peer.wait_for_status(TIMEOUT, |status| status.pending_write_count == 2)
+        .await?;
+    // The stopped import cannot end before the peer has saved both rows.
+    kill_process(Pid::from_child(&child), Signal::STOP)?;
+    client.set_paused(false).await?;
+    let result = peer
+        .wait_for_status(TIMEOUT, |status| status.pending_write_count == 0)
+        .await;
+    kill_process(Pid::from_child(&child), Signal::CONT)?;
+    result?;
+    assert_eq!(child.wait()?.code(), Some(0));
     Ok(())
 }
 

@@ -435,3 +435,74 @@ async fn renamed_nested_member_that_was_dropped_causes_a_question() -> Result<()
     importer.assert_new_count("a.jsonl", &(rows + &format_row("Swan", "habitat")), 1);
     Ok(())
 }
+
+#[tokio::test]
+async fn private_row_that_loses_its_mark_and_is_edited_causes_a_question() -> Result<()> {
+    let importer = Importer::start().await?;
+    let marked = "species,count,sensitive\nHeron,1,\nOrchid,2,yes\n";
+    importer.assert_new_count("a.csv --private-rows drop", marked, 1);
+    importer.assert_new_count("a.csv", "species,count\nHeron,1\n", 0);
+    let edited = marked.replace("Orchid,2,yes", "Orchid,5,");
+    let expected = ["no longer has 1 row that an earlier import omitted"];
+    importer.assert_question("a.csv --append", &edited, &expected);
+    importer.assert_new_count("a.csv --forget missing-rows", &edited, 1);
+    importer.assert_new_count("a.csv", &format!("{edited}Coot,4,\n"), 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn reused_inclusion_covers_only_its_private_columns() -> Result<()> {
+    let importer = Importer::start().await?;
+    let table = "species,email,phone,remark\nHeron,ann@example.org,,ask ann@example.org\n";
+    importer.assert_new_count("a.csv --private-columns include", table, 1);
+    let table = format!("{table}Coot,bo@example.org,,pond\n");
+    importer.assert_new_count("a.csv", &table, 1);
+    for (row, name) in [
+        ("Owl,,,ask cy@example.org", "remark"),
+        ("Owl,,0470123456,", "phone"),
+    ] {
+        let table = format!("{table}{row}\n");
+        let expected = format!("those in {name:?} are new: 1 row (line 4)");
+        importer.assert_question("a.csv", &table, &[&expected]);
+        importer.assert_new_count("a.csv --private-columns include --dry-run", &table, 1);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn row_that_was_withheld_on_stdin_causes_a_question() -> Result<()> {
+    let importer = Importer::start().await?;
+    let table = "species,count\nHeron,1\nCoot,2\nOrchid,5\n";
+    let build_import = |arguments: &[&str]| {
+        let mut command = importer.cluster.build_command(0, &["import", "-"]);
+        command.args(arguments).write_stdin(table);
+        command
+    };
+    get_json(&mut build_import(&["--skip-lines", "4"]));
+    let expected = "an earlier import withheld 1 row (line 4)";
+    assert_failure(&mut build_import(&[]), 1, expected);
+    importer.assert_question("a.csv --skip-equal-rows", table, &[expected]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn row_that_an_import_with_unknown_options_has_passed_causes_a_question() -> Result<()> {
+    let importer = Importer::start().await?;
+    let table = "species,count\nHeron,1\nOrchid,5\nCoot,2\nEagle,1\n";
+    importer.assert_new_count("a.csv --skip-lines 3,5", table, 2);
+    // Leaves what an earlier release wrote.
+    for name in ["datasets-v1.json", "dataset-records-v1"] {
+        std::fs::remove_file(importer.cluster.get_data_directory(0).join(name))?;
+    }
+    let path = importer.directory.path().join("a.csv");
+    let mut command = importer.cluster.build_command(0, &["import"]);
+    assert_failure(
+        command.arg(path),
+        1,
+        "may have withheld 2 rows (line 3, line 5)",
+    );
+    let table = format!("{table}Swan,7\n");
+    importer.assert_question("a.csv", &table, &["may have withheld 1 row (line 3)"]);
+    importer.assert_new_count("a.csv --skip-lines 3,5", &table, 1);
+    Ok(())
+}
