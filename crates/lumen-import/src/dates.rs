@@ -341,7 +341,13 @@ pub fn apply_date_format(text: &str, format: &str) -> Option<String> {
     ))
 }
 
-pub fn is_weekday(text: &str) -> bool {
+/// Whether `text` starts with three groups of digits, as a date does. Is much faster than parsing it.
+pub fn has_date_shape(text: &str) -> bool {
+    let groups = text.split(DATE_SEPARATORS).take(3);
+    groups.filter(|group| group.starts_with(is_digit)).count() == 3
+}
+
+fn is_weekday(text: &str) -> bool {
     let starts_name = |name: &str| {
         name.get(..text.len())
             .is_some_and(|prefix| prefix.eq_ignore_ascii_case(text))

@@ -140,7 +140,11 @@ impl<'a> RowCollector<'a> {
         }
         let (row_index, foreign_rows) =
             (self.summary.row_count, &self.options.foreign_skipped_rows);
+        let dropped_index = self.dropped_rows.len();
         let result = add_row(self);
+        if let Some(row) = self.dropped_rows.get_mut(dropped_index) {
+            row.content_hash = hash_texts(texts.clone());
+        }
         if self.summary.row_count > row_index
             && !is_named
             && !foreign_rows.is_empty()

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use indicatif::ProgressBar;
 use lumen_core::Timestamp;
 use lumen_query::Members;
+use rayon::prelude::*;
 
 use super::comparison::DroppedRow;
 use super::datasets::NamedLines;
@@ -16,7 +17,9 @@ use super::formats::{open_seekable_file, read_file};
 use super::locations::RowLocations;
 use super::rows::RowCollector;
 use super::submission::read_batch;
-use super::{FileSummary, ImportFormat, ImportOptions, TableSummary, format_count};
+use super::{
+    FileSummary, ImportFormat, ImportOptions, MIN_ROWS_PER_JOB, TableSummary, format_count,
+};
 use lumen_client::record_file::read_entry;
 
 const PREVIEW_ROW_COUNT: usize = 5;
@@ -64,6 +67,23 @@ impl ValidatedFile {
             }
             visit_batch(&batch);
         }
+    }
+
+    /// Applies `convert` in parallel to each row's index and payload, and visits the results in order.
+    pub(super) fn map_payloads<T: Send>(
+        &self,
+        convert: impl Fn(usize, &[u8]) -> Option<T> + Sync,
+        mut visit: impl FnMut(T),
+    ) -> io::Result<()> {
+        let mut first_index = 0;
+        self.read_batches(|payloads| {
+            let rows = payloads.par_iter().with_min_len(MIN_ROWS_PER_JOB);
+            let convert_row =
+                |(index, payload): (usize, &Bytes)| convert(first_index + index, payload);
+            let results: Vec<_> = rows.enumerate().filter_map(convert_row).collect();
+            results.into_iter().for_each(&mut visit);
+            first_index += payloads.len();
+        })
     }
 
     pub(super) fn read_payload(&self, row_index: usize) -> io::Result<Bytes> {

@@ -4,51 +4,70 @@
 use std::collections::BTreeMap;
 use std::io;
 
+use itertools::Itertools;
 use lumen_query::Members;
-use rayon::prelude::*;
 
 use super::identity::{RowIdentity, hash_value};
 use super::published_rows::{PublishedRows, format_values};
 use super::{Comparison, ImportPlan};
+use crate::SOURCE_COLUMN;
 use crate::columns::{Column, hash_characters, is_separator};
 use crate::datasets::{NO_TAG, Owners};
-use crate::{MIN_ROWS_PER_JOB, SOURCE_COLUMN};
+use crate::dates::has_date_shape;
 
 /// Fewer sampled records can resemble new rows by chance.
 const MIN_MATCH_COUNT: usize = 3;
 
-pub struct SimilarDataset {
-    /// `None` for the records without a dataset.
-    pub tag: Option<u32>,
-    /// A new row, and the values of the record that it resembles.
-    pub example: (usize, String),
-}
+/// With fewer cells, two observations of one day often differ in only one.
+const MIN_SHARED_CELL_COUNT: usize = 8;
 
+/// The tag of a dataset, which is `None` for the records without one; a new row; and the values of the
+/// record that it resembles.
+pub struct SimilarDataset(pub Option<u32>, pub usize, pub String);
+
+#[derive(Default)]
 struct Outline {
     /// The [`hash_cell`] and the column of each cell that is not blank.
     cells: Vec<(u64, u64)>,
     /// A Bloom filter of the cells' hashes.
     filter: u128,
     key: Option<u64>,
+    /// A hash of its dates, or 0 without any.
+    dates: u64,
 }
 
 impl Outline {
     fn from_payload(payload: &[u8], key_columns: &[u64], ignored_columns: &[u64]) -> Self {
         let members = Members::from_payload(payload).unwrap_or(Members(Vec::new()));
-        let cells = (members.iter_cells())
-            .filter(|(_, text)| !text.trim().is_empty())
-            .map(|(name, text)| (hash_cell(text.trim()), Column::from_name(name).key));
-        let mut cells = Vec::from_iter(cells.filter(|cell| !ignored_columns.contains(&cell.1)));
-        cells.sort_unstable();
-        let filter = (cells.iter()).fold(0, |filter, (hash, _)| filter | 1 << (hash % 128));
-        let key = RowIdentity::from_members(&members, key_columns, &[]).key;
-        Self { cells, filter, key }
+        let mut outline = Self::default();
+        for (name, text) in members.iter_cells() {
+            let (text, column) = (text.trim(), Column::from_name(name).key);
+            if !text.is_empty() && !ignored_columns.contains(&column) {
+                let hash = hash_cell(text);
+                outline.cells.push((hash, column));
+                outline.filter |= 1 << (hash % 128);
+                outline.dates ^= u64::from(has_date_shape(text)) * hash_value(column ^ hash);
+            }
+        }
+        outline.cells.sort_unstable();
+        outline.key = RowIdentity::from_members(&members, key_columns, &[]).key;
+        outline
     }
 
     fn resembles(&self, other: &Self) -> bool {
-        let shared_cells = self.cells.iter().filter(|cell| other.cells.contains(cell));
+        let count_shared = || {
+            self.cells
+                .iter()
+                .filter(|cell| other.cells.contains(cell))
+                .count()
+        };
         let has_same_key = self.key.is_some() && self.key == other.key;
-        has_same_key && 3 * shared_cells.count() > 2 * self.cells.len()
+        // The list of another day can also differ in one column, but that is its date.
+        let may_be_edited = self.dates != 0
+            && self.dates == other.dates
+            && (self.filter & !other.filter).count_ones() <= 1;
+        has_same_key && 3 * count_shared() > 2 * self.cells.len()
+            || may_be_edited && count_shared() >= MIN_SHARED_CELL_COUNT.max(self.cells.len() - 1)
             || self.is_part_of(other)
             || other.is_part_of(self)
     }
@@ -105,26 +124,17 @@ pub fn find_similar_dataset(
     ignored_columns.push(Column::from_name(SOURCE_COLUMN).key);
     let parse_row = |payload: &[u8]| Outline::from_payload(payload, key_columns, &ignored_columns);
     let outlines = Vec::from_iter(sample.values().map(|payload| parse_row(payload)));
-    let (mut row_indexes, mut first_index) = (vec![None; outlines.len()], 0);
-    comparison.file_rows.file.read_batches(|payloads| {
-        let find_matches = |(payload, row_index): (&bytes::Bytes, usize)| {
-            let row = parse_row(payload);
-            let mut indexes = Vec::from_iter(0..outlines.len());
-            indexes.retain(|&index| row.resembles(&outlines[index]));
-            (row_index, indexes)
-        };
-        let matches: Vec<_> = (payloads.par_iter())
-            .zip(first_index..first_index + payloads.len())
-            .with_min_len(MIN_ROWS_PER_JOB)
-            .filter(|&(_, row_index)| plan.timestamp_offsets[row_index].is_some())
-            .map(find_matches)
-            .collect();
-        for (row_index, indexes) in matches {
-            for index in indexes {
-                row_indexes[index].get_or_insert(row_index);
-            }
+    let mut row_indexes = vec![None; outlines.len()];
+    let find_matches = |row_index: usize, payload: &[u8]| {
+        let row = plan.timestamp_offsets[row_index].map(|_| parse_row(payload))?;
+        let indexes = outlines.iter().positions(|other| row.resembles(other));
+        Some((row_index, indexes.collect_vec())).filter(|(_, indexes)| !indexes.is_empty())
+    };
+    let file = comparison.file_rows.file;
+    file.map_payloads(find_matches, |(row_index, indexes)| {
+        for index in indexes {
+            row_indexes[index].get_or_insert(row_index);
         }
-        first_index += payloads.len();
     })?;
     let mut samples_by_tag = BTreeMap::<_, Vec<_>>::new();
     for ((id, payload), row_index) in sample.into_iter().zip(row_indexes) {
@@ -141,7 +151,6 @@ pub fn find_similar_dataset(
         let is_copy = match_count >= MIN_MATCH_COUNT.min(samples.len())
             && (2 * match_count >= samples.len() || 2 * estimated_count >= new_count);
         let (row_index, payload) = samples.into_iter().flatten().min().filter(|_| is_copy)?;
-        let example = (row_index, format_values(payload));
-        Some(SimilarDataset { tag, example })
+        Some(SimilarDataset(tag, row_index, format_values(payload)))
     }))
 }

@@ -64,6 +64,8 @@ pub struct DroppedRow {
     /// The columns with a mark, and that of `--source`.
     pub ignored_columns: Vec<u64>,
     pub identity: RowIdentity,
+    /// The hash of its cells in the file, which no option changes.
+    pub content_hash: u64,
 }
 
 impl DroppedRow {
@@ -77,6 +79,7 @@ impl DroppedRow {
         let key_columns = list_key_columns(options);
         Some(Self {
             location,
+            content_hash: 0,
             identity: RowIdentity::from_members(&members, &key_columns, &ignored_columns),
             ignored_columns,
         })

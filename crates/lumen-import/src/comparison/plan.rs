@@ -74,7 +74,7 @@ impl Comparison<'_> {
         // Keys such as 1, 2 and 3 recur in unrelated files. So those of records without a dataset
         // count only if other such records are rows of this file, or if an option says so.
         let (dataset, options) = (&file_rows.settings.dataset, &file_rows.settings.options);
-        let is_copy = (plan.similar_dataset.as_ref()).is_some_and(|similar| similar.tag.is_none());
+        let is_copy = (plan.similar_dataset.as_ref()).is_some_and(|similar| similar.0.is_none());
         let is_related = plan.equal_rows.iter().any(|(_, owner)| owner.is_none())
             || options.append && is_copy
             || dataset.is_none() && (options.append || !options.key.is_empty());

@@ -36,13 +36,11 @@ impl<'a> FileRows<'a> {
     pub fn new(file: &'a ValidatedFile, settings: &'a Settings) -> anyhow::Result<Self> {
         let key_columns = list_key_columns(&settings.options);
         let mut identities = Vec::new();
-        file.read_batches(|payloads| {
-            let payloads = payloads.par_iter().with_min_len(MIN_ROWS_PER_JOB);
-            identities.par_extend(payloads.map(|payload| {
-                let members = Members::from_payload(payload).expect("the payload is validated");
-                RowIdentity::from_members(&members, &key_columns, &[])
-            }));
-        })?;
+        let identify_row = |_, payload: &[u8]| {
+            let members = Members::from_payload(payload).expect("the payload is validated");
+            Some(RowIdentity::from_members(&members, &key_columns, &[]))
+        };
+        file.map_payloads(identify_row, |identity| identities.push(identity))?;
         let mut rows = Self {
             file,
             settings,

@@ -6,6 +6,7 @@ use anyhow::bail;
 use jiff::tz::TimeZone;
 use lumen_query::Members;
 
+use super::copy_hint::SimilarDataset;
 use super::history::{EarlierVersion, ImportHistory};
 use super::published_rows::{MAX_EXAMPLE_COUNT, format_values};
 use super::{Comparison, ImportPlan};
@@ -141,13 +142,12 @@ impl Comparison<'_> {
     }
 
     fn ask_about_copy(&self, plan: &ImportPlan) -> Option<Question> {
-        let similar = plan.similar_dataset.as_ref()?;
+        let SimilarDataset(tag, row_index, values) = plan.similar_dataset.as_ref()?;
         // The keys have identified the copied rows.
         if !plan.changed_indexes.is_empty() {
             return None;
         }
-        let name = self.datasets.find_name(similar.tag);
-        let (row_index, values) = &similar.example;
+        let name = self.datasets.find_name(*tag);
         let message = format!(
             "this may be a re-saved copy of {}, which would be published twice: {} resembles {values}",
             name.map_or("published rows".into(), |name| format!(

@@ -8,40 +8,42 @@ use crate::datasets::{Dataset, MISSING_ROWS, WITHHELD_ROWS};
 use crate::{ChoiceAction, Question, QuestionKind, SOURCE_COLUMN, format_names};
 
 impl FileRows<'_> {
-    /// For each dropped private row, the digest that it would have without its mark, and its key.
-    fn iter_private_rows(&self) -> impl Iterator<Item = (u64, Option<u64>)> {
+    /// For each dropped private row: the hash of its cells, its digest without its mark, and its key.
+    fn iter_private_rows(&self) -> impl Iterator<Item = Vec<u64>> {
         let source = self.settings.options.source.as_deref();
         let source_digest = source.map_or(0, |name| RowIdentity::hash_cell(SOURCE_COLUMN, name));
-        let identities = self.file.dropped_rows.iter().map(|row| row.identity);
-        identities.map(move |row| (row.digest.wrapping_add(source_digest), row.key))
+        self.file.dropped_rows.iter().map(move |row| {
+            let digest = row.identity.digest.wrapping_add(source_digest);
+            Vec::from_iter(
+                [row.content_hash, digest]
+                    .into_iter()
+                    .chain(row.identity.key),
+            )
+        })
     }
 
     fn hash_private_rows(&self) -> BTreeSet<u64> {
-        let hashes = self
-            .iter_private_rows()
-            .flat_map(|(digest, key)| [Some(digest), key]);
-        hashes.flatten().collect()
+        self.iter_private_rows().flatten().collect()
     }
 
     /// The rows that `dataset` has dropped as private, and that the file has neither with nor without a mark.
-    pub(super) fn find_missing_private_rows(&self, dataset: &Dataset) -> BTreeSet<u64> {
-        if dataset.marked_rows.is_empty()
-            || self.settings.is_forgotten(MISSING_ROWS)
-            || self.settings.has_other_source()
-        {
+    pub(super) fn find_missing_private_rows(&self, dataset: &Dataset) -> BTreeSet<Vec<u64>> {
+        if self.settings.is_forgotten(MISSING_ROWS) || self.settings.has_other_source() {
             return BTreeSet::new();
         }
-        let mut hashes = &dataset.marked_rows - &self.hash_private_rows();
-        hashes.retain(|hash| !self.digests.contains(hash) && !self.keys.contains_key(hash));
-        hashes
+        let (mut rows, marked_hashes) = (dataset.marked_rows.clone(), self.hash_private_rows());
+        let is_present = |hash: &u64| {
+            marked_hashes.contains(hash)
+                || self.digests.contains(hash)
+                || self.keys.contains_key(hash)
+        };
+        rows.retain(|hashes| !hashes.iter().any(is_present));
+        rows
     }
 
     pub fn update_private_rows(&self, dataset: &mut Dataset) {
         dataset.marked_rows = self.find_missing_private_rows(dataset);
-        let hashes = self
-            .iter_private_rows()
-            .map(|(digest, key)| key.unwrap_or(digest));
-        dataset.marked_rows.extend(hashes);
+        dataset.marked_rows.extend(self.iter_private_rows());
         if self.settings.is_forgotten(WITHHELD_ROWS) {
             dataset.private_rows.clear();
         }

@@ -30,6 +30,7 @@ pub type IdSet = foldhash::HashSet<IdPrefix>;
 pub type Owners = foldhash::HashMap<IdPrefix, u32>;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Dataset {
     pub name: String,
     /// Identifies it in the record log.
@@ -43,27 +44,23 @@ pub struct Dataset {
     skipped_rows: Vec<u64>,
     kept_rows: Vec<u64>,
     /// Those of `skipped_rows` that did not look like observations, such as totals.
-    #[serde(default)]
     suspicious_rows: Vec<u64>,
-    /// The keys and digests of the rows that `--private-rows drop` has omitted.
-    #[serde(default)]
+    /// The hashes of the rows that `--private-rows drop` has omitted.
     pub private_rows: BTreeSet<u64>,
-    /// The key, or else the digest, of each of those rows that the file is expected to have.
-    #[serde(default)]
-    pub marked_rows: BTreeSet<u64>,
+    /// Those of them that the file is expected to have, each with every hash that identifies it.
+    pub marked_rows: BTreeSet<Vec<u64>>,
     /// The columns that are private as a whole, and that `--private-columns include` has published.
-    #[serde(default)]
     pub included_columns: BTreeSet<String>,
     /// The hash of the file that `--last-line` applied to.
     content_hash: Option<String>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
 struct State {
     /// The most recently imported is last.
     datasets: Vec<Dataset>,
     /// What the imports without a dataset have withheld.
-    #[serde(default)]
     streams: Dataset,
     /// The history entries of the latest file with new rows. They reach the history only once all rows
     /// are published, because another import can publish rows that equal the remaining ones.

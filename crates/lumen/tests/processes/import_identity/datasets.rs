@@ -243,6 +243,16 @@ async fn only_a_copy_under_a_new_name_causes_a_question() -> Result<()> {
         &table,
         &["--dataset a", "--skip-equal-rows", "--source"],
     );
+    let format_wide_table = |row: &str| {
+        format_table(
+            "species;date;a;b;c;d;e;f;g",
+            &format!("{row};3;4;5;6;7;8;9"),
+        )
+    };
+    importer.assert_new_count("h.csv", &format_wide_table("Snail;2023-05-#"), 20);
+    let edited = format_wide_table("Helix;2023-05-#");
+    importer.assert_question("i.csv", &edited, &["re-saved copy of the dataset \"h\""]);
+    importer.assert_new_count("i.csv", &format_wide_table("Snail;2023-06-#"), 20);
     let located = "species,count,east,north,nest\nKite,1,4.4,51.2,oak\n";
     importer.assert_new_count("g.csv --drop-columns east,north,nest", located, 1);
     importer.assert_question("g(1).csv", located, &["--dataset g"]);
