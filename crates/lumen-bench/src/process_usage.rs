@@ -25,6 +25,16 @@ fn read_memory_mib(pid: u32, label: &str) -> anyhow::Result<f64> {
         / 1024.0)
 }
 
+/// Reads the state of each thread, such as `R` or `D`. A thread or process that has ended has none.
+pub fn read_thread_states(pid: u32) -> Vec<char> {
+    let read_state = |entry: std::fs::DirEntry| {
+        let stat = std::fs::read_to_string(entry.path().join("stat")).ok()?;
+        stat.rsplit_once(") ")?.1.chars().next()
+    };
+    let entries = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter();
+    entries.flatten().flatten().filter_map(read_state).collect()
+}
+
 /// Reads the user and system time of all threads.
 pub fn read_cpu_seconds(pid: u32) -> anyhow::Result<f64> {
     let stat = std::fs::read_to_string(format!("/proc/{pid}/stat"))?;

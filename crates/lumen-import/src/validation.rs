@@ -48,7 +48,7 @@ pub struct ValidatedFile {
 
 impl ValidatedFile {
     /// Passes all entries to `visit_batch`, and rewinds them.
-    pub(super) fn read_batches(&self, mut visit_batch: impl FnMut(&[Bytes])) -> io::Result<()> {
+    pub fn read_batches(&self, mut visit_batch: impl FnMut(&[Bytes])) -> io::Result<()> {
         let mut reader = BufReader::new(&self.entries);
         loop {
             let mut batch = Vec::new();

@@ -4,9 +4,12 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use indicatif::ProgressBar;
 use lumen::workload::{ARCHIVE_DURATION, WEEK, Workload};
 use lumen_core::{RecordError, SecretKey, Timestamp, VerifiedRecord};
+use lumen_import::{ImportOptions, validate_file};
 use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
 
@@ -16,7 +19,7 @@ use super::Case;
 enum Timestamps {
     /// Recent arrivals, with late uploads and clock offsets
     Reference,
-    /// One timestamp for every record
+    /// One timestamp, a week ago, for every record
     Single,
     /// Every missing record is over a year old
     OldMissing,
@@ -39,12 +42,16 @@ pub struct CorpusArguments {
     /// Use the lines of this file as payloads, repeating them if needed
     #[arg(long)]
     payload_file: Option<PathBuf>,
+    /// Use the rows of these tables as payloads, as `lumen import` encodes them, repeating them if needed
+    #[arg(long = "payload-tables", num_args = 1.., value_name = "FILE",
+        conflicts_with_all = ["payload_file", "random_payload_bytes"])]
+    payload_tables: Vec<PathBuf>,
 }
 
 pub struct Corpus {
     arguments: CorpusArguments,
     workload: Workload,
-    payload_lines: Vec<String>,
+    payloads: Vec<Bytes>,
     created_at: Timestamp,
 }
 
@@ -54,15 +61,22 @@ pub fn get_current_time() -> Timestamp {
 
 impl Corpus {
     pub fn new(arguments: CorpusArguments) -> anyhow::Result<Self> {
-        let mut payload_lines = Vec::new();
+        let mut payloads = Vec::new();
         if let Some(path) = &arguments.payload_file {
-            payload_lines.extend(std::fs::read_to_string(path)?.lines().map(String::from));
-            ensure!(!payload_lines.is_empty(), "{} is empty", path.display());
+            let text = std::fs::read_to_string(path)?;
+            payloads.extend(text.lines().map(|line| Bytes::from(line.to_owned())));
+            ensure!(!payloads.is_empty(), "{} is empty", path.display());
+        }
+        for path in &arguments.payload_tables {
+            let options = ImportOptions::default();
+            validate_file(path, &options, Timestamp::MAX, &ProgressBar::hidden())
+                .with_context(|| format!("cannot import {}", path.display()))?
+                .read_batches(|rows| payloads.extend_from_slice(rows))?;
         }
         Ok(Self {
             workload: Workload::new(arguments.seed),
             arguments,
-            payload_lines,
+            payloads,
             created_at: get_current_time(),
         })
     }
@@ -108,17 +122,17 @@ impl Corpus {
         let (key, mut timestamp) = self.workload.draw_author_and_timestamp(index, arrival);
         let has_single_timestamp = matches!(self.arguments.timestamps, Timestamps::Single);
         if has_single_timestamp {
-            timestamp = self.created_at;
+            timestamp = self.created_at.saturating_sub(WEEK);
         }
         if let Some(payload_bytes) = self.arguments.random_payload_bytes {
             let mut payload = vec![0; payload_bytes];
             rand_chacha::ChaCha8Rng::seed_from_u64(index).fill_bytes(&mut payload);
             VerifiedRecord::sign(key, timestamp, &payload)
-        } else if !self.payload_lines.is_empty() {
+        } else if !self.payloads.is_empty() {
             VerifiedRecord::sign(
                 key,
                 timestamp,
-                self.payload_lines[index as usize % self.payload_lines.len()].as_bytes(),
+                &self.payloads[index as usize % self.payloads.len()],
             )
         } else if has_single_timestamp {
             VerifiedRecord::sign(

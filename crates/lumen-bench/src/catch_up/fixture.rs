@@ -1,9 +1,11 @@
 //! The loaded sources, and the disk with which a returning peer starts each case.
 
-use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use anyhow::Context;
 use lumen::cluster::PeerProcess;
 use lumen_core::RecordId;
 use lumen_store::Origin;
@@ -12,9 +14,12 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::corpus::Corpus;
+use super::files::{
+    copy_file, copy_files, evict_cached_pages, is_store_file, link_sealed_log_files,
+};
 use super::live_writer::{WriteHistory, Writer};
 use super::pair::{load_store, open_store};
-use super::population::{MAX_HOST_COUNT, Member, Population, RETURNING_KINDS};
+use super::population::{MAX_HOST_COUNT, Member, Population, Templates};
 use super::{Arguments, Case};
 use crate::network::{HostKind, Network};
 
@@ -25,18 +30,20 @@ pub const SETTLING_TIME: Duration = Duration::from_secs(6);
 pub struct Fixture {
     _live_writes: JoinSet<()>,
     pub sources: Vec<Member>,
-    /// In the order of [`RETURNING_KINDS`].
     pub returning_peers: Vec<Member>,
     /// When each of them last stopped.
-    pub stop_times: [Option<Instant>; RETURNING_KINDS.len()],
+    pub stop_times: Vec<Option<Instant>>,
     _bystanders: Vec<Member>,
     /// The one source that churn currently keeps offline.
     pub offline_index: usize,
     pub writer: Writer,
     pub corpus: Corpus,
     network: Option<Network>,
-    corpus_directory: PathBuf,
-    _directory: TempDir,
+    has_warm_cache: bool,
+    /// By the path of a measured binary, a copy that no other peer keeps in the page cache.
+    binary_copies: BTreeMap<PathBuf, PathBuf>,
+    work_directory: TempDir,
+    _network_directory: TempDir,
 }
 
 impl Fixture {
@@ -44,31 +51,42 @@ impl Fixture {
         arguments: &Arguments,
         mut network: Option<Network>,
     ) -> anyhow::Result<Self> {
-        let directory = TempDir::with_prefix_in(
-            "lumen-bench-",
-            arguments
-                .work_directory
-                .clone()
-                .unwrap_or_else(std::env::temp_dir),
-        )?;
+        let create_directory = |parent: &Path| {
+            TempDir::with_prefix_in("lumen-bench-", parent)
+                .with_context(|| format!("cannot create a directory in {}", parent.display()))
+        };
+        let directory = create_directory(&arguments.network_directory)?;
+        let work_directory = create_directory(&arguments.work_directory)?;
         eprintln!("building the network in {}", directory.path().display());
         if let Some(network) = &mut network {
             let relay_count = usize::from(arguments.network.relay_count);
             let host_indexes = MAX_HOST_COUNT - relay_count..MAX_HOST_COUNT;
             network.start_relays(host_indexes, &arguments.binary, directory.path())?;
         }
-        let (corpus, corpus_directory) = (
-            Corpus::new(arguments.corpus.clone())?,
-            directory.path().join("corpus"),
-        );
-        let write_history = load_corpus(arguments, &corpus, &corpus_directory)?;
-        let population = Population::build(
-            arguments,
-            network.as_ref(),
-            directory.path(),
-            &corpus_directory,
-        )
-        .await?;
+        let corpus = Corpus::new(arguments.corpus.clone())?;
+        let templates = Templates {
+            week_old_store: directory.path().join("week-old-corpus"),
+            current_store: directory.path().join("corpus"),
+        };
+        let write_history = load_corpus(arguments, &corpus, &templates, work_directory.path())?;
+        let mut population =
+            Population::build(arguments, network.as_ref(), directory.path(), &templates).await?;
+        std::fs::remove_dir_all(&templates.week_old_store)?;
+        for (index, member) in population.returning_peers.iter_mut().enumerate() {
+            let directory = work_directory.path().join(format!("peer-{index}"));
+            let old_template = get_state_template(&member.process);
+            member.process.spec.data_directory = directory;
+            copy_files(&old_template, &get_state_template(&member.process), |_| {
+                true
+            })?;
+        }
+        let mut binary_copies = BTreeMap::new();
+        for binary in std::iter::once(&arguments.binary).chain(&arguments.compared_binaries) {
+            let copy = (work_directory.path()).join(format!("lumen-{}", binary_copies.len()));
+            if let Entry::Vacant(entry) = binary_copies.entry(binary.clone()) {
+                copy_file(binary, entry.insert(copy))?;
+            }
+        }
         let mut fixture = Self {
             _live_writes: JoinSet::new(),
             writer: Writer::new(
@@ -77,15 +95,20 @@ impl Fixture {
             ),
             offline_index: population.sources.len() - 1,
             sources: population.sources,
+            stop_times: vec![None; population.returning_peers.len()],
             returning_peers: population.returning_peers,
-            stop_times: Default::default(),
             _bystanders: population.bystanders,
             corpus,
             network,
-            corpus_directory,
-            _directory: directory,
+            has_warm_cache: arguments.has_warm_cache,
+            binary_copies,
+            work_directory,
+            _network_directory: directory,
         };
-        fixture.sources[fixture.offline_index].process.kill();
+        fixture.sources[fixture.offline_index]
+            .process
+            .terminate()
+            .await?;
         let online_count = usize::from(arguments.source_count + arguments.bystander_count);
         for source in fixture.iter_online_sources() {
             source
@@ -113,7 +136,8 @@ impl Fixture {
     /// Returns the index of the returning peer of `kind` that has been stopped the longest, once the
     /// others' mappings and routes to it have expired.
     pub async fn select_returning_peer(&self, kind: HostKind) -> usize {
-        let indexes = (0..RETURNING_KINDS.len()).filter(|index| RETURNING_KINDS[*index] == kind);
+        let indexes = (0..self.returning_peers.len())
+            .filter(|index| self.returning_peers[*index].kind == kind);
         let index =
             (indexes.min_by_key(|index| self.stop_times[*index])).expect("each kind has a peer");
         if let Some(time) = self.stop_times[index].filter(|_| self.network.is_some()) {
@@ -122,23 +146,36 @@ impl Fixture {
         index
     }
 
-    /// Gives a stopped returning peer the contacts that it had when it was killed, the records of
-    /// `case`, and a new address.
-    pub fn prepare_return(&self, peer_index: usize, case: Case) -> anyhow::Result<()> {
-        let Member { process, host } = &self.returning_peers[peer_index];
+    /// Gives a stopped returning peer `binary`, the state files that it had when it was killed, the
+    /// records of `case`, and a new address.
+    pub fn prepare_return(
+        &mut self,
+        peer_index: usize,
+        case: Case,
+        binary: &Path,
+    ) -> anyhow::Result<()> {
+        let Member { process, host, .. } = &mut self.returning_peers[peer_index];
         if let Some(host) = host {
             host.change_address()?;
         }
+        process.spec.binary = self.binary_copies[binary].clone();
         let data_directory = &process.spec.data_directory;
-        if data_directory.exists() {
-            std::fs::remove_dir_all(data_directory)?;
-        }
         copy_files(&get_state_template(process), data_directory, |_| true)?;
         copy_files(
-            &get_store_template(&self.corpus_directory, case),
+            &get_store_template(self.work_directory.path(), case),
             data_directory,
             |_| case != Case::EmptyDisk,
         )
+    }
+
+    /// Removes the files of a stopped returning peer from the page cache, unless `--warm-cache` is set.
+    pub fn evict_returning_peer(&self, peer_index: usize) -> anyhow::Result<()> {
+        if self.has_warm_cache {
+            return Ok(());
+        }
+        let spec = &self.returning_peers[peer_index].process.spec;
+        evict_cached_pages(&spec.data_directory)?;
+        evict_cached_pages(&spec.binary)
     }
 
     /// Fills the stopped returning peer's store up to the sources' record count with new records,
@@ -170,8 +207,10 @@ impl Fixture {
 fn load_corpus(
     arguments: &Arguments,
     corpus: &Corpus,
-    directory: &Path,
+    templates: &Templates,
+    work_directory: &Path,
 ) -> anyhow::Result<WriteHistory> {
+    let directory = &templates.current_store;
     let (mut write_history, mut loaded_count) = (WriteHistory::default(), 0);
     let mut load_records = |end_index| {
         let indexes = std::mem::replace(&mut loaded_count, end_index)..end_index;
@@ -183,44 +222,31 @@ fn load_corpus(
         })
         .map(drop)
     };
-    for case in BTreeSet::from_iter(&arguments.cases).into_iter().rev() {
-        load_records(corpus.get_first_missing_index(*case))?;
-        copy_files(
-            directory,
-            &get_store_template(directory, *case),
-            is_store_file,
-        )?;
+    let cases = BTreeSet::from_iter(arguments.cases.iter().copied().chain([Case::PeakWeek]));
+    let mut previous_template: Option<PathBuf> = None;
+    for case in cases.into_iter().rev() {
+        load_records(corpus.get_first_missing_index(case))?;
+        if case == Case::PeakWeek {
+            copy_files(directory, &templates.week_old_store, is_store_file)?;
+        }
+        if arguments.cases.contains(&case) {
+            let template = get_store_template(work_directory, case);
+            if let Some(previous_template) = previous_template.replace(template.clone()) {
+                link_sealed_log_files(&previous_template, &template)?;
+            }
+            let is_absent = |name: &str| is_store_file(name) && !template.join(name).exists();
+            copy_files(directory, &template, is_absent)?;
+        }
     }
     load_records(arguments.corpus.record_count)?;
     Ok(write_history)
 }
 
-fn get_store_template(corpus_directory: &Path, case: Case) -> PathBuf {
-    corpus_directory.with_extension(format!("{case:?}"))
+fn get_store_template(work_directory: &Path, case: Case) -> PathBuf {
+    work_directory.join(format!("{case:?}"))
 }
 
 /// The directory with the state files that a returning peer had when it went offline.
 pub fn get_state_template(peer: &PeerProcess) -> PathBuf {
     peer.spec.data_directory.with_extension("state")
-}
-
-pub fn is_store_file(name: &str) -> bool {
-    name.starts_with("records-") || name.starts_with("index.")
-}
-
-/// The copies are fsynced, so that the peer's own fsync calls do not pay for them.
-pub fn copy_files(
-    source: &Path,
-    destination: &Path,
-    is_selected: impl Fn(&str) -> bool,
-) -> anyhow::Result<()> {
-    std::fs::create_dir_all(destination)?;
-    for entry in std::fs::read_dir(source)? {
-        let name = entry?.file_name();
-        if is_selected(&name.to_string_lossy()) {
-            std::fs::copy(source.join(&name), destination.join(&name))?;
-            std::fs::File::open(destination.join(&name))?.sync_all()?;
-        }
-    }
-    Ok(())
 }

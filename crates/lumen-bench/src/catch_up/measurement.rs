@@ -11,10 +11,12 @@ use lumen_core::{ChunkState, RecordId};
 use lumen_peer::PeerStatus;
 use serde::Serialize;
 
+use super::files::list_logged_ids;
 use super::fixture::{Fixture, TIMEOUT};
 use super::population::Member;
+use super::timeline::{Phase, Recorder};
 use super::{Case, Disturbance};
-use crate::network::{Host, HostKind};
+use crate::network::HostKind;
 use crate::process_usage::{read_anonymous_mib, read_cpu_seconds};
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -44,6 +46,7 @@ pub struct Measurement {
     pub missing_bytes: u64,
     #[serde(flatten)]
     pub cost: Cost,
+    pub phases: Vec<Phase>,
     /// What the returning peer logged, which includes where its time went.
     pub log: String,
     #[serde(skip)]
@@ -60,6 +63,8 @@ pub struct Cost {
     pub peak_anonymous_mib: f64,
     /// UDP and TCP payload in both directions, counted at the link unless that is loopback.
     pub wire_bytes: u64,
+    /// The time in which the downlink carried packets; `None` on loopback.
+    pub downlink_seconds: Option<f64>,
     pub discovery_bytes: u64,
     pub duplicate_record_count: u64,
 }
@@ -82,13 +87,13 @@ pub async fn measure_catch_up(fixture: &mut Fixture, run: Run) -> anyhow::Result
         (peer_index, returning_indexes) = (run.kind as usize, 0..MASS_RETURN_COUNT);
     }
     for index in returning_indexes.clone() {
-        fixture.returning_peers[index].process.spec.binary = run.binary.clone();
-        fixture.prepare_return(index, case)?;
+        fixture.prepare_return(index, case, &run.binary)?;
     }
     let (exclusive_ids, exclusive_bytes) = match disturbance {
         Disturbance::EqualCounts => fixture.add_exclusive_records(peer_index, case)?,
         _ => Default::default(),
     };
+    (returning_indexes.clone()).try_for_each(|index| fixture.evict_returning_peer(index))?;
     let has_churn_event = disturbance == Disturbance::SourceReplaced
         || run.index % RUNS_PER_CHURN_EVENT == RUNS_PER_CHURN_EVENT - 1;
     let restarted_source = has_churn_event.then_some(fixture.offline_index);
@@ -106,7 +111,7 @@ pub async fn measure_catch_up(fixture: &mut Fixture, run: Run) -> anyhow::Result
         )
     };
     let missing_record_count = saved_count - fixture.corpus.get_first_missing_index(case);
-    let initial_link_bytes = count_link_bytes(fixture, peer_index);
+    let initial_counters = read_link_counters(fixture, peer_index);
 
     let log_path = fixture.returning_peers[peer_index]
         .process
@@ -114,7 +119,15 @@ pub async fn measure_catch_up(fixture: &mut Fixture, run: Run) -> anyhow::Result
         .get_log_path();
     std::fs::write(&log_path, "")?;
 
-    let started_at = Instant::now();
+    let Member { process, host, .. } = &mut fixture.returning_peers[peer_index];
+    let command_prefix = process.spec.command_prefix.clone();
+    let pid_path = log_path.with_extension("pid");
+    std::fs::write(&pid_path, "")?;
+    // `restart` returns only once the store is open, and the sampler needs the process ID before that.
+    let shell_words = ["sh", "-c", r#"echo $$ > "$0"; exec "$@""#].map(Into::into);
+    (process.spec.command_prefix).extend(shell_words.into_iter().chain([pid_path.clone().into()]));
+
+    let mut recorder = Recorder::start(pid_path, host.as_ref());
     let starting = fixture.returning_peers[returning_indexes.clone()]
         .iter_mut()
         .chain(restarted_source.map(|index| &mut fixture.sources[index]));
@@ -123,14 +136,20 @@ pub async fn measure_catch_up(fixture: &mut Fixture, run: Run) -> anyhow::Result
         fixture,
         peer_index,
         disturbance,
-        started_at,
+        &mut recorder,
         saved_count - missing_record_count / 2,
     )
     .await?;
-    if let Some((initial, current)) = initial_link_bytes.zip(count_link_bytes(fixture, peer_index))
+    if let Some((initial, current)) = initial_counters.zip(read_link_counters(fixture, peer_index))
     {
-        cost.wire_bytes = current - initial;
+        cost.wire_bytes = current.0 - initial.0;
+        cost.downlink_seconds = Some((current.1 - initial.1).as_secs_f64());
     }
+    let phases = recorder.finish_recording(saved_count);
+    fixture.returning_peers[peer_index]
+        .process
+        .spec
+        .command_prefix = command_prefix;
     let write_latencies_ms = fixture.writer.take_latencies_ms();
 
     ensure!(
@@ -149,7 +168,7 @@ pub async fn measure_catch_up(fixture: &mut Fixture, run: Run) -> anyhow::Result
             "{missing_count} saved records are missing after catch-up"
         );
         // A clean exit tells the sources, so the next run again starts as an offline peer.
-        fixture.returning_peers[index].process.terminate().await?;
+        fixture.returning_peers[index].remove_peer().await?;
         fixture.stop_times[index] = Some(tokio::time::Instant::now());
     }
     for (index, Member { process, .. }) in fixture.sources.iter_mut().enumerate() {
@@ -167,6 +186,7 @@ pub async fn measure_catch_up(fixture: &mut Fixture, run: Run) -> anyhow::Result
         missing_record_count,
         missing_bytes,
         cost,
+        phases,
         log: std::fs::read_to_string(log_path)?,
         write_latencies_ms,
     })
@@ -177,18 +197,22 @@ async fn observe_catch_up(
     fixture: &mut Fixture,
     peer_index: usize,
     disturbance: Disturbance,
-    started_at: Instant,
+    recorder: &mut Recorder,
     halfway_count: u64,
 ) -> anyhow::Result<(Cost, u64)> {
-    let mut cost = Cost::default();
+    let (mut cost, started_at) = (Cost::default(), recorder.started_at);
     let mut pending_disturbance = Some(disturbance);
     let sources = &mut fixture.sources[1..];
     let peer = &mut fixture.returning_peers[peer_index].process;
-    let initial_bytes_sent = read_bytes_sent(sources).await?;
+    let initial_bytes_sent = match disturbance {
+        Disturbance::SourceDies => read_bytes_sent(sources).await?,
+        _ => Vec::new(),
+    };
     loop {
         let status = peer.client().get_status().await?;
         let pid = peer.pid().context("the returning peer is not running")?;
         cost.seconds = started_at.elapsed().as_secs_f64();
+        recorder.add_status(cost.seconds, &status);
         cost.peak_anonymous_mib = cost.peak_anonymous_mib.max(read_anonymous_mib(pid)?);
         if status.sync.discovery_bytes > 0 {
             cost.first_sync_message_seconds.get_or_insert(cost.seconds);
@@ -258,14 +282,16 @@ async fn read_bytes_sent(sources: &[Member]) -> anyhow::Result<Vec<u64>> {
     try_join_all(sources.iter().map(read)).await
 }
 
-/// The peer lists the hash of each record that it reads back from its disk. Fails if one is unknown.
+/// Compares the hash of each record on the peer's disk with the written ones. Fails if one is unknown.
 async fn count_missing_records(
     fixture: &Fixture,
     peer: &PeerProcess,
     saved_count: usize,
 ) -> anyhow::Result<usize> {
     peer.wait_until_complete(TIMEOUT).await?;
-    let local_ids: HashSet<_> = peer.client().list_local_ids().await?.into_iter().collect();
+    let local_ids: HashSet<_> = list_logged_ids(&peer.spec.data_directory)?
+        .into_iter()
+        .collect();
     let mut write_history = fixture.writer.write_history.lock();
     let missing_count = write_history.saved_ids[..saved_count]
         .iter()
@@ -283,9 +309,11 @@ fn get_next_source_index(fixture: &Fixture) -> usize {
     1 + fixture.offline_index % (fixture.sources.len() - 1)
 }
 
-fn count_link_bytes(fixture: &Fixture, peer_index: usize) -> Option<u64> {
-    let host = fixture.returning_peers[peer_index].host.as_ref();
-    host.map(Host::count_link_bytes)
+/// The payload in both directions, and the busy time of the downlink.
+fn read_link_counters(fixture: &Fixture, peer_index: usize) -> Option<(u64, Duration)> {
+    let host = fixture.returning_peers[peer_index].host.as_ref()?;
+    let busy_time = host.with_link(|link| link.downlink.busy_time);
+    Some((host.count_link_bytes(), busy_time))
 }
 
 fn set_link_disturbance(

@@ -2,12 +2,15 @@
 //! network takes writes and churns.
 
 pub mod corpus;
+mod files;
 mod fixture;
 mod live_writer;
 mod measurement;
 pub mod pair;
+mod phase_table;
 mod population;
 mod report;
+mod timeline;
 
 use std::path::PathBuf;
 
@@ -85,7 +88,7 @@ pub struct Arguments {
     #[arg(long = "unshaped", conflicts_with = "relay_count")]
     is_unshaped: bool,
     /// The sources online at any time
-    #[arg(long = "sources", default_value_t = 8, value_parser = clap::value_parser!(u8).range(4..=60))]
+    #[arg(long = "sources", default_value_t = 18, value_parser = clap::value_parser!(u8).range(4..=60))]
     source_count: u8,
     /// The online peers that stand for the rest of the ring: they hold almost none of the slice
     #[arg(long = "bystanders", default_value_t = 24, default_value_if("is_unshaped", "true", "1"),
@@ -100,9 +103,15 @@ pub struct Arguments {
     /// Writes per second into the slice; 1.5 is its share of 3,000 in the whole network
     #[arg(long, default_value_t = 1.5)]
     write_rate: f64,
-    /// Where the data directories are created [default: the temporary directory]
-    #[arg(long)]
-    work_directory: Option<PathBuf>,
+    /// Where the returning peers' data directories are created; it should be on a disk
+    #[arg(long, default_value = "/var/tmp")]
+    work_directory: PathBuf,
+    /// Where the other peers' are. They stand for other machines, so they should not share that disk
+    #[arg(long, default_value = "/dev/shm")]
+    network_directory: PathBuf,
+    /// Keep the returning peer's files and binary in the page cache
+    #[arg(long = "warm-cache")]
+    has_warm_cache: bool,
     /// Write each catch-up's measurements to this file as JSON Lines
     #[arg(long)]
     output: Option<PathBuf>,

@@ -13,7 +13,8 @@ use tokio::time::sleep;
 
 use super::Case;
 use super::corpus::{Corpus, CorpusArguments};
-use super::fixture::{SETTLING_TIME, TIMEOUT, copy_files, is_store_file};
+use super::files::{evict_cached_pages, replace_store};
+use super::fixture::{SETTLING_TIME, TIMEOUT};
 use super::measurement::POLL_INTERVAL;
 use crate::process_usage::read_anonymous_mib;
 
@@ -35,7 +36,7 @@ pub struct Arguments {
     #[arg(long = "runs", default_value_t = 3)]
     run_count: usize,
     /// Where the data directories are created
-    #[arg(long, default_value_os_t = std::env::temp_dir())]
+    #[arg(long, default_value = "/var/tmp")]
     work_directory: PathBuf,
     #[command(flatten)]
     corpus: CorpusArguments,
@@ -68,8 +69,8 @@ async fn run_cases(mut arguments: Arguments) -> anyhow::Result<()> {
     let mut shared_count =
         corpus.get_first_missing_index(*arguments.cases.first().context("no case")?);
     load_store(&template, &corpus, 0..shared_count, |_| {})?;
-    restore_store(&template, &source_directory)?;
-    restore_store(&template, &peer_directory)?;
+    replace_store(&template, &source_directory)?;
+    replace_store(&template, &peer_directory)?;
     let expected_digest = compute_digest(&load_store(
         &source_directory,
         &corpus,
@@ -95,7 +96,8 @@ async fn run_cases(mut arguments: Arguments) -> anyhow::Result<()> {
         )?;
         shared_count = first_missing_index;
         for _ in 0..arguments.run_count {
-            restore_store(&template, &peer_directory)?;
+            replace_store(&template, &peer_directory)?;
+            evict_cached_pages(&peer_directory)?;
             let cells = measure_return(source, peer).await?;
             let store = open_store(&peer_directory)?;
             ensure!(
@@ -197,16 +199,6 @@ pub(super) fn load_store(
     store.run_maintenance()?;
     store.run_maintenance()?;
     Ok(store)
-}
-
-fn restore_store(template: &Path, data_directory: &Path) -> anyhow::Result<()> {
-    for entry in std::fs::read_dir(data_directory)? {
-        let entry = entry?;
-        if is_store_file(&entry.file_name().to_string_lossy()) {
-            std::fs::remove_file(entry.path())?;
-        }
-    }
-    copy_files(template, data_directory, is_store_file)
 }
 
 fn compute_digest(store: &Store) -> [u8; 16] {

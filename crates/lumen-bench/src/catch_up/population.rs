@@ -2,47 +2,65 @@
 //!
 //! The replication parameter exceeds the number of peers, so each source covers the whole ring, which
 //! stands for one slice of a large network. Bystanders stand for the rest of that network. Their disk
-//! quota is the minimum, so they hold almost nothing, but the public ones can forward.
+//! quota is the minimum, so they hold almost nothing, but the public ones can forward. Their ticket has
+//! the lowest replication parameter, so each knows only a part of the ring.
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use futures::future::try_join_all;
 use lumen::cluster::{ClusterSpec, PeerProcess, PeerSpec, start_peers};
-use lumen_core::ChunkState;
+use lumen::workload::WEEK;
+use lumen_core::{Address, AddressRange, ChunkState, RING_LENGTH, SecretKey};
+use lumen_net::Ticket;
+use lumen_peer::NetworkChoice;
+use lumen_store::{OsFileSystem, StateFiles};
 use rustix::thread::{CpuSet, sched_getaffinity};
 use tokio::time::sleep;
 
 use super::Arguments;
-use super::fixture::{SETTLING_TIME, TIMEOUT, copy_files, get_state_template, is_store_file};
+use super::files::{copy_files, is_store_file, replace_store};
+use super::fixture::{SETTLING_TIME, TIMEOUT, get_state_template};
 use crate::network::{Host, HostKind, Network};
 
 pub const MAX_HOST_COUNT: usize = 256;
 /// One in this many of the peers that a returning peer remembers is still online.
 const SURVIVOR_PERIOD: usize = 5;
-/// The first four return together. The common kinds have more peers, which take turns.
-pub const RETURNING_KINDS: [HostKind; 8] = [
+/// The first returning peers, which return together in a mass return.
+const ALL_KINDS: [HostKind; 4] = [
     HostKind::Public,
     HostKind::PortRestricted,
     HostKind::Symmetric,
     HostKind::NoUdp,
-    HostKind::Public,
-    HostKind::PortRestricted,
-    HostKind::PortRestricted,
-    HostKind::PortRestricted,
 ];
-const CONCURRENT_JOIN_COUNT: usize = 8;
+/// The returning peers take turns, because each has to stay offline until its NAT mappings expire.
+const RETURNING_PEER_COUNT: usize = 14;
+const CONCURRENT_JOIN_COUNT: usize = 16;
+const CONCURRENT_DEPARTURE_COUNT: usize = 8;
+/// The returning peers' positions start here. Those of the surviving bystanders are opposite.
+const RETURNING_POSITION: Address = 0;
+const OPPOSITE_POSITION: Address = 1 << 31;
+const CLOCK_OPTION: &str = "--clock-offset-ms=";
 
 /// A peer process and its host, which it lacks on loopback.
 pub struct Member {
     pub process: PeerProcess,
     pub host: Option<Host>,
+    /// In a home network.
+    pub kind: HostKind,
+}
+
+/// The directories with the stores that the peers start from.
+pub struct Templates {
+    /// The records that had arrived when the returning peers went offline.
+    pub week_old_store: PathBuf,
+    pub current_store: PathBuf,
 }
 
 pub struct Population {
     /// One more than are online at any time.
     pub sources: Vec<Member>,
-    /// Stopped, in the order of [`RETURNING_KINDS`].
+    /// Stopped. The first have [`ALL_KINDS`].
     pub returning_peers: Vec<Member>,
     pub bystanders: Vec<Member>,
 }
@@ -51,39 +69,52 @@ pub struct Population {
 enum Role {
     Source,
     Bystander,
+    /// A bystander that the returning peers remember, and that does not know their part of the ring.
+    Survivor,
     Returning,
 }
 
 impl Population {
-    /// Forms a network, stops the returning peers, replaces four in five of the others, and gives the
-    /// rest new addresses if they are behind NAT. The contact in the ticket is gone. One remembered
-    /// bystander is always public, as a real peer also remembers public peers beyond its neighbors.
+    /// Forms a network whose clocks are a week behind, and stops the returning peers. Then it restarts
+    /// the others with the current time and records, and with new addresses behind NAT, and replaces
+    /// four in five of them.
     ///
-    /// Every peer but the bystanders starts with a copy of the store in `corpus_directory`.
+    /// The contact in the ticket is gone, and so is every public source. The remembered peers that
+    /// answer directly are thus the public survivors, which have to refer the returning peer.
     pub async fn build(
         arguments: &Arguments,
         network: Option<&Network>,
         directory: &Path,
-        corpus_directory: &Path,
+        templates: &Templates,
     ) -> anyhow::Result<Self> {
         let source_count = usize::from(arguments.source_count) + 1;
         let bystander_count = usize::from(arguments.bystander_count);
-        let mut builder = Builder::new(arguments, network, directory, corpus_directory)?;
+        let [surviving_source_count, survivor_count] =
+            [source_count, bystander_count].map(|count| count.div_ceil(SURVIVOR_PERIOD));
+        let mut builder = Builder::new(arguments, network, directory, &templates.week_old_store)?;
         let founder = (builder.start_members([(Role::Source, HostKind::Public)])).await?;
-        builder.ticket = Some(founder[0].process.client().create_ticket().await?);
-        let mut sources = builder
-            .start_mixed_members(Role::Source, source_count - 1)
-            .await?;
+        builder.ticket = Some(founder[0].process.client().create_ticket().await?.parse()?);
+        let mut roles = builder.draw_roles(Role::Source, source_count - 1);
+        for (_, kind) in &mut roles[..surviving_source_count] {
+            if *kind == HostKind::Public {
+                *kind = HostKind::PortRestricted;
+            }
+        }
+        let mut sources = builder.start_members(roles).await?;
         sources.extend(founder);
-        let mut bystanders = (builder.start_members([(Role::Bystander, HostKind::Public)])).await?;
-        bystanders.extend(
-            builder
-                .start_mixed_members(Role::Bystander, bystander_count - 1)
-                .await?,
-        );
-        let roles = RETURNING_KINDS.map(|kind| (Role::Returning, kind));
+        let mut roles = builder.draw_roles(Role::Survivor, survivor_count);
+        roles[0].1 = HostKind::Public;
+        roles.extend(builder.draw_roles(Role::Bystander, bystander_count - survivor_count));
+        let mut bystanders = builder.start_members(roles).await?;
+        let further_kinds = (1..).map(|index| match &arguments.kinds[..] {
+            [] => HostKind::from_index(index),
+            kinds => kinds[index % kinds.len()],
+        });
+        let kinds = (ALL_KINDS.into_iter().chain(further_kinds)).take(RETURNING_PEER_COUNT);
+        let roles = kinds.map(|kind| (Role::Returning, kind));
         let mut returning_peers = builder.start_members(roles).await?;
-        wait_for_neighbors(sources.iter().chain(&bystanders).chain(&returning_peers)).await?;
+        wait_for_neighbors(sources.iter().chain(&returning_peers), &bystanders).await?;
+        eprintln!("the network of a week ago is ready");
         // The copy is what SIGKILL leaves. The clean exit keeps the others from suspecting a
         // partition, which they would have forgotten after a week.
         for member in &mut returning_peers {
@@ -94,22 +125,48 @@ impl Population {
                 !is_store_file(name)
             })?;
             process.resume()?;
-            member.remove_peer().await?;
         }
+        try_join_all(returning_peers.iter_mut().map(Member::remove_peer)).await?;
+        returning_peers.iter_mut().for_each(Member::advance_clock);
+        wait_for_neighbors(sources.iter(), &bystanders).await?;
 
-        builder.ticket = Some(bystanders[0].process.client().create_ticket().await?);
-        for (role, members) in [
-            (Role::Source, &mut sources),
-            (Role::Bystander, &mut bystanders),
+        (builder.is_week_ago, builder.store_template) = (false, &templates.current_store);
+        for member in sources.iter_mut().chain(&mut bystanders) {
+            member.process.kill();
+            member.advance_clock();
+            if let Some(host) = (member.host.as_ref()).filter(|it| it.kind != HostKind::Public) {
+                host.change_address()?;
+            }
+        }
+        for Member { process, .. } in &sources {
+            replace_store(&templates.current_store, &process.spec.data_directory)?;
+        }
+        let members = sources.iter_mut().chain(&mut bystanders);
+        try_join_all(members.map(|member| member.process.restart())).await?;
+        for Member { process, .. } in sources.iter().chain(&bystanders) {
+            process.wait_until_complete(TIMEOUT).await?;
+        }
+        eprintln!("a week has passed");
+        builder.ticket = Some(
+            bystanders[0]
+                .process
+                .client()
+                .create_ticket()
+                .await?
+                .parse()?,
+        );
+        for (role, members, surviving_count) in [
+            (Role::Source, &mut sources, surviving_source_count),
+            (Role::Bystander, &mut bystanders, survivor_count),
         ] {
-            let mut departing = members.split_off(members.len().div_ceil(SURVIVOR_PERIOD));
-            try_join_all(members.iter_mut().map(Member::change_nat_address)).await?;
-            for departing in departing.chunks_mut(CONCURRENT_JOIN_COUNT) {
-                members.extend(builder.start_mixed_members(role, departing.len()).await?);
+            let mut departing = members.split_off(surviving_count);
+            let roles = builder.draw_roles(role, departing.len());
+            members.extend(builder.start_members(roles).await?);
+            for departing in departing.chunks_mut(CONCURRENT_DEPARTURE_COUNT) {
                 try_join_all(departing.iter_mut().map(Member::remove_peer)).await?;
             }
         }
-        wait_for_neighbors(sources.iter().chain(&bystanders)).await?;
+        wait_for_neighbors(sources.iter(), &bystanders).await?;
         print_members("sources", &sources).await?;
         print_members("bystanders", &bystanders).await?;
         Ok(Self {
@@ -121,16 +178,18 @@ impl Population {
 }
 
 impl Member {
-    async fn change_nat_address(&mut self) -> anyhow::Result<()> {
-        if let Some(host) = (self.host.as_ref()).filter(|host| host.kind != HostKind::Public) {
-            self.process.terminate().await?;
-            host.change_address()?;
-            self.process.restart().await?;
+    /// Adds a week to the clock of the next start.
+    fn advance_clock(&mut self) {
+        for argument in &mut self.process.spec.extra_arguments {
+            if let Some(offset_ms) = argument.strip_prefix(CLOCK_OPTION) {
+                let offset_ms: i64 = offset_ms.parse().expect("`create_host` wrote an integer");
+                *argument = format!("{CLOCK_OPTION}{}", offset_ms + WEEK.as_millis() as i64);
+            }
         }
-        self.process.wait_until_complete(TIMEOUT).await.map(drop)
     }
 
-    async fn remove_peer(&mut self) -> anyhow::Result<()> {
+    /// Stops the peer with SIGTERM, and deletes its data directory.
+    pub async fn remove_peer(&mut self) -> anyhow::Result<()> {
         self.process.terminate().await?;
         Ok(std::fs::remove_dir_all(&self.process.spec.data_directory)?)
     }
@@ -139,18 +198,25 @@ impl Member {
 async fn print_members(title: &str, members: &[Member]) -> anyhow::Result<()> {
     let hosts = members.iter().filter_map(|member| member.host.as_ref());
     let kinds = Vec::from_iter(hosts.map(|host| host.kind));
-    let mut problem_codes = BTreeSet::new();
+    let (mut problem_codes, mut neighbor_counts) = (BTreeSet::new(), Vec::new());
     for Member { process, .. } in members {
-        let problems = process.client().get_status().await?.problems;
-        problem_codes.extend(problems.into_iter().map(|problem| problem.code));
+        let status = process.client().get_status().await?;
+        neighbor_counts.push(status.neighbor_count);
+        problem_codes.extend(status.problems.into_iter().map(|problem| problem.code));
     }
-    eprintln!("{title}: {kinds:?}, with the problems {problem_codes:?}");
+    eprintln!(
+        "{title}: {kinds:?}, with {neighbor_counts:?} neighbors and the problems {problem_codes:?}"
+    );
     Ok(())
 }
 
-/// Waits until each of `members` is complete, has the others as its neighbors, and has stored them.
-async fn wait_for_neighbors(members: impl Iterator<Item = &Member> + Clone) -> anyhow::Result<()> {
-    let neighbor_count = members.clone().count() - 1;
+/// Waits until each of `members` is complete, has the others and `bystanders` as its neighbors, and
+/// has stored them.
+async fn wait_for_neighbors(
+    members: impl Iterator<Item = &Member> + Clone,
+    bystanders: &[Member],
+) -> anyhow::Result<()> {
+    let neighbor_count = members.clone().count() + bystanders.len() - 1;
     for Member { process, .. } in members {
         let ready = process.wait_for_status(TIMEOUT, |status| {
             status.state == ChunkState::Complete && status.neighbor_count >= neighbor_count
@@ -161,12 +227,22 @@ async fn wait_for_neighbors(members: impl Iterator<Item = &Member> + Clone) -> a
     Ok(())
 }
 
+/// Gives a new peer a position in the 32nd of the ring that starts at `start`.
+fn write_peer_key(data_directory: &Path, start: Address) -> anyhow::Result<()> {
+    let range = AddressRange::new(start, RING_LENGTH / 32);
+    let seed = std::iter::repeat_with(rand::random::<[u8; 32]>)
+        .find(|seed| range.contains(SecretKey::from_bytes(*seed).peer_id().position()));
+    let files = StateFiles::new(OsFileSystem::open(data_directory)?);
+    Ok(files.write_value("peer-key", 1, &seed.expect("the iterator is endless"))?)
+}
+
 struct Builder<'a> {
     arguments: &'a Arguments,
     network: Option<&'a Network>,
     spec: ClusterSpec,
-    corpus_directory: &'a Path,
-    ticket: Option<String>,
+    store_template: &'a Path,
+    is_week_ago: bool,
+    ticket: Option<Ticket>,
     next_host_index: usize,
     /// Selects the kind of the next host. The seed varies the kinds of the sources.
     kind_index: usize,
@@ -180,7 +256,7 @@ impl<'a> Builder<'a> {
         arguments: &'a Arguments,
         network: Option<&'a Network>,
         directory: &Path,
-        corpus_directory: &'a Path,
+        store_template: &'a Path,
     ) -> anyhow::Result<Self> {
         let returning_cores =
             Vec::from_iter(arguments.first_core..arguments.first_core + arguments.core_count);
@@ -192,10 +268,13 @@ impl<'a> Builder<'a> {
             arguments,
             network,
             spec: ClusterSpec {
-                replication: 2 * online_count + RETURNING_KINDS.len() as u8,
+                replication: online_count
+                    .saturating_mul(2)
+                    .saturating_add(RETURNING_PEER_COUNT as u8),
                 ..ClusterSpec::new(&arguments.binary, directory)
             },
-            corpus_directory,
+            store_template,
+            is_week_ago: true,
             ticket: None,
             next_host_index: 0,
             kind_index: arguments.corpus.seed as usize % 1000,
@@ -204,15 +283,11 @@ impl<'a> Builder<'a> {
         })
     }
 
-    /// Starts `count` peers with the kinds of a home network.
-    async fn start_mixed_members(
-        &mut self,
-        role: Role,
-        count: usize,
-    ) -> anyhow::Result<Vec<Member>> {
+    /// Returns `count` peers with the kinds of a home network.
+    fn draw_roles(&mut self, role: Role, count: usize) -> Vec<(Role, HostKind)> {
         let kinds = (self.kind_index..self.kind_index + count).map(HostKind::from_index);
         self.kind_index += count;
-        self.start_members(kinds.map(|kind| (role, kind))).await
+        kinds.map(|kind| (role, kind)).collect()
     }
 
     /// Starts a peer for each of `roles`, and waits until each is complete.
@@ -226,9 +301,14 @@ impl<'a> Builder<'a> {
                 .iter()
                 .map(|(role, kind)| self.create_host(*role, *kind));
             let (specs, hosts): (_, Vec<_>) = hosts.collect::<anyhow::Result<_>>()?;
-            for (process, host) in start_peers(specs).await?.into_iter().zip(hosts) {
+            let processes = start_peers(specs).await?.into_iter();
+            for ((process, host), &(_, kind)) in processes.zip(hosts).zip(roles) {
                 process.wait_until_complete(TIMEOUT).await?;
-                members.push(Member { process, host });
+                members.push(Member {
+                    process,
+                    host,
+                    kind,
+                });
             }
         }
         Ok(members)
@@ -246,21 +326,33 @@ impl<'a> Builder<'a> {
             Role::Returning => [240_000, -240_000][index % 2],
             _ => [0, 0, 0, 240_000, -240_000, 120_000, -120_000][index % 7],
         };
-        let disk_quota = match role {
-            Role::Bystander => "1MB",
-            _ => "1TB",
+        let clock_offset_ms =
+            clock_offset_ms - WEEK.as_millis() as i64 * i64::from(self.is_week_ago);
+        let is_holder = matches!(role, Role::Source | Role::Returning);
+        let (disk_quota, replication) = match is_holder {
+            true => ("1TB", self.spec.replication),
+            false => ("1MB", NetworkChoice::MIN_REPLICATION),
         };
+        let ticket = self.ticket.clone().map(|ticket| Ticket {
+            replication,
+            ..ticket
+        });
         let mut spec = PeerSpec {
-            ticket: self.ticket.clone(),
-            new_network_replication: Some(self.spec.replication),
+            ticket: ticket.as_ref().map(Ticket::to_string),
+            new_network_replication: Some(replication),
             extra_arguments: vec![
-                format!("--clock-offset-ms={clock_offset_ms}"),
+                format!("{CLOCK_OPTION}{clock_offset_ms}"),
                 format!("--disk-quota={disk_quota}"),
             ],
             ..self.spec.build_peer_spec(index)
         };
-        if role != Role::Bystander {
-            copy_files(self.corpus_directory, &spec.data_directory, is_store_file)?;
+        if is_holder {
+            replace_store(self.store_template, &spec.data_directory)?;
+        }
+        match role {
+            Role::Returning => write_peer_key(&spec.data_directory, RETURNING_POSITION)?,
+            Role::Survivor => write_peer_key(&spec.data_directory, OPPOSITE_POSITION)?,
+            Role::Source | Role::Bystander => {}
         }
         let cores = match role {
             Role::Returning => &self.returning_cores,

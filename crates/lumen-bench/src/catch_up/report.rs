@@ -5,6 +5,7 @@ use std::io::Write;
 use std::path::Path;
 
 use super::measurement::Measurement;
+use super::phase_table::print_phase_table;
 use crate::statistics::compute_quantile;
 
 /// A p99 of fewer runs would be their maximum or close to it.
@@ -52,7 +53,8 @@ impl Report {
         Ok(())
     }
 
-    /// Prints a Markdown table. Columns are medians unless their heading says otherwise.
+    /// Prints a Markdown table, whose columns are medians unless their heading says otherwise, and
+    /// then the phases of each case.
     pub fn print_summary(mut self, idle_write_latencies_ms: Vec<f64>) {
         println!(
             "p99 write latency without catch-up: {:.0} ms",
@@ -77,6 +79,9 @@ impl Report {
                 print_row(runs, &get_name(&runs[0].run.kind));
             }
         }
+        (self.measurements)
+            .chunk_by(|left, right| get_key(left) == get_key(right))
+            .for_each(print_phase_table);
     }
 }
 
@@ -146,7 +151,7 @@ fn print_row(runs: &[Measurement], kind_name: &str) {
     println!("| {} |", cells.join(" | "));
 }
 
-fn get_name(value: &impl clap::ValueEnum) -> String {
+pub fn get_name(value: &impl clap::ValueEnum) -> String {
     value
         .to_possible_value()
         .unwrap_or_default()

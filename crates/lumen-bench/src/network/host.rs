@@ -109,6 +109,12 @@ impl Host {
         self.shaper.with_link(self.index, access)
     }
 
+    /// Returns a function that reads the host's link from any thread.
+    pub fn create_link_reader(&self) -> impl Fn() -> Link + Send + use<> {
+        let (shaper, index) = (self.shaper.clone(), self.index);
+        move || shaper.with_link(index, |link| *link)
+    }
+
     /// The UDP and TCP payload that the host has sent and that has arrived at its router.
     pub fn count_link_bytes(&self) -> u64 {
         self.with_link(|link| link.uplink.offered_bytes + link.downlink.offered_bytes)

@@ -20,6 +20,7 @@ pub use lumen_sim::HostKind;
 pub use self::addresses::AddressPlan;
 pub use self::host::Host;
 use self::namespace::Namespace;
+pub use self::shaper::ROUND_TRIP_TIME;
 use self::shaper::Shaper;
 pub use self::tunnel::Tunnel;
 

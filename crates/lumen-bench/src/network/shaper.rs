@@ -23,6 +23,7 @@ const UDP_HEADER_BYTES: usize = 8;
 /// A queue drops a packet that would wait longer than this.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(80);
 const ONE_WAY_DELAY: Duration = Duration::from_millis(40);
+pub const ROUND_TRIP_TIME: Duration = ONE_WAY_DELAY.saturating_mul(2);
 /// A packet may be this early, which saves the sleep for its passage through an idle downlink.
 const TIMER_TOLERANCE: Duration = Duration::from_micros(200);
 /// Bounds the search for packets that can share a datagram of the tunnel.
@@ -38,6 +39,8 @@ pub struct Queue {
     /// The UDP and TCP payload offered to the queue, dropped packets included.
     pub offered_bytes: u64,
     pub offered_packet_count: u64,
+    /// The time in which the queue has transmitted.
+    pub busy_time: Duration,
     idle_at: Instant,
 }
 
@@ -47,6 +50,7 @@ impl Queue {
             bits_per_second,
             offered_bytes: 0,
             offered_packet_count: 0,
+            busy_time: Duration::ZERO,
             idle_at: Instant::now(),
         }
     }
@@ -61,8 +65,9 @@ impl Queue {
         if self.idle_at > arrival + MAX_QUEUE_DELAY {
             return None;
         }
-        self.idle_at = self.idle_at.max(arrival)
-            + Duration::from_secs_f64(packet_bytes as f64 * 8.0 / self.bits_per_second);
+        let duration = Duration::from_secs_f64(packet_bytes as f64 * 8.0 / self.bits_per_second);
+        self.busy_time += duration;
+        self.idle_at = self.idle_at.max(arrival) + duration;
         Some(self.idle_at)
     }
 }
@@ -81,6 +86,11 @@ pub struct Link {
 }
 
 impl Link {
+    /// Whether a packet is being transmitted in either direction.
+    pub fn is_busy(&self) -> bool {
+        self.uplink.idle_at.max(self.downlink.idle_at) > Instant::now()
+    }
+
     pub(super) fn new(public_address: Ipv4Addr, is_udp_blocked: bool) -> Self {
         Self {
             uplink: Queue::new(20e6),
