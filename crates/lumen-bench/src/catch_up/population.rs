@@ -126,8 +126,10 @@ impl Population {
             })?;
             process.resume()?;
         }
-        try_join_all(returning_peers.iter_mut().map(Member::remove_peer)).await?;
-        returning_peers.iter_mut().for_each(Member::advance_clock);
+        for member in &mut returning_peers {
+            member.remove_peer().await?;
+            member.advance_clock();
+        }
         wait_for_neighbors(sources.iter(), &bystanders).await?;
 
         (builder.is_week_ago, builder.store_template) = (false, &templates.current_store);
@@ -143,7 +145,7 @@ impl Population {
         }
         let members = sources.iter_mut().chain(&mut bystanders);
         try_join_all(members.map(|member| member.process.restart())).await?;
-        for Member { process, .. } in sources.iter().chain(&bystanders) {
+        for Member { process, .. } in &sources {
             process.wait_until_complete(TIMEOUT).await?;
         }
         eprintln!("a week has passed");
