@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use lumen_core::ranges::RangeSet;
 use lumen_core::{AddressRange, PeerId};
 use parking_lot::Mutex;
@@ -17,8 +17,10 @@ use crate::ring_walk::walk_ring;
 use crate::services::Services;
 use crate::slice::SliceManager;
 use crate::voting::MissingQuorum;
+use crate::voting::protocol::RecoveryStep;
 
 const MAX_CONCURRENT_RECOVERY_COUNT: usize = 16;
+const MAX_CONCURRENT_REDELIVERY_COUNT: usize = 128;
 /// A request fails at once if its receiver has just died. The retries outlast its time in the view.
 const MAX_RETRY_COUNT: usize = 3;
 const RETRY_DELAY: Duration = Duration::from_secs(8);
@@ -165,8 +167,19 @@ impl RingRecovery {
             suspicion?;
         }
         let ranges = Vec::from_iter(report.ranges_without_quorum.iter().map(|it| it.range));
+        // A failure recurs in the restart, which reports it.
+        stream::iter(ranges.clone())
+            .for_each_concurrent(MAX_CONCURRENT_RECOVERY_COUNT, |range| {
+                self.recover_range(range, RecoveryStep::Hold).map(drop)
+            })
+            .await;
+        let redelivery = &self.request_redeliveries(&ranges).await;
+        let restart_range = async move |range| {
+            redelivery.clone()?;
+            self.recover_range(range, RecoveryStep::Restart).await
+        };
         let mut results = stream::iter(ranges)
-            .map(|range| async move { (range, self.recover_range(range).await) })
+            .map(|range| restart_range(range).map(move |result| (range, result)))
             .buffer_unordered(MAX_CONCURRENT_RECOVERY_COUNT);
         let mut completed_ranges = RangeSet::default();
         while let Some((range, result)) = results.next().await {
@@ -181,17 +194,42 @@ impl RingRecovery {
         Ok(report)
     }
 
-    async fn recover_range(&self, range: AddressRange) -> Result<(), String> {
+    /// Has every online peer of the ring deliver its records in `ranges` to their holders.
+    async fn request_redeliveries(&self, ranges: &[AddressRange]) -> Result<(), String> {
+        let mut peers = walk_ring(&self.services, |_, peers| async { peers }).await;
+        peers.push(self.services.membership.get_own_record());
+        peers.sort_by_key(|peer| peer.peer_id());
+        peers.dedup_by_key(|peer| peer.peer_id());
+        let results = stream::iter(peers)
+            .map(|peer| async move { self.reconfiguration.request_redelivery(&peer, ranges).await })
+            .buffer_unordered(MAX_CONCURRENT_REDELIVERY_COUNT);
+        let results: Vec<_> = results.collect().await;
+        (results.into_iter()).try_for_each(|result| result.map_err(|error| error.to_string()))
+    }
+
+    async fn recover_range(
+        &self,
+        range: AddressRange,
+        create_step: fn(AddressRange) -> RecoveryStep,
+    ) -> Result<(), String> {
         if !self.services.membership.get_neighborhood().is_known {
             return Err("this peer is not part of a ring; its status shows the cause".into());
         }
         for _ in 0..MAX_RETRY_COUNT {
-            match self.reconfiguration.request_recovery(range).await {
+            match self
+                .reconfiguration
+                .request_recovery(range, create_step)
+                .await
+            {
                 Err(RecoveryError::Network(_)) => sleep(RETRY_DELAY).await,
                 result => return result.map_err(|error| error.to_string()),
             }
         }
-        (self.reconfiguration.request_recovery(range).await).map_err(|error| error.to_string())
+        (self
+            .reconfiguration
+            .request_recovery(range, create_step)
+            .await)
+            .map_err(|error| error.to_string())
     }
 
     /// Pings the stored voters of the slice. Unlike the view and the contacts, those stay as they were

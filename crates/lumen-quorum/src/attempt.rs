@@ -97,7 +97,7 @@ impl History {
         }
         let add_to_branch = |(mut lineage, mut branch): (Lineage, Branch)| {
             if lineage == Lineage::FOUNDING {
-                lineage.id = lineage_id;
+                lineage = Lineage::from_founder(lineage_id);
             }
             branch.proposed.insert(configuration.clone());
             (lineage, branch)
@@ -106,11 +106,7 @@ impl History {
     }
 
     /// The history with which a recovery begins.
-    pub fn from_recovery(configuration: &Arc<Configuration>, lineage_id: u64) -> Self {
-        let lineage = Lineage {
-            id: lineage_id,
-            is_recovery: true,
-        };
+    pub fn from_recovery(lineage: Lineage, configuration: &Arc<Configuration>) -> Self {
         let branch = Branch {
             installed: None,
             proposed: BTreeSet::from([configuration.clone()]),
@@ -182,10 +178,17 @@ impl Attempt {
 
     /// Installs the proposals where the spread phase has had a quorum, and `state` has lost no record
     /// since the start. Returns the histories to send to the holders.
+    ///
+    /// A recovery installs nothing where `state` has reserved a greater epoch. The probe of a concurrent
+    /// recovery thus either ends this one, or finds it installed.
     pub fn install_proposals(self, state: &mut VoterState) -> HistoryMap {
         let spread = (self.collected).clip_to_ranges(&self.tally.list_decided_ranges());
         let installed: HistoryMap = (spread.iter())
             .filter(|(range, _)| state.is_intact_since(*range, self.loss_count))
+            .filter(|(range, history)| {
+                history.iter_installed().next().is_some()
+                    || state.ledger().get_used_epoch(*range) <= history.get_max_epoch()
+            })
             .map(|(range, history)| (range, history.install_greatest_proposal()))
             .collect();
         state.merge_histories(&installed);

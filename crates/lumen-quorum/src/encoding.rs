@@ -88,7 +88,8 @@ fn decode_history(voters: &[Voter], branches: &[EncodedBranch]) -> Result<Histor
     let decode = |encoded| decode_configuration(voters, encoded);
     (branches.iter())
         .map(|(lineage, installed, proposed)| {
-            if installed.is_none() && proposed.is_empty() {
+            let is_origin = !lineage.is_recovery() && *lineage != Lineage::FOUNDING;
+            if installed.is_none() && proposed.is_empty() && !is_origin {
                 return Err(InvalidHistory("a lineage has no configuration"));
             }
             let branch = Branch {

@@ -8,32 +8,15 @@ use lumen_core::{Address, AddressRange, RingMap};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::EncodedHistoryMap;
-use crate::{Configuration, Epoch};
+use crate::{Configuration, Epoch, Lineage};
 
 /// Identifies a [`History`] in a message.
 pub(crate) type Digest = [u8; 8];
 
-/// One line of configurations. Configurations of different lineages never replace each other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Lineage {
-    /// Random.
-    pub id: u64,
-    /// Whether the lineage began with a recovery, and not with the founder's first proposal.
-    pub is_recovery: bool,
-}
-
-impl Lineage {
-    /// That of a founder that is the sole voter. It yields to any other lineage.
-    pub const FOUNDING: Self = Self {
-        id: 0,
-        is_recovery: false,
-    };
-}
-
 /// The part of a history that belongs to one lineage.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
 pub struct Branch {
-    /// `None` while the recovery that began the lineage is unfinished.
+    /// `None` while the recovery that began the lineage is unfinished, or if only its origin is known.
     pub installed: Option<Arc<Configuration>>,
     /// Each is greater than `installed`.
     pub proposed: BTreeSet<Arc<Configuration>>,

@@ -41,6 +41,8 @@ pub struct Ledger {
     pub(crate) histories: HistoryMap,
     /// The lineages that are left out of stamps, because they have no quorum while another has one.
     pub(crate) dormant_histories: HistoryMap,
+    /// The origins of the lineages in the withdrawn ranges. They are never forgotten.
+    pub(crate) former_origins: HistoryMap,
     /// The store gives no vote in a configuration up to this epoch. It is never forgotten.
     pub(crate) vote_floors: EpochMap,
     /// The lost records whose IDs are known, each with the vote floor that holds at its address until it is back.
@@ -57,6 +59,7 @@ impl Ledger {
             store_id,
             histories: HistoryMap::default(),
             dormant_histories: HistoryMap::default(),
+            former_origins: HistoryMap::default(),
             vote_floors: EpochMap::default(),
             lost_records: BTreeMap::new(),
             reserved_epochs: EpochMap::default(),
@@ -89,7 +92,7 @@ impl Ledger {
             .iter_parts(AddressRange::FULL)
             .all(|(_, history)| {
                 let mut voters = history.iter_configurations().flat_map(|it| it.voters());
-                !history.is_empty() && voters.all(|voter| voter.peer_id == self.peer_id)
+                history.get_max_epoch() > 0 && voters.all(|voter| voter.peer_id == self.peer_id)
             })
     }
 
@@ -222,10 +225,11 @@ impl Ledger {
         }
     }
 
-    /// Forgets the histories in `range`, where none names the store. The floor keeps it from voting
-    /// under an earlier history that a stale requester sends.
+    /// Forgets the histories in `range`, where none names the store, except for their origins. The floor
+    /// keeps it from voting under an earlier history that a stale requester sends.
     pub(crate) fn forget_range(&mut self, range: AddressRange) {
         for (part, active, dormant) in self.list_parts(range) {
+            (self.former_origins).merge_history(part, &active.merge_with(&dormant).list_origins());
             let epochs = active.iter_installed().map(|it| it.epoch());
             (self.vote_floors).raise_epoch(part, epochs.fold(dormant.get_max_epoch(), Epoch::max));
         }

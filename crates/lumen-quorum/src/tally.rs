@@ -354,7 +354,7 @@ impl Tally {
     /// Whether some undecided address has neither a history nor a hint, or only the founder's.
     pub fn lacks_voters(&self) -> bool {
         let mut parts = (self.undecided.iter()).flat_map(|it| self.iter_expected_parts(it));
-        parts.any(|(_, history)| history.is_empty() || history.is_founding())
+        parts.any(|(_, history)| history.get_max_epoch() == 0 || history.is_founding())
     }
 
     /// Whether `peer_id` has sent a ballot.

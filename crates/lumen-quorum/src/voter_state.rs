@@ -8,7 +8,7 @@ use lumen_core::{AddressRange, IdPrefix, RingMap};
 use crate::ballot::Vote;
 use crate::encoding::{HistoryList, MAX_EPOCH};
 use crate::ledger::EpochMap;
-use crate::{Ballot, Epoch, HistoryMap, Incarnation, KnownHistories, Ledger, Lineage, ProbeReply};
+use crate::{Ballot, Epoch, HistoryMap, Incarnation, KnownHistories, Ledger, Lineage};
 
 /// Each failed recovery leaves a lineage, and a ledger with too many could not be decoded.
 const MAX_LINEAGE_COUNT: usize = 100;
@@ -203,22 +203,15 @@ impl VoterState {
         }
     }
 
-    /// Answers a probe, which reserves `epoch` in `ranges`. Send the reply once the ledger is stored.
-    pub fn answer_probe(
-        &mut self,
-        ranges: &[AddressRange],
-        epoch: Epoch,
-        known: &KnownHistories,
-    ) -> ProbeReply {
+    /// Reserves `epoch` in `ranges` for a probe, and returns [`ProbeReply::used_epoch`](crate::ProbeReply).
+    /// Open the reply's ballot once the ledger is stored, so that it shows every earlier install.
+    pub fn reserve_epoch(&mut self, ranges: &[AddressRange], epoch: Epoch) -> Epoch {
         let used_epochs = ranges.iter().map(|it| self.ledger.get_used_epoch(*it));
         let used_epoch = used_epochs.max().unwrap_or(0);
         for &range in ranges {
             (self.ledger.reserved_epochs).raise_epoch(range, epoch.min(MAX_EPOCH));
         }
-        ProbeReply {
-            ballot: self.close_ballot(&self.open_ballot(ranges), known),
-            used_epoch,
-        }
+        used_epoch
     }
 
     /// Merges the proposals of a recovery, unless a greater epoch shows that the voters may have moved
@@ -233,6 +226,10 @@ impl VoterState {
         });
         if is_accepted {
             self.merge_histories(proposals);
+            // An earlier try of the same recovery can have become dormant.
+            for (range, history) in proposals.iter() {
+                (history.branches().keys()).for_each(|it| self.set_dormant(range, *it, false));
+            }
         }
         is_accepted
     }

@@ -1,11 +1,13 @@
 //! Changes the voters of this peer's slice, and restarts the ranges that have lost theirs for good.
 //!
-//! `planning` decides what to propose and when, and `proposal` runs one change. `recovery` serves
-//! `lumen recover`, and `upgrade` the first start after a release without voters.
+//! `planning` decides what to propose and when, and `proposal` runs one change. `recovery`,
+//! `recovery_requests` and `redelivery` serve `lumen recover`, and `upgrade` the first start after a release without voters.
 
 mod planning;
 mod proposal;
 mod recovery;
+mod recovery_requests;
+mod redelivery;
 mod server;
 mod upgrade;
 
@@ -19,12 +21,14 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::planning::Planner;
 pub use self::recovery::RecoveryError;
-use self::recovery::{RecoveryPlan, RecoveryProgress};
+use self::recovery::RecoveryPlan;
+use self::recovery_requests::RecoveryProgress;
 pub(crate) use self::server::handle_stream;
 use crate::holder_selection::get_saturation_margin;
 use crate::replication::Replication;
 use crate::services::Services;
 use crate::slice::{ROOM_SHORTAGE_DURATION, SliceManager};
+use crate::voting::protocol::RecoveryStep;
 
 /// Coalesces bursts of changes.
 const PLANNING_INTERVAL: Duration = Duration::from_millis(250);
@@ -43,7 +47,7 @@ pub(crate) struct Reconfiguration {
     slice: Arc<SliceManager>,
     replication: Arc<Replication>,
     planner: Mutex<Planner>,
-    recoveries: Mutex<BTreeMap<AddressRange, RecoveryProgress>>,
+    recovery_steps: Mutex<BTreeMap<RecoveryStep, RecoveryProgress>>,
     /// The proposals of the recoveries that have failed.
     unfinished_recoveries: Mutex<BTreeMap<AddressRange, RecoveryPlan>>,
 }
@@ -59,7 +63,7 @@ impl Reconfiguration {
             services,
             slice,
             replication,
-            recoveries: Mutex::default(),
+            recovery_steps: Mutex::default(),
             unfinished_recoveries: Mutex::default(),
         });
         let executor = reconfiguration.services.executor();

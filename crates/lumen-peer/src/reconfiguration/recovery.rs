@@ -2,39 +2,27 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
-use lumen_core::ranges::{split_at_boundaries, subtract_ranges};
+use lumen_core::ranges::subtract_ranges;
 use lumen_core::{AddressRange, PeerId, Timestamp};
 use lumen_net::NetError;
 use lumen_quorum::{
-    Attempt, Candidate, Fitness, History, HistoryMap, KnownHistories, Probe, Rule, Tally,
-    choose_voters,
+    Attempt, Candidate, Fitness, HistoryMap, KnownHistories, Probe, Rule, Tally, choose_voters,
 };
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 
 use super::Reconfiguration;
-use super::planning::{create_suffix, is_leaving, is_unfit};
+use super::planning::{is_leaving, is_unfit};
 use super::proposal::Phase;
 use crate::membership::{Freshness, PeerRecord};
 use crate::services::REQUEST_TIMEOUT;
 use crate::voting::MissingQuorum;
 use crate::voting::protocol::Request;
 
-/// No further try starts after this time, in which membership drops a holder that has died.
-const RETRY_DURATION: Duration = Duration::from_secs(60);
-/// The longest delay between two tries. It is random, so that concurrent recoveries stop colliding.
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(3);
-/// How long the holders have to make the abandoned lineage dormant. They wait 20 s before they do
-/// that with the lineage of a failed try.
-const SETTLING_TIMEOUT: Duration = Duration::from_secs(60);
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// A request is answered after this time even if the recovery is still running.
-const MAX_RESPONSE_DELAY: Duration = Duration::from_secs(1);
-const MAX_RECOVERY_COUNT: usize = 64;
+pub(super) const MAX_RECOVERY_COUNT: usize = 64;
 
 /// Why a range was not recovered.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -47,6 +35,11 @@ pub enum RecoveryError {
         "the holder on machine {0:?} is online, but does not answer or cannot send its records"
     )]
     HolderFailed(Arc<str>),
+    /// The peer on this machine is online, but no holder has received its records.
+    #[error(
+        "the peer on machine {0:?} is online, but does not answer or cannot deliver its records to the holders"
+    )]
+    DeliveryFailed(Arc<str>),
     /// Another recovery or proposal interfered.
     #[error("another recovery of the range is running")]
     Conflict,
@@ -60,9 +53,6 @@ impl From<NetError> for RecoveryError {
         Self::Network(error.to_string())
     }
 }
-
-/// The response to [`Request::Recover`]; `None` while the recovery is running.
-pub(super) type RecoveryProgress = Option<Result<(), RecoveryError>>;
 
 /// The proposals of a recovery. A retry among the same holders repeats them, because each new lineage
 /// stays in every holder's ledger.
@@ -84,14 +74,14 @@ pub(super) enum RecoveryScope {
 
 impl RecoveryScope {
     fn select_ranges(self, tally: &Tally) -> Vec<AddressRange> {
-        let undecided_ranges = tally.list_undecided_ranges();
+        let lost_ranges = tally.list_lost_ranges();
         match self {
-            Self::WithoutQuorum => undecided_ranges,
+            Self::WithoutQuorum => lost_ranges,
             // An unfinished recovery has saved nothing.
             Self::WithoutHistory => {
                 let histories = tally.histories().iter();
                 let started = histories.filter(|it| it.1.iter_installed().next().is_some());
-                subtract_ranges(undecided_ranges, started.map(|it| it.0))
+                subtract_ranges(lost_ranges, started.map(|it| it.0))
             }
         }
     }
@@ -103,128 +93,25 @@ impl Reconfiguration {
         MissingQuorum::list_from_tally(&self.probe_range(range).await)
     }
 
-    async fn probe_range(&self, range: AddressRange) -> Tally {
+    pub(super) async fn probe_range(&self, range: AddressRange) -> Tally {
         let voting = &self.services.voting;
         let mut tally = voting.create_tally(Rule::Probe, &[range]);
         voting.probe_voters(&mut tally, REQUEST_TIMEOUT).await;
         tally
     }
 
-    /// Has the nearest peers restart the parts of `range` that have no quorum.
-    pub async fn request_recovery(
-        self: &Arc<Self>,
-        range: AddressRange,
-    ) -> Result<(), RecoveryError> {
-        let mut peers = BTreeMap::<PeerId, Arc<PeerRecord>>::new();
-        let mut remaining = vec![range];
-        while let Some(part) = remaining.first() {
-            let membership = &self.services.membership;
-            let found = membership
-                .find_holders(part.start(), Freshness::Fresh)
-                .await?;
-            peers.extend(found.peers.iter().map(|it| (it.peer_id(), it.clone())));
-            let searched = [found.range, AddressRange::new(part.start(), 1)];
-            remaining = subtract_ranges(remaining, searched);
-        }
-        let own_record = self.services.membership.get_own_record();
-        let peers = Vec::from_iter(peers.into_values().chain([own_record]));
-        let boundaries = peers
-            .iter()
-            .map(|peer| create_suffix(range, peer.position()));
-        let requests = split_at_boundaries(range, boundaries)
-            .into_iter()
-            .map(|part| {
-                let runner = peers.iter().min_by_key(|peer| {
-                    let distance = part.start().wrapping_sub(peer.position());
-                    (
-                        is_unfit(peer),
-                        !peer.slice.range().contains_range(part),
-                        distance,
-                    )
-                });
-                self.wait_for_recovery(runner.expect("the list has this peer"), part)
-            });
-        join_all(requests).await.into_iter().collect()
-    }
-
-    async fn wait_for_recovery(
-        self: &Arc<Self>,
-        runner: &PeerRecord,
-        range: AddressRange,
-    ) -> Result<(), RecoveryError> {
-        loop {
-            let progress = match runner.peer_id() == self.services.identity.peer_key.peer_id() {
-                true => self.poll_recovery(range).await,
-                false => {
-                    (self.services.voting)
-                        .send_request(runner, &Request::Recover(range))
-                        .await?
-                }
-            };
-            match progress {
-                Some(result) => return result,
-                None => sleep(POLL_INTERVAL).await,
-            }
-        }
-    }
-
-    /// Starts the recovery of `range` unless it is running, and returns its result once.
-    pub(super) async fn poll_recovery(self: &Arc<Self>, range: AddressRange) -> RecoveryProgress {
-        {
-            let mut recoveries = self.recoveries.lock();
-            if recoveries.len() < MAX_RECOVERY_COUNT && !recoveries.contains_key(&range) {
-                recoveries.insert(range, None);
-                let this = self.clone();
-                self.services.executor().spawn_detached(async move {
-                    let result = Box::pin(this.recover_range(range)).await;
-                    this.recoveries.lock().insert(range, Some(result));
-                    // A later `lumen recover` must not get this result.
-                    sleep(2 * MAX_RESPONSE_DELAY + REQUEST_TIMEOUT).await;
-                    (this.recoveries.lock()).retain(|key, it| *key != range || it.is_none());
-                });
-            }
-        }
-        let take_result = async {
-            loop {
-                sleep(POLL_INTERVAL / 4).await;
-                let mut recoveries = self.recoveries.lock();
-                if recoveries.get(&range).is_some_and(Option::is_some) {
-                    return recoveries.remove(&range).flatten();
-                }
-            }
-        };
-        timeout(MAX_RESPONSE_DELAY, take_result).await.ok()?
-    }
-
-    async fn recover_range(&self, range: AddressRange) -> Result<(), RecoveryError> {
-        let started_at = Instant::now();
-        while let Err(error) = self.try_recovery(range, RecoveryScope::WithoutQuorum).await {
-            tracing::debug!(?range, %error, "a recovery failed");
-            if started_at.elapsed() > RETRY_DURATION {
-                return Err(error);
-            }
-            let factor = self.services.environment.with_rng(|rng| rng.random());
-            sleep(MAX_RETRY_DELAY.mul_f64(factor)).await;
-        }
-        let settling = async {
-            while !self.probe_range(range).await.is_decided() {
-                sleep(2 * POLL_INTERVAL).await;
-            }
-        };
-        (timeout(SETTLING_TIMEOUT, settling).await).map_err(|_| RecoveryError::Conflict)
-    }
-
-    /// Proposes a new lineage to every online holder, collects from all of them, spreads and installs.
-    pub(super) async fn try_recovery(
+    /// Proposes a new lineage to every online holder, and waits until the own slice covers it.
+    /// Returns the proposals and the holders.
+    pub(super) async fn propose_recovery(
         &self,
         range: AddressRange,
         scope: RecoveryScope,
-    ) -> Result<(), RecoveryError> {
+    ) -> Result<(HistoryMap, Vec<Arc<PeerRecord>>), RecoveryError> {
         let voting = &self.services.voting;
         let mut tally = self.probe_range(range).await;
         let ranges = scope.select_ranges(&tally);
         if ranges.is_empty() {
-            return Ok(());
+            return Ok(Default::default());
         }
         let mut holders = voting.list_holders(&ranges, Freshness::Fresh).await?;
         let own_record = self.services.membership.get_own_record();
@@ -259,6 +146,17 @@ impl Reconfiguration {
         if timeout(REQUEST_TIMEOUT, growth).await.is_err() {
             return Err(RecoveryError::SpreadFailed);
         }
+        Ok((proposals, holders))
+    }
+
+    /// Proposes a new lineage, collects from every online holder, spreads and installs.
+    pub(super) async fn try_recovery(
+        &self,
+        range: AddressRange,
+        scope: RecoveryScope,
+    ) -> Result<(), RecoveryError> {
+        let (proposals, holders) = self.propose_recovery(range, scope).await?;
+        let (voting, ranges) = (&self.services.voting, proposals.list_ranges());
         let mut attempt = voting.read_state(|it| Attempt::from_histories(it, proposals.clone()));
         for range in &ranges {
             try_join_all(
@@ -269,9 +167,14 @@ impl Reconfiguration {
             .await?;
         }
         attempt.start_spread_under(proposals.clone());
+        let epoch = proposals.iter().map(|it| it.1.get_max_epoch()).max();
         let installed = self.spread_and_install(attempt).await;
         if installed.list_ranges() != proposals.list_ranges() {
-            return Err(RecoveryError::SpreadFailed);
+            let is_superseded = self.find_unused_epoch(&ranges).await > epoch.map(|it| it + 1);
+            return Err(match is_superseded {
+                true => RecoveryError::Conflict,
+                false => RecoveryError::SpreadFailed,
+            });
         }
         self.unfinished_recoveries.lock().remove(&range);
         if scope == RecoveryScope::WithoutQuorum && !ranges.is_empty() {
@@ -287,26 +190,46 @@ impl Reconfiguration {
         tally: &mut Tally,
         scope: RecoveryScope,
     ) -> Result<RecoveryPlan, RecoveryError> {
-        let probe = self
+        let mut probe = self
             .probe_holders(holders, &scope.select_ranges(tally), tally)
             .await?;
-        let ranges = scope.select_ranges(tally);
+        // A concurrent recovery ends only if its runner, which is among its voters, gets the probe.
+        let mut unprobed_voters = BTreeMap::new();
+        for (range, history) in tally.histories().iter() {
+            let unfinished = (history.branches().values()).filter(|it| it.installed.is_none());
+            let voters = unfinished
+                .flat_map(|it| &it.proposed)
+                .flat_map(|it| it.voters());
+            unprobed_voters.extend(voters.map(|it| (it.peer_id, range.start())));
+        }
+        unprobed_voters.retain(|id, _| holders.iter().all(|it| it.peer_id() != *id));
+        let searches = (unprobed_voters.into_iter())
+            .map(|(peer_id, address)| self.services.voting.find_voter(peer_id, address));
+        let runners = Vec::from_iter(join_all(searches).await.into_iter().flatten());
+        let holders_and_runners = [holders, &runners].concat();
+        if !runners.is_empty() {
+            let ranges = scope.select_ranges(tally);
+            probe = self
+                .probe_holders(&holders_and_runners, &ranges, tally)
+                .await?;
+        }
         let lineage_id = self.services.environment.with_rng(|rng| rng.random());
-        let create_proposal = |range: &AddressRange| {
-            let candidates = list_candidates(holders, &probe, *range);
+        let mut proposals = HistoryMap::default();
+        for range in scope.select_ranges(tally) {
+            let candidates = list_candidates(holders, &probe, range);
             let voters = choose_voters(&candidates).into_iter();
             let voters = voters.filter_map(|it| probe.identify_voter(it.peer_id, &it.machine_id));
-            let configuration = probe.create_configuration(voters.collect())?;
-            Some((*range, History::from_recovery(&configuration, lineage_id)))
-        };
-        let proposals: Option<HistoryMap> = ranges.iter().map(create_proposal).collect();
+            let configuration = probe.create_configuration(voters.collect());
+            let configuration = configuration.ok_or(RecoveryError::Conflict)?;
+            proposals.merge_map(&tally.create_recovery(range, &configuration, lineage_id));
+        }
         let holder_ids = holders.iter().map(|holder| holder.peer_id());
         Ok(RecoveryPlan {
             holders: Vec::from_iter(holders.iter().map(|it| (it.peer_id(), it.incarnation))),
             participant_ids: holder_ids
                 .filter(|peer_id| probe.has_reply(*peer_id))
                 .collect(),
-            proposals: proposals.ok_or(RecoveryError::Conflict)?,
+            proposals,
         })
     }
 

@@ -33,8 +33,8 @@ pub(crate) async fn handle_stream(
             let is_accepted = voting.accept_recovery(&proposals).await;
             sender.send_message(&is_accepted).await
         }
-        Request::Recover(range) => {
-            let progress = reconfiguration.poll_recovery(range).await;
+        Request::Recover(step) => {
+            let progress = reconfiguration.poll_step(step).await;
             sender.send_message(&progress).await
         }
         Request::LastHolders(range) => {

@@ -104,28 +104,10 @@ impl Voting {
             };
             tally.add_ballot(source.peer_id(), &ballot);
             self.learn_histories(&tally);
-            let mut own = self.read_state(|it| it.ledger().histories().clip_to_ranges(&shared));
-            // Another lineage blocks its receiver until it has probed both, so only a proposer sends one.
-            own = (own.iter())
-                .filter(|(range, history)| {
-                    let mut parts = tally.histories().iter_parts(*range);
-                    history.branches().len() == 1 && parts.any(|(_, remote)| remote != *history)
-                })
-                .map(|(range, history)| (range, history.clone()))
-                .collect();
-            // Only this peer may know the proposal that has ended the quorum of a lineage.
-            let dormant =
-                self.read_state(|it| it.ledger().dormant_histories().clip_to_ranges(&shared));
-            for (range, history) in dormant.iter() {
-                for (part, remote) in tally.histories().iter_parts(range) {
-                    let branches = history.select_lineages(|it| remote.branches().contains_key(it));
-                    if remote.merge_with(&branches) != *remote {
-                        own.merge_history(part, &branches);
-                    }
-                }
-            }
-            if sends_updates && !own.is_empty() {
-                let _ = self.send_history_map(&source, &own).await;
+            let updates =
+                self.read_state(|it| it.ledger().list_updates(&shared, tally.histories()));
+            if sends_updates && !updates.is_empty() {
+                let _ = self.send_history_map(&source, &updates).await;
             }
             tally.histories().clone()
         };
@@ -137,6 +119,20 @@ impl Voting {
             histories.merge_map(&stamps);
         }
         histories
+    }
+
+    /// Exchanges the histories of the held range, or else of the own position. If that exposes a
+    /// founder's old disk image, the holders of every range that this peer has held are told.
+    async fn exchange_own_histories(self: &Arc<Self>, held_range: AddressRange) {
+        let range = match held_range.is_empty() {
+            true => AddressRange::new(self.own_id.position(), 1),
+            false => held_range,
+        };
+        let stamps = self.exchange_histories(&[range], true).await;
+        let ledger = self.get_ledger();
+        if ledger.exposes_founder_image(&stamps) {
+            (self.exchange_histories(&ledger.list_origins().list_ranges(), true)).await;
+        }
     }
 }
 
@@ -151,10 +147,11 @@ pub(super) async fn run_exchange_loop(voting: Arc<Voting>) {
     };
     let mut exchange_at = draw_exchange_time();
     let (mut polled_ranges, mut poll_interval) = (Vec::new(), MIN_POLL_INTERVAL);
-    let mut poll_at = Instant::now();
+    let (mut poll_at, mut neighbor_processes) = (Instant::now(), Vec::new());
     loop {
         sleep(MIN_POLL_INTERVAL + compute_saturation_margin(&voting.network)).await;
-        if !voting.membership.get_neighborhood().is_known {
+        let neighborhood = voting.membership.get_neighborhood();
+        if !neighborhood.is_known {
             continue;
         }
         let target_range = voting.membership.get_own_record().target_range;
@@ -168,9 +165,15 @@ pub(super) async fn run_exchange_loop(voting: Arc<Voting>) {
             poll_interval = MAX_POLL_INTERVAL.min(2 * poll_interval);
         }
         polled_ranges = surplus_ranges;
-        if Instant::now() >= exchange_at {
-            let held_range = voting.read_state(|state| state.held_range());
-            voting.exchange_histories(&[held_range], true).await;
+        // A peer without a slice has no catch-up, by which it would meet the lineages of new neighbors.
+        let held_range = voting.read_state(|state| state.held_range());
+        let is_witness = held_range.is_empty() && !voting.get_ledger().list_origins().is_empty();
+        let neighbors = neighborhood.neighbors.iter().filter(|_| is_witness);
+        let processes = Vec::from_iter(neighbors.map(|it| it.incarnation));
+        let has_new_neighbor = processes.iter().any(|it| !neighbor_processes.contains(it));
+        neighbor_processes = processes;
+        if has_new_neighbor || Instant::now() >= exchange_at {
+            voting.exchange_own_histories(held_range).await;
             exchange_at = draw_exchange_time();
         }
     }

@@ -119,16 +119,12 @@ impl Voting {
 
     /// Call this after the work is durable.
     pub fn close_ballot(&self, open: OpenBallot, known: &KnownHistories) -> Ballot {
-        let mut ballot = self.read_state(|state| state.close_ballot(&open, known));
-        self.clear_ballot_of_failed_disk(&mut ballot);
-        ballot
-    }
-
-    /// A failed disk may have lost any record that the index lists. Its stamps go too: it cannot store a
-    /// recovery, so its old lineage would block every requester that learns of it.
-    fn clear_ballot_of_failed_disk(&self, ballot: &mut Ballot) {
-        if self.store.has_disk_failed() {
-            *ballot = Ballot::default();
+        // A failed disk may have lost any record that the index lists. Its stamps go too: it cannot store a
+        // recovery, so its old lineage would block every requester that learns of it.
+        let ballot = self.read_state(|state| state.close_ballot(&open, known));
+        match self.store.has_disk_failed() {
+            true => Ballot::default(),
+            false => ballot,
         }
     }
 

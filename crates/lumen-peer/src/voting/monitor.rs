@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::ranges::{RangeSet, split_at_boundaries};
+use lumen_core::ranges::RangeSet;
 use lumen_core::{AddressRange, ChunkState, Problem};
-use lumen_quorum::{Branch, History, HistoryMap, Lineage, Rule, Tally};
+use lumen_quorum::{Branch, HistoryMap, Rule, Tally};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -214,8 +214,7 @@ pub(super) async fn run_monitor_loop(voting: Arc<Voting>) {
     }
 }
 
-/// Probes each lineage of `histories`. One with a quorum becomes active. One without becomes dormant
-/// if another has a quorum, and either of the two began with a recovery.
+/// Probes each lineage of `histories`, and makes it active or dormant.
 async fn settle_lineages(voting: &Arc<Voting>, histories: &HistoryMap) {
     if histories.is_empty() {
         return;
@@ -232,24 +231,5 @@ async fn settle_lineages(voting: &Arc<Voting>, histories: &HistoryMap) {
         Some(_) => has_asked_all || !view.suggests_branch_quorum(branch),
         None => !is_recovering,
     };
-    let undecided_parts = tally.list_undecided_parts();
-    voting.update_state(|state| {
-        for (range, history) in tally.histories().iter() {
-            for part in split_at_boundaries(range, undecided_parts.iter().copied()) {
-                let has_quorum =
-                    |it: &Lineage| tally.has_lineage_quorum(part.start(), *it, |_| true);
-                let live: History = history.select_lineages(has_quorum);
-                for (lineage, branch) in history.branches() {
-                    let mut live_lineages = live.branches().keys();
-                    if live.branches().contains_key(lineage) {
-                        state.set_dormant(part, *lineage, false);
-                    } else if is_gone(branch)
-                        && live_lineages.any(|other| other.is_recovery || lineage.is_recovery)
-                    {
-                        state.set_dormant(part, *lineage, true);
-                    }
-                }
-            }
-        }
-    });
+    voting.update_state(|state| state.settle_lineages(&tally, is_gone));
 }

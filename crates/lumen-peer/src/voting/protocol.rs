@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use lumen_core::AddressRange;
 use lumen_net::{NetError, Service};
-use lumen_quorum::{Epoch, HistoryMap, KnownHistories, ProbeReply, VoterState};
+use lumen_quorum::{Epoch, HistoryMap, KnownHistories, ProbeReply};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -37,11 +37,21 @@ pub enum Request {
     Merge(HistoryMap),
     /// Like `Merge`, for the proposals of a recovery. It is refused after a probe with a greater epoch.
     AcceptRecovery(HistoryMap),
-    /// Makes the receiver recover the parts of the range that have no quorum. Answered with a
-    /// `RecoveryProgress`; the sender repeats the request until that is final.
-    Recover(AddressRange),
+    /// Answered with a `RecoveryProgress`; the sender repeats the request until that is final.
+    Recover(RecoveryStep),
     /// Answered with the last holders that a release without voters has stored for the range.
     LastHolders(AddressRange),
+}
+
+/// What `lumen recover` asks of a peer, in this order.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum RecoveryStep {
+    /// Grow the slice over the parts of the range that have no quorum.
+    Hold(AddressRange),
+    /// Deliver the records in these ranges to their holders.
+    Redeliver(Vec<AddressRange>),
+    /// Give new voters to the parts of the range that have no quorum.
+    Restart(AddressRange),
 }
 
 impl Voting {
@@ -107,12 +117,12 @@ impl Voting {
         known: &KnownHistories,
     ) -> Option<ProbeReply> {
         let ranges = &ranges[..ranges.len().min(MAX_PROBE_RANGE_COUNT)];
-        let mut reply = self.lock_state().voter.answer_probe(ranges, epoch, known);
+        let used_epoch = self.lock_state().voter.reserve_epoch(ranges, epoch);
         if epoch > 0 {
             self.persist_state().await.ok()?;
         }
-        self.clear_ballot_of_failed_disk(&mut reply.ballot);
-        Some(reply)
+        let ballot = self.close_ballot(self.open_ballot(ranges), known);
+        Some(ProbeReply { ballot, used_epoch })
     }
 
     pub(crate) async fn answer_merge(self: &Arc<Self>, histories: &HistoryMap) -> bool {
@@ -122,15 +132,7 @@ impl Voting {
 
     pub(crate) async fn accept_recovery(self: &Arc<Self>, proposals: &HistoryMap) -> bool {
         self.lock_state().recovery_accepted_at = Some(Instant::now());
-        let accept = |state: &mut VoterState| {
-            let is_accepted = state.accept_recovery(proposals);
-            // An earlier try of the same recovery can have become dormant.
-            for (range, history) in proposals.iter().filter(|_| is_accepted) {
-                (history.branches().keys())
-                    .for_each(|lineage| state.set_dormant(range, *lineage, false));
-            }
-            is_accepted
-        };
-        self.update_state(accept) && self.persist_state().await.is_ok()
+        self.update_state(|state| state.accept_recovery(proposals))
+            && self.persist_state().await.is_ok()
     }
 }

@@ -30,8 +30,7 @@ pub struct Checker {
     pub saved_records: SavedRecords,
     /// Records that only an operation under one of their own lineages must find.
     pub abandoned_records: RecordSet,
-    /// The lineages that some process has made dormant.
-    pub dormant_lineages: BTreeSet<Lineage>,
+
     /// Every history that a process has had, and that a delayed message can thus contain.
     pub histories: BTreeSet<(Address, History)>,
     pub configurations: BTreeMap<Arc<Configuration>, ConfigurationFaults>,
@@ -114,9 +113,7 @@ impl Checker {
         // A recovery abandons nothing before it has collected.
         (history.branches().iter())
             .any(|(it, branch)| lineages.contains(it) || branch.installed.is_none())
-            || self.abandoned_records >> record & 1 == 0
-                && !may_have_forked
-                && !lineages.is_subset(&self.dormant_lineages)
+            || self.abandoned_records >> record & 1 == 0 && !may_have_forked
     }
 
     /// Checks a read that began after `saved_records`, and has found `found_records`.

@@ -223,27 +223,68 @@ fn a_proposal_of_one_lineage_is_collected_under_two() {
     schedule.check_outcome();
 }
 
-/// Each side then denies the other's records, which the checker allows. The lineages must still join.
+/// The second recovery probes after `phase_count` phases of the first. A partition then separates their voters.
 #[test]
-fn a_partition_separates_the_lineages_of_two_concurrent_recoveries() {
-    let mut schedule = Schedule::new(6, 3);
-    schedule.apply_action(Action::Destroy(0b111));
-    let holders = [0, 1, 2, 3, 4, 5];
-    let recoveries = [(0, 0b111), (3, 0b111000)].map(|(index, voters)| {
-        let recovery = schedule.run_probe(index, Recovery(voters, 0), &holders);
-        schedule.end_phase(recovery);
-        schedule.run_phase(recovery, &holders);
-        (index, recovery)
-    });
-    for (index, recovery) in recoveries {
-        (0..2).for_each(|_| schedule.run_phase(recovery, &holders));
-        schedule.send_histories(index, &holders);
+fn a_partition_separates_the_voters_of_two_concurrent_recoveries() {
+    for phase_count in 1..=3 {
+        let mut schedule = Schedule::new(6, 3);
+        schedule.apply_action(Action::Destroy(0b011));
+        let holders = [0, 1, 2, 3, 4, 5];
+        let first = schedule.run_probe(0, Recovery(0b111, 0), &holders);
+        schedule.end_phase(first);
+        (0..phase_count).for_each(|_| schedule.run_phase(first, &holders));
+        let second = schedule.run_probe(3, Recovery(0b111000, 0), &holders);
+        schedule.end_phase(second);
+        for (index, recovery) in [(3, second), (0, first)] {
+            (0..3).for_each(|_| schedule.run_phase(recovery, &holders));
+            schedule.send_histories(index, &holders);
+        }
+        for side in [[0, 1], [1, 0], [3, 4], [4, 3]] {
+            schedule.run_operation(LineageProbe, &side);
+        }
+        let quorums = [[0, 1], [3, 4]].map(|side| schedule.has_read_quorum(&side));
+        assert_eq!(quorums, [phase_count == 3, phase_count < 3]);
+        schedule.check_outcome();
     }
-    for side in [[0, 1], [1, 0], [3, 4], [4, 3]] {
-        schedule.run_operation(LineageProbe, &side);
+}
+
+/// Peers 1 to 3 save a record, and the founder's first image gives a second lineage to peers 0, 5 and 6.
+/// Peer 4 has seen the first lineage, or else only a recovery of it, and may have withdrawn.
+#[test]
+fn a_former_holder_exposes_the_second_lineage_of_a_founder() {
+    for (has_recovered, has_withdrawn) in [(false, true), (true, true), (true, false)] {
+        let mut schedule = Schedule::new(7, 1);
+        let proposal = schedule.run_probe(0, Proposal(0b1110), &[0, 1, 2, 3]);
+        schedule.apply_action(Action::AcceptFounder(proposal));
+        schedule.end_phase(proposal);
+        (0..2).for_each(|_| schedule.run_phase(proposal, &[0, 1, 2, 3]));
+        schedule.send_histories(0, &[1, 2, 3]);
+        if has_recovered {
+            schedule.apply_action(Action::Destroy(0b1100));
+            schedule.recover_among(&[1, 2, 3]);
+            for voters in [[1, 2], [2, 3], [3, 1]] {
+                schedule.run_operation(LineageProbe, &voters);
+            }
+        }
+        schedule.save_record(&[1, 2]);
+        schedule.send_histories(1, &[4]);
+        if has_withdrawn {
+            schedule.apply_locally(&[4], &[WITHDRAW]);
+        }
+        schedule.apply_locally(&[0], &[LocalAction::Revert]);
+        let proposal = schedule.run_probe(0, Proposal(0b1100001), &[0, 5, 6]);
+        schedule.apply_action(Action::AcceptFounder(proposal));
+        schedule.end_phase(proposal);
+        (0..2).for_each(|_| schedule.run_phase(proposal, &[0, 5, 6]));
+        schedule.send_histories(0, &[5, 6]);
+        assert!(schedule.has_read_quorum(&[5, 6]));
+        schedule.apply_action(Action::ExchangeHistories(4, 5));
+        for voters in [[5, 6], [6, 5]] {
+            schedule.run_operation(LineageProbe, &voters);
+        }
+        assert!(!schedule.has_read_quorum(&[5, 6]));
+        schedule.check_outcome();
     }
-    schedule.save_record(&[0, 1]);
-    schedule.check_outcome();
 }
 
 #[test]
@@ -253,10 +294,10 @@ fn a_recovery_resumes_after_another_has_moved_to_new_holders() {
         schedule.apply_locally(&[3, 4, 5], &[WITHDRAW]);
         schedule.apply_action(Action::Destroy(0b111));
         let holders = [0, 1, 2];
+        let second = schedule.run_probe(1, Recovery(0, 0), &holders);
         let first = schedule.run_probe(0, Recovery(0, 0), &holders);
         schedule.end_phase(first);
         schedule.run_phase(first, &holders);
-        let second = schedule.run_probe(1, Recovery(0, 0), &holders);
         schedule.run_phase(first, &holders);
         schedule.run_phase(first, &[0]);
         schedule.apply_locally(&[3, 4, 5], &[GROW]);

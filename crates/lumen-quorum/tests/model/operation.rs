@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use lumen_core::AddressRange;
 use lumen_quorum::{
-    Attempt, Configuration, Epoch, History, HistoryMap, KnownHistories, Lineage, Probe, ProbeReply,
-    Rule, Tally,
+    Attempt, Configuration, Epoch, HistoryMap, Lineage, Probe, ProbeReply, Rule, Tally,
 };
 
 use crate::checker::{SavedRecords, Verdict};
@@ -130,11 +129,10 @@ impl World {
         let histories = process.get_histories(range);
         let create_tally = |rule| Tally::new(rule, &[range], histories.clone());
         let create_probe_phase = |voters, holders| {
-            let known = KnownHistories::default();
-            let own_reply = process.state.clone().answer_probe(&[range], 0, &known);
+            let used_epoch = process.state.clone().reserve_epoch(&[range], 0);
             Phase::Probe(ProbePhase {
                 tally: create_tally(Rule::Probe),
-                probe: Probe::new(own_reply.used_epoch + 1),
+                probe: Probe::new(used_epoch + 1),
                 voters,
                 histories: histories.clone(),
                 initial_fault_count: self.checker.fault_count,
@@ -347,7 +345,9 @@ impl World {
             }
             Phase::Acceptance(_) | Phase::RecoveryCollect(..) => None,
             Phase::LineageProbe(tally) => {
-                self.settle_lineages(index, &tally);
+                self.processes[index]
+                    .state
+                    .settle_lineages(&tally, |_| true);
                 None
             }
         };
@@ -360,12 +360,12 @@ impl World {
         Ok(())
     }
 
-    /// Proposes the probed voters in `ranges`. `create_history` gets the present history.
+    /// Proposes the probed voters in `ranges`. `create_histories` gets a range and a lineage ID.
     fn create_proposals(
         &mut self,
         phase: &ProbePhase,
         ranges: &[AddressRange],
-        create_history: impl Fn(&History, &Arc<Configuration>, u64) -> History,
+        create_histories: impl Fn(AddressRange, &Arc<Configuration>, u64) -> HistoryMap,
     ) -> Option<HistoryMap> {
         let indices = (0..self.peer_count).filter(|index| phase.voters >> index & 1 == 1);
         let voters =
@@ -375,10 +375,11 @@ impl World {
             return None;
         }
         let lineage_id = self.draw_id();
-        let parts = ranges.iter().flat_map(|it| phase.histories.iter_parts(*it));
-        let proposals =
-            parts.map(|(part, it)| (part, create_history(it, &configuration, lineage_id)));
-        Some(HistoryMap::from_iter(proposals)).filter(|it| !it.is_empty())
+        let mut proposals = HistoryMap::default();
+        for range in ranges {
+            proposals.merge_map(&create_histories(*range, &configuration, lineage_id));
+        }
+        Some(proposals).filter(|it| !it.is_empty())
     }
 
     fn propose_voters(
@@ -391,7 +392,12 @@ impl World {
             return None;
         }
         let ranges = phase.tally.list_decided_ranges();
-        let proposals = self.create_proposals(&phase, &ranges, History::add_proposal)?;
+        let proposals = self.create_proposals(&phase, &ranges, |range, configuration, id| {
+            let parts = phase.histories.iter_parts(range);
+            parts
+                .map(|(part, it)| (part, it.add_proposal(configuration, id)))
+                .collect()
+        })?;
         let state = &mut self.processes[index].state;
         state.merge_histories(&proposals);
         Some(Phase::Collect(Attempt::start_collect(state, &ranges)))
@@ -405,11 +411,11 @@ impl World {
         {
             return None;
         }
-        let ranges = phase.tally.list_undecided_ranges();
-        let create_history =
-            |_: &_, configuration: &_, id| History::from_recovery(configuration, id);
+        let ranges = phase.tally.list_lost_ranges();
+        let create_histories =
+            |range, configuration: &_, id| phase.tally.create_recovery(range, configuration, id);
         Some(Phase::Acceptance(Recovery {
-            proposals: self.create_proposals(&phase, &ranges, create_history)?,
+            proposals: self.create_proposals(&phase, &ranges, create_histories)?,
             remaining_holders: holders.clone(),
             holders,
         }))
@@ -429,27 +435,6 @@ impl World {
             if records >> record & 1 == 1 && !installed.get(get_record_address(*record)).is_empty()
             {
                 lineages.insert(lineage);
-            }
-        }
-    }
-
-    fn settle_lineages(&mut self, index: usize, tally: &Tally) {
-        for address in iter_addresses(WHOLE_RANGE) {
-            let history = tally.histories().get(address);
-            let live =
-                history.select_lineages(|it| tally.has_lineage_quorum(address, *it, |_| true));
-            for lineage in history.branches().keys() {
-                let is_dormant = !live.branches().contains_key(lineage);
-                let mut live_lineages = live.branches().keys();
-                if !is_dormant || live_lineages.any(|it| it.is_recovery || lineage.is_recovery) {
-                    let range = AddressRange::new(address, 1);
-                    self.processes[index]
-                        .state
-                        .set_dormant(range, *lineage, is_dormant);
-                    self.checker
-                        .dormant_lineages
-                        .extend(is_dormant.then_some(*lineage));
-                }
             }
         }
     }

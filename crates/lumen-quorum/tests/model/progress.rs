@@ -90,10 +90,13 @@ impl World {
             .then_some(state.incarnation())
     }
 
-    /// Process 0 learns all histories and sends them to the others, and each probes its lineages.
+    /// Each pair exchanges histories, process 0 sends all lineages as a proposer does, and each probes its own.
     fn exchange_histories(&mut self) -> Verdict {
         for index in 0..self.peer_count {
             self.probe_lineages(index)?;
+            for holder_index in 0..self.peer_count {
+                self.apply_action(Action::ExchangeHistories(index, holder_index))?;
+            }
             self.apply_action(Action::SendHistories(0, index))?;
             self.apply_action(Action::MergeHistories(0, 0))?;
         }

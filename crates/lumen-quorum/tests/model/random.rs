@@ -244,6 +244,12 @@ impl Scheduler {
                 return id.map_or(Ok(()), |id| self.run_request(id));
             }
             Step::SendHistories => return self.apply_action(Action::SendHistories(id, index)),
+            Step::MergeHistories
+                if self.scenario != Scenario::VoterChanges && self.rng.random_bool(0.5) =>
+            {
+                let holder_index = self.choose_process();
+                return self.apply_action(Action::ExchangeHistories(index, holder_index));
+            }
             Step::MergeHistories => {
                 let id = self.world.messages.keys().choose(&mut self.rng).copied();
                 return self.apply_action(Action::MergeHistories(id.unwrap_or(0), index));

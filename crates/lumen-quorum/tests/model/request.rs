@@ -70,14 +70,10 @@ impl Request {
                 self.histories = HistoryMap::default();
                 Stage::Merged
             }
-            (Stage::Merged, Work::Probe(epoch)) => {
-                let reply = process.state.answer_probe(&ranges, *epoch, &self.known);
-                Stage::Answered(Reply {
-                    ballot: reply.ballot,
-                    used_epoch: reply.used_epoch,
-                    ..Reply::default()
-                })
-            }
+            (Stage::Merged, Work::Probe(epoch)) => Stage::Answered(Reply {
+                used_epoch: process.state.reserve_epoch(&ranges, *epoch),
+                ..Reply::default()
+            }),
             (Stage::Merged, Work::AcceptRecovery(proposals)) => Stage::Answered(Reply {
                 is_refusal: !process.state.accept_recovery(proposals),
                 ..Reply::default()
@@ -100,8 +96,10 @@ impl Request {
                     ..Reply::default()
                 })
             }
-            (Stage::Answered(reply), _) => {
+            (Stage::Answered(mut reply), _) => {
                 process.store_ledger();
+                let open = process.state.open_ballot(&ranges);
+                reply.ballot = process.state.close_ballot(&open, &self.known);
                 Stage::Replied(reply)
             }
             (Stage::Replied(reply), _) => return Some(reply),

@@ -161,6 +161,13 @@ impl Schedule {
         (receiver_indices.iter()).for_each(|it| self.apply_action(Action::MergeHistories(id, *it)));
     }
 
+    /// Whether a read through the first of these peers has a quorum among them.
+    pub fn has_read_quorum(&mut self, process_indices: &[usize]) -> bool {
+        let id = self.start_operation(process_indices[0], OperationKind::Read);
+        (0..2).for_each(|_| self.ask_peers(id, process_indices));
+        self.world.operations[&id].get_tally().unwrap().is_decided()
+    }
+
     pub fn restart_peers(&mut self, process_indices: &[usize]) {
         self.apply_locally(process_indices, &[LocalAction::Restart(WHOLE_RANGE)]);
     }

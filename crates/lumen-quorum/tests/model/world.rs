@@ -38,6 +38,8 @@ pub enum Action {
     SendHistories(usize, usize),
     /// The ID of a message, and the process that merges it.
     MergeHistories(usize, usize),
+    /// The first process reads the stamps of the second, and sends it the updates.
+    ExchangeHistories(usize, usize),
     /// An action of the process with this index.
     Local(usize, LocalAction),
     /// Wipes these peers. The records that were written before are abandoned.
@@ -100,7 +102,7 @@ impl World {
         // The founder's configuration has no bound: its lineage must withstand an old image.
         if setup.voter_count > 1 {
             checker.try_add_configuration(&configuration, 0);
-            lineage.id = 1;
+            lineage = Lineage::from_founder(1);
         } else {
             checker.founder_store_id = Some(0);
         }
@@ -178,6 +180,17 @@ impl World {
                     self.processes[index].state.merge_histories(histories);
                     self.checker.record_histories(&self.processes[index]);
                 }
+            }
+            Action::ExchangeHistories(index, holder_index)
+                if index.max(holder_index) < process_count =>
+            {
+                let stamps = self.processes[holder_index].get_histories(WHOLE_RANGE);
+                let state = &mut self.processes[index].state;
+                state.merge_histories(&stamps);
+                let updates = state.ledger().list_updates(&[WHOLE_RANGE], &stamps);
+                self.processes[holder_index].state.merge_histories(&updates);
+                self.checker.record_histories(&self.processes[index]);
+                self.checker.record_histories(&self.processes[holder_index]);
             }
             Action::Local(index, action) if index < process_count => {
                 self.apply_local_action(index, action)

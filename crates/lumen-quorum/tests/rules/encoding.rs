@@ -2,7 +2,7 @@
 
 use lumen_core::{AddressRange, IdPrefix};
 use lumen_quorum::{
-    Ballot, Epoch, History, HistoryMap, KnownHistories, Ledger, Lineage, Rule, Tally, Voter,
+    Ballot, Epoch, HistoryMap, KnownHistories, Ledger, Lineage, Rule, Tally, Voter,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -44,7 +44,7 @@ fn create_slice_histories() -> HistoryMap {
 
 #[test]
 fn a_ledger_and_a_ballot_survive_a_round_trip() {
-    let recovery = History::from_recovery(&create_configuration(7, 2..5), 9);
+    let recovery = crate::create_recovery(&create_configuration(7, 2..5), 9);
     let history = create_history(3, 0..3).add_proposal(&create_configuration(5, 1..4), 0);
     let mut state = create_state(0, &history.merge_with(&recovery));
     let ballot = create_ballot(&state, &KnownHistories::default());
@@ -52,7 +52,7 @@ fn a_ledger_and_a_ballot_survive_a_round_trip() {
     state.set_dormant(AddressRange::new(150, 50), LINEAGE, true);
     state.record_loss(AddressRange::new(100, 10));
     state.record_lost_record(IdPrefix::from_u128(120 << 96));
-    state.answer_probe(&[RANGE], 8, &KnownHistories::default());
+    state.reserve_epoch(&[RANGE], 8);
     assert_eq!(decode_copy(state.ledger()), *state.ledger());
     let wrapping_map = HistoryMap::from_iter([(AddressRange::new(u32::MAX, 2), history)]);
     assert_eq!(decode_copy(&wrapping_map), wrapping_map);
@@ -80,7 +80,7 @@ fn invalid_histories_are_rejected() {
         (None, vec![]),
         (None, vec![(1, vec![0]); 1000]),
     ] {
-        let branch = (LINEAGE, installed, proposed);
+        let branch = (Lineage { id: 2, ..LINEAGE }, installed, proposed);
         assert_eq!(
             decode_raw_map(1, create_voter(0), branch.clone()),
             None,

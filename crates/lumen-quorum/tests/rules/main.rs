@@ -15,10 +15,7 @@ use lumen_quorum::{
 };
 
 const RANGE: AddressRange = AddressRange::new(100, 100);
-const LINEAGE: Lineage = Lineage {
-    id: 1,
-    is_recovery: false,
-};
+const LINEAGE: Lineage = Lineage::from_founder(1);
 
 fn create_voter(index: u8) -> Voter {
     Voter {
@@ -35,6 +32,11 @@ fn create_configuration(epoch: Epoch, indices: impl IntoIterator<Item = u8>) -> 
 
 fn create_history(epoch: Epoch, indices: impl IntoIterator<Item = u8>) -> History {
     History::from_installed(LINEAGE, create_configuration(epoch, indices))
+}
+
+/// The first history of a recovery that replaces [`LINEAGE`].
+fn create_recovery(configuration: &Arc<Configuration>, id: u64) -> History {
+    History::from_recovery(Lineage { id, ..LINEAGE }, configuration)
 }
 
 fn create_map(history: &History) -> HistoryMap {

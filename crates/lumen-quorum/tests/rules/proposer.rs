@@ -11,7 +11,10 @@ fn run_probe(epoch: u64, reply_count: u8) -> Probe {
     for index in 0..reply_count {
         let mut state = create_state(index, &create_history(3, 0..3));
         for _ in 0..2 {
-            let reply = state.answer_probe(&[RANGE], epoch, &KnownHistories::default());
+            let reply = lumen_quorum::ProbeReply {
+                used_epoch: state.reserve_epoch(&[RANGE], epoch),
+                ballot: crate::create_ballot(&state, &KnownHistories::default()),
+            };
             probe.add_reply(state.ledger().peer_id(), reply);
         }
     }
@@ -40,7 +43,7 @@ fn a_repeated_proposal_adds_nothing() {
 fn failed_recoveries_leave_a_ledger_that_can_be_decoded() {
     let mut state = create_state(0, &create_history(1, 0..3));
     for epoch in 2..200 {
-        let recovery = History::from_recovery(&create_configuration(epoch, [0]), epoch);
+        let recovery = crate::create_recovery(&create_configuration(epoch, [0]), epoch);
         assert!(state.accept_recovery(&create_map(&recovery)) || epoch > 100);
     }
     assert_eq!(decode_copy(state.ledger()), *state.ledger());

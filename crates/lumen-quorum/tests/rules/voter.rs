@@ -1,7 +1,7 @@
 //! The rules of a voter that affect only the time to progress, or the size of its ledger.
 
 use lumen_core::{AddressRange, IdPrefix};
-use lumen_quorum::{History, KnownHistories};
+use lumen_quorum::History;
 
 use crate::{LINEAGE, RANGE, create_configuration, create_history, create_map, create_state};
 
@@ -18,7 +18,7 @@ fn a_peer_follows_a_history_that_names_it_outside_its_held_range() {
 
 #[test]
 fn a_stale_message_does_not_activate_a_dormant_lineage() {
-    let recovery = History::from_recovery(&create_configuration(5, 0..3), 9);
+    let recovery = crate::create_recovery(&create_configuration(5, 0..3), 9);
     let mut state = create_state(0, &create_history(1, 0..3).merge_with(&recovery));
     state.set_dormant(RANGE, LINEAGE, true);
     let successor = create_map(&create_history(2, 1..4));
@@ -66,10 +66,24 @@ fn too_many_lost_records_count_as_a_loss_of_unknown_ones() {
 
 #[test]
 fn a_probe_reports_the_epochs_of_histories_floors_and_reservations() {
-    let known = KnownHistories::default();
     let mut state = create_state(0, &create_history(3, 1..4));
-    assert_eq!(state.answer_probe(&[RANGE], 0, &known).used_epoch, 3);
+    assert_eq!(state.reserve_epoch(&[RANGE], 0), 3);
     assert!(state.try_set_held_range(AddressRange::EMPTY));
-    assert_eq!(state.answer_probe(&[RANGE], 7, &known).used_epoch, 3);
-    assert_eq!(state.answer_probe(&[RANGE], 5, &known).used_epoch, 7);
+    assert_eq!(state.reserve_epoch(&[RANGE], 7), 3);
+    assert_eq!(state.reserve_epoch(&[RANGE], 5), 7);
+}
+
+#[test]
+fn a_dormant_proposal_is_sent_only_to_holders_that_have_its_lineage() {
+    let recovery = crate::create_recovery(&create_configuration(5, 0..3), 9);
+    let history = create_history(1, 0..3);
+    let blocked = history.add_proposal(&create_configuration(2, 4..7), 0);
+    let mut state = create_state(0, &blocked.merge_with(&recovery));
+    state.set_dormant(RANGE, LINEAGE, true);
+    let list_updates = |stamp: &History| state.ledger().list_updates(&[RANGE], &create_map(stamp));
+    assert_eq!(
+        list_updates(&history.merge_with(&recovery)),
+        create_map(&blocked.merge_with(&recovery))
+    );
+    assert!(list_updates(&recovery).is_empty());
 }

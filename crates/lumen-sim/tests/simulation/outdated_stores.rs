@@ -213,8 +213,7 @@ fn two_images_among_nine_voters_hide_no_save() {
 
 /// The witness holds no range any more, and is the only online peer of the earlier network.
 #[test]
-#[should_panic(expected = "NotFound")]
-fn known_issue_withdrawn_witness_exposes_a_founder_image_also_after_its_departure() {
+fn withdrawn_witness_exposes_a_founder_image_also_after_its_departure() {
     run_simulation(3, async |simulation| {
         let founder = simulation.add_peers(1).await.remove(0);
         sleep(Duration::from_mins(6)).await;

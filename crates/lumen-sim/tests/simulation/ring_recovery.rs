@@ -81,7 +81,7 @@ fn one_peer_recovers_exactly_the_ranges_without_a_quorum() {
         );
         for peer in &peers {
             for (range, history) in peer.peer().get_voter_histories().iter() {
-                let is_restarted = history.branches().keys().any(|it| it.is_recovery);
+                let is_restarted = history.branches().keys().any(|it| it.is_recovery());
                 assert!(!is_restarted || uncovered_ranges.iter().any(|it| it.overlaps(range)));
             }
         }
@@ -178,5 +178,42 @@ fn paused_peer_reports_that_it_recovered_nothing() {
             (report.completed_ranges, report.failures.len()),
             (Vec::new(), 1)
         );
+    });
+}
+
+/// All holders of the records are lost, so in some ranges no online peer has a slice.
+#[test]
+fn recovery_includes_the_records_that_only_their_online_author_has() {
+    run_simulation(5, async |simulation| {
+        let (mut peers, records) = start_ring(&simulation, 40).await;
+        let author = peers.pop().unwrap();
+        let opposite_address = author.peer_id().position().wrapping_add(1 << 31);
+        peers.sort_by_key(|it| {
+            it.peer_id()
+                .position()
+                .wrapping_sub(opposite_address)
+                .wrapping_add(1 << 30)
+        });
+        let (lost_peers, survivors) = peers.split_at(18);
+        lost_peers.iter().for_each(SimulatedPeer::kill);
+        let has_no_replica =
+            |it: &&VerifiedRecord| !survivors.iter().any(|peer| peer.has_record(it.id()));
+        assert!(records.iter().filter(has_no_replica).count() > 10);
+
+        let reader = survivors[0].peer();
+        let read_records = async {
+            for record in records.iter().filter(has_no_replica).cycle() {
+                let result = reader.read_record(record.id()).await;
+                assert_ne!(result, Err(ReadError::NotFound));
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = survivors[1].force_recovery() => {}
+            () = read_records => {}
+        }
+        let listing = list_all_pages(&survivors[0], UNFILTERED_QUERY).await;
+        assert_eq!(listing, (get_sorted_ids(&records), Vec::new()));
     });
 }

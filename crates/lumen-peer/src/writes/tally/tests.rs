@@ -32,10 +32,7 @@ fn create_histories(epoch: u64, voter_numbers: impl IntoIterator<Item = u8>) -> 
         incarnation: 0,
     };
     let voters = voter_numbers.into_iter().map(create_peer).map(create_voter);
-    let lineage = Lineage {
-        id: 1,
-        is_recovery: false,
-    };
+    let lineage = Lineage::from_founder(1);
     let history = History::from_installed(lineage, Configuration::new(epoch, voters.collect()));
     HistoryMap::from_iter([(AddressRange::FULL, history)])
 }

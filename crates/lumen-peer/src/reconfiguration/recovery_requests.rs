@@ -1,0 +1,174 @@
+//! Has other peers run the steps of `lumen recover`, and runs those that they request.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use lumen_core::ranges::{split_at_boundaries, subtract_ranges};
+use lumen_core::{AddressRange, PeerId};
+use rand::RngExt;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Reconfiguration;
+use super::planning::{create_suffix, is_unfit};
+use super::recovery::{MAX_RECOVERY_COUNT, RecoveryError, RecoveryScope};
+use crate::membership::{Freshness, PeerRecord};
+use crate::services::REQUEST_TIMEOUT;
+use crate::voting::protocol::{RecoveryStep, Request};
+
+/// No further try starts after this time, in which membership drops a holder that has died.
+const RETRY_DURATION: Duration = Duration::from_secs(60);
+/// The longest delay between two tries. It is random, so that concurrent recoveries stop colliding.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(3);
+/// How long the holders have to make the abandoned lineage dormant. They wait 20 s before they do
+/// that with the lineage of a failed try.
+const SETTLING_TIMEOUT: Duration = Duration::from_secs(60);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A request is answered after this time even if its step is still running.
+const MAX_RESPONSE_DELAY: Duration = Duration::from_secs(1);
+
+/// The response to [`Request::Recover`]; `None` while the step is running.
+pub(super) type RecoveryProgress = Option<Result<(), RecoveryError>>;
+
+impl Reconfiguration {
+    /// Has the nearest peer of each part of `range` run the step that `create_step` returns for it.
+    pub async fn request_recovery(
+        self: &Arc<Self>,
+        range: AddressRange,
+        create_step: fn(AddressRange) -> RecoveryStep,
+    ) -> Result<(), RecoveryError> {
+        let mut peers = BTreeMap::<PeerId, Arc<PeerRecord>>::new();
+        let mut remaining = vec![range];
+        while let Some(part) = remaining.first() {
+            let membership = &self.services.membership;
+            let found = membership
+                .find_holders(part.start(), Freshness::Fresh)
+                .await?;
+            peers.extend(found.peers.iter().map(|it| (it.peer_id(), it.clone())));
+            let searched = [found.range, AddressRange::new(part.start(), 1)];
+            remaining = subtract_ranges(remaining, searched);
+        }
+        let own_record = self.services.membership.get_own_record();
+        let peers = Vec::from_iter(peers.into_values().chain([own_record]));
+        let boundaries = peers
+            .iter()
+            .map(|peer| create_suffix(range, peer.position()));
+        let requests = split_at_boundaries(range, boundaries)
+            .into_iter()
+            .map(|part| {
+                let runner = peers.iter().min_by_key(|peer| {
+                    let distance = part.start().wrapping_sub(peer.position());
+                    (
+                        is_unfit(peer),
+                        !peer.slice.range().contains_range(part),
+                        distance,
+                    )
+                });
+                self.request_step(runner.expect("the list has this peer"), create_step(part))
+            });
+        join_all(requests).await.into_iter().collect()
+    }
+
+    /// Has `peer` deliver its records in `ranges`. One that membership drops meanwhile is offline.
+    pub async fn request_redelivery(
+        self: &Arc<Self>,
+        peer: &PeerRecord,
+        ranges: &[AddressRange],
+    ) -> Result<(), RecoveryError> {
+        let (membership, started_at) = (&self.services.membership, Instant::now());
+        loop {
+            match (self.request_step(peer, RecoveryStep::Redeliver(ranges.to_vec()))).await {
+                Err(RecoveryError::Network(_)) => membership.report_unreachable(peer.peer_id()),
+                result => return result,
+            }
+            sleep(MAX_RESPONSE_DELAY).await;
+            if membership.find_peer(peer.peer_id()).await.is_none() {
+                return Ok(());
+            } else if started_at.elapsed() > RETRY_DURATION {
+                return Err(RecoveryError::DeliveryFailed(peer.machine_id.clone()));
+            }
+        }
+    }
+
+    async fn request_step(
+        self: &Arc<Self>,
+        runner: &PeerRecord,
+        step: RecoveryStep,
+    ) -> Result<(), RecoveryError> {
+        let request = Request::Recover(step.clone());
+        loop {
+            let progress = match runner.peer_id() == self.services.identity.peer_key.peer_id() {
+                true => self.poll_step(step.clone()).await,
+                false => self.services.voting.send_request(runner, &request).await?,
+            };
+            match progress {
+                Some(result) => return result,
+                None => sleep(POLL_INTERVAL).await,
+            }
+        }
+    }
+
+    /// Starts `step` unless it is running, and returns its result once.
+    pub(super) async fn poll_step(self: &Arc<Self>, step: RecoveryStep) -> RecoveryProgress {
+        {
+            let mut steps = self.recovery_steps.lock();
+            if steps.len() < MAX_RECOVERY_COUNT && !steps.contains_key(&step) {
+                steps.insert(step.clone(), None);
+                let (this, step) = (self.clone(), step.clone());
+                self.services.executor().spawn_detached(async move {
+                    let result = Box::pin(this.run_step(&step)).await;
+                    (this.recovery_steps.lock()).insert(step.clone(), Some(result));
+                    // A later `lumen recover` must not get this result.
+                    sleep(2 * MAX_RESPONSE_DELAY + REQUEST_TIMEOUT).await;
+                    (this.recovery_steps.lock()).retain(|key, it| *key != step || it.is_none());
+                });
+            }
+        }
+        let take_result = async {
+            loop {
+                sleep(POLL_INTERVAL / 4).await;
+                let mut steps = self.recovery_steps.lock();
+                if steps.get(&step).is_some_and(Option::is_some) {
+                    return steps.remove(&step).flatten();
+                }
+            }
+        };
+        timeout(MAX_RESPONSE_DELAY, take_result).await.ok()?
+    }
+
+    async fn run_step(&self, step: &RecoveryStep) -> Result<(), RecoveryError> {
+        let started_at = Instant::now();
+        while let Err(error) = self.try_step(step).await {
+            tracing::debug!(?step, %error, "a step of a recovery failed");
+            if started_at.elapsed() > RETRY_DURATION {
+                return Err(error);
+            }
+            let factor = self.services.environment.with_rng(|rng| rng.random());
+            sleep(MAX_RETRY_DELAY.mul_f64(factor)).await;
+        }
+        let RecoveryStep::Restart(range) = step else {
+            return Ok(());
+        };
+        let settling = async {
+            while !self.probe_range(*range).await.is_decided() {
+                sleep(2 * POLL_INTERVAL).await;
+            }
+        };
+        (timeout(SETTLING_TIMEOUT, settling).await).map_err(|_| RecoveryError::Conflict)
+    }
+
+    async fn try_step(&self, step: &RecoveryStep) -> Result<(), RecoveryError> {
+        let scope = RecoveryScope::WithoutQuorum;
+        match step {
+            RecoveryStep::Hold(range) if self.slice.get_slice().range().contains_range(*range) => {
+                Ok(())
+            }
+            RecoveryStep::Hold(range) => Box::pin(self.propose_recovery(*range, scope))
+                .await
+                .map(drop),
+            RecoveryStep::Redeliver(ranges) => Box::pin(self.redeliver_records(ranges)).await,
+            RecoveryStep::Restart(range) => Box::pin(self.try_recovery(*range, scope)).await,
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! The rules for histories with several lineages: which are dormant, which a recovery abandons, and
+//! which a peer sends to other holders.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use lumen_core::ranges::{RangeSet, split_at_boundaries};
+use lumen_core::{Address, AddressRange};
+use serde::{Deserialize, Serialize};
+
+use crate::{Branch, Configuration, History, HistoryMap, Ledger, Tally, VoterState};
+
+/// One line of configurations. Configurations of different lineages never replace each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Lineage {
+    /// Random.
+    pub id: u64,
+    /// The ID of the founder's lineage that this one is or replaces. 0 if a recovery has replaced
+    /// none or several. A founder's old disk image starts another origin.
+    pub origin_id: u64,
+}
+
+impl Lineage {
+    /// That of a founder that is the sole voter. It yields to any other lineage.
+    pub const FOUNDING: Self = Self::from_founder(0);
+
+    /// The lineage that begins with a founder's first proposal.
+    pub const fn from_founder(id: u64) -> Self {
+        Self { id, origin_id: id }
+    }
+
+    /// Whether the lineage began with a recovery.
+    pub fn is_recovery(&self) -> bool {
+        self.id != self.origin_id
+    }
+
+    fn may_share_origin(&self, other: &Self) -> bool {
+        let is_unknown = |it: &Self| it.is_recovery() && it.origin_id == 0;
+        self.origin_id == other.origin_id || is_unknown(self) || is_unknown(other)
+    }
+
+    /// Whether an operator can have declared one of the two lost, so that one may serve without the other.
+    fn may_supersede(&self, other: &Self) -> bool {
+        (self.is_recovery() || other.is_recovery()) && self.may_share_origin(other)
+    }
+}
+
+impl History {
+    /// The origin of each lineage, without configurations. Merged into a history of another origin, it
+    /// ends the quorum until its voters are found.
+    pub(crate) fn list_origins(&self) -> Self {
+        let origin_ids = self.branches().keys().map(|it| it.origin_id);
+        (origin_ids.filter(|id| *id != 0))
+            .map(|id| (Lineage::from_founder(id), Branch::default()))
+            .collect()
+    }
+}
+
+impl Tally {
+    /// Divides H into parts with one history and one set of lineages that have a quorum.
+    fn list_live_lineages(&self) -> Vec<(AddressRange, &History, History)> {
+        let undecided_parts = self.list_undecided_parts();
+        let mut parts = Vec::new();
+        for (range, history) in self.histories().iter() {
+            for part in split_at_boundaries(range, undecided_parts.iter().copied()) {
+                let has_quorum =
+                    |it: &Lineage| self.has_lineage_quorum(part.start(), *it, |_| true);
+                parts.push((part, history, history.select_lineages(has_quorum)));
+            }
+        }
+        parts
+    }
+
+    /// The undecided ranges of a probe, except where dormancy will restore the quorum. A recovery
+    /// there would compete with a lineage that nobody has declared lost.
+    pub fn list_lost_ranges(&self) -> Vec<AddressRange> {
+        let mut ranges = RangeSet::from_iter(self.list_undecided_ranges());
+        for (part, history, live) in self.list_live_lineages() {
+            let is_served = |it| live.branches().contains_key(it) || is_superseded(it, &live);
+            if !history.is_founding() && history.branches().keys().all(is_served) {
+                ranges.remove(part);
+            }
+        }
+        ranges.list_ranges()
+    }
+
+    /// The histories with which a recovery of `range` begins, after this probe.
+    pub fn create_recovery(
+        &self,
+        range: AddressRange,
+        configuration: &Arc<Configuration>,
+        lineage_id: u64,
+    ) -> HistoryMap {
+        let find_origin_id = |address: Address| {
+            let lost = (self.histories().get(address).branches().keys())
+                .filter(|it| !self.has_lineage_quorum(address, **it, |_| true));
+            let mut origin_ids = BTreeSet::from_iter(lost.map(|it| it.origin_id));
+            origin_ids.pop_first().filter(|_| origin_ids.is_empty())
+        };
+        let parts = split_at_boundaries(range, self.list_undecided_parts());
+        let create_history = |part: AddressRange| {
+            let lineage = Lineage {
+                id: lineage_id,
+                origin_id: find_origin_id(part.start()).unwrap_or(0),
+            };
+            (part, History::from_recovery(lineage, configuration))
+        };
+        parts.into_iter().map(create_history).collect()
+    }
+}
+
+fn is_superseded(lineage: &Lineage, live: &History) -> bool {
+    live.branches().keys().any(|it| it.may_supersede(lineage))
+}
+
+impl VoterState {
+    /// Applies a probe of all lineages. One with a quorum becomes active. One without becomes dormant
+    /// if it satisfies `is_gone`, and one with a quorum may supersede it.
+    pub fn settle_lineages(&mut self, probe: &Tally, is_gone: impl Fn(&Branch) -> bool) {
+        for (part, history, live) in probe.list_live_lineages() {
+            for (lineage, branch) in history.branches() {
+                if live.branches().contains_key(lineage) {
+                    self.set_dormant(part, *lineage, false);
+                } else if is_gone(branch) && is_superseded(lineage, &live) {
+                    self.set_dormant(part, *lineage, true);
+                }
+            }
+        }
+    }
+}
+
+impl Ledger {
+    /// The origins of all lineages that the store has ever had.
+    pub fn list_origins(&self) -> HistoryMap {
+        let mut origins = self.former_origins.clone();
+        for (range, history) in self.histories.iter().chain(self.dormant_histories.iter()) {
+            origins.merge_history(range, &history.list_origins());
+        }
+        origins
+    }
+
+    /// Whether `stamps` show a founder that has returned on a disk image from before its first proposal.
+    pub fn exposes_founder_image(&self, stamps: &HistoryMap) -> bool {
+        let has_unknown_voters = |(lineage, branch): (&Lineage, &Branch)| {
+            !lineage.is_recovery() && branch.installed.is_none()
+        };
+        !self.list_missing_origins(stamps).is_empty()
+            || (stamps.iter()).any(|it| it.1.branches().iter().any(has_unknown_voters))
+    }
+
+    fn list_missing_origins(&self, stamps: &HistoryMap) -> HistoryMap {
+        let mut missing = HistoryMap::default();
+        for (range, origins) in self.list_origins().iter() {
+            for (part, stamp) in stamps.iter_parts(range).filter(|it| !it.1.is_empty()) {
+                let is_missing = |origin: &Lineage| {
+                    !stamp
+                        .branches()
+                        .keys()
+                        .any(|it| it.may_share_origin(origin))
+                };
+                missing.insert(part, origins.select_lineages(is_missing));
+            }
+        }
+        missing
+    }
+
+    /// What a holder with `stamps` in `ranges` should merge.
+    pub fn list_updates(&self, ranges: &[AddressRange], stamps: &HistoryMap) -> HistoryMap {
+        let mut updates = self.list_missing_origins(stamps);
+        for (range, active, dormant) in ranges.iter().flat_map(|it| self.list_parts(*it)) {
+            for (part, stamp) in stamps.iter_parts(range) {
+                // Only this peer may know the proposal that has ended the quorum of a dormant lineage.
+                let mut update = dormant.select_lineages(|it| stamp.branches().contains_key(it));
+                // Another lineage blocks its receiver until it has probed both, so only a proposer sends one.
+                if active.branches().len() == 1 {
+                    update = update.merge_with(&active);
+                }
+                if stamp.merge_with(&update) != *stamp {
+                    updates.merge_history(part, &update);
+                }
+            }
+        }
+        updates
+    }
+}
