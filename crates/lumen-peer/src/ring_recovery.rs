@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
+use crate::membership::PeerRecord;
 use crate::reconfiguration::{Reconfiguration, RecoveryError};
 use crate::ring_walk::walk_ring;
 use crate::services::Services;
@@ -167,6 +168,15 @@ impl RingRecovery {
             suspicion?;
         }
         let ranges = Vec::from_iter(report.ranges_without_quorum.iter().map(|it| it.range));
+        if !self.services.membership.get_neighborhood().is_known {
+            let message = "this peer is not part of a ring; its status shows the cause";
+            let create_failure = |range| RecoveryFailure {
+                range,
+                message: message.into(),
+            };
+            report.failures = ranges.into_iter().map(create_failure).collect();
+            return Ok(report);
+        }
         // A failure recurs in the restart, which reports it.
         stream::iter(ranges.clone())
             .for_each_concurrent(MAX_CONCURRENT_RECOVERY_COUNT, |range| {
@@ -194,12 +204,23 @@ impl RingRecovery {
         Ok(report)
     }
 
+    async fn list_online_peers(&self) -> Result<Vec<Arc<PeerRecord>>, String> {
+        for _ in 0..=MAX_RETRY_COUNT {
+            let steps = walk_ring(&self.services, |_, peers| async { vec![peers] }).await;
+            if steps.iter().all(|peers| !peers.is_empty()) {
+                let mut peers = steps.concat();
+                peers.sort_by_key(|peer| peer.peer_id());
+                peers.dedup_by_key(|peer| peer.peer_id());
+                return Ok(peers);
+            }
+            sleep(RETRY_DELAY).await;
+        }
+        Err("this peer does not reach all parts of the ring; its status shows the cause".into())
+    }
+
     /// Has every online peer of the ring deliver its records in `ranges` to their holders.
     async fn request_redeliveries(&self, ranges: &[AddressRange]) -> Result<(), String> {
-        let mut peers = walk_ring(&self.services, |_, peers| async { peers }).await;
-        peers.push(self.services.membership.get_own_record());
-        peers.sort_by_key(|peer| peer.peer_id());
-        peers.dedup_by_key(|peer| peer.peer_id());
+        let peers = self.list_online_peers().await?;
         let results = stream::iter(peers)
             .map(|peer| async move { self.reconfiguration.request_redelivery(&peer, ranges).await })
             .buffer_unordered(MAX_CONCURRENT_REDELIVERY_COUNT);
@@ -212,9 +233,6 @@ impl RingRecovery {
         range: AddressRange,
         create_step: fn(AddressRange) -> RecoveryStep,
     ) -> Result<(), String> {
-        if !self.services.membership.get_neighborhood().is_known {
-            return Err("this peer is not part of a ring; its status shows the cause".into());
-        }
         for _ in 0..MAX_RETRY_COUNT {
             match self
                 .reconfiguration

@@ -121,8 +121,7 @@ fn check_wait_for_fourth_copy(has_further_record: bool) {
         assert_eq!(count_copies(&others, record), 3);
         assert!(has_further_record || !progress.is_slice_retained);
         (substitutes.iter()).for_each(|peer| peer.disk().fail_syncs(0, 0));
-        // The substitutes vote again within this time. The failing holders are lost for good.
-        sleep(Duration::from_secs(60)).await;
+        // The failing holders are lost for good.
         holders[0].force_recovery().await;
         let progress = author.peer().leave_network(TIMEOUT).await;
         let states = others.iter().filter(is_holder).map(|peer| {
