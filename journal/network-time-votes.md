@@ -48,6 +48,13 @@ majority with wrong clocks, and in that case the held time is the wrong one.
 
 The inverted test has its form of `ab73845` again: both sides stay within 1 s of the former median for 30 minutes. A new test first required 0.1 s of a side of 4 machines, and saw 0.16 s. It now requires 1 s too.
 
+## Why the holdover cannot be exact
+
+Let a majority with clock X fall silent, and a minority with clock Y remain. If X is right and a partition has begun, the minority must keep X. If X is wrong and its machines have crashed,
+it must take Y. The remaining peers receive the same packets in both runs, so any rule fails in one. Only the second run breaks P4's assumption, and its time was wrong before the loss, so the rule serves the first.
+
+Taking the earlier of the two times would never admit a future record. It was not built: a minority of slow clocks would then refuse present records on its side of every partition, within the assumption.
+
 ## Left open
 
 - A side takes its own median after an hour, and so does a peer that restarts, joins or has a clock jump there. Its writes then stay pending until their timestamps pass.

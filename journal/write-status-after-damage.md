@@ -49,5 +49,6 @@ The first version also only logged a failure to write `writes.ids`. The crash te
 
 - An offline author answers `unavailable` where it used to answer `lost` or `saved`, and counts a save that was destroyed with its receipt in `lost_write_count` until it has fetched it.
 - A destroyed revocation makes the author save all its records again, because no file names its ID.
-- Damage to a replica in a log without `log.end`, as in the unsnapshotted tail of a 0.2.0 directory, is reported as one lost write. The directory does not show what the bytes were.
+- Damage in a log without `log.end`, as in the unsnapshotted tail of a 0.2.0 directory, sets `has_uncounted_loss`. The directory does not show what the bytes were.
+  The first version counted it as one lost write, which was false whenever the bytes were a replica. Trusting an intact `writes.ids` instead was not built: a truncated one looks the same, and would give a false 404.
 - A directory that equals an older image of itself, with its `log.end`, answers 404 for the later writes. So does an unidentified write after the operator has dismissed the loss.

@@ -325,7 +325,8 @@ impl Peer {
         status.replicated_write_count =
             (self.writes.count_replicated_writes()).min(status.pending_write_count);
         status.lost_write_count = self.services.store.get_lost_write_count();
-        (status.problems).extend(writes::describe_lost_writes(status.lost_write_count));
+        status.has_uncounted_loss = self.services.store.has_uncounted_loss();
+        (status.problems).extend(writes::describe_lost_writes(&status));
         status
     }
 
@@ -402,8 +403,7 @@ impl Peer {
     /// Withdraws the whole slice and waits up to `timeout` until every write is saved and 4 other
     /// machines have confirmed every record. If that does not finish, the peer takes its slice again.
     pub async fn leave_network(&self, timeout: Duration) -> LeaveProgress {
-        let count_lost_writes = || self.services.store.get_lost_write_count();
-        self.repair.leave_network(timeout, count_lost_writes).await
+        self.repair.leave_network(timeout).await
     }
 
     /// Hands its votes over, tells the neighbors, closes the network and writes an index snapshot.

@@ -49,6 +49,9 @@ pub struct PeerStatus {
     /// The writes that damage has left without a record and a receipt, until they return or are dismissed.
     #[serde(default)]
     pub lost_write_count: u64,
+    /// Whether damage has left it unknown if further writes are lost, until that is dismissed.
+    #[serde(default)]
+    pub has_uncounted_loss: bool,
     /// The number of online neighbors.
     pub neighbor_count: usize,
     /// Whether this peer and its neighbors can be contacted.
@@ -104,6 +107,7 @@ pub(crate) fn get_status(
         pending_write_count: store.pending_write_count,
         replicated_write_count: 0,
         lost_write_count: 0,
+        has_uncounted_loss: false,
         neighbor_count: services.membership.get_neighborhood().neighbors.len(),
         reachability,
         bytes_sent: traffic.bytes_sent,

@@ -13,7 +13,8 @@ use crate::{Store, StoreError};
 
 /// A receipt with this `saved_at` revokes the earlier receipts of its IDs.
 pub(crate) const REVOCATION_TIME: Timestamp = Timestamp::MIN;
-/// What a loss of unknown size adds to [`LostWrites::total_count`]. It exceeds the rows of any import.
+/// What a loss of unknown size, which may be zero, adds to the counts of [`LostWrites`]. It exceeds the
+/// writes of any store, so the remainder of a count is the number of certain losses.
 const UNKNOWN_LOSS_COUNT: u64 = 1 << 32;
 
 /// The own records that damage has removed, and that have no receipt.
@@ -23,7 +24,7 @@ pub(crate) struct LostWrites {
     pub ids: IdMap<()>,
     /// The subset of `ids` that the operator has dismissed.
     pub dismissed_ids: IdMap<()>,
-    /// Those whose IDs are unknown, until they are dismissed. A loss of unknown size counts as one.
+    /// Those whose IDs are unknown, until they are dismissed.
     pub unidentified_count: u64,
     /// Increases with every loss.
     pub total_count: u64,
@@ -78,13 +79,12 @@ impl Catalog {
     /// has no `log.end`. The writes that the catalog lacks become unidentified losses. If it lacks a
     /// revocation, any receipt may be revoked, so all are.
     pub fn check_write_counts(&mut self, stored_end: Option<LogEnd>, can_have_revocations: bool) {
-        let (loss_count, total_increase) = match stored_end {
-            Some(end) => [end.write_count.saturating_sub(self.get_write_count()); 2].into(),
-            None => (1, UNKNOWN_LOSS_COUNT),
-        };
+        let loss_count = stored_end.map_or(UNKNOWN_LOSS_COUNT, |end| {
+            end.write_count.saturating_sub(self.get_write_count())
+        });
         self.lost_writes.unidentified_count += loss_count;
-        self.lost_writes.total_count += total_increase;
-        self.damage.event_count += loss_count;
+        self.lost_writes.total_count += loss_count;
+        self.damage.event_count += u64::from(loss_count > 0);
         if can_have_revocations
             && stored_end.is_none_or(|end| end.revocation_count > self.revocations.total_count)
         {
@@ -146,7 +146,12 @@ impl Store {
     pub fn get_lost_write_count(&self) -> u64 {
         let lost_writes = &self.catalog.read().lost_writes;
         (lost_writes.ids.len() - lost_writes.dismissed_ids.len()) as u64
-            + lost_writes.unidentified_count
+            + lost_writes.unidentified_count % UNKNOWN_LOSS_COUNT
+    }
+
+    /// Whether damage has destroyed the count of the writes too, so that it is unknown if any is lost.
+    pub fn has_uncounted_loss(&self) -> bool {
+        self.catalog.read().lost_writes.unidentified_count >= UNKNOWN_LOSS_COUNT
     }
 
     /// Increases by at least the size of each loss of writes, and lasts across `open`.
@@ -154,7 +159,7 @@ impl Store {
         self.catalog.read().lost_writes.total_count
     }
 
-    /// Blocks until durable. Resets [`Self::get_lost_write_count`] and [`Self::has_unidentified_writes`].
+    /// Blocks until durable. Resets [`Self::get_lost_write_count`], and forgets the unidentified writes.
     pub fn dismiss_lost_writes(&self) -> Result<(), StoreError> {
         let mut writer = self.lock_writer();
         let mut catalog = self.catalog.write();

@@ -63,6 +63,7 @@ function describePendingWrites(status, imports) {
   }
   if (status.pending_write_count > 0) return "not yet on 3 other machines";
   if (status.lost_write_count > 0) return `but ${formatQuantity(status.lost_write_count, "write")} lost to disk damage`;
+  if (status.has_uncounted_loss) return "but disk damage may have destroyed writes";
   const openImport = imports.find(({ state }) => state === "running" || state === "unfinished");
   return openImport ? `but an import is ${openImport.state}` : `every ${status.store.missing_pending_record_count > 0 ? "remaining " : ""}write is saved`;
 }

@@ -66,9 +66,10 @@ impl RecordLister<'_> {
             // The peer omits a damaged record, and this listing may have been the first to read it.
             let status = self.client.get_status().await?;
             let store = &status.store;
+            let has_lost_writes = status.lost_write_count > 0 || status.has_uncounted_loss;
             let is_damaged = store.damaged_record_count > 0
                 || store.missing_saved_record_count > 0
-                || status.lost_write_count > 0
+                || has_lost_writes
                 || store.unreadable_bytes > 0;
             if is_damaged && scope != Scope::Network && options.duplicate_check.is_none() {
                 invalidate_stamp(directory).context(STAMP_ERROR)?;
@@ -96,7 +97,7 @@ impl RecordLister<'_> {
             block_in_place(|| self.comparison.check_plan(&plan))?;
             // No listing has a pending record while it is unreadable, but it is sent once the disk returns it.
             if store.unreadable_bytes > 0
-                && (status.lost_write_count > 0 || store.missing_pending_record_count > 0)
+                && (has_lost_writes || store.missing_pending_record_count > 0)
                 && options.duplicate_check.is_none()
                 && plan.iter_new_indexes().next().is_some()
             {

@@ -27,6 +27,8 @@ pub struct LeaveProgress {
     pub unreadable_bytes: u64,
     /// The pending writes that damage has destroyed, and that have neither returned nor been dismissed.
     pub lost_write_count: u64,
+    /// Whether damage has left it unknown if further writes are lost.
+    pub has_uncounted_loss: bool,
 }
 
 /// Shared by the running calls of [`Repair::leave_network`]. The last one restores the slice unless
@@ -80,11 +82,7 @@ impl Drop for Departure {
 impl Repair {
     /// Waits up to `timeout` until the progress is zero. Otherwise the peer takes its slice again.
     /// Lost writes need the operator, so the call returns as soon as only they remain.
-    pub async fn leave_network(
-        &self,
-        timeout: Duration,
-        count_lost_writes: impl Fn() -> u64,
-    ) -> LeaveProgress {
+    pub async fn leave_network(&self, timeout: Duration) -> LeaveProgress {
         let started_at = Instant::now();
         let departure = self.start_departure();
         loop {
@@ -97,7 +95,8 @@ impl Repair {
                 let mut progress = self.measure_progress(&departure).await;
                 let is_handed_off = progress == LeaveProgress::default();
                 // Read last, so that it includes every write that has left the outbox unsaved.
-                progress.lost_write_count = count_lost_writes();
+                progress.lost_write_count = self.store.get_lost_write_count();
+                progress.has_uncounted_loss = self.store.has_uncounted_loss();
                 *has_left |= progress == LeaveProgress::default();
                 if *has_left {
                     departure.state.lock().is_finished = true;
@@ -152,7 +151,7 @@ impl Repair {
                 .saturating_sub(handed_off_count),
             is_slice_retained: !is_withdrawn,
             unreadable_bytes: statistics.unreadable_bytes,
-            lost_write_count: 0,
+            ..LeaveProgress::default()
         };
         if progress == LeaveProgress::default() {
             // The counts mislead if the store has lost a record that was handed off.

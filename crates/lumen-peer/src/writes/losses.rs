@@ -10,6 +10,7 @@ use lumen_store::{StoreError, WriteState};
 
 use super::timing::SLOW_SAVE_LATENCY;
 use super::{WriteError, WriteResult, WriteStatus, Writes, write_records};
+use crate::PeerStatus;
 use crate::reads::{ReadError, Reads, read_record};
 
 /// The current result of an earlier write; `None` if this peer never took the record.
@@ -71,15 +72,20 @@ async fn recover_write(
     }
 }
 
-pub(crate) fn describe_lost_writes(lost_write_count: u64) -> Option<Problem> {
-    (lost_write_count > 0).then(|| {
-        let message = format!(
-            "Damage on disk destroyed writes that may not have been saved (lost writes: {lost_write_count}). \
-            The peer fetches those that other peers have. \
-            Check the disk, and restart the peer if a missing log file has returned. \
-            If this problem lasts, repeat the unfinished imports and the other writes that were pending. \
-            Then run `lumen status --dismiss-lost-writes`."
-        );
-        Problem::new("lost_writes", message)
-    })
+pub(crate) fn describe_lost_writes(status: &PeerStatus) -> Option<Problem> {
+    let finding = match (status.lost_write_count, status.has_uncounted_loss) {
+        (0, false) => return None,
+        (0, true) => "destroyed a part of the log and the count of the writes, so it is unknown whether a write is lost".into(),
+        (count, has_uncounted_loss) => format!(
+            "destroyed writes that may not have been saved (lost writes: {}{count})",
+            if has_uncounted_loss { "at least " } else { "" }
+        ),
+    };
+    let message = format!(
+        "Damage on disk {finding}. The peer fetches the writes that other peers have. \
+        Check the disk, and restart the peer if a missing log file has returned. \
+        If this problem lasts, repeat the unfinished imports and the other writes that were pending. \
+        Then run `lumen status --dismiss-lost-writes`."
+    );
+    Some(Problem::new("lost_writes", message))
 }

@@ -230,8 +230,8 @@ fn upgrade_reports_any_damage_to_a_pending_write() {
         (range.clone()).for_each(|offset| disk.flip_bits(FIRST_LOG_NAME, offset, 1));
         Store::open_from_earlier_release(disk.mount(), create_options(LOG_FILE_BYTES)).unwrap();
         let store = open_store(&disk, LOG_FILE_BYTES);
-        let expected_count = u64::from(!range.is_empty());
-        assert_eq!(store.get_lost_write_count(), expected_count, "{range:?}");
+        let losses = (store.get_lost_write_count(), store.has_uncounted_loss());
+        assert_eq!(losses, (0, !range.is_empty()), "{range:?}");
         assert_eq!(store.has_unidentified_writes(), !range.is_empty());
         assert!(!store.is_write_pending(&ids[0]));
     }

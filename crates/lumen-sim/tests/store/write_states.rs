@@ -64,7 +64,7 @@ fn no_write_is_falsely_saved_or_forgotten_after_damage() {
                     Some(WriteState::Pending) => assert!(store.contains_record(id), "seed {seed}"),
                     None => assert!(
                         (store.is_write_lost(id) || store.has_unidentified_writes())
-                            && store.get_lost_write_count() > 0,
+                            && (store.get_lost_write_count() > 0 || store.has_uncounted_loss()),
                         "seed {seed}"
                     ),
                 }

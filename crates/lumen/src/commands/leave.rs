@@ -55,8 +55,8 @@ fn format_result(result: &LeaveResult) -> String {
         );
     }
     if result.pending_write_count == 0 && result.pending_handoff_count == 0 {
-        return "The peer keeps running: its store is partly unreadable, or is empty and may have \
-                lost records. `lumen status` shows the cause. If a read error lasts, stop the peer \
+        return "The peer keeps running: its store is partly unreadable, or may have lost \
+                records. `lumen status` shows the cause. If a read error lasts, stop the peer \
                 and replace the log file with a copy made by `ddrescue`."
             .into();
     }

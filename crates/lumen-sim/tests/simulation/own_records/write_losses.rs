@@ -24,6 +24,13 @@ fn get_lost_count(peer: &SimulatedPeer) -> u64 {
     peer.peer().get_status().lost_write_count
 }
 
+fn assert_uncounted_loss(peer: &SimulatedPeer) {
+    let status = peer.peer().get_status();
+    assert!(status.has_uncounted_loss);
+    assert_eq!(status.lost_write_count, 0);
+    assert!(status.problems.iter().any(|it| it.code == "lost_writes"));
+}
+
 /// The status of a write while the network is unreachable, or `None` if it is unknown.
 async fn get_offline_status(author: &SimulatedPeer, id: RecordId) -> Option<WriteStatus> {
     match author.peer().get_write_result(id).await {
@@ -219,7 +226,7 @@ fn damage_without_any_count_or_id_is_reported_as_a_loss() {
         for _ in 0..2 {
             author.start().await;
             assert!(author.peer().get_write_loss_count() >= 2);
-            assert_eq!(get_lost_count(author), 1);
+            assert_uncounted_loss(author);
             assert_eq!(get_offline_status(author, records[0].id()).await, None);
         }
     });
@@ -435,6 +442,7 @@ fn saves_are_confirmed_again_after_damage_that_includes_the_log_end() {
         damage_record(author, &records[0]);
         author.disk().mount().remove_file("log.end").unwrap();
         author.start().await;
+        assert_eq!(get_lost_count(author), 0);
         assert_eq!(author.peer().get_status().pending_write_count, 3);
         resume_peer(author).await;
         for record in &records[1..] {
@@ -457,7 +465,7 @@ fn later_write_hides_no_loss_if_the_log_end_and_the_ids_are_destroyed() {
             author.disk().mount().remove_file(name).unwrap();
         }
         author.start().await;
-        assert_eq!(get_lost_count(author), 1);
+        assert_uncounted_loss(author);
     });
 }
 
