@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use lumen::cluster::{compute_clock_offset_ms, poll_until};
-use lumen::runtime::{build_runtime, listen_for_termination};
+use lumen::platform::listen_for_termination;
+use lumen::runtime::build_runtime;
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;

@@ -3,17 +3,13 @@
 //! The peer holds a lock on `pid` and `api-address` for as long as it runs. A file without that
 //! lock is stale and is ignored, so no signal goes to a reused PID and no token to a reused port.
 
-use std::fs::TryLockError;
 use std::io::{self, Write};
 use std::net::SocketAddr;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
-use fs_err::os::unix::fs::OpenOptionsExt;
 use fs_err::{File, PathExt};
-use lumen_store::add_path_to_error;
-use rustix::process::Pid;
+use lumen_store::platform::{self, LockMode};
 
 const API_ADDRESS_FILE: &str = "api-address";
 const API_TOKEN_FILE: &str = "api-token";
@@ -73,10 +69,8 @@ fn load_or_create_token(directory: &Path, name: &str) -> io::Result<String> {
         _ => {}
     }
     let token = hex::encode(rand::random::<[u8; TOKEN_BYTES]>());
-    publish_value(directory, name, &token)?
-        .locked_file
-        .sync_all()?;
-    File::open(directory)?.sync_all()?;
+    platform::sync_file(&publish_value(directory, name, &token)?.locked_file)?;
+    platform::sync_directory(directory)?;
     Ok(token)
 }
 
@@ -97,8 +91,8 @@ pub fn read_api_address(directory: &Path) -> io::Result<Option<SocketAddr>> {
 }
 
 /// Reads the PID of the peer; `None` unless a peer runs in `directory` now.
-pub fn read_pid(directory: &Path) -> io::Result<Option<Pid>> {
-    Ok(read_published_value(&directory.join(PID_FILE))?.and_then(Pid::from_raw))
+pub fn read_pid(directory: &Path) -> io::Result<Option<u32>> {
+    read_published_value(&directory.join(PID_FILE))
 }
 
 /// Whether a peer has founded or joined a network in `directory`.
@@ -108,7 +102,10 @@ pub fn has_network(directory: &Path) -> io::Result<bool> {
 
 /// Fails if this process is root's and `directory` is another user's, who could not open the files that it
 /// creates there. The owner is that of the peer's files, or else that of the directory.
+#[cfg(unix)]
 pub fn check_directory_owner(directory: &Path) -> io::Result<()> {
+    use std::os::unix::fs::MetadataExt;
+
     let metadata = (directory.join(NETWORK_FILE).metadata()).or_else(|_| directory.metadata());
     match metadata.map(|metadata| metadata.uid()) {
         Ok(owner_id) if owner_id != 0 && rustix::process::geteuid().is_root() => {
@@ -154,17 +151,14 @@ impl Marker {
     /// Sets or clears the flag durably. Blocks.
     pub fn set_value(self, directory: &Path, is_set: bool) -> io::Result<()> {
         match (is_set, self.is_set(directory)?) {
-            (true, _) => drop(
-                File::options()
-                    .create(true)
-                    .append(true)
-                    .mode(0o600)
-                    .open(self.get_path(directory))?,
-            ),
+            (true, _) => drop(platform::open_private_file(
+                &self.get_path(directory),
+                File::options().append(true),
+            )?),
             (false, true) => fs_err::remove_file(self.get_path(directory))?,
             (false, false) => return Ok(()),
         }
-        File::open(directory)?.sync_all()
+        platform::sync_directory(directory)
     }
 }
 
@@ -187,14 +181,14 @@ pub fn write_redirect_file(directory: &Path, url: &str) -> io::Result<PathBuf> {
 
 /// Replaces a file atomically with a locked one that only its owner can read.
 fn publish_value(directory: &Path, name: &str, value: &str) -> io::Result<Publication> {
-    let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    let mut file = platform::create_private_temporary_file(directory)?;
     file.write_all(value.as_bytes())?;
-    let path = directory.join(name);
-    (file.as_file().lock()).map_err(|error| add_path_to_error(error, "lock", file.path()))?;
-    let file = (file.persist(&path)).map_err(|error| add_path_to_error(error, "replace", &path))?;
-    Ok(Publication {
-        locked_file: File::from_parts(file, path),
-    })
+    let locked_file = File::from_parts(file.as_file().try_clone()?, file.path());
+    if !platform::try_lock_file(&locked_file, LockMode::Exclusive)? {
+        return Err(io::ErrorKind::WouldBlock.into());
+    }
+    platform::persist_file(file, &directory.join(name))?;
+    Ok(Publication { locked_file })
 }
 
 fn read_published_value<T: FromStr>(path: &Path) -> io::Result<Option<T>> {
@@ -202,9 +196,8 @@ fn read_published_value<T: FromStr>(path: &Path) -> io::Result<Option<T>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         result => result?,
     };
-    match file.try_lock_shared() {
-        Ok(()) => Ok(None),
-        Err(TryLockError::WouldBlock) => Ok(io::read_to_string(file)?.parse().ok()),
-        Err(TryLockError::Error(error)) => Err(add_path_to_error(error, "lock", path)),
+    match platform::try_lock_file(&file, LockMode::Shared)? {
+        true => Ok(None),
+        false => Ok(io::read_to_string(file)?.parse().ok()),
     }
 }

@@ -3,8 +3,7 @@
 use std::io::{self, Write};
 use std::path::Path;
 
-use fs_err::File;
-use lumen_store::add_path_to_error;
+use lumen_store::{add_path_to_error, platform};
 
 /// `None` if the file does not exist.
 pub fn read_optional_file(path: &Path) -> io::Result<Option<Vec<u8>>> {
@@ -17,10 +16,9 @@ pub fn read_optional_file(path: &Path) -> io::Result<Option<Vec<u8>>> {
 /// Replaces the file atomically and durably with one that only its owner can read.
 pub fn replace_file(path: &Path, content: &[u8]) -> io::Result<()> {
     let directory = path.with_file_name("");
-    let mut file = tempfile::NamedTempFile::new_in(&directory)?;
+    let mut file = platform::create_private_temporary_file(&directory)?;
     file.write_all(content)?;
-    (file.as_file().sync_all())
-        .and_then(|()| Ok(file.persist(path)?))
-        .map_err(|error| add_path_to_error(error, "replace", path))?;
-    File::open(directory)?.sync_all()
+    (file.as_file().sync_all()).map_err(|error| add_path_to_error(error, "replace", path))?;
+    platform::persist_file(file, path)?;
+    platform::sync_directory(&directory)
 }

@@ -1,6 +1,7 @@
 //! The store on the real file system, with real threads.
 
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+#[cfg(unix)]
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{fs, thread};
@@ -35,9 +36,10 @@ fn directory_is_private_and_locked_until_dropped() {
     let directory = parent.path().join("nested/data");
     let files = StateFiles::new(OsFileSystem::open(&directory).unwrap());
     files.write_value("key", 1, &5u8).unwrap();
-    let get_mode = |path: &Path| fs::metadata(path).unwrap().permissions().mode() & 0o777;
-    assert_eq!(get_mode(&directory), 0o700);
-    assert_eq!(get_mode(&directory.join("key.state")), 0o600);
+    #[cfg(unix)]
+    for (path, mode) in [(&directory, 0o700), (&directory.join("key.state"), 0o600)] {
+        assert_eq!(fs::metadata(path).unwrap().mode() & 0o777, mode);
+    }
     assert!(matches!(
         OsFileSystem::open(&directory),
         Err(StoreError::Locked)
@@ -233,7 +235,9 @@ fn uncached_read_returns_any_range_of_the_file() {
     }
 }
 
-/// An empty directory at the path stands for the mount point of a lost mount.
+/// An empty directory at the path stands for the mount point of a lost mount. Windows renames no directory
+/// that has open files.
+#[cfg(unix)]
 #[test]
 fn absent_or_replaced_directory_fails_operations_and_loses_nothing() {
     let parent = tempfile::tempdir().unwrap();
@@ -260,13 +264,15 @@ fn absent_or_replaced_directory_fails_operations_and_loses_nothing() {
 fn directory_stays_locked_without_its_lock_file() {
     let directory = tempfile::tempdir().unwrap();
     let _file_system = OsFileSystem::open(directory.path()).unwrap();
-    fs::remove_file(directory.path().join("lock")).unwrap();
+    let is_removed = fs::remove_file(directory.path().join("lock")).is_ok();
+    assert_eq!(is_removed, cfg!(unix));
     assert!(matches!(
         OsFileSystem::open(directory.path()),
         Err(StoreError::Locked)
     ));
 }
 
+#[cfg(unix)]
 #[test]
 fn sparse_reserve_is_allocated_at_a_start() {
     let directory = tempfile::tempdir().unwrap();
@@ -300,7 +306,8 @@ fn errors_name_their_path() {
                 .map(drop),
         ),
     ] {
-        let (message, path) = (result.unwrap_err().to_string(), directory.path().join(name));
+        let message = result.unwrap_err().to_string();
+        let path = std::path::absolute(directory.path().join(name)).unwrap();
         assert!(message.contains(path.to_str().unwrap()), "{message}");
     }
 }

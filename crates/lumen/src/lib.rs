@@ -4,6 +4,7 @@ pub mod api;
 pub mod cluster;
 pub mod commands;
 pub mod export;
+pub mod platform;
 pub mod runtime;
 pub mod workload;
 

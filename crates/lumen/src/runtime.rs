@@ -10,7 +10,6 @@ use lumen_core::Timestamp;
 use lumen_net::{Executor, Job};
 use lumen_peer::{Clock, MAX_DISK_WRITE_COUNT};
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::signal::unix::{SignalKind, signal};
 
 /// Tasks only move bytes; verification, compression and disk access run on other threads.
 const MAX_TASK_THREADS: usize = 4;
@@ -139,18 +138,6 @@ fn hash_machine_id(system_id: &str) -> anyhow::Result<String> {
     );
     let digest = blake3::derive_key("lumen machine ID v1", system_id.as_bytes());
     Ok(hex::encode(&digest[..8]))
-}
-
-/// Installs handlers for SIGINT and SIGTERM now, and returns a future that ends at the first signal.
-pub fn listen_for_termination() -> io::Result<impl Future<Output = ()> + Send> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    Ok(async move {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
-    })
 }
 
 #[test]

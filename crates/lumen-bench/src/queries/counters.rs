@@ -67,7 +67,7 @@ pub fn request_counters(machines: &[String]) -> anyhow::Result<Counters> {
 pub fn read_pid(data_directory: &Path) -> anyhow::Result<i32> {
     let pid = lumen::data_directory::read_pid(data_directory)?;
     let describe_absence = || format!("no peer is running in {}", data_directory.display());
-    Ok(pid.with_context(describe_absence)?.as_raw_pid())
+    Ok(pid.with_context(describe_absence)? as i32)
 }
 
 /// Each peer of the emulated network has its own network namespace, in which the device `wan` carries no API traffic.

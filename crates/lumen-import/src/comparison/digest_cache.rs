@@ -10,12 +10,12 @@ use std::io::{self, BufReader, Read, Seek, Write};
 use std::path::{Path, PathBuf};
 
 use fs_err::File;
-use fs_err::os::unix::fs::OpenOptionsExt;
 use lumen_client::ring_walk::{Listing, RingWalk, get_first_id};
 use lumen_client::types::{IdSum, WriteListParameters};
 use lumen_client::{Client, retry_while_overloaded};
 use lumen_core::{Address, IdPrefix, PublicKey, RING_LENGTH, Record};
 use lumen_query::Members;
+use lumen_store::platform;
 use rayon::prelude::*;
 use tokio::task::block_in_place;
 
@@ -133,7 +133,7 @@ impl DigestCache {
                 accepted_bytes = reader.stream_position()?;
             }
             if accepted_bytes < file_bytes {
-                file.set_len(accepted_bytes)?;
+                platform::truncate_appended_file(&file, accepted_bytes)?;
             }
             Ok(())
         });
@@ -181,11 +181,6 @@ impl DigestCache {
     /// Not in a subdirectory, because the disk quota would not count it.
     fn open_file(&self, partition: u64) -> io::Result<File> {
         let path = (self.data_directory).join(format!("import-cache-{partition:x}"));
-        (File::options()
-            .create(true)
-            .read(true)
-            .append(true)
-            .mode(0o600))
-        .open(path)
+        platform::open_private_file(&path, File::options().read(true).append(true))
     }
 }

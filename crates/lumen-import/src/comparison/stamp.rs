@@ -6,9 +6,10 @@
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::UNIX_EPOCH;
+
+use lumen_store::platform;
 
 const STAMP_FILE: &str = "import-stamp-v1";
 const PREPARED_STAMP_FILE: &str = "import-stamp-v1.prepared";
@@ -23,7 +24,7 @@ pub fn is_stamp_valid(data_directory: &Path) -> bool {
             {
                 // Release 0.2.0 wrote only the stamp.
                 Err(error) if error.kind() == io::ErrorKind::NotFound => metadata.created().is_ok(),
-                change_time => change_time? == format_change_time(&metadata),
+                change_time => change_time? == format_change_time(&file)?,
             };
             Ok(is_unchanged && format_file_identity(&file)? == io::read_to_string(file)?)
         })
@@ -32,19 +33,19 @@ pub fn is_stamp_valid(data_directory: &Path) -> bool {
 
 /// Writes the stamp that [`commit_stamp`] installs.
 pub fn prepare_stamp(data_directory: &Path) -> io::Result<()> {
-    let mut file = tempfile::NamedTempFile::new_in(data_directory)?;
+    let mut file = platform::create_private_temporary_file(data_directory)?;
     let identity = format_file_identity(file.as_file())?;
     file.write_all(identity.as_bytes())?;
     file.as_file().sync_all()?;
-    file.persist(data_directory.join(PREPARED_STAMP_FILE))?;
+    platform::persist_file(file, &data_directory.join(PREPARED_STAMP_FILE))?;
     Ok(())
 }
 
 /// Durably installs a valid stamp, unless [`invalidate_stamp`] was called after [`prepare_stamp`].
 pub fn commit_stamp(data_directory: &Path) -> io::Result<()> {
     let [source, target] = [PREPARED_STAMP_FILE, STAMP_FILE].map(|name| data_directory.join(name));
-    let result = fs_err::rename(source, &target).and_then(|()| {
-        let change_time = format_change_time(&fs_err::metadata(&target)?);
+    let result = platform::rename_file(&source, &target).and_then(|()| {
+        let change_time = format_change_time(fs_err::File::open(&target)?.file())?;
         crate::files::replace_file(
             &data_directory.join(CHANGE_TIME_FILE),
             change_time.as_bytes(),
@@ -81,22 +82,26 @@ pub fn invalidate_stamp(data_directory: &Path) -> io::Result<()> {
 /// `result` is that of removing or renaming a file that may be absent.
 fn sync_if_changed(directory: &Path, result: io::Result<()>) -> io::Result<()> {
     match result {
-        Ok(()) => fs_err::File::open(directory)?.sync_all(),
+        Ok(()) => platform::sync_directory(directory),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         Err(error) => Err(error),
     }
 }
 
-fn format_change_time(metadata: &std::fs::Metadata) -> String {
-    format!("{} {}", metadata.ctime(), metadata.ctime_nsec())
+fn format_change_time(file: &File) -> io::Result<String> {
+    let (seconds, nanoseconds) = platform::get_change_time(file)?;
+    Ok(format!("{seconds} {nanoseconds}"))
 }
 
 /// File systems reuse inode numbers, and some have no creation time.
 fn format_file_identity(file: &File) -> io::Result<String> {
-    let metadata = file.metadata()?;
-    let creation_time = metadata.created().unwrap_or(UNIX_EPOCH);
+    // On Windows, a renamed file inherits the creation time of the previous file of that name.
+    let creation_time = (file.metadata()?.created().ok())
+        .filter(|_| cfg!(unix))
+        .unwrap_or(UNIX_EPOCH);
     let since_epoch = creation_time.duration_since(UNIX_EPOCH).unwrap_or_default();
-    Ok(format!("{} {}", metadata.ino(), since_epoch.as_nanos()))
+    let inode = platform::get_file_id(file)?.inode;
+    Ok(format!("{inode} {}", since_epoch.as_nanos()))
 }
 
 #[cfg(test)]
@@ -108,8 +113,8 @@ mod tests {
         let directory = tempfile::tempdir()?;
         renew_stamp(directory.path())?;
         let path = directory.path().join(STAMP_FILE);
-        let change_time = format_change_time(&path.metadata()?);
-        while format_change_time(&path.metadata()?) == change_time {
+        let change_time = format_change_time(&File::open(&path)?)?;
+        while format_change_time(&File::open(&path)?)? == change_time {
             std::fs::write(&path, std::fs::read(&path)?)?;
         }
         assert!(!is_stamp_valid(directory.path()));

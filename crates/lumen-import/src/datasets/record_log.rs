@@ -8,8 +8,8 @@ use std::io::{self, BufReader, Read, Write};
 use std::path::{Path, PathBuf};
 
 use fs_err::File;
-use fs_err::os::unix::fs::OpenOptionsExt;
 use lumen_core::IdPrefix;
+use lumen_store::platform;
 
 use super::IdSet;
 
@@ -52,15 +52,15 @@ impl RecordLog {
         if content.is_empty() {
             return Ok(());
         }
-        let mut file = (File::options().create(true).append(true).mode(0o600)).open(&self.0)?;
+        let mut file = platform::open_private_file(&self.0, File::options().append(true))?;
         let file_bytes = file.metadata()?.len();
         // A crash can leave a part of an entry.
         let partial_bytes = file_bytes % LOG_ENTRY_BYTES as u64;
         if partial_bytes > 0 {
-            file.set_len(file_bytes - partial_bytes)?;
+            platform::truncate_appended_file(&file, file_bytes - partial_bytes)?;
         }
         if file_bytes == 0 {
-            File::open(self.0.with_file_name(""))?.sync_all()?;
+            platform::sync_directory(&self.0.with_file_name(""))?;
         }
         file.write_all(&content)?;
         file.sync_data()

@@ -40,7 +40,7 @@ pub(crate) async fn serve_connections(
     router: Router,
     shutdown: CancellationToken,
 ) {
-    let descriptor_limit = rlimit::Resource::NOFILE.get_soft().unwrap_or(u64::MAX);
+    let descriptor_limit = crate::platform::get_descriptor_limit();
     let max_count = compute_max_connection_count(descriptor_limit);
     let permits = Arc::new(Semaphore::new(max_count as usize));
     let accept_loop = async {

@@ -1,8 +1,6 @@
 //! File import for the web page: one upload at a time, which is previewed and then published.
 
-use std::fs::File;
-use std::os::fd::AsRawFd;
-use std::path::PathBuf;
+use std::path::Path;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -22,6 +20,7 @@ use super::error::ApiError;
 use super::extract::{IdSegment, read_body};
 use super::{ApiState, ErrorResponse, SharedState};
 use crate::import::{FileSummary, ImportOptions, ImportReport, Question, run_import};
+use crate::platform::{TemporaryPath, create_reopenable_file};
 
 const MAX_UPLOAD_BYTES: usize = 1 << 30;
 const MAX_OPTIONS_BYTES: usize = 256 << 10;
@@ -56,8 +55,8 @@ impl UploadSlot {
 
 struct Upload {
     id: u32,
-    /// Has no name, so that even a killed peer leaves no copy of private columns.
-    file: Arc<File>,
+    /// On Linux and Windows, even a killed peer leaves no copy of private columns.
+    file: Arc<TemporaryPath>,
     content_hash: blake3::Hash,
     import: ImportState,
     options: Option<ImportOptions>,
@@ -189,7 +188,7 @@ pub(super) async fn start_import(
     );
     // A separate task, so that closing the page does not interrupt the publication.
     tokio::spawn(async move {
-        let result = import_file(&state, &file, &options, &progress).await;
+        let result = import_file(&state, &file.path, &options, &progress).await;
         if let Ok(mut upload) = state.uploads.lock_upload(id) {
             upload.import = result;
             upload.expiry_timer = Some(start_expiry_timer(Arc::downgrade(&state)));
@@ -212,11 +211,15 @@ fn start_expiry_timer(state: Weak<ApiState>) -> AbortOnDropHandle<()> {
 
 /// Streams `body` to a temporary file, and hashes it. A declared length beyond `max_bytes` is refused
 /// at once.
-async fn receive_file(body: Body, max_bytes: usize) -> Result<(File, blake3::Hash), ApiError> {
+async fn receive_file(
+    body: Body,
+    max_bytes: usize,
+) -> Result<(TemporaryPath, blake3::Hash), ApiError> {
     if body.size_hint().lower() > max_bytes as u64 {
         return Err(ApiError::BodyTooLarge { max_bytes });
     }
-    let mut file = tokio::fs::File::from(tempfile::tempfile().map_err(ApiError::TemporaryFile)?);
+    let (file, path) = create_reopenable_file().map_err(ApiError::TemporaryFile)?;
+    let mut file = tokio::fs::File::from(file);
     let mut frames = body.into_data_stream();
     let mut byte_count = 0;
     let mut hasher = blake3::Hasher::new();
@@ -235,17 +238,16 @@ async fn receive_file(body: Body, max_bytes: usize) -> Result<(File, blake3::Has
             .map_err(ApiError::TemporaryFile)?;
     }
     file.flush().await.map_err(ApiError::TemporaryFile)?;
-    Ok((file.into_std().await, hasher.finalize()))
+    Ok((path, hasher.finalize()))
 }
 
 async fn import_file(
     state: &ApiState,
-    file: &File,
+    path: &Path,
     options: &ImportOptions,
     progress: &ProgressBar,
 ) -> ImportState {
-    let path = PathBuf::from(format!("/dev/fd/{}", file.as_raw_fd()));
-    match run_import(&state.data_directory, &path, options, progress).await {
+    match run_import(&state.data_directory, path, options, progress).await {
         Ok(result) => ImportState::Finished {
             summary: Box::new(result.summary),
             report: result.report,
@@ -266,7 +268,7 @@ mod tests {
     async fn upload_without_a_declared_length_is_bounded() {
         let create_body = || Body::from_stream(Body::from("12345").into_data_stream());
         let (file, _) = receive_file(create_body(), 5).await.unwrap();
-        assert_eq!(file.metadata().unwrap().len(), 5);
+        assert_eq!(std::fs::read(&file.path).unwrap(), b"12345");
         let result = receive_file(create_body(), 4).await;
         assert!(matches!(result, Err(ApiError::BodyTooLarge { .. })));
     }

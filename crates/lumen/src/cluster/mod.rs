@@ -10,10 +10,10 @@ use futures::{StreamExt, TryStreamExt};
 use lumen_core::ChunkState;
 use lumen_peer::{NetworkChoice, PeerStatus};
 pub use process::{PeerProcess, PeerSpec};
-use rustix::process::{Signal, kill_process};
 use tokio::time::Instant;
 
 use crate::data_directory::{has_network, read_pid};
+use crate::platform::{Signal, send_signal};
 
 /// The most peers that start at the same time.
 const MAX_CONCURRENT_STARTS: usize = 16;
@@ -251,11 +251,9 @@ impl Drop for LocalCluster {
 pub async fn signal_peers(peers: &[PeerSpec], signal: Signal) -> anyhow::Result<()> {
     for peer in peers {
         if let Some(pid) = read_pid(&peer.data_directory)? {
-            match kill_process(pid, signal) {
-                Err(rustix::io::Errno::SRCH) => {}
-                result => {
-                    result.with_context(|| format!("cannot signal process {}", pid.as_raw_pid()))?
-                }
+            match send_signal(pid, signal) {
+                Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
+                result => result.with_context(|| format!("cannot signal process {pid}"))?,
             }
         }
     }

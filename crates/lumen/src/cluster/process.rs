@@ -3,8 +3,6 @@
 use std::ffi::OsString;
 use std::fs::File;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::os::unix::fs::DirBuilderExt;
-use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::Duration;
@@ -12,11 +10,12 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use lumen_core::ChunkState;
 use lumen_peer::PeerStatus;
-use rustix::process::{Pid, Signal, kill_process};
+use lumen_store::platform::create_private_directory;
 
 use super::{MIN_POLL_INTERVAL, poll_until};
 use crate::client::{Client, ClientError};
 use crate::data_directory::{Marker, read_pid};
+use crate::platform::{Signal, detach_command, send_signal};
 
 /// How long a process may take to serve its API, or to exit after SIGTERM.
 pub(crate) const PROCESS_TIMEOUT: Duration = Duration::from_secs(120);
@@ -89,10 +88,7 @@ impl PeerSpec {
     }
 
     fn build_command(&self) -> anyhow::Result<Command> {
-        std::fs::DirBuilder::new()
-            .recursive(true)
-            .mode(0o700)
-            .create(&self.data_directory)?;
+        create_private_directory(&self.data_directory)?;
         let log_file = File::options()
             .create(true)
             .append(true)
@@ -122,7 +118,7 @@ impl PeerSpec {
             command.args(["--new-network", &format!("--replication={replication}")]);
         }
         if self.is_detached {
-            command.stdin(Stdio::null()).process_group(0);
+            detach_command(command.stdin(Stdio::null()));
         } else {
             command.stdin(Stdio::piped()).arg("--exit-on-stdin-close");
         }
@@ -206,21 +202,17 @@ impl PeerProcess {
     }
 
     /// The process ID; `None` once this handle has seen the process end.
+    /// It cannot have been reused: the child is not yet reaped, or the PID file is locked.
     pub fn pid(&self) -> Option<u32> {
-        self.find_pid().map(|pid| pid.as_raw_pid() as u32)
-    }
-
-    /// The PID cannot have been reused: the child is not yet reaped, or the PID file is locked.
-    fn find_pid(&self) -> Option<Pid> {
         if self.is_adopted {
             return read_pid(&self.spec.data_directory).ok()?;
         }
-        self.child.as_ref().map(Pid::from_child)
+        self.child.as_ref().map(Child::id)
     }
 
     /// Whether the process was started and this handle has not seen it end.
     pub fn is_running(&self) -> bool {
-        self.find_pid().is_some()
+        self.pid().is_some()
     }
 
     /// Sends SIGKILL and waits for the exit. Does nothing if the process has ended.
@@ -242,11 +234,13 @@ impl PeerProcess {
     }
 
     /// Freezes the process with SIGSTOP.
+    #[cfg(unix)]
     pub fn suspend(&self) -> anyhow::Result<()> {
         self.send_signal(Signal::STOP)
     }
 
     /// Continues a suspended process.
+    #[cfg(unix)]
     pub fn resume(&self) -> anyhow::Result<()> {
         self.send_signal(Signal::CONT)
     }
@@ -307,8 +301,8 @@ impl PeerProcess {
 
     /// Sends `signal` to the running process.
     pub fn send_signal(&self, signal: Signal) -> anyhow::Result<()> {
-        let pid = self.find_pid().context("the peer is not running")?;
-        Ok(kill_process(pid, signal)?)
+        let pid = self.pid().context("the peer is not running")?;
+        Ok(send_signal(pid, signal)?)
     }
 }
 

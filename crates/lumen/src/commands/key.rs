@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context as _, bail};
 use lumen_core::SecretKey;
 use lumen_peer::Identity;
-use lumen_store::{OsFileSystem, StateFiles, StoreError, add_path_to_error};
+use lumen_store::{OsFileSystem, StateFiles, StoreError, platform};
 use serde_json::json;
 
 use super::input::read_input;
@@ -146,11 +146,12 @@ fn create_secret_file(
 ) -> anyhow::Result<()> {
     let create_file = || -> std::io::Result<()> {
         let path = std::path::absolute(path)?;
-        let mut file = tempfile::NamedTempFile::new_in(path.with_file_name(""))?;
+        let (file, temporary_path) =
+            platform::create_private_temporary_file(&path.with_file_name(""))?.into_parts();
+        let mut file = fs_err::File::from_parts(file, &*temporary_path);
         file.write_all(content)?;
-        (file.as_file().sync_all())
-            .map_err(|error| add_path_to_error(error, "sync file", file.path()))?;
-        rename_without_replacing(file.into_temp_path(), &path)?;
+        platform::sync_file(&file)?;
+        rename_without_replacing(temporary_path, &path)?;
         sync_parent_directory(&path)
     };
     match create_file() {

@@ -41,10 +41,8 @@ use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::prelude::*;
 
 use crate::client::{Client, ClientError};
-use crate::data_directory::check_directory_owner;
-use crate::runtime::{
-    build_runtime, get_core_count, limit_allocator_arenas, listen_for_termination,
-};
+use crate::platform::listen_for_termination;
+use crate::runtime::{build_runtime, get_core_count, limit_allocator_arenas};
 
 const DEFAULT_LOG_FILTER: &str = "error,lumen=info";
 /// Further lines are dropped while stderr blocks.
@@ -121,6 +119,7 @@ enum Command {
 
 impl Command {
     /// Whether the command itself creates files in the data directory.
+    #[cfg(unix)]
     fn writes_to_data_directory(&self) -> bool {
         matches!(
             self,
@@ -239,8 +238,9 @@ fn execute_command(mut command_line: CommandLine) -> anyhow::Result<Outcome> {
     let _log_flush_guard = initialize_logging(matches!(command_line.command, Command::Run(_)))?;
     // Log files, API connections and cluster peers each take descriptors.
     rlimit::increase_nofile_limit(u64::MAX)?;
+    #[cfg(unix)]
     if command_line.command.writes_to_data_directory() {
-        check_directory_owner(&command_line.context.get_data_directory()?)?;
+        crate::data_directory::check_directory_owner(&command_line.context.get_data_directory()?)?;
     }
     let mut core_count = get_core_count();
     if let Command::Run(arguments) = &mut command_line.command {

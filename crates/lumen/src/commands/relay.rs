@@ -11,7 +11,7 @@ use lumen_store::{OsFileSystem, StateFiles, StoreError};
 use serde::Serialize;
 
 use super::{Context, Outcome};
-use crate::runtime::listen_for_termination;
+use crate::platform::listen_for_termination;
 
 /// A subdirectory has its own lock, so a peer and a relay can share a data directory.
 const RELAY_DIRECTORY: &str = "relay";

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use fs_err::File;
 use lumen_core::IdPrefix;
+use lumen_store::platform::{PositionedReader, rename_file, sync_file, truncate_appended_file};
 
 use super::ExportSelection;
 use super::output_files::{sync_parent_directory, try_lock_at_path};
@@ -38,7 +39,11 @@ impl CursorFile {
         // The rename must replace the target of a symbolic link, not the link.
         let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
         let update_path = path.with_added_extension("next");
-        let update_file = (File::options().append(true).create(true).open(&update_path))
+        let update_file = File::options()
+            .read(true)
+            .append(true)
+            .create(true)
+            .open(&update_path)
             .with_context(|| format!("cannot create {}", update_path.display()))?;
         ensure!(
             try_lock_at_path(&update_file)?,
@@ -52,7 +57,7 @@ impl CursorFile {
             update_file,
             update_path,
         };
-        verify_update_file(&cursor.update_path)?;
+        verify_update_file(&cursor.update_file)?;
         cursor.id_extent = match File::open(&cursor.path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             Err(error) => Err(error.into()),
@@ -85,7 +90,7 @@ impl CursorFile {
         &self,
         new_ids: impl Iterator<Item = io::Result<IdPrefix>>,
     ) -> anyhow::Result<()> {
-        self.update_file.set_len(0)?;
+        truncate_appended_file(&self.update_file, 0)?;
         let mut hasher = blake3::Hasher::new();
         let output = HashingWriter(&self.update_file, &mut hasher);
         let mut output = BufWriter::with_capacity(BUFFER_BYTES, output);
@@ -95,12 +100,12 @@ impl CursorFile {
         output.flush()?;
         let HashingWriter(file, hasher) = output.get_mut();
         file.write_all(hasher.finalize().as_bytes())?;
-        Ok(file.sync_all()?)
+        Ok(sync_file(file)?)
     }
 
     /// Replaces the cursor by the prepared one. The records of its new IDs must be durable.
     pub fn commit_update(self) -> anyhow::Result<()> {
-        fs_err::rename(&self.update_path, &self.path)?;
+        rename_file(&self.update_path, &self.path)?;
         Ok(sync_parent_directory(&self.path)?)
     }
 }
@@ -133,14 +138,14 @@ impl Write for HashingWriter<'_> {
     }
 }
 
-/// Fails unless `path` is empty or an interrupted update, which a power failure can leave zeroed.
-fn verify_update_file(path: &Path) -> anyhow::Result<()> {
+/// Fails unless `file` is empty or an interrupted update, which a power failure can leave zeroed.
+fn verify_update_file(file: &File) -> anyhow::Result<()> {
     let mut prefix = Vec::new();
-    (File::open(path)?.take(FORMAT_NAME.len() as u64)).read_to_end(&mut prefix)?;
+    (PositionedReader::new(file)?.take(FORMAT_NAME.len() as u64)).read_to_end(&mut prefix)?;
     ensure!(
         FORMAT_NAME.as_bytes().starts_with(&prefix) || prefix.iter().all(|&byte| byte == 0),
         "--cursor would overwrite {}, which is not a cursor. Move it, or name another cursor",
-        path.display()
+        file.path().display()
     );
     Ok(())
 }
@@ -222,6 +227,7 @@ mod tests {
         Ok(())
     }
 
+    #[cfg(unix)]
     #[test]
     fn update_through_a_symbolic_link_changes_its_target() -> anyhow::Result<()> {
         let directory = tempfile::tempdir()?;

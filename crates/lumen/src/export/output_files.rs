@@ -1,31 +1,24 @@
 //! Locks, renames and syncs output files, also on file systems with few features, such as network shares.
 
-use std::fs::TryLockError;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::Context;
 use fs_err::File;
-use lumen_store::add_path_to_error;
+use lumen_store::platform::{self, LockMode};
 use tempfile::{PathPersistError, TempPath};
 
 /// Whether `file` was locked and is still at its path. Until the lock is taken, another export can
 /// rename the opened file.
 pub(super) fn try_lock_at_path(file: &File) -> anyhow::Result<bool> {
-    let metadata = file.metadata()?;
-    match file.try_lock() {
-        Ok(()) => Ok(file
-            .path()
-            .metadata()
-            .is_ok_and(|linked| linked.ino() == metadata.ino())),
-        Err(TryLockError::WouldBlock) => Ok(false),
-        Err(TryLockError::Error(error)) => {
-            if metadata.len() == 0 {
+    match platform::try_lock_file(file, LockMode::Exclusive) {
+        Ok(is_locked) => Ok(is_locked && platform::is_linked(file)?),
+        Err(error) => {
+            if file.metadata()?.len() == 0 {
                 // The error of the lock is the one to report.
                 let _ = std::fs::remove_file(file.path());
             }
-            Err(add_path_to_error(error, "lock", file.path())).context(
+            Err(error).context(
                 "--output and --cursor need a file system with locks, which keep two exports apart. \
                 Choose a local directory, or redirect stdout",
             )
@@ -36,7 +29,7 @@ pub(super) fn try_lock_at_path(file: &File) -> anyhow::Result<bool> {
 /// Makes the name of the file at the absolute `path` durable. A file system that cannot sync a directory
 /// has no other way to do so, which is no error.
 pub(crate) fn sync_parent_directory(path: &Path) -> io::Result<()> {
-    match File::open(path.with_file_name(""))?.sync_all() {
+    match platform::sync_directory(&path.with_file_name("")) {
         Err(error)
             if matches!(
                 error.kind(),

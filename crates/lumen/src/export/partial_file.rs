@@ -9,12 +9,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use fs_err::{File, PathExt};
 use lumen_core::IdPrefix;
+use lumen_store::platform::{rename_file, sync_file, truncate_appended_file};
 use serde::{Deserialize, Serialize};
 use tempfile::TempPath;
 
 use super::cursor_file::{CursorFile, HashingWriter};
 use super::output_files::{sync_parent_directory, try_lock_at_path};
-use super::resumed_output::ResumedOutput;
+use super::resumed_output::{ResumedOutput, read_ids};
 use super::table::Table;
 use super::{ExportQuery, ExportReport, read_from_start, rename_without_replacing};
 
@@ -83,7 +84,8 @@ impl PartialFile {
             );
             open_for_appending(&marker_path)?;
         }
-        file.set_len(
+        truncate_appended_file(
+            &file,
             checkpoint
                 .as_ref()
                 .map_or(0, |checkpoint| checkpoint.byte_count)
@@ -118,7 +120,7 @@ impl PartialFile {
             self.partial_path.display()
         );
         self.invalidate_checkpoint()?;
-        self.file.set_len(0)
+        truncate_appended_file(&self.file, 0)
     }
 
     /// Writes the header. Returns the ascending IDs that an interrupted export has written, if any.
@@ -136,15 +138,15 @@ impl PartialFile {
             "resuming with the records in {}",
             self.partial_path.display()
         );
-        let resumed = ResumedOutput::open(&self.partial_path, self.query.format, cursor)?;
-        let ids = resumed.read_ids()?;
+        let resumed = ResumedOutput::open(&self.file, self.query.format, cursor)?;
+        let ids = read_ids(&self.file, self.query.format)?;
         let merged_file = open_for_appending(&get_temporary_path(&self.output_path))?;
         ensure!(
             try_lock_at_path(&merged_file)?,
             "another export is writing {}",
             merged_file.path().display()
         );
-        merged_file.set_len(0)?;
+        truncate_appended_file(&merged_file, 0)?;
         HashingWriter(&merged_file, &mut self.hasher).write_all(&header)?;
         self.resumption = Some((resumed, merged_file));
         Ok(Some(ids))
@@ -178,10 +180,10 @@ impl PartialFile {
             .resumption
             .take_if(|(resumed, _)| resumed.is_finished())
         {
-            merged_file.sync_data()?;
+            sync_file(&merged_file)?;
             // The checkpoint does not describe the merged file.
             self.invalidate_checkpoint()?;
-            fs_err::rename(get_temporary_path(&self.output_path), &self.partial_path)?;
+            rename_file(&get_temporary_path(&self.output_path), &self.partial_path)?;
             sync_parent_directory(&self.output_path)?;
             self.file = File::from_parts(merged_file.into_file(), &self.partial_path);
         }
@@ -189,7 +191,7 @@ impl PartialFile {
     }
 
     fn save_checkpoint(&mut self) -> anyhow::Result<()> {
-        self.file.sync_data()?;
+        sync_file(&self.file)?;
         let checkpoint = Checkpoint {
             version: CHECKPOINT_VERSION,
             query: self.query.clone(),
@@ -200,7 +202,7 @@ impl PartialFile {
         let temporary_path = write_temporary_file(&self.checkpoint_path, |file| {
             Ok(file.write_all(&serde_json::to_vec(&checkpoint)?)?)
         })?;
-        fs_err::rename(temporary_path, &self.checkpoint_path)?;
+        rename_file(&temporary_path, &self.checkpoint_path)?;
         self.next_checkpoint_at = Instant::now() + CHECKPOINT_INTERVAL;
         Ok(())
     }
@@ -219,7 +221,7 @@ impl PartialFile {
         } else {
             (self.file.write_all(&self.query.encode_footer(report)))
                 .with_context(|| format!("cannot write {}", self.partial_path.display()))?;
-            self.file.sync_all()?;
+            sync_file(&self.file)?;
             self.rename_to_output(self.partial_path.clone())?;
         }
         self.invalidate_checkpoint()?;
@@ -241,9 +243,9 @@ impl PartialFile {
 
     fn invalidate_checkpoint(&self) -> io::Result<()> {
         if self.checkpoint_path.fs_err_try_exists()? {
-            fs_err::rename(
+            rename_file(
                 &self.checkpoint_path,
-                get_temporary_path(&self.checkpoint_path),
+                &get_temporary_path(&self.checkpoint_path),
             )?;
         }
         sync_parent_directory(&self.output_path)
@@ -313,7 +315,7 @@ fn write_temporary_file(
     let mut file = File::create(&temporary_path)?;
     let temporary_path = TempPath::try_from_path(temporary_path)?;
     write_content(&mut file)?;
-    file.sync_all()?;
+    sync_file(&file)?;
     Ok(temporary_path.keep()?)
 }
 

@@ -5,10 +5,10 @@
 
 use std::io::{self, BufRead, BufReader};
 use std::iter::Peekable;
-use std::path::{Path, PathBuf};
 
 use fs_err::File;
 use lumen_core::{IdPrefix, RecordId};
+use lumen_store::platform::PositionedReader;
 
 use super::ExportFormat;
 use super::cursor_file::CursorFile;
@@ -22,7 +22,6 @@ type Entry = (IdPrefix, Vec<u8>);
 
 /// The entries of a partial file that are not merged yet.
 pub(super) struct ResumedOutput {
-    path: PathBuf,
     format: ExportFormat,
     entries: Peekable<Box<dyn Iterator<Item = io::Result<Entry>> + Send>>,
     cursor_ids: Peekable<IdSource>,
@@ -30,24 +29,17 @@ pub(super) struct ResumedOutput {
 
 impl ResumedOutput {
     pub fn open(
-        path: &Path,
+        file: &File,
         format: ExportFormat,
         cursor: Option<&CursorFile>,
     ) -> io::Result<Self> {
-        let entries = read_entries(BufReader::new(File::open(path)?), format);
+        let entries = read_entries(BufReader::new(PositionedReader::new(file)?), format);
         let cursor_ids = cursor.map(CursorFile::read_ids).transpose()?;
         Ok(Self {
-            path: path.to_owned(),
             format,
             entries: (Box::new(entries) as Box<dyn Iterator<Item = _> + Send>).peekable(),
             cursor_ids: (Box::new(cursor_ids.into_iter().flatten()) as IdSource).peekable(),
         })
-    }
-
-    /// All IDs of the file, in ascending order.
-    pub fn read_ids(&self) -> io::Result<impl Iterator<Item = io::Result<IdPrefix>> + use<>> {
-        let entries = read_entries(BufReader::new(File::open(&self.path)?), self.format);
-        Ok(entries.map(|entry| Ok(entry?.0)))
     }
 
     pub fn is_finished(&mut self) -> bool {
@@ -96,6 +88,15 @@ impl ResumedOutput {
         }
         Ok(record_count)
     }
+}
+
+/// All IDs of a partial file, in ascending order.
+pub(super) fn read_ids(
+    file: &File,
+    format: ExportFormat,
+) -> io::Result<impl Iterator<Item = io::Result<IdPrefix>> + use<>> {
+    let entries = read_entries(BufReader::new(PositionedReader::new(file)?), format);
+    Ok(entries.map(|entry| Ok(entry?.0)))
 }
 
 /// Splits the encoded pages of an export into their records.

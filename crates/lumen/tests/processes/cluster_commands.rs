@@ -125,6 +125,7 @@ async fn interrupted_or_killed_demo_leaves_no_peer_running() -> Result<()> {
                 .filter_map(|index| {
                     read_pid(&cluster_directory.join(format!("peer-{index}"))).unwrap()
                 })
+                .filter_map(|pid| Pid::from_raw(pid as i32))
                 .collect()
         };
         let pids = list_pids();

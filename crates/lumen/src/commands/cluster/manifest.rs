@@ -55,7 +55,7 @@ impl Manifest {
         let mut file = tempfile::NamedTempFile::new_in(directory)?;
         file.write_all(&serde_json::to_vec_pretty(self)?)?;
         file.as_file().sync_all()?;
-        file.persist(Self::get_path(directory))?;
+        lumen_store::platform::persist_file(file, &Self::get_path(directory))?;
         Ok(())
     }
 

@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use lumen_peer::NetworkChoice;
-use rustix::process::Signal;
 use tokio::time::{Instant, sleep};
 
 use self::manifest::Manifest;
@@ -19,6 +18,7 @@ use super::{Context, Outcome, run_until_interrupted};
 use crate::client::Client;
 use crate::cluster::{ClusterSpec, LocalCluster, PeerProcess, PeerSpec, signal_peers, start_peers};
 use crate::data_directory::{has_network, read_pid};
+use crate::platform::Signal;
 
 const DEFAULT_PEER_COUNT: usize = 8;
 const MAX_PEER_COUNT: i64 = 10_000;

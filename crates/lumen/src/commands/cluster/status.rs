@@ -27,7 +27,7 @@ struct ProcessStatus {
     index: usize,
     data_directory: PathBuf,
     /// `None` if the peer is stopped.
-    pid: Option<i32>,
+    pid: Option<u32>,
     api_address: Option<SocketAddr>,
     /// `None` if the peer does not answer.
     status: Option<PeerStatus>,
@@ -57,7 +57,7 @@ async fn get_process_status(spec: &ClusterSpec, index: usize) -> std::io::Result
     let request_status = async { client.as_ref()?.get_status().await.ok() };
     Ok(ProcessStatus {
         index,
-        pid: read_pid(&data_directory)?.map(|pid| pid.as_raw_pid()),
+        pid: read_pid(&data_directory)?,
         api_address: client.as_ref().map(Client::address),
         status: tokio::time::timeout(STATUS_TIMEOUT, request_status)
             .await

@@ -22,7 +22,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{Context, Outcome};
 use crate::data_directory::{ApiTokens, Marker};
-use crate::runtime::{SystemClock, ThreadPoolExecutor, listen_for_termination};
+use crate::platform::listen_for_termination;
+use crate::runtime::{SystemClock, ThreadPoolExecutor};
 use crate::{api, data_directory};
 
 /// An unfinished shutdown loses nothing, so a stalled disk does not delay the exit beyond this.

@@ -3,7 +3,6 @@
 use std::cmp::Ordering;
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroUsize;
-use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
 
@@ -15,6 +14,7 @@ use lumen_peer::{NetworkChoice, PeerConfig};
 use serde::Deserialize;
 
 use super::limits::{Limits, RateLimit};
+use crate::platform::hide_arguments;
 use crate::runtime::{derive_machine_id, get_core_count};
 
 const CONFIG_FILE: &str = "config.toml";
@@ -161,7 +161,8 @@ impl Arguments {
         if self.is_new_network_explicit {
             command.env("LUMEN_NEW_NETWORK", self.new_network.to_string());
         }
-        Err(command.exec()).context("cannot restart without --join and --relay in the arguments")
+        hide_arguments(&mut command)
+            .context("cannot restart without --join and --relay in the arguments")
     }
 
     pub fn get_core_count(&self) -> usize {
