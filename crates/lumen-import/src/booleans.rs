@@ -15,14 +15,10 @@ const MAX_WORD_BYTES: usize = 32;
 
 /// By the result of [`hash_characters`].
 static BOOLEANS: LazyLock<foldhash::HashMap<u64, bool>> = LazyLock::new(|| {
-    let lists = [(TRUE_WORDS, true), (FALSE_WORDS, false)].into_iter();
-    lists
-        .flat_map(|(words, value)| {
-            words
-                .split(' ')
-                .map(move |word| (hash_characters(word.chars()), value))
-        })
-        .collect()
+    let hash_words = |list: &'static str| list.split(' ').map(|word| hash_characters(word.chars()));
+    let true_entries = hash_words(TRUE_WORDS).map(|hash| (hash, true));
+    let false_entries = hash_words(FALSE_WORDS).map(|hash| (hash, false));
+    true_entries.chain(false_entries).collect()
 });
 
 /// Ignores case.

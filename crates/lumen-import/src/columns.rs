@@ -3,7 +3,8 @@
 use std::cell::RefCell;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
+use foldhash::HashSetExt;
 
 use super::privacy::ColumnRole;
 use lumen_client::export_columns::{JSON_METADATA_NAMES, METADATA_COLUMNS, OPAQUE_COLUMNS};
@@ -33,11 +34,10 @@ impl Column {
             if let Some(column) = columns.get(name) {
                 return *column;
             }
+            let letters = name.chars().filter(|character| character.is_alphanumeric());
             let column = Self {
                 key: hash_characters(normalize_name(name).chars()),
-                history_key: hash_characters(
-                    name.chars().filter(|character| character.is_alphanumeric()),
-                ),
+                history_key: hash_characters(letters),
                 role: ColumnRole::from_name(name),
             };
             if columns.len() > MAX_COLUMN_COUNT {
@@ -57,9 +57,7 @@ pub fn hash_characters(characters: impl Iterator<Item = char>) -> u64 {
     for character in characters {
         match character.is_ascii() {
             true => character.to_ascii_lowercase().hash(&mut hasher),
-            false => character
-                .to_lowercase()
-                .for_each(|lowercase| lowercase.hash(&mut hasher)),
+            false => (character.to_lowercase()).for_each(|letter| letter.hash(&mut hasher)),
         }
     }
     hasher.finish()
@@ -69,27 +67,8 @@ pub fn hash_characters(characters: impl Iterator<Item = char>) -> u64 {
 pub fn is_separator(character: char) -> bool {
     character.is_whitespace()
         || character.is_control()
-        || matches!(
-            character,
-            '_' | '-'
-                | '.'
-                | ','
-                | ':'
-                | ';'
-                | '/'
-                | '\\'
-                | '('
-                | ')'
-                | '['
-                | ']'
-                | '{'
-                | '}'
-                | '"'
-                | '\''
-                | '«'
-                | '»'
-                | '\u{200b}'..='\u{201f}' | '\u{feff}'
-        )
+        || r#"_-.,:;/\()[]{}"'«»"#.contains(character)
+        || matches!(character, '\u{200b}'..='\u{201f}' | '\u{feff}')
 }
 
 /// Removes the separators, except between digits, and a minus as in `-5` or `Rh-`.
@@ -139,13 +118,9 @@ pub fn check_column_names(names: &[&str]) -> anyhow::Result<()> {
         "this is the output of `lumen export`, and importing it would publish its rows again. \
          To restore records, export them with --format backup"
     );
-    let mut distinct_names =
-        foldhash::HashSet::with_capacity_and_hasher(names.len(), Default::default());
-    for name in names {
-        ensure!(
-            distinct_names.insert(name),
-            "two columns are named {name:?}. Rename one"
-        );
+    let mut distinct_names = foldhash::HashSet::with_capacity(names.len());
+    if let Some(name) = names.iter().find(|name| !distinct_names.insert(**name)) {
+        bail!("two columns are named {name:?}. Rename one");
     }
     Ok(())
 }

@@ -3,7 +3,7 @@
 use lumen_query::Members;
 use serde_json::value::RawValue;
 
-use super::json_filter::{MAX_NESTING_DEPTH, is_nested};
+use super::json_filter::{MAX_NESTING_DEPTH, is_nested, visit_cells};
 use super::vocabulary::{is_listed, split_words};
 use super::{InvalidCoordinates, Question, QuestionKind, format_count};
 
@@ -79,9 +79,7 @@ impl CoordinateFilter {
         depth: usize,
     ) -> Option<String> {
         if let Some(members) = Members::from_payload(json.as_bytes()) {
-            let texts = Vec::from_iter(members.iter_cells());
-            let cells = Vec::from_iter(texts.iter().map(|(name, text)| (*name, text.as_ref())));
-            return self.find_invalid_cell(&cells, depth);
+            return visit_cells(&members, |cells| self.find_invalid_cell(cells, depth));
         }
         let items: Vec<&RawValue> = serde_json::from_str(json).ok()?;
         let mut items = items.into_iter().map(RawValue::get).peekable();
@@ -107,11 +105,10 @@ impl CoordinateFilter {
             Some(InvalidCoordinates::Skip) => Ok(Some(format!("Skipped: {rows}."))),
             Some(InvalidCoordinates::Publish) => Ok(Some(format!("Included: {rows}."))),
             None => {
-                let message = format!(
-                    "{}\nThe file has {rows}",
-                    self.first_invalid_rows.join("\n")
-                );
-                Err(Question::new(QuestionKind::InvalidRows, message)
+                let examples = self.first_invalid_rows.join("\n");
+                let question =
+                    QuestionKind::InvalidRows.ask(format!("{examples}\nThe file has {rows}"));
+                Err(question
                     .with_choice("Omit these rows", "invalid_coordinates", "skip")
                     .with_choice("Publish them unchanged", "invalid_coordinates", "publish"))
             }

@@ -9,6 +9,7 @@ use jiff::tz::TimeZone;
 
 use super::DateOrder;
 
+pub const DATE_ORDERS: [DateOrder; 2] = [DateOrder::DayFirst, DateOrder::MonthFirst];
 /// Date formats apply to the parts from [`split_date`], joined by spaces.
 const YEAR_FIRST_FORMATS: [&str; 3] = ["%Y %m %d", "%Y %b %d", "%Y %B %d"];
 const MONTH_NAME_FORMATS: [&str; 4] = ["%d %b %Y", "%d %B %Y", "%b %d %Y", "%B %d %Y"];
@@ -46,6 +47,12 @@ pub fn parse_timestamp<'a>(
     apply_zone(time, zone_text, default_zone)
 }
 
+/// Whether `text` is a date with a day, in either order.
+pub fn is_date(text: &str) -> bool {
+    let is_valid = |order| parse_timestamp(text, order, &TimeZone::UTC).is_ok();
+    text.len() >= "1/1/2000".len() && DATE_ORDERS.into_iter().any(is_valid)
+}
+
 /// Like [`parse_timestamp`], but accepts what could be the end of a range only as an offset of `default_zone`.
 pub fn parse_unambiguous_timestamp<'a>(
     text: &'a str,
@@ -76,14 +83,11 @@ pub fn strip_interval_end(text: &str) -> &str {
     let is_interval = |(start, end): &(&str, &str)| {
         (start.contains(['-', ':']) || start.len() == 4 && end.len() == 4)
             && end.starts_with(is_digit)
-            && end
-                .chars()
-                .all(|character| is_digit(character) || "-:.+TZ ".contains(character))
+            && end.chars().all(|next| "0123456789-:.+TZ ".contains(next))
             && (has_offset(start) || !has_offset(end))
     };
-    text.split_once('/')
-        .filter(is_interval)
-        .map_or(text, |(start, _)| start)
+    let interval = text.split_once('/').filter(is_interval);
+    interval.map_or(text, |(start, _)| start)
 }
 
 fn is_digit(character: char) -> bool {
@@ -123,11 +127,8 @@ pub fn split_time(text: &str) -> Option<(&str, Option<Time>, &str)> {
         _ => return None,
     };
     let time = parse_any_format(formats, &time_text.replace(char::is_whitespace, " "))?;
-    Some((
-        date_text.trim_end_matches('T').trim_end(),
-        Some(time.to_time().ok()?),
-        zone_text,
-    ))
+    let date_text = date_text.trim_end_matches('T').trim_end();
+    Some((date_text, Some(time.to_time().ok()?), zone_text))
 }
 
 fn is_meridiem(word: &str) -> bool {
@@ -184,11 +185,7 @@ pub fn parse_zone(text: &str, default_zone: &TimeZone) -> Option<TimeZone> {
         "" | "Z" | "z" if !word.is_empty() => TimeZone::UTC,
         offset_text if offset_text.starts_with(['+', '-']) => {
             let (sign, digits) = offset_text.split_at(1);
-            let padding = if digits.split(':').next()?.len() == 1 {
-                "0"
-            } else {
-                ""
-            };
+            let padding = "0".repeat(usize::from(digits.split(':').next()?.len() == 1));
             let offset =
                 parse_any_format(&OFFSET_FORMATS, &format!("{sign}{padding}{digits}"))?.offset();
             TimeZone::fixed(offset.filter(|offset| OFFSET_SECONDS.contains(&offset.seconds()))?)
@@ -224,6 +221,8 @@ fn parse_partial_date(text: &str, order: DateOrder) -> Option<(Date, bool)> {
     if parts.len() == 4 && is_weekday(parts[0]) {
         parts.remove(0);
     }
+    let inner_text = text.trim_matches(DATE_SEPARATORS);
+    let separator_count = inner_text.matches(DATE_SEPARATORS).count();
     match parts[..] {
         // No month is 18, 19 or 20, so these digits are a century.
         [digits] if digits.len() == 8 && digits.is_ascii() => {
@@ -238,15 +237,7 @@ fn parse_partial_date(text: &str, order: DateOrder) -> Option<(Date, bool)> {
             return Some((Date::strptime("%Y-%j", text).ok()?, true));
         }
         // As in `1987---14` and `14//1987`.
-        [first, last]
-            if text
-                .trim_matches(DATE_SEPARATORS)
-                .matches(DATE_SEPARATORS)
-                .count()
-                > 1 =>
-        {
-            parts = vec![first, "?", last]
-        }
+        [first, last] if separator_count > 1 => parts = vec![first, "?", last],
         [month, year] if is_year(year) => parts = vec![year, month],
         // A negative number is no year.
         [year, ..] if is_year(year) && !text.starts_with(year) => return None,
@@ -257,26 +248,22 @@ fn parse_partial_date(text: &str, order: DateOrder) -> Option<(Date, bool)> {
     }
     let parse_with_substitute = |substitute: &'static str| {
         let parts = parts.iter().map(|&part| {
-            let mut months = std::iter::zip(ROMAN_MONTHS.split(' '), MONTHS.split(' '));
-            match part {
-                _ if is_unknown_part(part) => substitute.into(),
-                _ if !part.contains(char::is_alphabetic) && !part.contains(UNKNOWN_DIGITS) => {
-                    part.into()
-                }
-                _ if is_year(part) && part.starts_with(is_digit) => {
-                    part.replace(UNKNOWN_DIGITS, substitute).into()
-                }
-                _ => (months.find(|(numeral, _)| numeral.eq_ignore_ascii_case(part)))
-                    .map_or(part, |(_, name)| name)
-                    .into(),
+            if is_unknown_part(part) {
+                return substitute.into();
+            } else if !part.contains(char::is_alphabetic) && !part.contains(UNKNOWN_DIGITS) {
+                return part.into();
+            } else if is_year(part) && part.starts_with(is_digit) {
+                return part.replace(UNKNOWN_DIGITS, substitute).into();
             }
+            let mut months = std::iter::zip(ROMAN_MONTHS.split(' '), MONTHS.split(' '));
+            let month = months.find(|(numeral, _)| numeral.eq_ignore_ascii_case(part));
+            month.map_or(part, |(_, name)| name).into()
         });
         parse_date(&Vec::from_iter(parts), order)
     };
-    if !parts
-        .iter()
-        .any(|part| is_unknown_part(part) || is_year(part) && part.ends_with(UNKNOWN_DIGITS))
-    {
+    let is_partial =
+        |part: &&str| is_unknown_part(part) || is_year(part) && part.ends_with(UNKNOWN_DIGITS);
+    if !parts.iter().any(is_partial) {
         return Some((parse_with_substitute("")?, true));
     }
     // The fields that differ between two substitutes are unknown. Months 1 and 3 have every day.
@@ -332,13 +319,9 @@ pub fn apply_date_format(text: &str, format: &str) -> Option<String> {
         };
         values["YMD".find(field)?] = Some(is_valid.then_some(value)?);
     }
-    let [year, month, day] = values;
-    remainder.is_empty().then_some(format!(
-        "{}-{}-{}{suffix}",
-        year?,
-        month?,
-        day.unwrap_or("1")
-    ))
+    let [year, month, day] = [values[0]?, values[1]?, values[2].unwrap_or("1")];
+    let iso_text = format!("{year}-{month}-{day}{suffix}");
+    remainder.is_empty().then_some(iso_text)
 }
 
 /// Whether `text` starts with three groups of digits, as a date does. Is much faster than parsing it.

@@ -22,3 +22,8 @@ pub fn replace_file(path: &Path, content: &[u8]) -> io::Result<()> {
     platform::persist_file(file, path)?;
     platform::sync_directory(&directory)
 }
+
+pub fn hash_content(source: impl io::Read) -> io::Result<String> {
+    let mut hasher = blake3::Hasher::new();
+    Ok(hasher.update_reader(source)?.finalize().to_string())
+}

@@ -18,6 +18,16 @@ pub fn is_nested(json: &str) -> bool {
     json.starts_with(['{', '['])
 }
 
+/// Passes the name and the text of each of `members` to `visit`.
+pub fn visit_cells<T>(members: &Members, visit: impl FnOnce(&[(&str, &str)]) -> T) -> T {
+    let texts = Vec::from_iter(members.iter_cells());
+    let cells = texts.iter().map(|(name, text)| (*name, text.as_ref()));
+    visit(&Vec::from_iter(cells))
+}
+
+/// The filtered JSON, or `None` if it stays unchanged.
+type Replacement = anyhow::Result<Option<Box<RawValue>>>;
+
 pub struct JsonFilter<F> {
     /// Decides whether a member stays. The elements of an array have the array's name.
     pub keep_member: F,
@@ -26,18 +36,12 @@ pub struct JsonFilter<F> {
 }
 
 impl<F: FnMut(&str, Value) -> bool> JsonFilter<F> {
-    /// Returns the filtered object, or `None` if it stays unchanged.
-    pub fn filter_members(&mut self, members: &Members) -> anyhow::Result<Option<Box<RawValue>>> {
+    pub fn filter_members(&mut self, members: &Members) -> Replacement {
         self.filter_children(members, true, 0)
     }
 
-    /// Returns the filtered value of the member `name`, or `None` if it stays unchanged.
-    pub fn filter_value(
-        &mut self,
-        name: &str,
-        json: &str,
-        depth: usize,
-    ) -> anyhow::Result<Option<Box<RawValue>>> {
+    /// `json` is the value of the member `name`.
+    pub fn filter_value(&mut self, name: &str, json: &str, depth: usize) -> Replacement {
         ensure!(
             depth <= MAX_NESTING_DEPTH,
             "values are nested deeper than the maximum of {MAX_NESTING_DEPTH} levels"
@@ -58,17 +62,15 @@ impl<F: FnMut(&str, Value) -> bool> JsonFilter<F> {
         children: &Members,
         is_object: bool,
         depth: usize,
-    ) -> anyhow::Result<Option<Box<RawValue>>> {
+    ) -> Replacement {
         let mut retained = Vec::with_capacity(children.0.len());
         let mut is_changed = self.is_compacting;
         for (name, value) in &children.0 {
             let json = value.get();
-            let is_kept = match is_nested(json) {
-                true if json[1..json.len() - 1].trim().is_empty() => {
-                    (self.keep_member)(name, Value::Text(""))
-                }
-                true => (self.keep_member)(name, Value::Nested),
-                false => (self.keep_member)(name, Value::Text(&get_cell_text(value))),
+            let is_kept = match is_nested(json).then(|| json[1..json.len() - 1].trim()) {
+                Some("") => (self.keep_member)(name, Value::Text("")),
+                Some(_) => (self.keep_member)(name, Value::Nested),
+                None => (self.keep_member)(name, Value::Text(&get_cell_text(value))),
             };
             // A dropped value is searched too, because it can mark the whole row.
             let replacement = self.filter_value(name, json, depth + 1)?;

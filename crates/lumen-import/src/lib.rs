@@ -65,3 +65,8 @@ fn format_count(count: usize, noun: &str) -> String {
 fn format_names(names: impl IntoIterator<Item = impl AsRef<str>>) -> String {
     Vec::from_iter(names.into_iter().map(|name| format!("{:?}", name.as_ref()))).join(", ")
 }
+
+/// Quotes the start of `text`.
+fn format_excerpt(text: &str) -> String {
+    format!("{:?}", format!("{:.60}", text.trim()))
+}

@@ -7,7 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Map, Value};
 
 use super::datasets::WithheldColumns;
-use super::{ChoiceAction, Question, QuestionKind};
+use super::{Question, QuestionKind};
 
 /// How to read and publish a file. An absent value is inferred, and an ambiguous file is an error.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, clap::Args)]
@@ -127,139 +127,42 @@ impl ImportOptions {
         options
     }
 
-    /// Each option that is set and does not apply to every file, with the formats that it applies to.
-    /// The pattern is exhaustive, so that no new option can be ignored for a format.
-    fn iter_restricted_options(
-        &self,
-    ) -> impl Iterator<Item = (&'static str, &'static [ImportFormat])> {
-        use ImportFormat::*;
-        const ROWS: &[ImportFormat] = &[Csv, Dwca, Json, Jsonl, Xlsx];
-        let Self {
-            dry_run: _,
-            format: _,
-            file_name: _,
-            file_modified_ms: _,
-            withheld_columns: _,
-            foreign_skipped_rows: _,
-            // The reader refuses a name that matches nothing.
-            table: _,
-            timestamp_column,
-            date_order,
-            time_zone,
-            undated_rows,
-            invalid_coordinates,
-            cell_labels,
-            private_columns,
-            private_rows,
-            drop_columns,
-            dataset,
-            key,
-            append,
-            add_columns,
-            forget,
-            keep_equal_rows,
-            skip_equal_rows,
-            source,
-            duplicate_check,
-            separator,
-            quotes,
-            header_line,
-            last_line,
-            skip_lines,
-            keep_lines,
-            core_only,
-        } = self;
-        let options: [(_, _, &[_]); _] = [
-            ("timestamp_column", !timestamp_column.is_empty(), ROWS),
-            ("date_order", date_order.is_some(), ROWS),
-            ("time_zone", time_zone.is_some(), ROWS),
-            ("undated_rows", undated_rows.is_some(), ROWS),
-            ("invalid_coordinates", invalid_coordinates.is_some(), ROWS),
-            ("cell_labels", cell_labels.is_some(), &[Xlsx]),
-            (
-                "private_columns",
-                *private_columns == Some(PrivateColumns::Drop),
-                ROWS,
-            ),
-            (
-                "private_rows",
-                *private_rows == Some(PrivateRows::Drop),
-                ROWS,
-            ),
-            ("drop_columns", !drop_columns.is_empty(), ROWS),
-            ("dataset", dataset.is_some(), ROWS),
-            ("key", !key.is_empty(), ROWS),
-            ("append", *append, ROWS),
-            ("add_columns", !add_columns.is_empty(), ROWS),
-            ("forget", !forget.is_empty(), ROWS),
-            ("keep_equal_rows", *keep_equal_rows, ROWS),
-            ("skip_equal_rows", *skip_equal_rows, ROWS),
-            ("source", source.is_some(), ROWS),
-            ("duplicate_check", duplicate_check.is_some(), ROWS),
-            ("separator", separator.is_some(), &[Csv]),
-            ("quotes", quotes.is_some(), &[Csv, Dwca]),
-            ("header_line", header_line.is_some(), &[Csv, Xlsx]),
-            ("last_line", last_line.is_some(), LINE_FORMATS),
-            ("skip_lines", !skip_lines.is_empty(), LINE_FORMATS),
-            ("keep_lines", !keep_lines.is_empty(), LINE_FORMATS),
-            ("core_only", *core_only, &[Dwca]),
-        ];
-        options
-            .into_iter()
-            .filter(|(_, is_set, _)| *is_set)
-            .map(|(name, _, formats)| (name, formats))
-    }
-
-    /// The options that are set and name lines.
-    pub(super) fn iter_line_options(&self) -> impl Iterator<Item = &'static str> {
-        self.iter_restricted_options()
-            .map(|(name, _)| name)
-            .filter(|name| name.contains("_line"))
+    /// Whether `--last-line` omits `line_number`.
+    pub(super) fn is_past_end(&self, line_number: u64) -> bool {
+        line_number > self.last_line.unwrap_or(u64::MAX)
     }
 
     /// Refuses an option that would have no effect on a file of `format`.
     pub(super) fn check_applicability(&self, format: ImportFormat) -> Result<(), Question> {
-        let refuse = |option: &str, cause: &str| {
-            Question::for_inapplicable_option(
-                option,
-                format!("--{} {cause}", option.replace('_', "-")),
-            )
-        };
-        for (option, formats) in self.iter_restricted_options() {
-            if !formats.contains(&format) {
+        let refuse = Question::for_inapplicable_option;
+        for (option, value) in &self.to_map() {
+            if !format.supports_option(option, value) {
                 return Err(refuse(
                     option,
                     &format!("does not apply to {}", format.describe()),
                 ));
             }
             if self.timestamp_column.is_empty()
-                && ["date_order", "time_zone", "undated_rows"].contains(&option)
+                && ["date_order", "time_zone", "undated_rows"].contains(&option.as_str())
             {
                 let mut question = refuse(option, "has no effect without --timestamp-column");
                 question.kind = QuestionKind::Timestamps;
-                return Err(question.with_action(
-                    "Name the column with the dates",
-                    "timestamp_column",
-                    ChoiceAction::Enter("NAME".into()),
-                ));
+                let label = "Name the column with the dates";
+                return Err(question.with_input(label, "timestamp_column", "NAME"));
+            }
+            if ["dataset", "source"].contains(&option.as_str())
+                && value.as_str().map(str::trim) == Some("")
+            {
+                return Err(refuse(option, "is blank"));
             }
         }
-        let is_blank =
-            |name: &Option<String>| name.as_ref().is_some_and(|name| name.trim().is_empty());
         let is_skipped = |line: &u64| self.skip_lines.contains(line);
         if self.keep_lines.iter().any(is_skipped) {
             Err(refuse("keep_lines", "names a line of --skip-lines"))
         } else if self.core_only && !self.table.is_empty() {
             Err(refuse("core_only", "cannot be combined with --table"))
         } else if self.keep_equal_rows && self.skip_equal_rows {
-            Err(refuse(
-                "keep_equal_rows",
-                "cannot be combined with --skip-equal-rows",
-            ))
-        } else if is_blank(&self.dataset) {
-            Err(refuse("dataset", "is blank"))
-        } else if is_blank(&self.source) {
-            Err(refuse("source", "is blank"))
+            Err(refuse("keep_equal_rows", "contradicts --skip-equal-rows"))
         } else {
             Ok(())
         }
@@ -279,14 +182,6 @@ fn deserialize_list<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<St
         List::Several(texts) => texts,
     })
 }
-
-/// The formats whose rows have line numbers.
-const LINE_FORMATS: &[ImportFormat] = &[
-    ImportFormat::Csv,
-    ImportFormat::Dwca,
-    ImportFormat::Jsonl,
-    ImportFormat::Xlsx,
-];
 
 /// The format of an imported file.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
@@ -310,7 +205,23 @@ pub enum ImportFormat {
 
 impl ImportFormat {
     pub(super) fn has_lines(self) -> bool {
-        LINE_FORMATS.contains(&self)
+        !matches!(self, Self::Json | Self::Records)
+    }
+
+    /// An option that is not listed here changes or selects rows, which every format but a backup has.
+    fn supports_option(self, option: &str, value: &Value) -> bool {
+        match option {
+            // The reader refuses a table that matches nothing.
+            "dry_run" | "format" | "file_name" | "file_modified_ms" | "table" => true,
+            "private_columns" | "private_rows" if value == "include" => true,
+            "cell_labels" => self == Self::Xlsx,
+            "separator" => self == Self::Csv,
+            "core_only" => self == Self::Dwca,
+            "quotes" => matches!(self, Self::Csv | Self::Dwca),
+            "header_line" => matches!(self, Self::Csv | Self::Xlsx),
+            "last_line" | "skip_lines" | "keep_lines" => self.has_lines(),
+            _ => self != Self::Records,
+        }
     }
 
     pub(super) fn describe(self) -> &'static str {
@@ -395,7 +306,7 @@ pub enum DuplicateCheck {
     Network,
 }
 
-/// The character between cells, in descending order of precedence for inference.
+/// The character between cells.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 #[repr(u8)]

@@ -15,17 +15,16 @@ use parking_lot::Mutex;
 use tokio::task::block_in_place;
 
 use super::comparison::stamp::replace_valid_stamp;
-use super::comparison::{Comparison, DigestCache, RecordLister, list_write_ids};
+use super::comparison::{Comparison, DigestCache, RecordLister, list_pending_ids};
 use super::datasets::{Datasets, Settings};
 use super::quota::{check_backup_quota, check_table_quota};
 use super::recorder::ImportRecorder;
 use super::signing::RowSigner;
-use super::submission::submit_entries;
+use super::submission::Submitter;
 use super::{
     FileSummary, ImportFormat, ImportOptions, ImportReport, ImportResult, ValidatedFile,
     start_phase,
 };
-use lumen_client::types::WriteListParameters;
 use lumen_client::{Client, ClientError};
 
 const LOCK_FILE: &str = "import-lock";
@@ -50,151 +49,149 @@ pub async fn run_import(
         }
         _ => None,
     };
-    let result = import_file(
-        client,
-        recorder.as_ref(),
+    let import = Import {
         data_directory,
-        path,
-        options,
+        recorder: recorder.as_ref(),
         progress,
-    )
-    .await;
+    };
+    let result = import.import_file(client, path, options).await;
     if let Some(recorder) = recorder {
         recorder.finish(&result).await;
     }
     result
 }
 
-async fn import_file(
-    client: Option<Client>,
-    recorder: Option<&ImportRecorder>,
-    data_directory: &Path,
-    path: &Path,
-    options: &ImportOptions,
-    progress: &ProgressBar,
-) -> anyhow::Result<ImportResult> {
-    let now = Timestamp(match &client {
-        Some(client) => client.get_status().await?.network_time_us,
-        None => jiff::Timestamp::now().as_microsecond(),
-    });
-    let timestamp_limit = now.saturating_add(MAX_FUTURE_OFFSET);
-    // Held from before the datasets are read, so that no other import changes them.
-    let _lock = (!options.dry_run)
-        .then(|| lock_imports(data_directory))
-        .transpose()?;
-    let datasets =
-        block_in_place(|| Datasets::load(data_directory)).context("nothing was published")?;
-    let (settings, file) = block_in_place(|| {
-        Settings::validate_file(&datasets, path, options, timestamp_limit, progress)
-    })?;
-    let (mut summary, report) = match &client {
-        Some(client) => {
-            let (summary, report) =
-                import_rows(client, recorder, &datasets, file, &settings, progress).await?;
-            (summary, Some(report))
-        }
-        None => (file.create_preview(None)?, None),
-    };
-    if summary.format != ImportFormat::Records {
-        summary.notes.extend(settings.describe_dataset());
-        summary.dataset = settings.dataset.map(|dataset| dataset.name);
-    }
-    Ok(ImportResult {
-        dry_run: options.dry_run,
-        summary,
-        report,
-    })
+struct Import<'a> {
+    data_directory: &'a Path,
+    /// `None` in a dry run.
+    recorder: Option<&'a ImportRecorder>,
+    progress: &'a ProgressBar,
 }
 
-/// Signs and saves the rows of `file` that the author has not published. Without `dry_run`, the caller
-/// holds the import lock.
-async fn import_rows(
-    client: &Client,
-    recorder: Option<&ImportRecorder>,
-    datasets: &Datasets,
-    file: ValidatedFile,
-    settings: &Settings,
-    progress: &ProgressBar,
-) -> anyhow::Result<(FileSummary, ImportReport)> {
-    let (data_directory, options) = (&datasets.data_directory, &settings.options);
-    // The session starts before the listing, so no request of a killed import is stored after it.
-    let session = match options.dry_run {
-        true => None,
-        false => Some(client.start_write_session().await?),
-    };
-    let row_count = file.summary.row_count;
-    let (mut signer, mut summary, mut report) =
-        (None, file.summary.clone(), ImportReport::default());
-    let mut pending_ids = Vec::new();
-    if file.summary.format != ImportFormat::Records {
-        let state_files = StateFiles::new(OsFileSystem::open_without_lock(data_directory)?);
-        let key = Identity::read_author_key(&state_files)?
-            .context("the data directory has no author key")?;
-        let comparison = block_in_place(|| Comparison::new(&file, settings, datasets))?;
-        let lister = RecordLister {
-            client,
-            data_directory,
-            cache: &DigestCache::new(data_directory, key.public_key()),
-            comparison: &comparison,
-            progress,
+impl Import<'_> {
+    async fn import_file(
+        &self,
+        client: Option<Client>,
+        path: &Path,
+        options: &ImportOptions,
+    ) -> anyhow::Result<ImportResult> {
+        let now = Timestamp(match &client {
+            Some(client) => client.get_status().await?.network_time_us,
+            None => jiff::Timestamp::now().as_microsecond(),
+        });
+        let timestamp_limit = now.saturating_add(MAX_FUTURE_OFFSET);
+        // Held from before the datasets are read, so that no other import changes them.
+        let lock = (!options.dry_run).then(|| lock_imports(self.data_directory));
+        let _lock = lock.transpose()?;
+        let datasets = block_in_place(|| Datasets::load(self.data_directory))
+            .context("nothing was published")?;
+        let (settings, file) = block_in_place(|| {
+            Settings::validate_file(&datasets, path, options, timestamp_limit, self.progress)
+        })?;
+        let (mut summary, report) = match &client {
+            Some(client) => self.import_rows(client, &datasets, file, &settings).await?,
+            None => (file.create_preview(None)?, None),
         };
-        let plan = lister.create_plan().await?;
-        report.new_count = plan.iter_new_indexes().count();
-        report.changed_count = plan.changed_indexes.len();
-        report.missing_count = plan.missing_count;
-        pending_ids.extend(&plan.pending_ids);
-        summary = block_in_place(|| file.create_preview(Some(&plan.timestamp_offsets)))?;
-        comparison.update_notes(&plan, &mut summary.notes);
-        check_table_quota(client, &file, &plan.timestamp_offsets).await?;
-        if !options.dry_run {
-            let now = Timestamp(client.get_status().await?.network_time_us);
-            let row_signer = block_in_place(|| RowSigner::start(&comparison, &plan, key, now))?;
-            signer = Some(Arc::new(Mutex::new(row_signer)));
+        if summary.format != ImportFormat::Records {
+            summary.notes.extend(settings.describe_dataset());
+            summary.dataset = settings.dataset.map(|dataset| dataset.name);
         }
-    } else {
-        report.new_count = check_backup_quota(client, &file).await?;
+        Ok(ImportResult {
+            dry_run: options.dry_run,
+            summary,
+            report,
+        })
     }
-    report.duplicate_count = row_count - report.new_count;
-    if let (Some(session), Some(recorder)) = (session, recorder) {
-        // A backup is submitted whole, because the holders may have lost own records too.
-        let submission_count = signer.as_ref().map_or(row_count, |_| report.new_count);
-        start_phase(progress, "Saving", submission_count as u64);
-        let dataset = signer
-            .as_ref()
-            .and(settings.dataset.as_ref())
-            .map(|dataset| dataset.name.clone());
-        let record_tag = signer.as_ref().map(|signer| signer.lock().import_tag);
-        (recorder.start_publication(&file.entries, report, dataset, record_tag)).await?;
-        let task_signer = signer.clone();
-        let create_records = move |entries| match &task_signer {
-            Some(signer) => signer.lock().sign_new_rows(entries),
-            None => Ok(entries),
+
+    /// Signs and saves the rows of `file` that the author has not published. Without `dry_run`, the caller
+    /// holds the import lock.
+    async fn import_rows(
+        &self,
+        client: &Client,
+        datasets: &Datasets,
+        file: ValidatedFile,
+        settings: &Settings,
+    ) -> anyhow::Result<(FileSummary, Option<ImportReport>)> {
+        let (data_directory, progress) = (self.data_directory, self.progress);
+        let options = &settings.options;
+        // The session starts before the listing, so no request of a killed import is stored after it.
+        let session = match options.dry_run {
+            true => None,
+            false => Some(client.start_write_session().await?),
         };
-        let submitted_ids = submit_entries(
-            client,
-            session,
-            BufReader::new(file.entries),
-            create_records,
-            progress,
-        )
-        .await
-        .context("the import is incomplete; repeating it publishes only the remaining rows")?;
-        pending_ids.extend(submitted_ids);
-        if let Some(signer) = signer {
-            block_in_place(|| signer.lock().finish());
+        let row_count = file.summary.row_count;
+        let (mut signer, mut summary, mut report) =
+            (None, file.summary.clone(), ImportReport::default());
+        let mut pending_ids = Vec::new();
+        if file.summary.format != ImportFormat::Records {
+            let state_files = StateFiles::new(OsFileSystem::open_without_lock(data_directory)?);
+            let key = Identity::read_author_key(&state_files)?
+                .context("the data directory has no author key")?;
+            let comparison = block_in_place(|| Comparison::new(&file, settings, datasets))?;
+            let lister = RecordLister {
+                client,
+                data_directory,
+                cache: &DigestCache::new(data_directory, key.public_key()),
+                comparison: &comparison,
+                progress,
+            };
+            let plan = lister.create_plan().await?;
+            report.new_count = plan.iter_new_indexes().count();
+            report.changed_count = plan.changed_indexes.len();
+            report.missing_count = plan.missing_count;
+            pending_ids.extend(&plan.pending_ids);
+            summary = block_in_place(|| file.create_preview(Some(&plan.timestamp_offsets)))?;
+            comparison.update_notes(&plan, &mut summary.notes);
+            check_table_quota(client, &file, &plan.timestamp_offsets).await?;
+            if !options.dry_run {
+                let now = Timestamp(client.get_status().await?.network_time_us);
+                let row_signer = block_in_place(|| RowSigner::start(&comparison, &plan, key, now))?;
+                signer = Some(Arc::new(Mutex::new(row_signer)));
+            }
+        } else {
+            report.new_count = check_backup_quota(client, &file).await?;
         }
-        // A backup from during the publication lacks rows, and its restore may skip unchanged files.
-        if let Err(error) = block_in_place(|| replace_valid_stamp(data_directory)) {
-            tracing::warn!(%error, "cannot write the import stamp");
+        report.duplicate_count = row_count - report.new_count;
+        if let (Some(session), Some(recorder)) = (session, self.recorder) {
+            // A backup is submitted whole, because the holders may have lost own records too.
+            let submission_count = signer.as_ref().map_or(row_count, |_| report.new_count);
+            start_phase(progress, "Saving", submission_count as u64);
+            let dataset = signer.as_ref().and(settings.dataset.as_ref());
+            let dataset = dataset.map(|dataset| dataset.name.clone());
+            let record_tag = signer.as_ref().map(|signer| signer.lock().import_tag);
+            (recorder.start_publication(&file.entries, report, dataset, record_tag)).await?;
+            let task_signer = signer.clone();
+            let create_records = move |entries| match &task_signer {
+                Some(signer) => signer.lock().sign_new_rows(entries),
+                None => Ok(entries),
+            };
+            let submitter = Submitter {
+                client,
+                session,
+                progress,
+                pending_ids: Mutex::default(),
+            };
+            let submission = submitter.submit_entries(BufReader::new(file.entries), create_records);
+            let failure =
+                "the import is incomplete; repeating it publishes only the remaining rows";
+            submission.await.context(failure)?;
+            pending_ids.extend(submitter.pending_ids.into_inner());
+            if let Some(signer) = signer {
+                block_in_place(|| signer.lock().finish());
+            }
+            // A backup from during the publication lacks rows, and its restore may skip unchanged files.
+            if let Err(error) = block_in_place(|| replace_valid_stamp(data_directory)) {
+                tracing::warn!(%error, "cannot write the import stamp");
+            }
         }
+        report.pending_count = count_pending_records(client, &pending_ids).await?;
+        if !summary.omissions.is_empty() && !options.dry_run {
+            let omissions = summary.omissions.join(" ");
+            bail!("{row_count} records are published, but not all. {omissions}");
+        }
+        summary.notes.extend_from_slice(&summary.omissions);
+        Ok((summary, Some(report)))
     }
-    report.pending_count = count_pending_records(client, &pending_ids).await?;
-    if !summary.omissions.is_empty() && !options.dry_run {
-        let omissions = summary.omissions.join(" ");
-        bail!("{row_count} records are published, but not all. {omissions}");
-    }
-    summary.notes.extend_from_slice(&summary.omissions);
-    Ok((summary, report))
 }
 
 /// Counts those of `ids`, which were pending, that are not saved by now.
@@ -202,14 +199,12 @@ async fn count_pending_records(client: &Client, ids: &[IdPrefix]) -> anyhow::Res
     if ids.is_empty() {
         return Ok(0);
     }
-    let parameters = WriteListParameters {
-        pending: true,
-        ..Default::default()
-    };
-    let pending_ids = list_write_ids(client, parameters).await?;
+    let pending_ids = list_pending_ids(client).await?;
     // The listing also omits a record that is lost or unreadable.
     let status = client.get_status().await?;
-    let is_damaged = status.lost_write_count > 0 || status.store.missing_pending_record_count > 0;
+    let is_damaged = status.lost_write_count > 0
+        || status.has_uncounted_loss
+        || status.store.missing_pending_record_count > 0;
     let is_pending = |id: &&IdPrefix| is_damaged || pending_ids.contains(id);
     Ok(ids.iter().filter(is_pending).count())
 }

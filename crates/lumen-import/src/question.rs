@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -62,42 +63,59 @@ pub enum ChoiceAction {
     Remove,
 }
 
-impl Question {
-    pub(super) fn new(kind: QuestionKind, message: impl Into<String>) -> Self {
-        Self {
-            kind,
+impl QuestionKind {
+    /// Creates a question without choices.
+    pub(super) fn ask(self, message: impl Into<String>) -> Question {
+        Question {
+            kind: self,
             message: message.into(),
             choices: Vec::new(),
         }
     }
+}
 
-    pub(super) fn for_inapplicable_option(option: &str, message: String) -> Self {
-        Self::new(QuestionKind::InapplicableOption, message).with_action(
-            "Import without it",
-            option,
-            ChoiceAction::Remove,
-        )
+impl Question {
+    /// `cause` follows the name of `option`.
+    pub(super) fn for_inapplicable_option(option: &str, cause: &str) -> Self {
+        let message = format!("{} {cause}", format_flag(option));
+        let question = QuestionKind::InapplicableOption.ask(message);
+        question.with_action("Import without it", option, ChoiceAction::Remove)
+    }
+
+    pub(super) fn for_quotes(message: String) -> Self {
+        QuestionKind::Layout
+            .ask(message)
+            .with_choice("Quotes enclose cells", "quotes", "enclosing")
+            .with_choice("Quotes are part of the text", "quotes", "literal")
     }
 
     /// Converts any error of [`run_import`](super::run_import). The message includes its context.
     pub fn from_error(error: &anyhow::Error) -> Self {
-        let mut result = Self::new(QuestionKind::Other, "");
-        let mut messages = Vec::new();
-        for cause in error.chain() {
-            match cause.downcast_ref::<Self>() {
+        let mut result = QuestionKind::Other.ask("");
+        let describe_cause =
+            |cause: &(dyn std::error::Error + 'static)| match cause.downcast_ref::<Self>() {
                 Some(question) => {
-                    messages.push(question.message.clone());
                     result = question.clone();
+                    question.message.clone()
                 }
-                None => messages.push(cause.to_string()),
-            }
-        }
-        result.message = messages.join(": ");
+                None => cause.to_string(),
+            };
+        result.message = error.chain().map(describe_cause).join(": ");
         result
     }
 
     pub(super) fn with_choice(self, label: &str, option: &str, value: impl Into<Value>) -> Self {
         self.with_action(label, option, ChoiceAction::Set(value.into()))
+    }
+
+    /// Offers to enter a value, which `placeholder` describes.
+    pub(super) fn with_input(self, label: &str, option: &str, placeholder: &str) -> Self {
+        self.with_action(label, option, ChoiceAction::Enter(placeholder.into()))
+    }
+
+    pub(super) fn with_separate_dataset(self) -> Self {
+        let label = "Import another file with this name as a separate dataset";
+        self.with_input(label, "dataset", "NAME")
     }
 
     /// Offers to remove `value` from `values`, the list of `option`, and to keep the others.
@@ -128,15 +146,14 @@ impl fmt::Display for Question {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.write_str(&self.message)?;
         for choice in &self.choices {
-            let flag = format!("--{}", choice.option.replace('_', "-"));
+            let flag = format_flag(&choice.option);
             let instruction = match &choice.action {
                 ChoiceAction::Set(Value::Bool(_)) => format!("pass {flag}"),
                 // A table's name can contain a comma.
                 ChoiceAction::Set(Value::Array(names)) if choice.option == "table" => {
-                    let arguments = names
-                        .iter()
-                        .map(|name| format!(" {flag} {}", format_argument(name)));
-                    format!("pass{}", String::from_iter(arguments))
+                    let separator = format!(" {flag} ");
+                    let arguments = names.iter().map(format_argument).join(&separator);
+                    format!("pass {flag} {arguments}")
                 }
                 ChoiceAction::Set(value) => format!("pass {flag} {}", format_argument(value)),
                 ChoiceAction::Enter(placeholder) => format!("pass {flag} {placeholder}"),
@@ -150,14 +167,15 @@ impl fmt::Display for Question {
 
 /// The command line arguments for `options`, which are fields of [`ImportOptions`](super::ImportOptions).
 pub fn format_options(options: &serde_json::Map<String, Value>) -> String {
-    let arguments = options.iter().map(|(name, value)| {
-        let flag = format!("--{}", name.replace('_', "-"));
-        match value {
-            Value::Bool(_) => flag,
-            _ => format!("{flag} {}", format_argument(value)),
-        }
+    let mut arguments = options.iter().map(|(name, value)| match value {
+        Value::Bool(_) => format_flag(name),
+        _ => format!("{} {}", format_flag(name), format_argument(value)),
     });
-    Vec::from_iter(arguments).join(" ")
+    arguments.join(" ")
+}
+
+pub(super) fn format_flag(option: &str) -> String {
+    format!("--{}", option.replace('_', "-"))
 }
 
 /// Quotes text from the file, so that a shell and a terminal take it literally.

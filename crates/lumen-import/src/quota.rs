@@ -20,19 +20,9 @@ pub(super) async fn check_table_quota(
     file: &ValidatedFile,
     timestamp_offsets: &[Option<u32>],
 ) -> anyhow::Result<()> {
-    let (mut new_count, mut new_bytes) = (0, 0);
     let mut offsets = timestamp_offsets.iter();
-    block_in_place(|| {
-        file.read_batches(|payloads| {
-            for (payload, offset) in payloads.iter().zip(&mut offsets) {
-                if offset.is_some() {
-                    new_count += 1;
-                    new_bytes += (payload.len() + MIN_RECORD_BYTES) as u64;
-                }
-            }
-        })
-    })?;
-    check_disk_quota(client, new_count, new_bytes).await
+    let measure_row = |payload: &[u8]| offsets.next()?.map(|_| payload.len() + MIN_RECORD_BYTES);
+    check_disk_quota(client, file, measure_row).await.map(drop)
 }
 
 /// The new records of the backup `file` are those that are not own records of the peer. Returns
@@ -42,27 +32,27 @@ pub(super) async fn check_backup_quota(
     file: &ValidatedFile,
 ) -> anyhow::Result<usize> {
     let mut own_ids = list_write_ids(client, WriteListParameters::default()).await?;
-    let (mut new_count, mut new_bytes) = (0, 0);
-    block_in_place(|| {
-        file.read_batches(|records| {
-            for record in records {
-                if own_ids.insert(RecordId::from_record_bytes(record).prefix()) {
-                    new_count += 1;
-                    new_bytes += record.len() as u64;
-                }
-            }
-        })
-    })?;
-    check_disk_quota(client, new_count, new_bytes).await?;
-    Ok(new_count as usize)
+    let measure_record = |record: &[u8]| {
+        let id = RecordId::from_record_bytes(record).prefix();
+        own_ids.insert(id).then_some(record.len())
+    };
+    check_disk_quota(client, file, measure_record).await
 }
 
-/// `additional_bytes` is the size of the `new_count` records.
+/// `measure_entry` gives the size of the record of each entry that is new. Returns their number.
 async fn check_disk_quota(
     client: &Client,
-    new_count: u64,
-    additional_bytes: u64,
-) -> anyhow::Result<()> {
+    file: &ValidatedFile,
+    mut measure_entry: impl FnMut(&[u8]) -> Option<usize>,
+) -> anyhow::Result<usize> {
+    let (mut new_count, mut additional_bytes) = (0, 0);
+    let add_batch = |entries: &[bytes::Bytes]| {
+        for record_bytes in entries.iter().filter_map(|entry| measure_entry(entry)) {
+            new_count += 1;
+            additional_bytes += record_bytes as u64;
+        }
+    };
+    block_in_place(|| file.read_batches(add_batch))?;
     let status = client.get_status().await?;
     let record_overhead_bytes =
         OWN_RECORD_OVERHEAD_BYTES + (CACHE_ENTRY_BYTES + LOG_ENTRY_BYTES) as u64;
@@ -77,5 +67,5 @@ async fn check_disk_quota(
         ByteSize(required_bytes).display().si(),
         ByteSize(status.disk_quota_bytes).display().si()
     );
-    Ok(())
+    Ok(new_count as usize)
 }

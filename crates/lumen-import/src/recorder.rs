@@ -11,6 +11,7 @@ use indicatif::ProgressBar;
 use tokio::task::block_in_place;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::files::hash_content;
 use crate::{ImportOptions, ImportReport, ImportResult};
 use lumen_client::import_log::{
     ImportOutcome, ImportProgress, ImportSource, ImportUpdate, PublicationPlan,
@@ -103,9 +104,7 @@ impl ImportRecorder {
     pub async fn finish(self, result: &anyhow::Result<ImportResult>) {
         let outcome = match result {
             Ok(result) => ImportOutcome::Published {
-                pending_count: result
-                    .report
-                    .map_or(0, |report| report.pending_count as u64),
+                pending_count: result.report.unwrap_or_default().pending_count as u64,
             },
             Err(error) => ImportOutcome::Failed {
                 message: String::from_iter(format!("{error:#}").chars().take(MAX_ERROR_CHARACTERS)),
@@ -122,13 +121,12 @@ impl Reporter {
         // Read before the position, which counts rows only once there is a plan.
         let (plan, extended_ids) = self.plan.get().cloned().unzip();
         let position = self.progress.position();
-        let remaining_count = self.progress.length().unwrap_or(0).saturating_sub(position);
+        let length = self.progress.length().unwrap_or(0);
+        let new_count = plan.as_ref().map_or(0, |plan| plan.new_count);
         let progress = ImportProgress {
             phase: self.progress.message(),
-            phase_fraction: position as f64 / self.progress.length().unwrap_or(0).max(1) as f64,
-            published_count: plan
-                .as_ref()
-                .map_or(0, |plan| plan.new_count.saturating_sub(remaining_count)),
+            phase_fraction: position as f64 / length.max(1) as f64,
+            published_count: new_count.saturating_sub(length.saturating_sub(position)),
             plan,
         };
         let update = ImportUpdate {
@@ -149,33 +147,21 @@ fn hash_rows(mut entries: &File, row_count: u64) -> io::Result<String> {
     }
     let byte_count = reader.stream_position()?;
     entries.rewind()?;
-    let hash = blake3::Hasher::new()
-        .update_reader(entries.take(byte_count))?
-        .finalize();
+    let hash = hash_content(entries.take(byte_count))?;
     entries.rewind()?;
-    Ok(hash.to_string())
-}
-
-/// `None` for a pipe, which can be read only once, and after an error, which the validation reports.
-fn hash_regular_file(path: &Path) -> Option<String> {
-    let file = path.is_file().then(|| File::open(path))?.ok()?;
-    Some(
-        blake3::Hasher::new()
-            .update_reader(file)
-            .ok()?
-            .finalize()
-            .to_string(),
-    )
+    Ok(hash)
 }
 
 fn describe_source(path: &Path, options: &ImportOptions) -> ImportSource {
     let name = options.file_name.clone().or(path.canonicalize().ok());
+    // A pipe can be read only once. The validation reports an error.
+    let file = path.is_file().then(|| File::open(path));
     let mut given_options = options.to_map();
     given_options.retain(|name, _| !name.starts_with("file_"));
     ImportSource {
         file_name: name.as_deref().unwrap_or(path).to_string_lossy().into(),
         file_bytes: path.metadata().map_or(0, |metadata| metadata.len()),
-        content_hash: hash_regular_file(path),
+        content_hash: file.and_then(|file| file.and_then(hash_content).ok()),
         is_upload: options.file_name.is_some(),
         options: given_options,
     }

@@ -78,56 +78,41 @@ impl RowErrors {
         locations: &RowLocations,
         has_lines: bool,
     ) -> Question {
-        let Self {
-            line_numbers,
-            mut messages,
-            invalid_count,
-            other_header_line,
-        } = self;
-        if line_numbers.len() > messages.len() {
-            messages.push(format!("and {} more", line_numbers.len() - messages.len()));
+        let (lines, mut messages) = (self.line_numbers, self.messages);
+        if lines.len() > messages.len() {
+            messages.push(format!("and {} more", lines.len() - messages.len()));
         }
         messages.extend(last_error.map(|error| Question::from_error(&error).message));
         if locations.has_several_tables {
             let names = format_names(locations.iter_tables().map(|(name, _)| name));
-            messages.push(format!(
-                "To skip or keep rows, import one table at a time with --table: {names}"
-            ));
+            let advice = "To skip or keep rows, import one table at a time with --table";
+            messages.push(format!("{advice}: {names}"));
         }
-        let mut question = Question::new(QuestionKind::InvalidRows, messages.join("\n"));
+        let mut question = QuestionKind::InvalidRows.ask(messages.join("\n"));
         if locations.has_several_tables || !has_lines {
             return question;
         }
+        let first_valid_line = locations.line_numbers.first();
         // Omitting rows is no answer to an error that all of them may have.
-        if other_header_line.is_none()
-            && (invalid_count < MAX_ERROR_COUNT || locations.has_row_before(u64::MAX))
+        if self.other_header_line.is_none()
+            && (self.invalid_count < MAX_ERROR_COUNT || first_valid_line.is_some())
         {
-            question = question.with_choice(
-                "Omit these rows",
-                "skip_lines",
-                [&options.skip_lines[..], &line_numbers].concat(),
-            );
+            let lines = [&options.skip_lines[..], &lines].concat();
+            question = question.with_choice("Omit these rows", "skip_lines", lines);
         }
-        if invalid_count == 0 {
-            question = question.with_choice(
-                "Publish them as observations",
-                "keep_lines",
-                [&options.keep_lines[..], &line_numbers].concat(),
-            );
+        if self.invalid_count == 0 {
+            let lines = [&options.keep_lines[..], &lines].concat();
+            question = question.with_choice("Publish them as observations", "keep_lines", lines);
         }
-        if (invalid_count == 0 || other_header_line.is_some())
-            && locations.has_row_before(line_numbers[0])
+        if (self.invalid_count == 0 || self.other_header_line.is_some())
+            && first_valid_line.is_some_and(|&line| line < lines[0])
         {
-            let label = format!(
-                "Omit everything from {} on",
-                locations.describe_current_line(line_numbers[0])
-            );
-            question = question.with_choice(&label, "last_line", line_numbers[0] - 1);
+            let location = locations.describe_current_line(lines[0]);
+            let label = format!("Omit everything from {location} on");
+            question = question.with_choice(&label, "last_line", lines[0] - 1);
         }
-        match other_header_line {
-            Some(line_number) => {
-                question.with_choice("Import only the later table", "header_line", line_number)
-            }
+        match self.other_header_line {
+            Some(line) => question.with_choice("Import only the later table", "header_line", line),
             None => question,
         }
     }

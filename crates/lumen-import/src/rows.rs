@@ -1,27 +1,29 @@
 //! Takes the rows of every format, applies the options to them, and collects their payloads and errors.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::{BufWriter, Seek};
-use std::path::PathBuf;
+use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
+use itertools::Itertools;
 use lumen_core::{MAX_PAYLOAD_BYTES, RecordError, Timestamp};
 use lumen_query::{Members, encode_object};
 
 use super::columns::{Column, MAX_COLUMN_COUNT, check_column_count, check_column_names};
 use super::comparison::DroppedRow;
 use super::coordinates::CoordinateFilter;
-use super::datasets::{NamedLines, hash_texts};
-use super::json_filter::{JsonFilter, Value};
+use super::datasets::hash_texts;
+use super::formats::InputFile;
+use super::json_filter::{JsonFilter, Value, visit_cells};
 use super::locations::RowLocations;
 use super::privacy::{PrivacyFilter, RowFindings, find_row_mark, has_annotation_mark};
 use super::row_errors::RowErrors;
 use super::selection::Selection;
 use super::timestamps::TimestampCollector;
-use super::validation::{ColumnNames, MemberNames, PrivateCells};
+use super::validation::RowDetails;
 use super::{
-    FileSummary, ImportOptions, InvalidCoordinates, PrivateColumns, Question, SOURCE_COLUMN,
-    TableSummary, ValidatedFile,
+    FileSummary, ImportFormat, ImportOptions, InvalidCoordinates, PrivateColumns, Question,
+    SOURCE_COLUMN, TableSummary, ValidatedFile,
 };
 use lumen_client::record_file::write_entry;
 
@@ -36,6 +38,7 @@ pub struct RowCollector<'a> {
     pub options: &'a ImportOptions,
     pub summary: FileSummary,
     pub locations: RowLocations,
+    pub details: RowDetails,
     pub selection: Selection<'a>,
     pub privacy: PrivacyFilter<'a>,
     pub timestamps: TimestampCollector<'a>,
@@ -45,15 +48,9 @@ pub struct RowCollector<'a> {
     /// Why the next row is private, apart from its cells.
     pub row_mark: Option<String>,
     pub row_link: Option<RowLink>,
-    pub named_lines: NamedLines,
-    dropped_rows: Vec<DroppedRow>,
-    private_indexes: Vec<usize>,
-    private_cells: PrivateCells,
     /// What extension rows inherit: the text of the timestamp, and whether the row is private.
     core_rows: foldhash::HashMap<u64, (Box<str>, bool)>,
     entries: BufWriter<File>,
-    columns: ColumnNames,
-    member_names: MemberNames,
     errors: RowErrors,
 }
 
@@ -63,22 +60,17 @@ impl<'a> RowCollector<'a> {
         Ok(Self {
             options,
             summary: FileSummary::default(),
-            locations: RowLocations::new(),
+            locations: RowLocations::default(),
+            details: RowDetails::default(),
             privacy: PrivacyFilter::new(options),
             timestamps: TimestampCollector::new(options)?,
             coordinates: CoordinateFilter::default(),
             table_mark: None,
             row_mark: None,
             row_link: None,
-            named_lines: NamedLines::default(),
-            dropped_rows: Vec::new(),
-            private_indexes: Vec::new(),
-            private_cells: PrivateCells::new(),
             core_rows: Default::default(),
             selection: Selection::new(options),
             entries: BufWriter::with_capacity(64 << 10, entries),
-            columns: Default::default(),
-            member_names: Default::default(),
             errors: RowErrors::default(),
         })
     }
@@ -86,14 +78,12 @@ impl<'a> RowCollector<'a> {
     /// Announces how many tables will be read. Line numbers are ambiguous with several.
     pub fn set_table_count(&mut self, table_count: usize) -> Result<(), Question> {
         self.locations.has_several_tables = table_count > 1;
-        match self.options.iter_line_options().next() {
-            Some(option) if table_count > 1 => Err(Question::for_inapplicable_option(
-                option,
-                format!(
-                    "--{} applies to one table, but {table_count} are imported. Import them one at a time with --table",
-                    option.replace('_', "-")
-                ),
-            )),
+        let cause = format!(
+            "applies to one table, but {table_count} are imported. Import them one at a time with --table"
+        );
+        let options = self.options.to_map();
+        match options.keys().find(|name| name.contains("_line")) {
+            Some(name) if table_count > 1 => Err(Question::for_inapplicable_option(name, &cause)),
             _ => Ok(()),
         }
     }
@@ -131,26 +121,21 @@ impl<'a> RowCollector<'a> {
     ) -> anyhow::Result<()> {
         let is_selected = self.selection.select_row(line_number, blank_line_count);
         let is_named = !is_selected || self.options.keep_lines.contains(&line_number);
-        if !self
-            .named_lines
-            .add_row(line_number, texts.clone(), is_named)
-            || !is_selected
-        {
+        let named_lines = &mut self.details.named_lines;
+        if !named_lines.add_row(line_number, texts.clone(), is_named) || !is_selected {
             return Ok(());
         }
-        let (row_index, foreign_rows) =
-            (self.summary.row_count, &self.options.foreign_skipped_rows);
-        let dropped_index = self.dropped_rows.len();
+        let (row_index, dropped_index) = (self.summary.row_count, self.details.dropped_rows.len());
         let result = add_row(self);
-        if let Some(row) = self.dropped_rows.get_mut(dropped_index) {
-            row.content_hash = hash_texts(texts.clone());
-        }
-        if self.summary.row_count > row_index
+        let foreign_rows = &self.options.foreign_skipped_rows;
+        if let Some(row) = self.details.dropped_rows.get_mut(dropped_index) {
+            row.content_hash = hash_texts(texts);
+        } else if self.summary.row_count > row_index
             && !is_named
             && !foreign_rows.is_empty()
             && foreign_rows.contains(&hash_texts(texts))
         {
-            self.named_lines.foreign_indexes.push(row_index);
+            self.details.named_lines.foreign_indexes.push(row_index);
         }
         match result.with_context(|| self.locations.describe_current_line(line_number)) {
             Err(error) if !error.is::<Question>() && !error.is::<std::io::Error>() => {
@@ -161,61 +146,39 @@ impl<'a> RowCollector<'a> {
     }
 
     /// Adds a row of column names and texts.
-    pub fn add_table_row(
-        &mut self,
-        line_number: u64,
-        mut cells: Vec<(&str, &str)>,
-    ) -> anyhow::Result<()> {
+    pub fn add_table_row(&mut self, line: u64, mut cells: Vec<(&str, &str)>) -> anyhow::Result<()> {
         let mut findings = RowFindings::from_texts(cells.iter().map(|(_, text)| *text));
-        cells.retain(|(name, text)| {
-            self.privacy
-                .filter_cell(&mut findings, name, Value::Text(text))
-        });
-        self.add_payload(
-            line_number,
-            findings,
-            &cells,
-            encode_object(cells.iter().copied()),
-        )
+        let privacy = &mut self.privacy;
+        cells.retain(|(name, text)| privacy.filter_cell(&mut findings, name, Value::Text(text)));
+        self.add_payload(line, findings, &cells, encode_object(cells.iter().copied()))
     }
 
     /// Adds a JSON object. Its text is the payload, so that numbers keep their spelling.
-    pub fn add_json_row(
-        &mut self,
-        line_number: u64,
-        json: &str,
-        members: &Members,
-    ) -> anyhow::Result<()> {
-        check_column_names(&Vec::from_iter(
-            members.0.iter().map(|(name, _)| name.as_ref()),
-        ))?;
+    pub fn add_json_row(&mut self, line: u64, json: &str, members: &Members) -> anyhow::Result<()> {
+        check_column_names(&members.0.iter().map(|(name, _)| &**name).collect_vec())?;
         let mut findings = RowFindings::from_texts([json.trim_start()]);
+        let names = &mut self.details.member_names;
+        let keep_member = |name: &str, value: Value| {
+            let is_kept = self.privacy.filter_cell(&mut findings, name, value);
+            let has_value = is_kept && !matches!(value, Value::Text(""));
+            if has_value && names.len() < MAX_COLUMN_COUNT && !names.contains(name) {
+                names.insert(name.into());
+            }
+            is_kept
+        };
         let mut filter = JsonFilter {
-            keep_member: |name: &str, value: Value| {
-                let is_kept = self.privacy.filter_cell(&mut findings, name, value);
-                if is_kept
-                    && !matches!(value, Value::Text(""))
-                    && self.member_names.len() < MAX_COLUMN_COUNT
-                    && !self.member_names.contains(name)
-                {
-                    self.member_names.insert(name.into());
-                }
-                is_kept
-            },
+            keep_member,
             is_compacting: json.contains('\n'),
         };
-        let (replacement, filtered_members);
-        let (json, members) = match filter.filter_members(members)? {
-            None => (json, members),
-            Some(filtered_json) => {
-                replacement = filtered_json;
-                filtered_members = serde_json::from_str(replacement.get())?;
-                (replacement.get(), &filtered_members)
-            }
+        let replacement = filter.filter_members(members)?;
+        let json = replacement.as_ref().map_or(json, |json| json.get());
+        let members = match replacement {
+            Some(_) => &serde_json::from_str(json)?,
+            None => members,
         };
-        let texts = Vec::from_iter(members.iter_cells());
-        let cells = Vec::from_iter(texts.iter().map(|(name, text)| (*name, text.as_ref())));
-        self.add_payload(line_number, findings, &cells, json.into())
+        visit_cells(members, |cells| {
+            self.add_payload(line, findings, cells, json.into())
+        })
     }
 
     /// Makes the core row with the hash `id`, and so all its extension rows, private.
@@ -225,47 +188,37 @@ impl<'a> RowCollector<'a> {
 
     /// Takes from a core row that is not published what its extension rows inherit.
     pub fn add_omitted_core_row(&mut self, cells: Vec<(&str, &str)>) -> anyhow::Result<()> {
-        let mut findings = RowFindings::default();
-        findings.mark = find_row_mark(cells.iter().copied());
-        self.link_row(&mut findings, &cells).map(drop)
+        let mut mark = find_row_mark(cells.iter().copied());
+        self.link_row(&mut mark, &cells).map(drop)
     }
 
-    /// Adds the marks from outside the row to `findings`, and returns the text of its timestamp.
+    /// Adds the marks from outside the row to `mark`, and returns the text of its timestamp.
     fn link_row(
         &mut self,
-        findings: &mut RowFindings,
+        mark: &mut Option<String>,
         cells: &[(&str, &str)],
     ) -> anyhow::Result<String> {
-        let timestamp_text = self.timestamps.join_cells(cells)?;
-        findings.mark = findings
-            .mark
-            .take()
-            .or(self.row_mark.take())
-            .or_else(|| self.table_mark.clone());
+        let text = self.timestamps.join_cells(cells)?;
+        let outer_mark = self.row_mark.take().or_else(|| self.table_mark.clone());
+        *mark = mark.take().or(outer_mark);
         let link = self.row_link.take();
         let (Some(RowLink::Core(id)) | Some(RowLink::Extension(id))) = link else {
-            return Ok(timestamp_text);
+            return Ok(text);
         };
-        let (core_text, is_private) = self
-            .core_rows
-            .get(&id)
-            .map_or(("", false), |row| (&row.0, row.1));
-        if is_private {
-            findings.mark.get_or_insert_with(|| {
-                "its core row or one of that row's extension rows is private".into()
-            });
+        let core_row = self.core_rows.get(&id);
+        if mark.is_none() && matches!(core_row, Some((_, true))) {
+            *mark = Some("its core row or one of that row's extension rows is private".into());
         }
-        match link {
-            Some(RowLink::Extension(_)) if timestamp_text.is_empty() => return Ok(core_text.into()),
-            Some(RowLink::Core(_)) if findings.mark.is_some() || !timestamp_text.is_empty() => {
-                self.core_rows.insert(
-                    id,
-                    (timestamp_text.as_str().into(), findings.mark.is_some()),
-                );
+        match (link, core_row) {
+            (Some(RowLink::Extension(_)), Some(row)) if text.is_empty() => {
+                return Ok(row.0.to_string());
+            }
+            (Some(RowLink::Core(_)), _) if mark.is_some() || !text.is_empty() => {
+                self.core_rows.insert(id, (text[..].into(), mark.is_some()));
             }
             _ => {}
         }
-        Ok(timestamp_text)
+        Ok(text)
     }
 
     /// Adds `payload`, which encodes `cells`, unless every cell is blank or the options drop the row.
@@ -277,26 +230,22 @@ impl<'a> RowCollector<'a> {
         mut payload: Vec<u8>,
     ) -> anyhow::Result<()> {
         self.privacy.resolve_marks(&mut findings);
-        let timestamp_text = self.link_row(&mut findings, cells)?;
+        let timestamp_text = self.link_row(&mut findings.mark, cells)?;
+        let (options, details) = (self.options, &mut self.details);
         let describe_row = || self.locations.describe_current_line(line_number);
-        let is_private = findings.mark.is_some();
         if !self.privacy.filter_row(&findings, describe_row) {
-            self.dropped_rows.extend(DroppedRow::from_payload(
-                &payload,
-                describe_row(),
-                self.options,
-            ));
+            let row = DroppedRow::from_payload(&payload, describe_row(), options);
+            details.dropped_rows.extend(row);
             return Ok(());
         }
-        if cells.iter().all(|(_, text)| text.trim().is_empty()) {
-            return Ok(());
-        }
-        if !self.coordinates.check_row(cells, describe_row)
-            && self.options.invalid_coordinates == Some(InvalidCoordinates::Skip)
+        if cells.iter().all(|(_, text)| text.trim().is_empty())
+            || !self.coordinates.check_row(cells, describe_row)
+                && options.invalid_coordinates == Some(InvalidCoordinates::Skip)
         {
             return Ok(());
         }
-        if let Some(source) = self.options.source.as_deref() {
+        let source_cell = options.source.as_deref().map(|name| (SOURCE_COLUMN, name));
+        if let Some(cell) = source_cell {
             ensure!(
                 cells.iter().all(|(name, _)| *name != SOURCE_COLUMN),
                 "--source adds the column {SOURCE_COLUMN:?}, which the file already has"
@@ -304,7 +253,7 @@ impl<'a> RowCollector<'a> {
             // Joins the members of both objects, so that the spelling of `payload` stays.
             payload.pop();
             payload.push(b',');
-            payload.extend(&encode_object([(SOURCE_COLUMN, source)])[1..]);
+            payload.extend(&encode_object([cell])[1..]);
         }
         ensure!(
             payload.len() <= MAX_PAYLOAD_BYTES,
@@ -313,26 +262,23 @@ impl<'a> RowCollector<'a> {
         if !self.timestamps.add_row(&timestamp_text, describe_row)? {
             return Ok(());
         }
-        let source_cell = self
-            .options
-            .source
-            .as_deref()
-            .map(|source| (SOURCE_COLUMN, source));
         for (name, text) in cells.iter().copied().chain(source_cell) {
             let has_value = !text.trim().is_empty();
-            match self.columns.get_mut(name) {
+            match details.columns.get_mut(name) {
                 Some(had_value) => *had_value |= has_value,
-                None => drop(self.columns.insert(name.into(), has_value)),
+                None => drop(details.columns.insert(name.into(), has_value)),
             }
         }
-        check_column_count(self.columns.len())?;
-        self.locations.add_row(line_number);
-        self.private_indexes
-            .extend(is_private.then_some(self.summary.row_count));
-        if self.options.private_columns == Some(PrivateColumns::Include) {
+        check_column_count(details.columns.len())?;
+        self.locations.line_numbers.push(line_number);
+        let row_index = self.summary.row_count;
+        details
+            .private_indexes
+            .extend(findings.mark.map(|_| row_index));
+        if options.private_columns == Some(PrivateColumns::Include) {
             for column in findings.private_cells {
-                let indexes = self.private_cells.entry(column).or_default();
-                indexes.push(self.summary.row_count);
+                let indexes = details.private_cells.entry(column).or_default();
+                indexes.push(row_index);
             }
         }
         self.add_entry(&payload)
@@ -344,65 +290,59 @@ impl<'a> RowCollector<'a> {
         write_entry(&mut self.entries, entry).context("cannot write a temporary file in TMPDIR")
     }
 
+    /// `read_result` is the result of the reader of `input`.
     pub fn finish_validation(
         mut self,
         read_result: anyhow::Result<()>,
-        timestamp_limit: Timestamp,
-        path: PathBuf,
+        input: &InputFile,
     ) -> anyhow::Result<ValidatedFile> {
+        let (path, limit) = (input.path, input.timestamp_limit);
+        let (options, locations, summary) = (self.options, self.locations, &mut self.summary);
         if !self.errors.is_empty() {
-            let has_lines = self.summary.format.has_lines();
-            bail!(self.errors.into_question(
-                read_result.err(),
-                self.options,
-                &self.locations,
-                has_lines
-            ));
+            let (error, has_lines) = (read_result.err(), summary.format.has_lines());
+            bail!(
+                self.errors
+                    .into_question(error, options, &locations, has_lines)
+            );
         }
         read_result?;
-        let omitted_names = self.summary.tables.iter().map(|table| table.name.as_str());
-        let table_names = Vec::from_iter(
-            self.locations
-                .iter_tables()
-                .map(|(name, _)| name)
-                .chain(omitted_names),
-        );
-        let notes = &mut self.summary.notes;
+        let mut table_names = locations.iter_tables().map(|(name, _)| name).collect_vec();
+        table_names.extend(summary.tables.iter().map(|table| table.name.as_str()));
+        let (notes, has_rows) = (&mut summary.notes, summary.format != ImportFormat::Records);
         notes.extend(self.selection.check_matches(&table_names)?);
         notes.extend(self.privacy.check_choices()?);
-        notes.extend(
-            self.coordinates
-                .check_choice(self.options.invalid_coordinates)?,
-        );
-        self.summary.dropped_columns = Vec::from_iter(self.privacy.dropped_columns);
-        if self.summary.format != super::ImportFormat::Records {
-            notes.push(self.timestamps.describe_source());
-        }
-        let timestamps = self
-            .timestamps
-            .into_timestamps(timestamp_limit, &self.locations)?;
+        notes.extend(self.coordinates.check_choice(options.invalid_coordinates)?);
+        notes.extend(has_rows.then(|| self.timestamps.describe_source()));
+        summary.dropped_columns = Vec::from_iter(self.privacy.dropped_columns);
+        let timestamps = self.timestamps.into_timestamps(limit, &locations)?;
         ensure!(
-            self.summary.row_count > 0 || self.summary.format == super::ImportFormat::Records,
+            summary.row_count > 0 || !has_rows,
             "the file has no data rows, or the options omit all of them"
         );
         if self.privacy.footer_mark.is_some() {
-            self.private_indexes = Vec::from_iter(0..self.summary.row_count);
+            self.details.private_indexes = Vec::from_iter(0..summary.row_count);
         }
         let mut entries = self.entries.into_inner()?;
         entries.rewind()?;
+        let name = options.file_name.clone().or(path.canonicalize().ok());
         Ok(ValidatedFile {
             summary: self.summary,
             entries,
-            path,
-            modified_at: None,
-            columns: self.columns,
-            locations: self.locations,
-            member_names: self.member_names,
-            named_lines: self.named_lines,
-            private_indexes: self.private_indexes,
-            private_cells: self.private_cells,
-            dropped_rows: self.dropped_rows,
+            path: name.unwrap_or_default(),
+            modified_at: find_modification_time(path, options),
+            locations,
+            details: self.details,
             timestamps,
         })
     }
+}
+
+/// `None` for a pipe.
+fn find_modification_time(path: &Path, options: &ImportOptions) -> Option<Timestamp> {
+    if options.file_name.is_some() {
+        return Some(Timestamp(options.file_modified_ms?.saturating_mul(1000)));
+    }
+    let metadata = path.metadata().ok().filter(Metadata::is_file)?;
+    let time = jiff::Timestamp::try_from(metadata.modified().ok()?).ok()?;
+    Some(Timestamp(time.as_microsecond()))
 }

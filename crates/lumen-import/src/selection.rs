@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{ImportOptions, Question, QuestionKind, format_count, format_names};
+use super::{ImportOptions, Question, QuestionKind, format_count, format_flag, format_names};
 
 pub struct Selection<'a> {
     options: &'a ImportOptions,
@@ -16,47 +16,33 @@ pub struct Selection<'a> {
 
 impl<'a> Selection<'a> {
     pub fn new(options: &'a ImportOptions) -> Self {
+        let lines = options.skip_lines.iter().chain(&options.keep_lines);
         Self {
             options,
             matched_tables: Vec::new(),
-            unmatched_lines: options
-                .skip_lines
-                .iter()
-                .chain(&options.keep_lines)
-                .copied()
-                .collect(),
+            unmatched_lines: lines.copied().collect(),
             skipped_row_count: 0,
         }
     }
 
     /// Returns those of `names` that `--table` selects.
     pub fn find_selected_tables(&mut self, names: &[String]) -> Vec<String> {
-        let selected_names = Vec::from_iter(
-            names
-                .iter()
-                .filter(|name| self.options.table.contains(name))
-                .cloned(),
-        );
-        self.matched_tables.extend(selected_names.iter().cloned());
-        selected_names
+        let mut names = names.to_vec();
+        names.retain(|name| self.options.table.contains(name));
+        self.matched_tables.extend_from_slice(&names);
+        names
     }
 
     /// Asks which of `names` to import. A choice keeps the selection of an enclosing archive.
     pub fn ask_for_table(&self, message: String, names: &[String]) -> Question {
-        let outer_names = self
-            .matched_tables
-            .iter()
-            .filter(|name| !names.contains(name));
-        names.iter().fold(
-            Question::new(QuestionKind::Layout, message),
-            |question, name| {
-                question.with_choice(
-                    &format!("Import {name:?}"),
-                    "table",
-                    Vec::from_iter(outer_names.clone().chain([name]).cloned()),
-                )
-            },
-        )
+        let mut outer_names = self.matched_tables.clone();
+        outer_names.retain(|name| !names.contains(name));
+        let add_choice = |question: Question, name: &String| {
+            let value = Vec::from_iter(outer_names.iter().chain([name]).cloned());
+            question.with_choice(&format!("Import {name:?}"), "table", value)
+        };
+        let question = QuestionKind::Layout.ask(message);
+        names.iter().fold(question, add_choice)
     }
 
     /// Declares that each line from `first_line` to `last_line` starts a row or is ignored anyway.
@@ -64,13 +50,6 @@ impl<'a> Selection<'a> {
         while let Some(&line_number) = self.unmatched_lines.range(first_line..=last_line).next() {
             self.unmatched_lines.remove(&line_number);
         }
-    }
-
-    /// Whether `line_number` is beyond `--last-line`.
-    pub fn is_past_end(&self, line_number: u64) -> bool {
-        self.options
-            .last_line
-            .is_some_and(|last_line| line_number > last_line)
     }
 
     /// Returns whether the row on `line_number`, which follows `blank_line_count` blank lines, stays.
@@ -84,46 +63,36 @@ impl<'a> Selection<'a> {
     /// Refuses what has not matched, and otherwise returns the notes for the preview.
     pub fn check_matches(&self, table_names: &[&str]) -> Result<Vec<String>, Question> {
         let options = self.options;
-        if let Some(name) = options
-            .table
-            .iter()
-            .find(|name| !self.matched_tables.contains(name))
-        {
-            let message = match table_names.is_empty() {
-                true => format!("--table names {name:?}, but the file has no such table"),
-                false => format!(
-                    "--table names {name:?}, but the tables are {}",
-                    format_names(table_names)
-                ),
+        let is_unmatched = |name: &&String| !self.matched_tables.contains(name);
+        if let Some(name) = options.table.iter().find(is_unmatched) {
+            let cause = match table_names.is_empty() {
+                true => "the file has no such table".into(),
+                false => format!("the tables are {}", format_names(table_names)),
             };
-            return Err(Question::new(QuestionKind::InapplicableOption, message)
-                .with_value_removal("table", &options.table, name));
+            let message = format!("--table names {name:?}, but {cause}");
+            let question = QuestionKind::InapplicableOption.ask(message);
+            return Err(question.with_value_removal("table", &options.table, name));
         }
-        if let Some(line_number) = self
-            .unmatched_lines
-            .first()
-            .filter(|&&line_number| !self.is_past_end(line_number))
+        if let Some(&line) = self.unmatched_lines.first()
+            && !options.is_past_end(line)
         {
-            let (option, values) = if options.skip_lines.contains(line_number) {
-                ("skip_lines", &options.skip_lines)
-            } else {
-                ("keep_lines", &options.keep_lines)
+            let (option, values) = match options.skip_lines.contains(&line) {
+                true => ("skip_lines", &options.skip_lines),
+                false => ("keep_lines", &options.keep_lines),
             };
-            let message = format!(
-                "--{} names line {line_number}, but no row starts there",
-                option.replace('_', "-")
-            );
-            return Err(Question::new(QuestionKind::InapplicableOption, message)
-                .with_value_removal(option, values, line_number));
+            let flag = format_flag(option);
+            let message = format!("{flag} names line {line}, but no row starts there");
+            let question = QuestionKind::InapplicableOption.ask(message);
+            return Err(question.with_value_removal(option, values, &line));
         }
-        let skipped_rows = format_count(self.skipped_row_count, "row");
-        let notes = [
-            (self.skipped_row_count > 0)
-                .then(|| format!("Skipped by line number: {skipped_rows}.")),
-            options
-                .last_line
-                .map(|last_line| format!("Everything after line {last_line} is omitted.")),
-        ];
-        Ok(notes.into_iter().flatten().collect())
+        let mut notes = Vec::new();
+        if self.skipped_row_count > 0 {
+            let rows = format_count(self.skipped_row_count, "row");
+            notes.push(format!("Skipped by line number: {rows}."));
+        }
+        if let Some(line) = options.last_line {
+            notes.push(format!("Everything after line {line} is omitted."));
+        }
+        Ok(notes)
     }
 }

@@ -8,7 +8,7 @@ use lumen_core::{SecretKey, Timestamp, VerifiedRecord};
 use rayon::prelude::*;
 
 use crate::MIN_ROWS_PER_JOB;
-use crate::comparison::{Comparison, DigestCache, ImportHistory, ImportPlan, hash_file};
+use crate::comparison::{Comparison, DigestCache, ImportPlan, extend_history};
 use crate::datasets::{Datasets, NO_TAG};
 
 pub struct RowSigner {
@@ -37,7 +37,7 @@ impl RowSigner {
         let started_at = Instant::now();
         let file_rows = &comparison.file_rows;
         let (file, settings) = (file_rows.file, file_rows.settings);
-        let file_digests = hash_file(file, &settings.options, &file_rows.identities);
+        let file_digests = file_rows.hash_file();
         let mut dataset = settings.update_dataset(file, !file_rows.keys.is_empty(), now);
         file_rows.update_private_rows(&mut dataset);
         let dataset_tag = dataset.tag;
@@ -45,14 +45,11 @@ impl RowSigner {
         let latest_digests = plan.iter_new_indexes().next().map(|_| file_digests);
         (datasets.record_import(dataset, &plan.adopted_ids, latest_digests))
             .context("nothing was published: cannot store the dataset")?;
-        let rows = plan
-            .timestamp_offsets
-            .iter()
-            .enumerate()
-            .map(|(index, offset)| {
-                let timestamp = file.timestamps.get(index).copied().flatten();
-                offset.map(|offset| (file_rows.identities[index].digest, timestamp, offset))
-            });
+        let offsets = plan.timestamp_offsets.iter().enumerate();
+        let rows = offsets.map(|(index, offset)| {
+            let timestamp = file.timestamps.get(index).copied().flatten();
+            offset.map(|offset| (file_rows.identities[index].digest, timestamp, offset))
+        });
         Ok(Self {
             import_tag: rand::random_range(NO_TAG + 1..=u32::MAX),
             dataset_tag,
@@ -80,19 +77,16 @@ impl RowSigner {
             })
             .collect::<anyhow::Result<_>>()?;
         let ids = entries.iter().map(|(id, _)| *id);
-        (self
-            .datasets
-            .record_log
-            .append_ids(ids, self.dataset_tag, self.import_tag))
-        .context("cannot add the records to the dataset")?;
+        let log = &self.datasets.record_log;
+        log.append_ids(ids, self.dataset_tag, self.import_tag)
+            .context("cannot add the records to the dataset")?;
         self.cache.add_entries(&mut entries);
         Ok(records)
     }
 
     /// Call this once every record is on the peer's disk. Blocks.
     pub fn finish(&self) {
-        let history = ImportHistory::load(&self.datasets.data_directory);
-        if let Err(error) = history.and_then(|history| history.record_file(&self.file_digests)) {
+        if let Err(error) = extend_history(&self.datasets.data_directory, &self.file_digests) {
             tracing::warn!(%error, "cannot write the import history");
         }
     }

@@ -8,6 +8,7 @@ use anyhow::bail;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
+use itertools::Itertools;
 use lumen_core::{IdPrefix, MIN_RECORD_BYTES};
 use lumen_peer::REQUIRED_MACHINE_COUNT;
 use lumen_peer::writes::WriteTimeout;
@@ -47,135 +48,120 @@ pub(super) fn read_batch(reader: &mut impl BufRead, batch: &mut Vec<Bytes>) -> i
     Ok(())
 }
 
-/// Submits the records that `create_records` makes of each batch of `entries`, on a blocking
-/// thread. Returns the IDs of those that were pending at the end of their batch.
-pub(super) async fn submit_entries(
-    client: &Client,
-    session: WriteSession,
-    mut entries: impl BufRead + Send + 'static,
-    mut create_records: impl FnMut(Vec<Bytes>) -> anyhow::Result<Vec<Bytes>> + Send + 'static,
-    progress: &ProgressBar,
-) -> anyhow::Result<Vec<IdPrefix>> {
-    let (sender, mut receiver) = mpsc::channel(1);
-    let producer = tokio::task::spawn_blocking(move || {
-        loop {
-            let mut batch = Vec::new();
-            read_batch(&mut entries, &mut batch)?;
-            if batch.is_empty() || sender.blocking_send(create_records(batch)?).is_err() {
-                return anyhow::Ok(());
-            }
-        }
-    });
-    let pending_ids = Mutex::default();
-    stream::poll_fn(move |context| receiver.poll_recv(context))
-        .map(Ok)
-        .try_for_each_concurrent(CONCURRENT_BATCH_COUNT, |records| {
-            submit_within_quota(client, session, records, &pending_ids, progress)
-        })
-        .await?;
-    producer.await??;
-    Ok(pending_ids.into_inner())
+/// Submits the batches of one import.
+pub(super) struct Submitter<'a> {
+    pub client: &'a Client,
+    pub session: WriteSession,
+    pub progress: &'a ProgressBar,
+    /// The records that were pending at the end of their batch.
+    pub pending_ids: Mutex<Vec<IdPrefix>>,
 }
 
-/// A peer hands replicas off to make room for own records only once it has stored some of these. So
-/// a batch that exceeds the free part of the quota is submitted in parts.
-async fn submit_within_quota(
-    client: &Client,
-    session: WriteSession,
-    records: Vec<Bytes>,
-    pending_ids: &Mutex<Vec<IdPrefix>>,
-    progress: &ProgressBar,
-) -> anyhow::Result<()> {
-    let mut remainder = &records[..];
-    let mut part_length = remainder.len();
-    let (mut stored_at, mut own_record_count) = (Instant::now(), None);
-    while !remainder.is_empty() {
-        match submit_batch(
-            client,
-            session,
-            &remainder[..part_length],
-            pending_ids,
-            progress,
-        )
-        .await
-        {
-            Ok(()) => {
-                remainder = &remainder[part_length..];
-                part_length = remainder.len().min(2 * part_length);
-                stored_at = Instant::now();
+impl Submitter<'_> {
+    /// Submits the records that `create_records` makes of each batch of `entries`, on a blocking thread.
+    pub async fn submit_entries(
+        &self,
+        mut entries: impl BufRead + Send + 'static,
+        mut create_records: impl FnMut(Vec<Bytes>) -> anyhow::Result<Vec<Bytes>> + Send + 'static,
+    ) -> anyhow::Result<()> {
+        let (sender, mut receiver) = mpsc::channel(1);
+        let producer = tokio::task::spawn_blocking(move || {
+            loop {
+                let mut batch = Vec::new();
+                read_batch(&mut entries, &mut batch)?;
+                if batch.is_empty() || sender.blocking_send(create_records(batch)?).is_err() {
+                    return anyhow::Ok(());
+                }
             }
-            Err(error) if error.downcast_ref().and_then(ClientError::code) != Some("disk_full") => {
-                return Err(error);
-            }
-            Err(_) if part_length > 1 => part_length /= 2,
-            Err(error) => {
-                // A concurrent batch may have taken the freed space.
-                let count = client.get_status().await?.store.own_record_count;
-                if own_record_count.replace(count) != Some(count) {
+        });
+        let submit = |records| self.submit_within_quota(records);
+        let batches = stream::poll_fn(move |context| receiver.poll_recv(context)).map(Ok);
+        batches
+            .try_for_each_concurrent(CONCURRENT_BATCH_COUNT, submit)
+            .await?;
+        producer.await?
+    }
+
+    /// A peer hands replicas off to make room for own records only once it has stored some of these. So
+    /// a batch that exceeds the free part of the quota is submitted in parts.
+    async fn submit_within_quota(&self, records: Vec<Bytes>) -> anyhow::Result<()> {
+        let client = self.client;
+        let mut remainder = &records[..];
+        let mut part_length = remainder.len();
+        let (mut stored_at, mut own_record_count) = (Instant::now(), None);
+        while !remainder.is_empty() {
+            match self.submit_batch(&remainder[..part_length]).await {
+                Ok(()) => {
+                    remainder = &remainder[part_length..];
+                    part_length = remainder.len().min(2 * part_length);
                     stored_at = Instant::now();
                 }
-                let timeout = match can_hand_off_replicas(client).await? {
-                    true => DISK_SPACE_TIMEOUT,
-                    false => COMPACTION_TIMEOUT,
-                };
-                if stored_at.elapsed() > timeout {
+                Err(error)
+                    if error.downcast_ref().and_then(ClientError::code) != Some("disk_full") =>
+                {
                     return Err(error);
                 }
-                tokio::time::sleep(DISK_SPACE_POLL_INTERVAL).await;
+                Err(_) if part_length > 1 => part_length /= 2,
+                Err(error) => {
+                    // A concurrent batch may have taken the freed space.
+                    let count = client.get_status().await?.store.own_record_count;
+                    if own_record_count.replace(count) != Some(count) {
+                        stored_at = Instant::now();
+                    }
+                    let can_hand_off =
+                        count_reachable_machines(client).await? > REQUIRED_MACHINE_COUNT;
+                    let timeout = match can_hand_off {
+                        true => DISK_SPACE_TIMEOUT,
+                        false => COMPACTION_TIMEOUT,
+                    };
+                    if stored_at.elapsed() > timeout {
+                        return Err(error);
+                    }
+                    tokio::time::sleep(DISK_SPACE_POLL_INTERVAL).await;
+                }
             }
         }
+        Ok(())
     }
-    Ok(())
-}
 
-async fn can_hand_off_replicas(client: &Client) -> anyhow::Result<bool> {
-    Ok(count_reachable_machines(client).await? > REQUIRED_MACHINE_COUNT)
-}
-
-async fn submit_batch(
-    client: &Client,
-    session: WriteSession,
-    records: &[Bytes],
-    pending_ids: &Mutex<Vec<IdPrefix>>,
-    progress: &ProgressBar,
-) -> anyhow::Result<()> {
-    let timeout = if count_reachable_machines(client).await? >= REQUIRED_MACHINE_COUNT {
-        SAVE_TIMEOUT
-    } else if pending_ids.lock().is_empty() {
-        STARTUP_SAVE_TIMEOUT
-    } else {
-        OFFLINE_SAVE_TIMEOUT
-    };
-    let without_quorum = match pending_ids.lock().len() {
-        0 => QUORUM_TIMEOUT,
-        _ => Duration::ZERO,
-    };
-    let write_records = |total| {
-        let timeout = WriteTimeout {
-            total,
-            without_quorum,
+    async fn submit_batch(&self, records: &[Bytes]) -> anyhow::Result<()> {
+        let (client, session, pending_ids) = (self.client, Some(self.session), &self.pending_ids);
+        let timeout = if count_reachable_machines(client).await? >= REQUIRED_MACHINE_COUNT {
+            SAVE_TIMEOUT
+        } else if pending_ids.lock().is_empty() {
+            STARTUP_SAVE_TIMEOUT
+        } else {
+            OFFLINE_SAVE_TIMEOUT
         };
-        retry_while_overloaded(move || {
-            client.write_session_records(Some(session), records, timeout)
-        })
-    };
-    let results = tokio::select! {
-        results = write_records(timeout) => results?,
-        result = wait_for_machine_shortage(client) => {
-            result?;
-            write_records(STARTUP_SAVE_TIMEOUT).await?
+        let without_quorum = match pending_ids.lock().len() {
+            0 => QUORUM_TIMEOUT,
+            _ => Duration::ZERO,
+        };
+        let write_records = |total| {
+            let timeout = WriteTimeout {
+                total,
+                without_quorum,
+            };
+            retry_while_overloaded(move || client.write_session_records(session, records, timeout))
+        };
+        let results = tokio::select! {
+            results = write_records(timeout) => results?,
+            result = wait_for_machine_shortage(client) => {
+                result?;
+                write_records(STARTUP_SAVE_TIMEOUT).await?
+            }
+        };
+        for result in results {
+            if let Some(error) = result.error {
+                bail!("record {} is refused: {}", result.id, error.message);
+            }
+            if result.status == WriteStatus::Pending {
+                pending_ids.lock().push(result.id.prefix());
+            }
         }
-    };
-    for result in results {
-        if let Some(error) = result.error {
-            bail!("record {} is refused: {}", result.id, error.message);
-        }
-        if result.status == WriteStatus::Pending {
-            pending_ids.lock().push(result.id.prefix());
-        }
+        self.progress.inc(records.len() as u64);
+        Ok(())
     }
-    progress.inc(records.len() as u64);
-    Ok(())
 }
 
 async fn wait_for_machine_shortage(client: &Client) -> anyhow::Result<()> {
@@ -190,11 +176,7 @@ async fn wait_for_machine_shortage(client: &Client) -> anyhow::Result<()> {
 /// Includes the peer's own machine.
 async fn count_reachable_machines(client: &Client) -> anyhow::Result<usize> {
     let (status, neighbors) = tokio::try_join!(client.get_status(), client.list_peers())?;
-    let machine_ids = neighbors
-        .peers
-        .into_iter()
-        .filter(|_| !status.is_paused)
-        .map(|peer| peer.machine_id)
-        .chain([status.machine_id]);
-    Ok(std::collections::BTreeSet::from_iter(machine_ids).len())
+    let peers = neighbors.peers.iter().filter(|_| !status.is_paused);
+    let machine_ids = peers.map(|peer| &peer.machine_id);
+    Ok(machine_ids.chain([&status.machine_id]).unique().count())
 }

@@ -3,16 +3,17 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use anyhow::ensure;
+use anyhow::bail;
+use itertools::Itertools;
 use jiff::civil::Time;
 use jiff::tz::TimeZone;
 use lumen_query::Members;
 
 use super::columns::Column;
 use super::dates::{has_unknown_year, parse_timestamp, parse_zone, split_time, strip_interval_end};
-use super::json_filter::is_nested;
-use super::vocabulary::{is_listed, is_missing_value, split_words};
-use super::{DateOrder, Question, QuestionKind};
+use super::json_filter::{is_nested, visit_cells};
+use super::vocabulary::{has_listed_word, is_listed, is_missing_value, split_words};
+use super::{DateOrder, QuestionKind};
 
 /// What a column contributes, in the order of the joined text.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,26 +30,21 @@ enum Part {
     Zone,
 }
 
+const YEAR_WORDS: &str = "year y yr yyyy jaar jahr annee ano anno ar rok 年";
+const MONTH_WORDS: &str = "month m mm mon mo maand monat mois mes mese 月";
+const TIME_WORDS: &str = "time hour h hr hh tijd uur *zeit stunde heure hora ora";
+const MINUTE_WORDS: &str = "minute minutes min minuut minuto";
+/// In descending order of precedence.
 const PART_WORDS: [(Part, &str); 8] = [
     (Part::Zone, "zone timezone tz offset"),
     (Part::Other, "date datum fecha data"),
-    (
-        Part::Year,
-        "year y yr yyyy jaar jahr annee ano anno ar rok 年",
-    ),
-    (
-        Part::Month,
-        "month m mm mon mo maand monat mois mes mese 月",
-    ),
+    (Part::Year, YEAR_WORDS),
+    (Part::Month, MONTH_WORDS),
     (Part::Day, "day d dy dd dag tag jour dia giorno 日"),
-    (
-        Part::Time,
-        "time hour h hr hh tijd uur *zeit stunde heure hora ora",
-    ),
-    (Part::Minute, "minute minutes min minuut minuto"),
+    (Part::Time, TIME_WORDS),
+    (Part::Minute, MINUTE_WORDS),
     (Part::Second, "second seconds sec seconde sekunde segundo"),
 ];
-
 const MONTH_OR_MINUTE_WORDS: &str = "m mm";
 
 pub struct TimestampColumn {
@@ -77,40 +73,24 @@ pub fn parse_columns(
     };
     let mut columns = Vec::from_iter(names.iter().flat_map(split_name).map(create_column));
     infer_remaining_parts(&mut columns);
-    // Only a named year gives the other names their meaning, unlike in `day,time` with a whole date.
     let has_part = |part| columns.iter().any(|column| column.part == part);
-    let has_unnamed_part = has_part(Part::Other);
+    let is_date_part = |column: &&TimestampColumn| column.part <= Part::Other;
+    let date_part_count = columns.iter().filter(is_date_part).count();
+    let refuse = |cause| QuestionKind::Timestamps.ask(format!("--timestamp-column has {cause}"));
     // Otherwise a week or a day of the year would be parsed as the month.
-    let date_part_count = columns
-        .iter()
-        .filter(|column| column.part <= Part::Other)
-        .count();
-    ensure!(
-        !has_part(Part::Year) || has_part(Part::Month) || date_part_count != 2,
-        Question::new(
-            QuestionKind::Timestamps,
-            "--timestamp-column has a year and another part of a date, but no month"
-        )
-    );
+    if has_part(Part::Year) && !has_part(Part::Month) && date_part_count == 2 {
+        bail!(refuse("a year and another part of a date, but no month"));
+    }
     // Otherwise the minute would be appended to the day.
-    ensure!(
-        columns.len() == 1
-            || !has_part(Part::Minute) && !has_part(Part::Second)
-            || has_part(Part::Time)
-            || [2, 4].contains(&date_part_count),
-        Question::new(
-            QuestionKind::Timestamps,
-            "--timestamp-column has a minute or a second, but no hour"
-        )
-    );
-    if columns.len() == 1 || !has_part(Part::Year) || has_unnamed_part {
-        let last_part = if columns.len() == 1 {
-            Part::Zone
-        } else {
-            Part::Day
-        };
-        for column in columns.iter_mut().filter(|column| column.part <= last_part) {
-            column.part = Part::Other;
+    let has_hour = has_part(Part::Time) || [2, 4].contains(&date_part_count);
+    if columns.len() == 1 {
+        columns[0].part = Part::Other;
+    } else if (has_part(Part::Minute) || has_part(Part::Second)) && !has_hour {
+        bail!(refuse("a minute or a second, but no hour"));
+    } else if !has_part(Part::Year) || has_part(Part::Other) {
+        // Only a named year gives the other names their meaning, unlike in `day,time` with a whole date.
+        for column in &mut columns {
+            column.part = column.part.max(Part::Other);
         }
     }
     columns.sort_by_key(|column| column.part);
@@ -118,25 +98,14 @@ pub fn parse_columns(
 }
 
 fn infer_part(name: &str) -> Part {
-    let words = split_words(name);
-    let find_part = |word: &String| {
-        let entry = PART_WORDS
-            .iter()
-            .position(|(_, list)| is_listed(list, word));
-        entry.map(|index| (index, PART_WORDS[index].0))
-    };
+    let mut words = split_words(name);
     // As in `Time (hh:mm)`.
-    let has_time = words
-        .iter()
-        .filter_map(find_part)
-        .any(|(_, part)| matches!(part, Part::Time | Part::Minute));
-    let words = words
-        .iter()
-        .filter(|word| !has_time || !is_listed(MONTH_OR_MINUTE_WORDS, word));
-    words
-        .filter_map(find_part)
-        .min()
-        .map_or(Part::Other, |(_, part)| part)
+    if has_listed_word(TIME_WORDS, name) || has_listed_word(MINUTE_WORDS, name) {
+        words.retain(|word| !is_listed(MONTH_OR_MINUTE_WORDS, word));
+    }
+    let has_word = |(_, list): &&(Part, &str)| words.iter().any(|word| is_listed(list, word));
+    let entry = PART_WORDS.iter().find(has_word);
+    entry.map_or(Part::Other, |(part, _)| *part)
 }
 
 /// Resolves the names whose part follows from the other columns.
@@ -156,12 +125,9 @@ fn infer_remaining_parts(columns: &mut [TimestampColumn]) {
     }
     let mut missing_parts = vec![Part::Year, Part::Month, Part::Day];
     missing_parts.retain(|&part| columns.iter().all(|column| column.part != part));
-    let mut unnamed_columns = Vec::from_iter(
-        columns
-            .iter_mut()
-            .filter(|column| column.part == Part::Other),
-    );
-    if let ([part], [column]) = (&missing_parts[..], &mut unnamed_columns[..]) {
+    let is_unnamed = |column: &&mut TimestampColumn| column.part == Part::Other;
+    let unnamed_column = columns.iter_mut().filter(is_unnamed).exactly_one();
+    if let ([part], Ok(column)) = (&missing_parts[..], unnamed_column) {
         column.part = *part;
     }
 }
@@ -182,10 +148,8 @@ pub fn join_cells(
         column.is_found |= cell.is_some();
         let text = cell.as_deref().unwrap_or_default().trim();
         // Data frames write the integers of a column with gaps as decimals.
-        let text = text
-            .strip_suffix(".0")
-            .filter(|digits| digits.len() <= 4)
-            .unwrap_or(text);
+        let integer = text.strip_suffix(".0").filter(|digits| digits.len() <= 4);
+        let text = integer.unwrap_or(text);
         if is_missing_value(text)
             || text.eq_ignore_ascii_case("unknown")
             || index == 0 && (has_unknown_year(text) || column.part == Part::Year && text == "0")
@@ -217,7 +181,9 @@ pub fn join_cells(
     }
     Ok(match time_range {
         _ if !has_date => String::new(),
-        Some(range) => merge_times(&joined, range, default_zone).unwrap_or(joined),
+        Some(range) => {
+            merge_times(&joined, range, default_zone).map_or(joined, |text| text.trim_end().into())
+        }
         None => joined,
     })
 }
@@ -236,17 +202,9 @@ fn merge_times(joined: &str, time_range: Range<usize>, default_zone: &TimeZone) 
         // Exports append `T00:00:00Z` to a date whatever its zone is.
         let is_zone_replaced = date_zone == "Z" || !time_zone.is_empty() || !zone_text.is_empty();
         let date_zone = if is_zone_replaced { "" } else { date_zone };
-        Some(
-            format!("{date_text}{time_text}{zone_text} {date_zone}")
-                .trim_end()
-                .into(),
-        )
+        Some(format!("{date_text}{time_text}{zone_text} {date_zone}"))
     } else if is_same_minute(date_time) {
-        Some(
-            format!("{date_and_time} {time_zone}{zone_text}")
-                .trim_end()
-                .into(),
-        )
+        Some(format!("{date_and_time} {time_zone}{zone_text}"))
     } else {
         // A date in UTC can have the same instant as a local time.
         let zone = parse_zone(format!("{time_zone}{zone_text}").trim(), default_zone)
@@ -261,16 +219,10 @@ fn merge_times(joined: &str, time_range: Range<usize>, default_zone: &TimeZone) 
 fn check_compact_time(column: &mut TimestampColumn, text: &str) -> anyhow::Result<()> {
     if text.len() <= 4 && text.parse::<u16>().is_ok_and(|number| number > 0) {
         let has_minutes = text.len() > 2;
-        ensure!(
-            *column.has_compact_minutes.get_or_insert(has_minutes) == has_minutes,
-            Question::new(
-                QuestionKind::Timestamps,
-                format!(
-                    "column {:?}: {text:?}: the column has times such as 630 and such as 15, which could be 00:15 or 15:00. Write them with four digits or a colon",
-                    column.name
-                )
-            )
-        );
+        if *column.has_compact_minutes.get_or_insert(has_minutes) != has_minutes {
+            let name = &column.name;
+            bail!(QuestionKind::Timestamps.ask(format!("column {name:?}: {text:?}: the column has times such as 630 and such as 15, which could be 00:15 or 15:00. Write them with four digits or a colon")));
+        }
     }
     Ok(())
 }
@@ -297,19 +249,14 @@ fn find_cell<'a>(cells: &[(&str, &'a str)], name: &str) -> Option<Cow<'a, str>> 
         return Some(Cow::Borrowed(text));
     }
     let key = Column::from_name(name).key;
-    let mut similar_cells = cells
-        .iter()
-        .filter(|cell| Column::from_name(cell.0).key == key);
-    if let Some((_, text)) = similar_cells.next() {
-        return similar_cells
-            .next()
-            .is_none()
-            .then_some(Cow::Borrowed(text));
+    let has_key = |cell: &&(&str, &'a str)| Column::from_name(cell.0).key == key;
+    if let Some((_, text)) = cells.iter().filter(has_key).at_most_one().ok()? {
+        return Some(Cow::Borrowed(text));
     }
     let (parent_name, child_name) = name.split_once('.')?;
     let parent = find_cell(cells, parent_name).filter(|text| is_nested(text))?;
     let members = Members::from_payload(parent.as_bytes())?;
-    let texts = Vec::from_iter(members.iter_cells());
-    let children = Vec::from_iter(texts.iter().map(|(name, text)| (*name, text.as_ref())));
-    Some(find_cell(&children, child_name)?.into_owned().into())
+    visit_cells(&members, |cells| {
+        Some(find_cell(cells, child_name)?.into_owned().into())
+    })
 }

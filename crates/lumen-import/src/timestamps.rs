@@ -4,16 +4,17 @@ use anyhow::{Context, bail, ensure};
 use jiff::tz::TimeZone;
 use lumen_core::Timestamp;
 
-use super::dates::{DateError, apply_date_format, parse_timestamp, parse_unambiguous_timestamp};
+use super::dates::{
+    DATE_ORDERS, DateError, apply_date_format, is_date, parse_timestamp,
+    parse_unambiguous_timestamp,
+};
 use super::locations::RowLocations;
 use super::timestamp_columns::{TimestampColumn, join_cells, parse_columns};
-use super::vocabulary::{is_listed, split_words};
+use super::vocabulary::has_listed_word;
 use super::{
-    ChoiceAction, DateOrder, ImportOptions, Question, QuestionKind, UndatedRows, format_count,
-    format_names,
+    DateOrder, ImportOptions, Question, QuestionKind, UndatedRows, format_count, format_names,
 };
 
-const DATE_ORDERS: [DateOrder; 2] = [DateOrder::DayFirst, DateOrder::MonthFirst];
 /// The date in such a column is not that of the observation.
 const EDITING_WORDS: &str = "modified created updated interpreted identified parsed crawled";
 
@@ -37,23 +38,17 @@ pub struct TimestampCollector<'a> {
 
 impl<'a> TimestampCollector<'a> {
     pub fn new(options: &'a ImportOptions) -> anyhow::Result<Self> {
-        let time_zone = options
-            .time_zone
-            .as_deref()
-            .map_or(Ok(TimeZone::UTC), TimeZone::get);
-        let is_allowed =
-            |order: &DateOrder| options.date_order.is_none_or(|chosen| chosen == *order);
+        let zone_name = options.time_zone.as_deref();
+        let time_zone = zone_name.map_or(Ok(TimeZone::UTC), TimeZone::get);
+        let mut interpretations = DATE_ORDERS.map(|order| (order, Vec::new())).to_vec();
+        interpretations.retain(|(order, _)| options.date_order.is_none_or(|given| given == *order));
         Ok(Self {
             options,
             time_zone: time_zone.context("--time-zone must be a name such as Europe/Brussels")?,
             columns: Vec::new(),
             first_names: Vec::new(),
             date_column: None,
-            interpretations: DATE_ORDERS
-                .into_iter()
-                .filter(is_allowed)
-                .map(|order| (order, Vec::new()))
-                .collect(),
+            interpretations,
             date_format: None,
             ambiguous_cell: None,
             undated_count: 0,
@@ -66,22 +61,12 @@ impl<'a> TimestampCollector<'a> {
         if self.first_names.is_empty() {
             self.first_names = cells.iter().map(|(name, _)| name.to_string()).collect();
             self.columns = parse_columns(&self.options.timestamp_column, cells)?;
-            let is_date = |text: &str| {
-                text.len() >= 8
-                    && text.contains(['-', '/', '.'])
-                    && DATE_ORDERS
-                        .iter()
-                        .any(|&order| parse_timestamp(text, order, &TimeZone::UTC).is_ok())
+            let is_candidate = |(name, text): &&(&str, &str)| {
+                text.contains(['-', '/', '.'])
+                    && is_date(text)
+                    && !has_listed_word(EDITING_WORDS, name)
             };
-            self.date_column = cells
-                .iter()
-                .find(|(name, text)| {
-                    is_date(text)
-                        && !split_words(name)
-                            .iter()
-                            .any(|word| is_listed(EDITING_WORDS, word))
-                })
-                .map(|(name, _)| name.to_string());
+            self.date_column = cells.iter().find(is_candidate).map(|cell| cell.0.into());
         }
         let text = join_cells(&mut self.columns, cells, &self.time_zone)?;
         let format = (self.date_format.as_deref()).filter(|_| self.options.date_order.is_none());
@@ -100,7 +85,7 @@ impl<'a> TimestampCollector<'a> {
                 && DATE_ORDERS.iter().all(|&order| is_valid(&text, order))
                 || !DATE_ORDERS.iter().any(|&order| is_valid(&text, order)),
             "{}: {text:?} has another order of day and month than dateFormat. Correct it, or pass --date-order",
-            self.describe_columns()
+            describe_columns(&self.columns)
         );
         Ok(text)
     }
@@ -120,34 +105,28 @@ impl<'a> TimestampCollector<'a> {
             if self.options.undated_rows == Some(UndatedRows::Skip) {
                 return Ok(false);
             }
-            self.interpretations
-                .iter_mut()
-                .for_each(|(_, timestamps)| timestamps.push(None));
+            for (_, timestamps) in &mut self.interpretations {
+                timestamps.push(None);
+            }
             return Ok(true);
         }
         let mut values =
             DATE_ORDERS.map(|order| parse_unambiguous_timestamp(text, order, &self.time_zone));
         // Such a date is valid in its order, so it is no evidence for the other order.
-        let mut possible_values = self
-            .interpretations
-            .iter()
-            .map(|(order, _)| values[*order as usize]);
-        if let Some(value) =
-            possible_values.find(|value| value.is_err_and(|error| error != DateError::Malformed))
+        let orders = self.interpretations.iter().map(|(order, _)| *order);
+        let errors = orders
+            .clone()
+            .filter_map(|order| values[order as usize].err());
+        let has_valid_order = errors.clone().count() < orders.len();
+        let describe_cell = || format!("{}: {text:?}", describe_columns(&self.columns));
+        if let Some(error) = errors
+            .into_iter()
+            .find(|&error| error != DateError::Malformed)
         {
-            let is_valid = |(order, _): &(DateOrder, _)| values[*order as usize].is_ok();
-            ensure!(
-                !self.interpretations.iter().any(is_valid),
-                ask_for_order(&format!("{}: {text:?}", self.describe_columns()))
-            );
-            values = [value; 2];
+            ensure!(!has_valid_order, ask_for_order(&describe_cell()));
+            values = [Err(error); 2];
         }
-        let get_value = |order: DateOrder| values[order as usize].ok();
-        if self
-            .interpretations
-            .iter()
-            .all(|(order, _)| get_value(*order).is_none())
-        {
+        if !has_valid_order {
             let cause = match values {
                 [Err(DateError::UnknownZone(zone)), _] | [_, Err(DateError::UnknownZone(zone))] => {
                     bail!(self.ask_for_zone(text, zone))
@@ -166,19 +145,17 @@ impl<'a> TimestampCollector<'a> {
                 }
                 _ => "has another order of day and month than the earlier rows or --date-order",
             };
-            bail!("{}: {text:?} {cause}", self.describe_columns());
+            bail!("{} {cause}", describe_cell());
         }
         self.interpretations.retain_mut(|(order, timestamps)| {
-            let value = get_value(*order).map(|time| Timestamp(time.as_microsecond()));
+            let value = values[*order as usize]
+                .ok()
+                .map(|time| Timestamp(time.as_microsecond()));
             timestamps.push(value);
             value.is_some()
         });
         if values[0] != values[1] && self.ambiguous_cell.is_none() {
-            self.ambiguous_cell = Some(format!(
-                "{}: {}: {text:?}",
-                describe_row(),
-                self.describe_columns()
-            ));
+            self.ambiguous_cell = Some(format!("{}: {}", describe_row(), describe_cell()));
         }
         Ok(true)
     }
@@ -190,59 +167,29 @@ impl<'a> TimestampCollector<'a> {
             ),
             None => "which does not identify one time zone".into(),
         };
-        let message = format!(
-            "{}: {text:?} has the time zone {zone:?}, {cause}",
-            self.describe_columns()
-        );
-        Question::new(QuestionKind::Timestamps, message)
-            .with_action(
-                "Name the zone, as in America/Chicago",
-                "time_zone",
-                ChoiceAction::Enter("NAME".into()),
-            )
-            .with_action(
-                "Use another column",
-                "timestamp_column",
-                ChoiceAction::Enter("NAME".into()),
-            )
-    }
-
-    fn describe_columns(&self) -> String {
-        let noun = if self.columns.len() == 1 {
-            "column"
-        } else {
-            "columns"
-        };
-        format!(
-            "{noun} {}",
-            format_names(self.columns.iter().map(|column| &column.name))
-        )
-    }
-
-    /// The index in `interpretations`, unless the order is ambiguous.
-    fn choose_interpretation(&self) -> Option<usize> {
-        (self.interpretations.len() == 1 || self.ambiguous_cell.is_none()).then_some(0)
+        let columns = describe_columns(&self.columns);
+        let message = format!("{columns}: {text:?} has the time zone {zone:?}, {cause}");
+        QuestionKind::Timestamps
+            .ask(message)
+            .with_input("Name the zone, as in America/Chicago", "time_zone", "NAME")
+            .with_input("Use another column", "timestamp_column", "NAME")
     }
 
     /// Returns the note for the preview.
     pub fn describe_source(&self) -> String {
         if self.columns.is_empty() {
-            let advice = self
-                .date_column
-                .as_ref()
-                .map(|name| format!(" To use the dates in {name:?}, pass --timestamp-column."));
-            return format!(
-                "Timestamps: the time of publication, not of the observation.{}",
-                advice.unwrap_or_default()
-            );
+            let note = "Timestamps: the time of publication, not of the observation.";
+            return match &self.date_column {
+                Some(name) => {
+                    format!("{note} To use the dates in {name:?}, pass --timestamp-column.")
+                }
+                None => note.into(),
+            };
         }
-        let order = match self
-            .choose_interpretation()
-            .map(|index| self.interpretations[index].0)
-        {
+        let order = match self.interpretations[0].0 {
             _ if self.ambiguous_cell.is_none() => "",
-            Some(DateOrder::MonthFirst) => ", month first",
-            _ => ", day first",
+            DateOrder::MonthFirst => ", month first",
+            DateOrder::DayFirst => ", day first",
         };
         let undated_rows = format_count(self.undated_count, "undated row");
         let remark = match self.options.undated_rows {
@@ -253,7 +200,7 @@ impl<'a> TimestampCollector<'a> {
         let zone = self.options.time_zone.as_deref().unwrap_or("UTC");
         format!(
             "Timestamps: from {}{order}, in {zone} unless a value has its own zone.{remark}",
-            self.describe_columns()
+            describe_columns(&self.columns)
         )
     }
 
@@ -263,56 +210,35 @@ impl<'a> TimestampCollector<'a> {
         timestamp_limit: Timestamp,
         locations: &RowLocations,
     ) -> anyhow::Result<Vec<Option<Timestamp>>> {
-        let ask = |message| Question::new(QuestionKind::Timestamps, message);
+        let ask = |message| QuestionKind::Timestamps.ask(message);
+        let columns = describe_columns(&self.columns);
         if let Some(column) = self.columns.iter().find(|column| !column.is_found) {
-            bail!(
-                ask(format!(
-                    "--timestamp-column {:?} must match exactly one of the columns {:?}",
-                    column.name, self.first_names
-                ))
-                .with_action(
-                    "Use another column",
-                    "timestamp_column",
-                    ChoiceAction::Enter("NAME".into())
-                )
+            let (name, names) = (&column.name, self.first_names);
+            let message = format!(
+                "--timestamp-column {name:?} must match exactly one of the columns {names:?}"
             );
+            bail!(ask(message).with_input("Use another column", "timestamp_column", "NAME"));
         }
-        if let Some(row) = self
-            .first_undated_row
-            .as_ref()
-            .filter(|_| self.options.undated_rows.is_none())
-        {
-            bail!(
-                ask(format!(
-                    "{row}: {}: there is no date (such rows: {})",
-                    self.describe_columns(),
-                    self.undated_count
-                ))
-                .with_choice("Omit the undated rows", "undated_rows", "skip")
-                .with_choice(
-                    "Give them the time of publication",
-                    "undated_rows",
-                    "signing-time"
-                )
-            );
+        if let (Some(row), None) = (self.first_undated_row, self.options.undated_rows) {
+            let count = self.undated_count;
+            let message = format!("{row}: {columns}: there is no date (such rows: {count})");
+            let question =
+                ask(message).with_choice("Omit the undated rows", "undated_rows", "skip");
+            let label = "Give them the time of publication";
+            bail!(question.with_choice(label, "undated_rows", "signing-time"));
         }
-        let Some(index) = self.choose_interpretation() else {
-            bail!(ask_for_order(&self.ambiguous_cell.unwrap_or_default()));
-        };
-        let (_, timestamps) = self.interpretations.swap_remove(index);
+        if let (Some(cell), 2) = (self.ambiguous_cell, self.interpretations.len()) {
+            bail!(ask_for_order(&cell));
+        }
+        let (_, timestamps) = self.interpretations.swap_remove(0);
         for (row_index, timestamp) in timestamps.iter().enumerate() {
             if let Some(timestamp) = timestamp.filter(|&timestamp| timestamp > timestamp_limit) {
+                let row = locations.describe_row(row_index);
+                let time = jiff::Timestamp::from_microsecond(timestamp.0)?;
                 let message = format!(
-                    "{}: {}: {} is more than 5 minutes in the future. Correct it",
-                    locations.describe_row(row_index),
-                    self.describe_columns(),
-                    jiff::Timestamp::from_microsecond(timestamp.0)?
+                    "{row}: {columns}: {time} is more than 5 minutes in the future. Correct it"
                 );
-                bail!(ask(message).with_action(
-                    "Name the zone of local times",
-                    "time_zone",
-                    ChoiceAction::Enter("NAME".into())
-                ));
+                bail!(ask(message).with_input("Name the zone of local times", "time_zone", "NAME"));
             }
         }
         Ok(timestamps)
@@ -320,18 +246,16 @@ impl<'a> TimestampCollector<'a> {
 }
 
 fn ask_for_order(cell_description: &str) -> Question {
-    Question::new(
-        QuestionKind::Timestamps,
-        format!("{cell_description} is ambiguous"),
-    )
-    .with_choice(
-        "The day is first, as in 31/01/2024",
-        "date_order",
-        "day-first",
-    )
-    .with_choice(
-        "The month is first, as in 01/31/2024",
-        "date_order",
-        "month-first",
-    )
+    let day_label = "The day is first, as in 31/01/2024";
+    let month_label = "The month is first, as in 01/31/2024";
+    QuestionKind::Timestamps
+        .ask(format!("{cell_description} is ambiguous"))
+        .with_choice(day_label, "date_order", "day-first")
+        .with_choice(month_label, "date_order", "month-first")
+}
+
+fn describe_columns(columns: &[TimestampColumn]) -> String {
+    let names = format_names(columns.iter().map(|column| &column.name));
+    let suffix = if columns.len() == 1 { "" } else { "s" };
+    format!("column{suffix} {names}")
 }

@@ -6,16 +6,17 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use indexmap::{IndexMap, IndexSet};
 use indicatif::ProgressBar;
+use itertools::Itertools;
 use lumen_core::Timestamp;
 use lumen_query::Members;
 use rayon::prelude::*;
 
 use super::comparison::DroppedRow;
 use super::datasets::NamedLines;
-use super::formats::{open_seekable_file, read_file};
+use super::formats::InputFile;
 use super::locations::RowLocations;
-use super::rows::RowCollector;
 use super::submission::read_batch;
 use super::{
     FileSummary, ImportFormat, ImportOptions, MIN_ROWS_PER_JOB, TableSummary, format_count,
@@ -24,13 +25,20 @@ use lumen_client::record_file::read_entry;
 
 const PREVIEW_ROW_COUNT: usize = 5;
 
-/// The name of each column, and whether a row has a value in it.
-pub(super) type ColumnNames = indexmap::IndexMap<String, bool, foldhash::fast::RandomState>;
-
-pub(super) type MemberNames = indexmap::IndexSet<String, foldhash::fast::RandomState>;
-
-/// The indexes of the rows with an included private value, by its column and whether that is private as a whole.
-pub(super) type PrivateCells = indexmap::IndexMap<(String, bool), Vec<usize>>;
+/// What the comparison needs to know of the rows, apart from their payloads.
+#[derive(Default)]
+pub(super) struct RowDetails {
+    /// The name of each column, and whether a row has a value in it.
+    pub columns: IndexMap<String, bool, foldhash::fast::RandomState>,
+    /// The names of the JSON members that have a value and are not dropped, at any depth.
+    pub member_names: IndexSet<String, foldhash::fast::RandomState>,
+    pub named_lines: NamedLines,
+    /// The ascending indexes of the rows that `--private-rows include` has kept.
+    pub private_indexes: Vec<usize>,
+    /// Those that have an included private value, by its column and whether that is private as a whole.
+    pub private_cells: IndexMap<(String, bool), Vec<usize>>,
+    pub dropped_rows: Vec<DroppedRow>,
+}
 
 /// The content of a valid file. Later changes to the file do not affect it.
 pub struct ValidatedFile {
@@ -40,17 +48,9 @@ pub struct ValidatedFile {
     pub(super) entries: File,
     /// Tells the file from another one with equal rows.
     pub(super) path: PathBuf,
-    /// `None` for a pipe.
     pub(super) modified_at: Option<Timestamp>,
-    pub(super) columns: ColumnNames,
     pub(super) locations: RowLocations,
-    /// The names of the JSON members that have a value and are not dropped, at any depth.
-    pub(super) member_names: MemberNames,
-    pub(super) named_lines: NamedLines,
-    /// The ascending indexes of the rows that `--private-rows include` has kept.
-    pub(super) private_indexes: Vec<usize>,
-    pub(super) private_cells: PrivateCells,
-    pub(super) dropped_rows: Vec<DroppedRow>,
+    pub(super) details: RowDetails,
     /// Empty without a timestamp column. `None` is the signing time.
     pub(super) timestamps: Vec<Option<Timestamp>>,
 }
@@ -86,14 +86,15 @@ impl ValidatedFile {
         })
     }
 
-    pub(super) fn read_payload(&self, row_index: usize) -> io::Result<Bytes> {
+    /// `row_indexes` are ascending.
+    pub(super) fn read_payloads(&self, row_indexes: &[usize]) -> io::Result<Vec<Bytes>> {
         let mut reader = BufReader::with_capacity(64 << 10, &self.entries);
-        let mut payload = None;
-        for _ in 0..=row_index {
-            payload = read_entry(&mut reader)?;
+        let mut payloads = Vec::new();
+        for row_index in 0..row_indexes.last().map_or(0, |index| index + 1) {
+            payloads.extend(read_entry(&mut reader)?.filter(|_| row_indexes.contains(&row_index)));
         }
         reader.rewind()?;
-        Ok(payload.unwrap_or_default())
+        Ok(payloads)
     }
 
     /// `timestamp_offsets` are those of the plan, if the file was compared with the published rows.
@@ -121,30 +122,20 @@ impl ValidatedFile {
             };
             summary.tables.insert(table_index, table);
         }
-        summary
-            .notes
-            .splice(..0, summary.tables.iter().map(describe_table));
-        let mut reader = BufReader::with_capacity(64 << 10, &self.entries);
-        for row_index in 0..shown_indexes.iter().max().map_or(0, |index| index + 1) {
-            let payload = read_entry(&mut reader)?.unwrap_or_default();
-            if let Some(offset) =
-                get_offset(row_index).filter(|_| shown_indexes.contains(&row_index))
-            {
-                summary.add_first_row(
-                    &Members::from_payload(&payload).expect("a validated payload is a JSON object"),
-                );
-                summary
-                    .first_row_locations
-                    .push(self.locations.describe_row(row_index));
-                let timestamp = self.timestamps.get(row_index).copied().flatten();
-                let timestamp = timestamp
-                    .map(|base| jiff::Timestamp::from_microsecond(base.0 + i64::from(offset)));
-                summary
-                    .first_row_timestamps
-                    .push(timestamp.transpose()?.map(|time| time.to_string()));
-            }
+        let table_notes = summary.tables.iter().map(describe_table);
+        summary.notes.splice(..0, table_notes);
+        let row_indexes = shown_indexes.into_iter().sorted().dedup().collect_vec();
+        for (&row_index, payload) in row_indexes.iter().zip(self.read_payloads(&row_indexes)?) {
+            let members = Members::from_payload(&payload).expect("the payload is validated");
+            let location = self.locations.describe_row(row_index);
+            let offset_us = i64::from(get_offset(row_index).unwrap_or(0));
+            let base = self.timestamps.get(row_index).copied().flatten();
+            let timestamp = base.map(|base| jiff::Timestamp::from_microsecond(base.0 + offset_us));
+            let timestamp = timestamp.transpose()?.map(|time| time.to_string());
+            summary.add_first_row(&members);
+            summary.first_row_locations.push(location);
+            summary.first_row_timestamps.push(timestamp);
         }
-        reader.rewind()?;
         Ok(summary)
     }
 }
@@ -168,12 +159,10 @@ impl FileSummary {
 fn describe_table(table: &TableSummary) -> String {
     let row_count = table.row_count.map(|count| format_count(count, "row"));
     let new_count = table.new_count.map(|count| format!("{count} new"));
-    let omission = table
-        .omission_cause
-        .as_ref()
-        .map(|cause| format!("not published because {cause}"));
-    let parts = Vec::from_iter([row_count, new_count, omission].into_iter().flatten());
-    format!("Table {:?}: {}.", table.name, parts.join(", "))
+    let cause = table.omission_cause.as_ref();
+    let omission = cause.map(|cause| format!("not published because {cause}"));
+    let parts = [row_count, new_count, omission].iter().flatten().join(", ");
+    format!("Table {:?}: {parts}.", table.name)
 }
 
 /// Validates the file at `path`, or stdin for `-`. No timestamp may exceed `timestamp_limit`. Blocks.
@@ -183,43 +172,5 @@ pub fn validate_file(
     timestamp_limit: Timestamp,
     progress: &ProgressBar,
 ) -> anyhow::Result<ValidatedFile> {
-    validate_open_file(
-        open_seekable_file(path)?,
-        path,
-        options,
-        timestamp_limit,
-        progress,
-    )
-}
-
-pub(super) fn validate_open_file(
-    file: File,
-    path: &Path,
-    options: &ImportOptions,
-    timestamp_limit: Timestamp,
-    progress: &ProgressBar,
-) -> anyhow::Result<ValidatedFile> {
-    let modified_at = match options.file_name {
-        Some(_) => options
-            .file_modified_ms
-            .map(|time_ms| time_ms.saturating_mul(1000)),
-        None => {
-            let time = path
-                .metadata()
-                .ok()
-                .filter(|metadata| metadata.is_file())
-                .and_then(|metadata| metadata.modified().ok());
-            time.and_then(|time| Some(jiff::Timestamp::try_from(time).ok()?.as_microsecond()))
-        }
-    };
-    let mut collector = RowCollector::new(options)?;
-    let read_result = read_file(file, path, timestamp_limit, progress, &mut collector);
-    let path = options
-        .file_name
-        .clone()
-        .or_else(|| path.canonicalize().ok());
-    let mut file =
-        collector.finish_validation(read_result, timestamp_limit, path.unwrap_or_default())?;
-    file.modified_at = modified_at.map(Timestamp);
-    Ok(file)
+    InputFile::open(path, timestamp_limit, progress)?.validate(options)
 }

@@ -17,25 +17,31 @@ const MISSING_VALUES: [&str; 7] = ["", "-", "?", "na", "n/a", "nan", "null"];
 
 /// Splits at punctuation, digits and case changes, as in `GPSLatitude2`, and removes case and accents.
 pub fn split_words(text: &str) -> Vec<String> {
-    separate_words(text)
-        .split_whitespace()
-        .map(String::from)
-        .collect()
+    Vec::from_iter(separate_words(text).split_whitespace().map(String::from))
+}
+
+/// Whether `list` has any of the words of `text`.
+pub fn has_listed_word(list: &str, text: &str) -> bool {
+    split_words(text).iter().any(|word| is_listed(list, word))
+}
+
+/// Whether `list` has every word of `text`.
+pub fn has_only_listed_words(list: &str, text: &str) -> bool {
+    split_words(text).iter().all(|word| is_listed(list, word))
 }
 
 /// The same words in one text, with one space before and after each.
 pub fn separate_words(text: &str) -> String {
+    let is_kept = |&character: &char| !is_combining_mark(character) && !is_zero_width(character);
     let characters: Vec<char> = match text.is_ascii() {
         true => text.bytes().map(char::from).collect(),
-        false => text
-            .nfkd()
-            .filter(|&character| !is_combining_mark(character) && !is_zero_width(character))
-            .collect(),
+        false => text.nfkd().filter(is_kept).collect(),
     };
     let is_lowercase = |index| {
         characters
             .get(index)
-            .is_some_and(|other: &char| other.is_lowercase())
+            .copied()
+            .is_some_and(char::is_lowercase)
     };
     let mut words = String::with_capacity(text.len() + 8);
     words.push(' ');
@@ -84,9 +90,8 @@ pub fn is_observation_column(text: &str) -> bool {
 /// Whether `text` is blank, or a placeholder such as `NA`.
 pub fn is_missing_value(text: &str) -> bool {
     let text = text.trim();
-    MISSING_VALUES
-        .iter()
-        .any(|label| label.eq_ignore_ascii_case(text))
+    let is_equal = |label: &&str| label.eq_ignore_ascii_case(text);
+    MISSING_VALUES.iter().any(is_equal)
 }
 
 /// Whether `text` is a number, or a date or time in digits.

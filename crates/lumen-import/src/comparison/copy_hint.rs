@@ -17,7 +17,6 @@ use crate::dates::has_date_shape;
 
 /// Fewer sampled records can resemble new rows by chance.
 const MIN_MATCH_COUNT: usize = 3;
-
 /// With fewer cells, two observations of one day often differ in only one.
 const MIN_SHARED_CELL_COUNT: usize = 8;
 
@@ -55,19 +54,14 @@ impl Outline {
     }
 
     fn resembles(&self, other: &Self) -> bool {
-        let count_shared = || {
-            self.cells
-                .iter()
-                .filter(|cell| other.cells.contains(cell))
-                .count()
-        };
+        let shared_cells = self.cells.iter().filter(|cell| other.cells.contains(cell));
         let has_same_key = self.key.is_some() && self.key == other.key;
         // The list of another day can also differ in one column, but that is its date.
-        let may_be_edited = self.dates != 0
-            && self.dates == other.dates
-            && (self.filter & !other.filter).count_ones() <= 1;
-        has_same_key && 3 * count_shared() > 2 * self.cells.len()
-            || may_be_edited && count_shared() >= MIN_SHARED_CELL_COUNT.max(self.cells.len() - 1)
+        let has_same_dates = self.dates != 0 && self.dates == other.dates;
+        let may_be_edited = has_same_dates && (self.filter & !other.filter).count_ones() <= 1;
+        has_same_key && 3 * shared_cells.clone().count() > 2 * self.cells.len()
+            || may_be_edited
+                && shared_cells.count() >= MIN_SHARED_CELL_COUNT.max(self.cells.len() - 1)
             || self.is_part_of(other)
             || other.is_part_of(self)
     }

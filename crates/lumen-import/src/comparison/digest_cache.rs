@@ -150,12 +150,8 @@ impl DigestCache {
         }
         let hash = blake3::keyed_hash(&self.hash_key, &body);
         // One write, so that the blocks of concurrent dry runs do not interleave.
-        let content = [
-            &(body.len() as u32).to_be_bytes()[..],
-            hash.as_bytes(),
-            &body,
-        ]
-        .concat();
+        let length = (body.len() as u32).to_be_bytes();
+        let content = [&length[..], hash.as_bytes(), &body].concat();
         self.open_file(partition)?.write_all(&content)
     }
 
@@ -170,10 +166,8 @@ impl DigestCache {
             return None;
         }
         let decode_entry = |entry: &[u8; CACHE_ENTRY_BYTES]| {
-            Some((
-                IdPrefix(*entry.first_chunk()?),
-                u64::from_le_bytes(*entry.last_chunk()?),
-            ))
+            let id = IdPrefix(*entry.first_chunk()?);
+            Some((id, u64::from_le_bytes(*entry.last_chunk()?)))
         };
         body.as_chunks().0.iter().map(decode_entry).collect()
     }

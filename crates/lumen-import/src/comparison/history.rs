@@ -5,11 +5,11 @@
 //! loss can only cause a question.
 
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use super::identity::{RowIdentity, hash_value};
+use super::{Comparison, FileRows};
 use crate::files::{read_optional_file, replace_file};
-use crate::{ImportOptions, ValidatedFile};
 
 const HISTORY_FILE: &str = "import-history-v1";
 const MAX_DIGEST_COUNT: usize = 1 << 16;
@@ -21,80 +21,71 @@ pub enum EarlierVersion {
     SamePath,
 }
 
-pub struct ImportHistory {
-    path: PathBuf,
-    /// The oldest is first.
-    file_digests: Vec<u64>,
+/// The oldest is first.
+fn read_history(data_directory: &Path) -> io::Result<Vec<u64>> {
+    let content = read_optional_file(&data_directory.join(HISTORY_FILE))?.unwrap_or_default();
+    let digests = content.as_chunks().0.iter().copied();
+    Ok(digests.map(u64::from_be_bytes).collect())
 }
 
-impl ImportHistory {
-    pub fn load(data_directory: &Path) -> io::Result<Self> {
-        let path = data_directory.join(HISTORY_FILE);
-        let content = read_optional_file(&path)?.unwrap_or_default();
-        let digests = content.as_chunks().0.iter().copied();
-        let file_digests = digests.map(u64::from_be_bytes).collect();
-        Ok(Self { path, file_digests })
+/// Durably adds a result of [`FileRows::hash_file`].
+pub fn extend_history(data_directory: &Path, digests: &[u64]) -> io::Result<()> {
+    let mut history = read_history(data_directory)?;
+    if history.ends_with(digests) {
+        return Ok(());
     }
+    history.retain(|digest| !digests.contains(digest));
+    history.extend(digests);
+    history.drain(..history.len().saturating_sub(MAX_DIGEST_COUNT));
+    let content = Vec::from_iter(history.into_iter().flat_map(u64::to_be_bytes));
+    replace_file(&data_directory.join(HISTORY_FILE), &content)
+}
 
-    /// Durably adds a result of [`hash_file`].
-    pub fn record_file(mut self, digests: &[u64]) -> io::Result<()> {
-        if self.file_digests.ends_with(digests) {
-            return Ok(());
-        }
-        self.file_digests.retain(|digest| !digests.contains(digest));
-        self.file_digests.extend(digests);
-        let start_index = self.file_digests.len().saturating_sub(MAX_DIGEST_COUNT);
-        let digests = self.file_digests[start_index..].iter();
-        replace_file(
-            &self.path,
-            &Vec::from_iter(digests.flat_map(|digest| digest.to_be_bytes())),
-        )
-    }
-
+impl Comparison<'_> {
     /// Finds an earlier file that has exactly the rows at the ascending `published_indexes`, or that
-    /// is a prefix of `rows` with all of them. `latest_digests` are those of an import that may have
-    /// been interrupted.
-    pub fn find_earlier_version(
+    /// is a prefix of this one with all of them. Its import may have been interrupted.
+    pub(super) fn find_earlier_version(
         &self,
-        latest_digests: &[u64],
-        (file, options): (&ValidatedFile, &ImportOptions),
-        rows: &[RowIdentity],
         published_indexes: &[usize],
-    ) -> Option<EarlierVersion> {
-        let digests = foldhash::HashSet::from_iter(self.file_digests.iter().chain(latest_digests));
+    ) -> io::Result<Option<EarlierVersion>> {
+        let mut history =
+            foldhash::HashSet::from_iter(read_history(&self.datasets.data_directory)?);
+        history.extend(self.datasets.get_latest_file_digests());
+        let rows = &self.file_rows.identities;
         let published_rows = published_indexes.iter().map(|&index| &rows[index]);
         let prefix_digests = rows.iter().scan(0, |digest, row| {
             *digest = add_row(*digest, row);
             Some(*digest)
         });
-        prefix_digests
-            .skip(*published_indexes.last()?)
+        let find_version = |digest| match history.contains(&self.file_rows.add_path(digest)) {
+            true => EarlierVersion::SamePath,
+            false => EarlierVersion::OtherPath,
+        };
+        let digests = prefix_digests
+            .skip(*published_indexes.last().unwrap_or(&0))
             .chain([published_rows.fold(0, add_row)])
-            .filter(|digest| digests.contains(digest))
-            .map(
-                |digest| match digests.contains(&add_path(digest, file, options)) {
-                    true => EarlierVersion::SamePath,
-                    false => EarlierVersion::OtherPath,
-                },
-            )
-            .max()
+            .filter(|digest| history.contains(digest));
+        Ok(digests.map(find_version).max())
     }
 }
 
-/// The entries of `file` in the history: without and with its path.
-pub fn hash_file(file: &ValidatedFile, options: &ImportOptions, rows: &[RowIdentity]) -> [u64; 2] {
-    let digest = rows.iter().fold(0, add_row);
-    [digest, add_path(digest, file, options)]
-}
+impl FileRows<'_> {
+    /// The entries of the file in the history: without and with its path.
+    pub fn hash_file(&self) -> [u64; 2] {
+        let digest = self.identities.iter().fold(0, add_row);
+        [digest, self.add_path(digest)]
+    }
 
-/// The tables that `--table` selects, in any order, and `--header-line` are part of the path.
-fn add_path(file_digest: u64, file: &ValidatedFile, options: &ImportOptions) -> u64 {
-    let file_digest = (options.table.iter().map(hash_value))
-        .chain(options.header_line.filter(|&line| line > 1).map(hash_value))
-        .fold(file_digest, u64::wrapping_add);
-    match options.file_modified_ms {
-        Some(modified_ms) => hash_value((file_digest, &file.path, modified_ms)),
-        None => hash_value((file_digest, &file.path)),
+    /// The tables that `--table` selects, in any order, and `--header-line` are part of the path.
+    fn add_path(&self, file_digest: u64) -> u64 {
+        let (file, options) = (self.file, &self.settings.options);
+        let file_digest = (options.table.iter().map(hash_value))
+            .chain(options.header_line.filter(|&line| line > 1).map(hash_value))
+            .fold(file_digest, u64::wrapping_add);
+        match options.file_modified_ms {
+            Some(modified_ms) => hash_value((file_digest, &file.path, modified_ms)),
+            None => hash_value((file_digest, &file.path)),
+        }
     }
 }
 

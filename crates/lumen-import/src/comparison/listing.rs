@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
 use lumen_client::data_directory::is_author_key_imported;
@@ -18,7 +18,7 @@ use super::published_rows::{PublishedRows, SAMPLE_RECORD_COUNT};
 use super::stamp::{commit_stamp, invalidate_stamp, is_stamp_valid, prepare_stamp};
 use super::{Comparison, ImportPlan};
 use crate::datasets::IdSet;
-use crate::{DuplicateCheck, Question, QuestionKind, start_phase};
+use crate::{DuplicateCheck, QuestionKind, start_phase};
 
 /// With fewer own records per row of the file, reading them all costs about as much as selecting some.
 const MIN_RECORDS_PER_ROW_FOR_SELECTION: u64 = 2;
@@ -76,13 +76,9 @@ impl RecordLister<'_> {
                 scope = Scope::Network;
                 continue;
             }
-            let parameters = WriteListParameters {
-                pending: true,
-                ..Default::default()
-            };
             let pending_ids = match published_rows.rows.is_empty() {
                 true => IdSet::default(),
-                false => list_write_ids(self.client, parameters).await?,
+                false => list_pending_ids(self.client).await?,
             };
             let plan = block_in_place(|| self.comparison.pair_rows(published_rows, &pending_ids))?;
             if scope == Scope::Selection && plan.needs_all_records {
@@ -104,10 +100,8 @@ impl RecordLister<'_> {
                 let message = "nothing was published: pending records cannot be read from the disk, and may be rows of this file. \
                                Repair the disk first, or else those rows are published twice if it becomes readable";
                 let label = "Compare only with the readable records";
-                let question = Question::new(QuestionKind::PublishedRows, message);
-                return Err(question
-                    .with_choice(label, "duplicate_check", "network")
-                    .into());
+                let question = QuestionKind::PublishedRows.ask(message);
+                bail!(question.with_choice(label, "duplicate_check", "network"));
             }
             return Ok(plan);
         }
@@ -179,12 +173,8 @@ impl RecordLister<'_> {
             ids.extend(entries.iter().map(|(id, _)| *id));
             self.progress.inc(RING_LENGTH / PARTITION_COUNT);
         }
-        ids.extend(
-            comparison
-                .member_ids
-                .iter()
-                .chain(&comparison.dataset_sample_ids),
-        );
+        ids.extend(&comparison.member_ids);
+        ids.extend(&comparison.dataset_sample_ids);
         ids.sort_unstable();
         ids.dedup();
         Ok((ids, total_count))
@@ -211,6 +201,14 @@ impl RecordLister<'_> {
         }
         Ok(())
     }
+}
+
+pub async fn list_pending_ids(client: &Client) -> anyhow::Result<IdSet> {
+    let parameters = WriteListParameters {
+        pending: true,
+        ..Default::default()
+    };
+    list_write_ids(client, parameters).await
 }
 
 /// All pages from the cursor of `parameters` on.

@@ -12,9 +12,9 @@ pub mod stamp;
 mod withheld_rows;
 
 pub use digest_cache::{CACHE_ENTRY_BYTES, DigestCache};
-pub use history::{ImportHistory, hash_file};
+pub use history::extend_history;
 pub use identity::{DEFAULT_KEY_COLUMN, DroppedRow};
-pub use listing::{RecordLister, list_write_ids};
+pub use listing::{RecordLister, list_pending_ids, list_write_ids};
 pub use plan::ImportPlan;
 use published_rows::FileRows;
 #[cfg(test)]

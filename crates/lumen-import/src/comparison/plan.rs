@@ -54,11 +54,10 @@ impl Comparison<'_> {
     ) -> anyhow::Result<ImportPlan> {
         let file_rows = &self.file_rows;
         let other_rows = published.rows.iter().filter(|row| !row.is_member);
-        let sample_ids = published
-            .sample
-            .keys()
-            .chain(published.dataset_sample.keys());
-        let ids = other_rows.map(|row| &row.id).chain(sample_ids).copied();
+        let samples = published.sample.iter().chain(&published.dataset_sample);
+        let ids = other_rows
+            .map(|row| row.id)
+            .chain(samples.map(|entry| *entry.0));
         let owners = self.datasets.find_owners(&ids.collect())?;
         let mut plan = ImportPlan {
             missing_examples: std::mem::take(&mut published.missing_examples),
@@ -78,8 +77,8 @@ impl Comparison<'_> {
         let is_related = plan.equal_rows.iter().any(|(_, owner)| owner.is_none())
             || options.append && is_copy
             || dataset.is_none() && (options.append || !options.key.is_empty());
-        plan.needs_all_records =
-            is_related && !(file_rows.keys.is_empty() && file_rows.file.dropped_rows.is_empty());
+        plan.needs_all_records = is_related
+            && !(file_rows.keys.is_empty() && file_rows.file.details.dropped_rows.is_empty());
         for row in rows {
             let is_claimed = is_related && self.get_owner(&owners, &row).is_none();
             if !row.is_member && !is_claimed {
@@ -141,11 +140,9 @@ impl Comparison<'_> {
             let start = rows.partition_point(|row| row.digest < digest);
             let matches =
                 &rows[start..][..rows[start..].partition_point(|row| row.digest == digest)];
-            let usable_rows = matches
-                .iter()
-                .filter(|row| row.is_member || !keeps_equal_rows);
+            let is_usable = |row: &&PublishedRow| row.is_member || !keeps_equal_rows;
             let mut paired_count = 0;
-            for (&index, row) in indexes.iter().zip(usable_rows) {
+            for (&index, row) in indexes.iter().zip(matches.iter().filter(is_usable)) {
                 is_paired[start + paired_count] = true;
                 paired_count += 1;
                 plan.pending_ids.extend(pending_ids.get(&row.id));

@@ -10,7 +10,7 @@ use rayon::prelude::*;
 use super::identity::{RowIdentity, list_key_columns};
 use crate::columns::Column;
 use crate::datasets::{IdSet, Settings};
-use crate::{ChoiceAction, MIN_ROWS_PER_JOB, Question, QuestionKind, SOURCE_COLUMN, ValidatedFile};
+use crate::{ChoiceAction, MIN_ROWS_PER_JOB, QuestionKind, SOURCE_COLUMN, ValidatedFile};
 
 pub const MAX_EXAMPLE_COUNT: usize = 3;
 /// IDs are hashes, so the records with the lowest are a uniform sample.
@@ -26,7 +26,7 @@ pub struct FileRows<'a> {
     pub key_columns: Vec<u64>,
     /// The row index of each key.
     pub keys: foldhash::HashMap<u64, usize>,
-    /// Indexes into [`ValidatedFile::dropped_rows`], by their ignored columns and digest.
+    /// Indexes into the dropped rows, by their ignored columns and digest.
     dropped_digests: BTreeMap<&'a [u64], foldhash::HashMap<u64, usize>>,
     dropped_keys: foldhash::HashMap<u64, usize>,
 }
@@ -55,22 +55,20 @@ impl<'a> FileRows<'a> {
             if !settings.options.key.is_empty() {
                 let key = settings.options.key.join(",");
                 let message = format!("nothing was published: the key is {key:?}, but {cause}");
-                let enter_names = ChoiceAction::Enter("COLUMN,...".into());
-                let question = Question::new(QuestionKind::PublishedRows, message)
-                    .with_action("Name other columns", "key", enter_names)
+
+                let question = QuestionKind::PublishedRows
+                    .ask(message)
+                    .with_input("Name other columns", "key", "COLUMN,...")
                     .with_action("Compare whole rows", "key", ChoiceAction::Remove);
                 bail!(settings.adapt_question(question));
             }
             (rows.key_columns, rows.keys) = Default::default();
         }
-        for (index, row) in file.dropped_rows.iter().enumerate() {
-            let digests = rows
-                .dropped_digests
-                .entry(&row.ignored_columns)
-                .or_default();
-            digests.insert(row.identity.digest, index);
-            rows.dropped_keys
-                .extend(row.identity.key.map(|key| (key, index)));
+        for (index, row) in file.details.dropped_rows.iter().enumerate() {
+            let digests = rows.dropped_digests.entry(&row.ignored_columns);
+            digests.or_default().insert(row.identity.digest, index);
+            let entry = row.identity.key.map(|key| (key, index));
+            rows.dropped_keys.extend(entry);
         }
         Ok(rows)
     }
@@ -78,7 +76,7 @@ impl<'a> FileRows<'a> {
     fn index_keys(&mut self) -> Result<(), String> {
         let has_column = |name: &&String| {
             let key = Column::from_name(name).key;
-            (self.file.columns.keys()).any(|name| Column::from_name(name).key == key)
+            (self.file.details.columns.keys()).any(|name| Column::from_name(name).key == key)
         };
         if let Some(name) = (self.settings.options.key.iter()).find(|name| !has_column(name)) {
             return Err(format!("no column {name:?} is imported"));
@@ -97,14 +95,12 @@ impl<'a> FileRows<'a> {
     }
 
     fn find_dropped_row(&self, members: &Members, key: Option<u64>) -> Option<usize> {
-        let key_match = key.and_then(|key| self.dropped_keys.get(&key));
-        let mut digest_matches = self
-            .dropped_digests
-            .iter()
-            .filter_map(|(columns, digests)| {
-                digests.get(&RowIdentity::from_members(members, &[], columns).digest)
-            });
-        key_match.or_else(|| digest_matches.next()).copied()
+        let find_digest = |(columns, digests): (&&[u64], &foldhash::HashMap<u64, usize>)| {
+            let row = RowIdentity::from_members(members, &[], columns);
+            digests.get(&row.digest).copied()
+        };
+        let key_match = key.and_then(|key| self.dropped_keys.get(&key).copied());
+        key_match.or_else(|| self.dropped_digests.iter().find_map(find_digest))
     }
 }
 

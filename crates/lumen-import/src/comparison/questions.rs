@@ -3,17 +3,14 @@
 use std::io;
 
 use anyhow::bail;
-use jiff::tz::TimeZone;
 use lumen_query::Members;
 
 use super::copy_hint::SimilarDataset;
-use super::history::{EarlierVersion, ImportHistory};
+use super::history::EarlierVersion;
 use super::published_rows::{MAX_EXAMPLE_COUNT, format_values};
 use super::{Comparison, ImportPlan};
-use crate::dates::parse_timestamp;
-use crate::{
-    ChoiceAction, DateOrder, ImportFormat, Question, QuestionKind, SOURCE_COLUMN, format_count,
-};
+use crate::dates::is_date;
+use crate::{ChoiceAction, ImportFormat, Question, QuestionKind, SOURCE_COLUMN, format_count};
 
 /// A file that contains all of a longer earlier file is that file, renamed or moved.
 const MAX_COINCIDENT_DATED_ROWS: usize = 2;
@@ -28,16 +25,18 @@ impl Comparison<'_> {
         let private_count = settings.get_stored_dataset().map_or(0, |dataset| {
             self.file_rows.find_missing_private_rows(dataset).len()
         });
-        let question = (settings.ask_about_columns(file).filter(|_| has_new_rows))
-            .or(self.ask_about_equal_rows(plan)?)
-            .or(self.ask_about_copy(plan))
-            .or(self.ask_about_withheld_rows(plan))
-            .or(self.ask_about_included_rows(plan))
-            .or(self.ask_about_included_values(plan))
-            .or(self.ask_about_changes(plan)?)
-            .or(settings
-                .ask_about_omitted_rows(private_count)
-                .filter(|_| has_new_rows));
+        let question = (settings
+            .ask_about_columns(&file.details)
+            .filter(|_| has_new_rows))
+        .or(self.ask_about_equal_rows(plan)?)
+        .or(self.ask_about_copy(plan))
+        .or(self.ask_about_withheld_rows(plan))
+        .or(self.ask_about_included_rows(plan))
+        .or(self.ask_about_included_values(plan))
+        .or(self.ask_about_changes(plan)?)
+        .or(settings
+            .ask_about_omitted_rows(private_count)
+            .filter(|_| has_new_rows));
         let Some(mut question) = question else {
             return Ok(());
         };
@@ -52,7 +51,7 @@ impl Comparison<'_> {
     pub fn update_notes(&self, plan: &ImportPlan, notes: &mut Vec<String>) {
         if let Some(note) = self.describe_exposed_rows(plan) {
             let format_note = |count| format!("Dropped: {}.", format_count(count, "private row"));
-            let dropped_count = self.file_rows.file.dropped_rows.len();
+            let dropped_count = self.file_rows.file.details.dropped_rows.len();
             let withheld_count = dropped_count - plan.exposed_indexes.len();
             notes.retain(|note| *note != format_note(dropped_count));
             notes.extend((withheld_count > 0).then(|| format_note(withheld_count)));
@@ -64,14 +63,13 @@ impl Comparison<'_> {
         }
         if plan.missing_count > 0 {
             let rows = format_count(plan.missing_count, "published row");
-            notes.push(format!(
-                "Not in the file, but still public: {rows} of the dataset."
-            ));
+            let note = format!("Not in the file, but still public: {rows} of the dataset.");
+            notes.push(note);
         }
     }
 
     fn describe_exposed_rows(&self, plan: &ImportPlan) -> Option<String> {
-        let dropped_rows = &self.file_rows.file.dropped_rows;
+        let dropped_rows = &self.file_rows.file.details.dropped_rows;
         let locations =
             (plan.exposed_indexes.iter()).map(|&index| dropped_rows[index].location.clone());
         let rows = format_examples(plan.exposed_indexes.len(), locations);
@@ -95,31 +93,25 @@ impl Comparison<'_> {
         if settings.options.append || is_subset || lacking_count == 0 {
             return Ok(None);
         }
-        let mut lines = vec![format!(
-            "the file {}lacks or changes {}{}",
-            match new_indexes.len() {
-                0 => String::new(),
-                count => format!("has {}, and also ", format_count(count, "new row")),
-            },
-            format_count(lacking_count, "published row"),
-            (settings.dataset.as_ref()).map_or(String::new(), |dataset| format!(
-                " of the dataset {:?}",
-                dataset.name
-            ))
-        )];
-        for &index in new_indexes.iter().take(MAX_EXAMPLE_COUNT) {
-            let values = format_values(&file.read_payload(index)?);
-            lines.push(format!(
-                "New: {}, {values}",
-                file.locations.describe_row(index)
-            ));
+        let additions = match new_indexes.len() {
+            0 => String::new(),
+            count => format!("has {}, and also ", format_count(count, "new row")),
+        };
+        let lacking_rows = format_count(lacking_count, "published row");
+        let mut message = format!("the file {additions}lacks or changes {lacking_rows}");
+        if let Some(dataset) = &settings.dataset {
+            message += &format!(" of the dataset {:?}", dataset.name);
         }
-        lines.extend((plan.missing_examples.iter()).map(|example| format!("Lacking: {example}")));
+        let examples = &new_indexes[..new_indexes.len().min(MAX_EXAMPLE_COUNT)];
+        for (&index, payload) in examples.iter().zip(file.read_payloads(examples)?) {
+            let values = format_values(&payload);
+            message += &format!("\nNew: {}, {values}", file.locations.describe_row(index));
+        }
+        for example in &plan.missing_examples {
+            message += &format!("\nLacking: {example}");
+        }
         if !plan.changed_indexes.is_empty() {
-            lines.push(format!(
-                "Changed: {}",
-                self.describe_rows(&plan.changed_indexes)
-            ));
+            message += &format!("\nChanged: {}", self.describe_rows(&plan.changed_indexes));
         }
         let label = match self.file_rows.keys.is_empty() {
             true => {
@@ -128,17 +120,14 @@ impl Comparison<'_> {
             false if new_indexes.is_empty() => "Continue without publishing the changes",
             false => "Publish the rows with new keys",
         };
-        let mut question = Question::new(QuestionKind::PublishedRows, lines.join("\n"))
+        let mut question = QuestionKind::PublishedRows
+            .ask(message)
             .with_choice(label, "append", true);
         if self.file_rows.keys.is_empty() {
             let label = "Compare by the columns that identify a row";
-            question = question.with_action(label, "key", ChoiceAction::Enter("COLUMN,...".into()));
+            question = question.with_input(label, "key", "COLUMN,...");
         }
-        Ok(Some(question.with_action(
-            "Import another file with this name as a separate dataset",
-            "dataset",
-            ChoiceAction::Enter("NAME".into()),
-        )))
+        Ok(Some(question.with_separate_dataset()))
     }
 
     fn ask_about_copy(&self, plan: &ImportPlan) -> Option<Question> {
@@ -148,14 +137,14 @@ impl Comparison<'_> {
             return None;
         }
         let name = self.datasets.find_name(*tag);
+        let original = name.map_or("published rows".into(), |name| {
+            format!("the dataset {name:?}")
+        });
+        let row = self.file_rows.file.locations.describe_row(*row_index);
         let message = format!(
-            "this may be a re-saved copy of {}, which would be published twice: {} resembles {values}",
-            name.map_or("published rows".into(), |name| format!(
-                "the dataset {name:?}"
-            )),
-            self.file_rows.file.locations.describe_row(*row_index)
+            "this may be a re-saved copy of {original}, which would be published twice: {row} resembles {values}"
         );
-        let mut question = Question::new(QuestionKind::PublishedRows, message);
+        let mut question = QuestionKind::PublishedRows.ask(message);
         if let Some(name) = name {
             question = question.with_choice("Compare it with that dataset", "dataset", name);
         } else if !self.file_rows.keys.is_empty() {
@@ -184,35 +173,26 @@ impl Comparison<'_> {
                 None => return Ok(None),
             },
         };
-        let message = format!(
-            "{} equals a published row, but {cause} (such rows: {})",
+        let (row, count) = (
             file.locations.describe_row(row_index),
-            plan.equal_rows.len()
+            plan.equal_rows.len(),
         );
-        let mut question = Question::new(QuestionKind::PublishedRows, message);
+        let message = format!("{row} equals a published row, but {cause} (such rows: {count})");
+        let mut question = QuestionKind::PublishedRows.ask(message);
         let has_members = !self.member_ids.is_empty();
         if let Some(name) = name.filter(|_| !has_members) {
             let label = "Import the file as a version of that dataset, with its options";
             question = question.with_choice(label, "dataset", name);
         }
-        question = question.with_choice(
-            "Skip them as the same observations",
-            "skip_equal_rows",
-            true,
-        );
-        Ok(Some(match has_members {
-            // A source would make the published rows of the dataset new too.
-            true => question.with_choice(
-                "Publish them as separate observations",
-                "keep_equal_rows",
-                true,
-            ),
-            false => question.with_action(
-                "Publish every row as a separate observation, under a name for this file",
-                "source",
-                ChoiceAction::Enter("NAME".into()),
-            ),
-        }))
+        let label = "Skip them as the same observations";
+        question = question.with_choice(label, "skip_equal_rows", true);
+        // A source would make the published rows of the dataset new too.
+        if has_members {
+            let label = "Publish them as separate observations";
+            return Ok(Some(question.with_choice(label, "keep_equal_rows", true)));
+        }
+        let label = "Publish every row as a separate observation, under a name for this file";
+        Ok(Some(question.with_input(label, "source", "NAME")))
     }
 
     /// Says why the rows that equal records without a dataset may be other observations.
@@ -227,13 +207,8 @@ impl Comparison<'_> {
         }
         let mut published_indexes = Vec::from_iter(0..identities.len());
         published_indexes.retain(|&index| plan.timestamp_offsets[index].is_none());
-        let version = ImportHistory::load(&self.datasets.data_directory)?.find_earlier_version(
-            self.datasets.get_latest_file_digests(),
-            (file, &self.file_rows.settings.options),
-            identities,
-            &published_indexes,
-        );
-        let max_count = match has_date(&file.read_payload(plan.equal_rows[0].0)?) {
+        let version = self.find_earlier_version(&published_indexes)?;
+        let max_count = match has_date(&file.read_payloads(&[plan.equal_rows[0].0])?[0]) {
             true => MAX_COINCIDENT_DATED_ROWS,
             false if is_whole_file => MAX_COINCIDENT_UNDATED_ROWS,
             false => usize::MAX,
@@ -243,7 +218,9 @@ impl Comparison<'_> {
             None if !plan.has_all_published_rows => {
                 Some("this is not an earlier file, with or without added rows")
             }
-            _ if plan.equal_rows.len() > max_count || file.columns.contains_key(SOURCE_COLUMN) => {
+            _ if plan.equal_rows.len() > max_count
+                || file.details.columns.contains_key(SOURCE_COLUMN) =>
+            {
                 None
             }
             _ => Some(
@@ -254,13 +231,8 @@ impl Comparison<'_> {
 }
 
 fn has_date(payload: &[u8]) -> bool {
-    let is_date = |text: &str| {
-        let mut orders = [DateOrder::DayFirst, DateOrder::MonthFirst].into_iter();
-        text.len() >= "1/1/2000".len()
-            && orders.any(|order| parse_timestamp(text, order, &TimeZone::UTC).is_ok())
-    };
-    Members::from_payload(payload)
-        .is_some_and(|members| members.iter_cells().any(|(_, text)| is_date(text.trim())))
+    let members = Members::from_payload(payload);
+    members.is_some_and(|members| members.iter_cells().any(|(_, text)| is_date(text.trim())))
 }
 
 /// As in `5 rows (line 2, line 3, line 7, ...)`.

@@ -5,14 +5,14 @@ use std::collections::BTreeSet;
 use super::identity::RowIdentity;
 use super::{Comparison, FileRows, ImportPlan};
 use crate::datasets::{Dataset, MISSING_ROWS, WITHHELD_ROWS};
-use crate::{ChoiceAction, Question, QuestionKind, SOURCE_COLUMN, format_names};
+use crate::{Question, QuestionKind, SOURCE_COLUMN, format_names};
 
 impl FileRows<'_> {
     /// For each dropped private row: the hash of its cells, its digest without its mark, and its key.
     fn iter_private_rows(&self) -> impl Iterator<Item = Vec<u64>> {
         let source = self.settings.options.source.as_deref();
         let source_digest = source.map_or(0, |name| RowIdentity::hash_cell(SOURCE_COLUMN, name));
-        self.file.dropped_rows.iter().map(move |row| {
+        self.file.details.dropped_rows.iter().map(move |row| {
             let digest = row.identity.digest.wrapping_add(source_digest);
             Vec::from_iter(
                 [row.content_hash, digest]
@@ -75,8 +75,14 @@ impl Comparison<'_> {
             let row = self.file_rows.identities[*index];
             // A row that has a mark is new only with `--private-rows include`.
             (has_lost_mark(row.digest) || row.key.is_some_and(has_lost_mark))
-                && file.private_indexes.binary_search(index).is_err()
-                || is_copy && (file.named_lines.foreign_indexes.binary_search(index)).is_ok()
+                && file.details.private_indexes.binary_search(index).is_err()
+                || is_copy
+                    && (file
+                        .details
+                        .named_lines
+                        .foreign_indexes
+                        .binary_search(index))
+                    .is_ok()
         }));
         let (cause, indexes) = match indexes.is_empty() {
             false => ("withheld", indexes),
@@ -90,8 +96,8 @@ impl Comparison<'_> {
                 "an earlier import {cause} {} that this one would publish. A private mark may have been lost, or the file is a copy without the options of its dataset",
                 self.describe_rows(&indexes)
             );
-            Question::new(QuestionKind::PrivateData, message)
-                .with_action("Omit them", "skip_lines", ChoiceAction::Enter("LINE,...".into()))
+            QuestionKind::PrivateData.ask(message)
+                .with_input("Omit them", "skip_lines", "LINE,...")
                 .with_choice("Publish them", "forget", settings.extend_forget_list(WITHHELD_ROWS))
         })
     }
@@ -105,10 +111,8 @@ impl Comparison<'_> {
         else {
             return Vec::new();
         };
-        let is_unchanged = plan
-            .unlogged_rows
-            .iter()
-            .all(|&(_, timestamp)| file.modified_at.is_some_and(|time| time < timestamp));
+        let first_time = plan.unlogged_rows.iter().map(|row| row.1).min();
+        let is_unchanged = file.modified_at.is_some() && file.modified_at < first_time;
         let mut indexes = Vec::from_iter(plan.iter_new_indexes());
         // Another file can have a few equal rows.
         let is_version =
@@ -121,53 +125,46 @@ impl Comparison<'_> {
     /// other private values of that time.
     pub(super) fn ask_about_included_values(&self, plan: &ImportPlan) -> Option<Question> {
         let (file, settings) = (self.file_rows.file, self.file_rows.settings);
-        let dataset = settings
-            .get_stored_dataset()
-            .filter(|_| settings.is_reused("private_columns"))?;
+        let is_reused = settings.is_reused("private_columns");
+        let dataset = settings.get_stored_dataset().filter(|_| is_reused)?;
         let (mut names, mut indexes) = (Vec::new(), BTreeSet::new());
-        for ((name, is_whole), row_indexes) in &file.private_cells {
-            let mut new_indexes = row_indexes
-                .iter()
-                .filter(|&&index| plan.timestamp_offsets[index].is_some())
-                .peekable();
-            if !(*is_whole && dataset.included_columns.contains(name))
-                && new_indexes.peek().is_some()
-            {
+        for ((name, is_whole), row_indexes) in &file.details.private_cells {
+            let is_new = |index: &&usize| plan.timestamp_offsets[**index].is_some();
+            let new_indexes = Vec::from_iter(row_indexes.iter().filter(is_new));
+            let is_covered = *is_whole && dataset.included_columns.contains(name);
+            if !is_covered && !new_indexes.is_empty() {
                 names.push(name);
                 indexes.extend(new_indexes);
             }
         }
-        let message = format!(
-            "an earlier import included private values, but those in {} are new: {}",
+        let (columns, rows) = (
             format_names(&names),
-            self.describe_rows(&Vec::from_iter(indexes))
+            self.describe_rows(&Vec::from_iter(indexes)),
         );
-        let question = Question::new(QuestionKind::PrivateData, message)
-            .with_choice(
-                "Publish the rows without private values",
-                "private_columns",
-                "drop",
-            )
+        let message = format!(
+            "an earlier import included private values, but those in {columns} are new: {rows}"
+        );
+        let question = QuestionKind::PrivateData
+            .ask(message)
+            .with_choice("Omit all private values", "private_columns", "drop")
             .with_choice("Publish them too", "private_columns", "include");
         (!names.is_empty()).then_some(question)
     }
 
     /// An earlier `--private-rows include` was an answer about the rows of that time.
     pub(super) fn ask_about_included_rows(&self, plan: &ImportPlan) -> Option<Question> {
-        let mut indexes = self.file_rows.file.private_indexes.clone();
+        let mut indexes = self.file_rows.file.details.private_indexes.clone();
         indexes.retain(|&index| plan.timestamp_offsets[index].is_some());
         (self.file_rows.settings.is_reused("private_rows") && !indexes.is_empty()).then(|| {
             let message = format!(
                 "an earlier import included private rows, but these are new and marked private: {}",
                 self.describe_rows(&indexes)
             );
-            Question::new(QuestionKind::PrivateData, message)
+            let label = "Publish them too, with their locations";
+            QuestionKind::PrivateData
+                .ask(message)
                 .with_choice("Publish the file without them", "private_rows", "drop")
-                .with_choice(
-                    "Publish them too, with their locations",
-                    "private_rows",
-                    "include",
-                )
+                .with_choice(label, "private_rows", "include")
         })
     }
 }

@@ -9,6 +9,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use itertools::Itertools;
 use lumen_client::import_log::{DatasetList, DatasetSummary};
 use lumen_core::IdPrefix;
 pub use named_lines::{NamedLines, hash_texts};
@@ -100,10 +101,9 @@ impl Datasets {
     pub fn list_dropped_columns(&self) -> Vec<u64> {
         let names = self
             .iter_datasets()
-            .flat_map(|dataset| &dataset.dropped_columns);
-        Vec::from_iter(BTreeSet::from_iter(
-            names.map(|name| Column::from_name(name).key),
-        ))
+            .flat_map(|other| &other.dropped_columns);
+        let keys = names.map(|name| Column::from_name(name).key);
+        keys.unique().collect()
     }
 
     /// The last one stands for all imports without a dataset.
@@ -124,10 +124,8 @@ impl Datasets {
     ) -> anyhow::Result<()> {
         if dataset.tag == NO_TAG {
             let streams = &mut self.state.streams;
-            streams
-                .skipped_rows
-                .retain(|hash| !dataset.skipped_rows.contains(hash));
             streams.skipped_rows.extend(dataset.skipped_rows);
+            streams.skipped_rows = streams.skipped_rows.drain(..).unique().collect();
             streams.private_rows.extend(dataset.private_rows);
             streams.dropped_columns.extend(dataset.dropped_columns);
         } else {
@@ -139,10 +137,8 @@ impl Datasets {
             self.state.latest_file_digests = digests.into();
         }
         let content = serde_json::to_vec(&self.state)?;
-        Ok(replace_file(
-            &self.data_directory.join(STATE_FILE),
-            &content,
-        )?)
+        let path = self.data_directory.join(STATE_FILE);
+        Ok(replace_file(&path, &content)?)
     }
 
     /// Has [`NO_TAG`] for those of `ids` that were signed without a dataset, and omits the unknown ones.
@@ -189,11 +185,9 @@ pub fn list_datasets(
     data_directory: &Path,
     is_stored: impl Fn(&IdPrefix) -> bool,
 ) -> anyhow::Result<DatasetList> {
-    let Datasets {
-        record_log, state, ..
-    } = Datasets::load(data_directory)?;
+    let datasets = Datasets::load(data_directory)?;
     let (mut signer_tags, mut adoptions) = (Owners::default(), foldhash::HashSet::default());
-    record_log.read_entries(|entry| {
+    datasets.record_log.read_entries(|entry| {
         if !entry.is_signing() {
             adoptions.insert((entry.id, entry.dataset_tag));
         } else if is_stored(&entry.id) {
@@ -201,26 +195,20 @@ pub fn list_datasets(
         }
     })?;
     adoptions.retain(|(id, tag)| signer_tags.get(id) != Some(tag));
-    let mut record_counts = foldhash::HashMap::<u32, u64>::default();
-    for (_, tag) in signer_tags.into_iter().chain(adoptions) {
-        *record_counts.entry(tag).or_default() += 1;
-    }
-    let datasets = state
-        .datasets
-        .into_iter()
-        .rev()
-        .map(|dataset| DatasetSummary {
-            record_count: record_counts.get(&dataset.tag).copied().unwrap_or(0),
-            imported_at_us: dataset.imported_at_us,
-            omitted_row_count: dataset.skipped_rows.len() as u64,
-            options: Settings::list_reusable_options(&dataset),
-            columns: Vec::from_iter(dataset.columns),
-            dropped_columns: Vec::from_iter(dataset.dropped_columns),
-            name: dataset.name,
-        });
-    Ok(DatasetList {
-        datasets: datasets.collect(),
-    })
+    let members = signer_tags.into_iter().chain(adoptions);
+    let record_counts = members.counts_by(|(_, tag)| tag);
+    let datasets = datasets.state.datasets.into_iter().rev();
+    let summaries = datasets.map(|dataset| DatasetSummary {
+        record_count: record_counts.get(&dataset.tag).copied().unwrap_or(0) as u64,
+        imported_at_us: dataset.imported_at_us,
+        omitted_row_count: dataset.skipped_rows.len() as u64,
+        options: Settings::list_reusable_options(&dataset),
+        columns: Vec::from_iter(dataset.columns),
+        dropped_columns: Vec::from_iter(dataset.dropped_columns),
+        name: dataset.name,
+    });
+    let datasets = summaries.collect();
+    Ok(DatasetList { datasets })
 }
 
 /// Counts the records that were signed by the import `import_tag`, and for which `is_stored` holds.

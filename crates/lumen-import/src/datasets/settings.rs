@@ -1,47 +1,33 @@
 //! Combines the given options with those of the dataset's earlier imports.
 
 use std::collections::BTreeSet;
-use std::fs::File;
-use std::io::Seek;
 use std::path::Path;
 
 use anyhow::{Context, bail};
 use indicatif::ProgressBar;
+use itertools::Itertools;
 use lumen_core::Timestamp;
 use serde_json::{Map, Value};
 
 use super::{Dataset, Datasets, NO_TAG, NamedLines};
 use crate::columns::Column;
 use crate::comparison::DEFAULT_KEY_COLUMN;
-use crate::formats::{open_seekable_file, read_file};
+use crate::files::hash_content;
+use crate::formats::InputFile;
 use crate::privacy::DropList;
 use crate::rows::RowCollector;
-use crate::validation::validate_open_file;
+use crate::validation::RowDetails;
+use crate::vocabulary::is_listed;
 use crate::{
     ChoiceAction, ImportOptions, Question, QuestionKind, ValidatedFile, format_count, format_names,
     format_options,
 };
 
 /// A dataset remembers these by their values.
-const REUSED_OPTIONS: [&str; 16] = [
-    "key",
-    "source",
-    "timestamp_column",
-    "date_order",
-    "time_zone",
-    "undated_rows",
-    "private_columns",
-    "private_rows",
-    "invalid_coordinates",
-    "cell_labels",
-    "table",
-    "core_only",
-    "separator",
-    "quotes",
-    "header_line",
-    "last_line",
-];
-const LINE_LIST_OPTIONS: [&str; 2] = ["skip_lines", "keep_lines"];
+const REUSED_OPTIONS: &str = "key source timestamp_column date_order time_zone undated_rows \
+    private_columns private_rows invalid_coordinates cell_labels table core_only separator quotes \
+    header_line last_line";
+const LINE_LIST_OPTIONS: &str = "skip_lines keep_lines";
 /// The value of `--forget` for the omitted rows that the file no longer has.
 pub const MISSING_ROWS: &str = "missing-rows";
 /// The value of `--forget` for the withheld rows that have lost their mark or their dataset.
@@ -89,18 +75,12 @@ impl Settings {
     ) -> anyhow::Result<(Self, ValidatedFile)> {
         let file_name = given_options.file_name.as_deref().unwrap_or(path);
         let failure = format!("nothing was published from {}", file_name.display());
-        let (mut settings, input) =
-            Self::new(datasets, path, given_options).context(failure.clone())?;
+        let input = InputFile::open(path, timestamp_limit, progress).context(failure.clone())?;
+        let mut settings = Self::new(datasets, &input, given_options).context(failure.clone())?;
         loop {
             settings.merge_options(datasets, given_options)?;
-            settings.find_named_lines(&input, path, timestamp_limit, progress)?;
-            let mut error = match validate_open_file(
-                input.try_clone()?,
-                path,
-                &settings.options,
-                timestamp_limit,
-                progress,
-            ) {
+            settings.find_named_lines(&input)?;
+            let mut error = match input.validate(&settings.options) {
                 Ok(file) => return Ok((settings, file)),
                 Err(error) => error,
             };
@@ -115,111 +95,81 @@ impl Settings {
                 }
                 *question = settings.adapt_question(question.clone());
             }
-            return Err(
-                error.context(match format_options(&settings.reused_options) {
-                    text if text.is_empty() => failure,
-                    text => format!("{failure}, whose dataset has the options {text}"),
-                }),
-            );
+            let context = match format_options(&settings.reused_options) {
+                text if text.is_empty() => failure,
+                text => format!("{failure}, whose dataset has the options {text}"),
+            };
+            return Err(error.context(context));
         }
     }
 
     fn new(
         datasets: &Datasets,
-        path: &Path,
+        input: &InputFile,
         options: &ImportOptions,
-    ) -> anyhow::Result<(Self, File)> {
-        let is_known = |name: &&String| {
-            [MISSING_ROWS, WITHHELD_ROWS].contains(&name.as_str())
-                || REUSED_OPTIONS.contains(&name.replace('-', "_").as_str())
-        };
-        if let Some(name) = options.forget.iter().find(|name| !is_known(name)) {
-            let names = REUSED_OPTIONS.join(", ").replace('_', "-");
-            let message = format!(
-                "--forget names {name:?}, but its values are {names}, {MISSING_ROWS} and {WITHHELD_ROWS}"
-            );
-            bail!(Question::for_inapplicable_option("forget", message));
+    ) -> anyhow::Result<Self> {
+        let known_names =
+            format!("{REUSED_OPTIONS} {MISSING_ROWS} {WITHHELD_ROWS}").replace('_', "-");
+        let forgotten_names =
+            Vec::from_iter(options.forget.iter().map(|name| name.replace('_', "-")));
+        if let Some(name) = forgotten_names
+            .iter()
+            .find(|name| !is_listed(&known_names, name))
+        {
+            let names = known_names.replace(' ', ", ");
+            let cause = format!("names {name:?}, but its values are {names}");
+            bail!(Question::for_inapplicable_option("forget", &cause));
         }
         let name = options
             .dataset
             .clone()
-            .or_else(|| derive_dataset_name(path, options));
+            .or(derive_dataset_name(input.path, options));
         if name.is_none() && options.keep_equal_rows {
-            let message = "--keep-equal-rows needs a dataset. Pass --dataset".into();
-            bail!(Question::for_inapplicable_option(
-                "keep_equal_rows",
-                message
-            ));
+            let cause = "needs a dataset. Pass --dataset";
+            bail!(Question::for_inapplicable_option("keep_equal_rows", cause));
         }
         let stored_dataset =
             (datasets.state.datasets.iter()).find(|dataset| Some(&dataset.name) == name.as_ref());
-        let mut reused_options = stored_dataset
-            .map(Self::list_reusable_options)
-            .unwrap_or_default();
-        let earlier_lines =
-            ["header_line", "last_line"].map(|name| reused_options.get(name)?.as_u64());
+        let mut reused_options = stored_dataset.map_or_else(Map::new, Self::list_reusable_options);
+        let get_line = |name| reused_options.get(name)?.as_u64();
+        let is_after =
+            |line: Option<u64>, last_line: Option<u64>| last_line.is_some() && line > last_line;
+        if options.dataset.is_none()
+            && (is_after(options.header_line, get_line("last_line"))
+                || is_after(get_line("header_line"), options.last_line))
+        {
+            let question =
+                QuestionKind::Layout.ask("an earlier import read another table of this file");
+            bail!(question.with_input("Name the dataset of this table", "dataset", "NAME"));
+        }
         let given_options = options.to_map();
         reused_options.retain(|name, _| {
-            !given_options.contains_key(name)
-                && !options
-                    .forget
-                    .iter()
-                    .any(|value| value.replace('-', "_") == *name)
+            !given_options.contains_key(name) && !forgotten_names.contains(&name.replace('_', "-"))
         });
-        let mut input = open_seekable_file(path)?;
-        let mut content_hash = None;
-        if options.last_line.is_some() || reused_options.contains_key("last_line") {
-            input.rewind()?;
-            content_hash = Some(
-                blake3::Hasher::new()
-                    .update_reader(&input)?
-                    .finalize()
-                    .to_string(),
-            );
-        }
-        let is_after = |header_line: Option<u64>, last_line: Option<u64>| {
-            last_line.is_some() && header_line > last_line
-        };
-        if options.dataset.is_none()
-            && (is_after(options.header_line, earlier_lines[1])
-                || is_after(earlier_lines[0], options.last_line))
-        {
-            let question = Question::new(
-                QuestionKind::Layout,
-                "an earlier import read another table of this file",
-            );
-            bail!(question.with_action(
-                "Name the dataset of this table",
-                "dataset",
-                ChoiceAction::Enter("NAME".into())
-            ));
-        }
+        let has_last_line = options.last_line.is_some() || reused_options.contains_key("last_line");
+        let content_hash = has_last_line
+            .then(|| hash_content(input.read_from_start()?))
+            .transpose()?;
         if let Some(line) = reused_options.get("last_line")
             && stored_dataset.is_some_and(|dataset| dataset.content_hash != content_hash)
         {
             let message = format!(
                 "the previous import omitted everything after line {line}, and the file has changed since"
             );
-            bail!(
-                Question::new(QuestionKind::Layout, message)
-                    .with_action(
-                        "Name the last line to import",
-                        "last_line",
-                        ChoiceAction::Enter("LINE".into())
-                    )
-                    .with_choice(
-                        "Import every line",
-                        "forget",
-                        [&options.forget[..], &["last-line".into()]].concat()
-                    )
+            let names = [&options.forget[..], &["last-line".into()]].concat();
+            let question = QuestionKind::Layout.ask(message).with_input(
+                "Name the last line to import",
+                "last_line",
+                "LINE",
             );
+            bail!(question.with_choice("Import every line", "forget", names));
         }
         let create_dataset = |name| Dataset {
             name,
             tag: rand::random_range(NO_TAG + 1..=u32::MAX),
             ..Dataset::default()
         };
-        let settings = Self {
+        Ok(Self {
             options: options.clone(),
             dataset: stored_dataset.cloned().or(name.map(create_dataset)),
             is_dataset_stored: stored_dataset.is_some(),
@@ -227,13 +177,12 @@ impl Settings {
             missing_rows: Vec::new(),
             added_omission_count: 0,
             content_hash,
-        };
-        Ok((settings, input))
+        })
     }
 
     pub(super) fn list_reusable_options(dataset: &Dataset) -> Map<String, Value> {
         let mut options = dataset.options.clone();
-        options.retain(|name, _| REUSED_OPTIONS.contains(&name.as_str()));
+        options.retain(|name, _| is_listed(REUSED_OPTIONS, name));
         options
     }
 
@@ -246,21 +195,19 @@ impl Settings {
         options.extend(self.reused_options.clone());
         self.options = serde_json::from_value(options.into())?;
         let tag = self.dataset.as_ref().map(|dataset| dataset.tag);
-        let other_datasets = datasets
+        for other in datasets
             .iter_datasets()
-            .filter(|other| Some(other.tag) != tag);
-        self.options.foreign_skipped_rows = other_datasets
-            .flat_map(|other| &other.skipped_rows)
-            .copied()
-            .collect();
+            .filter(|other| Some(other.tag) != tag)
+        {
+            let hashes = &mut self.options.foreign_skipped_rows;
+            hashes.extend(&other.skipped_rows);
+        }
         if let Some(dataset) = &self.dataset {
             let mut added_columns = DropList::from_values(&given_options.add_columns);
-            let names = dataset
-                .dropped_columns
-                .iter()
-                .filter(|name| !added_columns.match_column(name));
+            let mut names = dataset.dropped_columns.clone();
+            names.retain(|name| !added_columns.match_column(name));
             self.options.withheld_columns = WithheldColumns {
-                keys: names.map(|name| Column::from_name(name).key).collect(),
+                keys: Vec::from_iter(names.iter().map(|name| Column::from_name(name).key)),
                 published_names: dataset.columns.clone(),
             };
         }
@@ -268,18 +215,12 @@ impl Settings {
     }
 
     /// Adds to the options the present lines of the rows that earlier imports have skipped or kept.
-    fn find_named_lines(
-        &mut self,
-        input: &File,
-        path: &Path,
-        timestamp_limit: Timestamp,
-        progress: &ProgressBar,
-    ) -> anyhow::Result<()> {
+    fn find_named_lines(&mut self, input: &InputFile) -> anyhow::Result<()> {
         let Some(dataset) = &self.dataset else {
             return Ok(());
         };
         let mut earlier_lines = dataset.options.clone();
-        earlier_lines.retain(|name, _| LINE_LIST_OPTIONS.contains(&name.as_str()));
+        earlier_lines.retain(|name, _| is_listed(LINE_LIST_OPTIONS, name));
         if earlier_lines.is_empty() && dataset.skipped_rows.is_empty() {
             return Ok(());
         }
@@ -293,16 +234,10 @@ impl Settings {
             };
             let mut collector = RowCollector::new(&search_options)?;
             let hashes = dataset.skipped_rows.iter().chain(&dataset.kept_rows);
-            collector.named_lines = NamedLines::for_search(hashes.copied());
+            collector.details.named_lines = NamedLines::for_search(hashes.copied());
             // The validation reports an error of the file, and rows that are not found cause a question.
-            let _ = read_file(
-                input.try_clone()?,
-                path,
-                timestamp_limit,
-                progress,
-                &mut collector,
-            );
-            anyhow::Ok(collector.named_lines)
+            let _ = input.read_rows(&mut collector);
+            anyhow::Ok(collector.details.named_lines)
         };
         let mut found = search_rows(&earlier)?;
         // The header may have moved to a line that was skipped.
@@ -316,14 +251,12 @@ impl Settings {
         skip_lines.extend(earlier.skip_lines.into_iter().filter(is_title));
         keep_lines.extend(earlier.keep_lines.into_iter().filter(is_title));
         let options = &mut self.options;
-        self.added_omission_count = (options.skip_lines.iter())
-            .filter(|line| !skip_lines.contains(line))
-            .count();
+        let is_added = |line: &&u64| !skip_lines.contains(line);
+        self.added_omission_count = options.skip_lines.iter().filter(is_added).count();
         self.missing_rows = missing_rows;
+        let given_lines = [&options.skip_lines[..], &options.keep_lines].concat();
         for lines in [&mut skip_lines, &mut keep_lines] {
-            lines.retain(|line| {
-                !options.skip_lines.contains(line) && !options.keep_lines.contains(line)
-            });
+            lines.retain(|line| !given_lines.contains(line));
             lines.sort_unstable();
         }
         options.skip_lines.extend(skip_lines);
@@ -341,11 +274,10 @@ impl Settings {
 
     /// Whether `--source` names other observations than in the previous import.
     pub fn has_other_source(&self) -> bool {
-        let earlier_source = self
-            .get_stored_dataset()
-            .and_then(|dataset| dataset.options.get("source")?.as_str());
-        self.get_given_source()
-            .is_some_and(|source| Some(source) != earlier_source)
+        let options = self.get_stored_dataset().map(|dataset| &dataset.options);
+        let earlier_source = options.and_then(|options| options.get("source")?.as_str());
+        let source = self.get_given_source();
+        source.is_some() && source != earlier_source
     }
 
     pub fn is_reused(&self, option: &str) -> bool {
@@ -378,14 +310,8 @@ impl Settings {
     pub fn describe_dataset(&self) -> Option<String> {
         let dataset = self.dataset.as_ref()?;
         let mut options = self.reused_options.clone();
-        let withheld_columns = &self.options.withheld_columns;
-        let names = Vec::from_iter(
-            dataset
-                .dropped_columns
-                .iter()
-                .filter(|name| withheld_columns.contains(name))
-                .cloned(),
-        );
+        let mut names = Vec::from_iter(dataset.dropped_columns.clone());
+        names.retain(|name| self.options.withheld_columns.contains(name));
         options.extend((!names.is_empty()).then(|| ("drop_columns".into(), names.into())));
         if dataset.skipped_rows.len() > self.missing_rows.len()
             && !self.options.skip_lines.is_empty()
@@ -402,65 +328,39 @@ impl Settings {
         })
     }
 
-    /// The columns with a value that no earlier import has seen, and that `--add-columns` does not name.
-    fn list_unseen_columns<'a>(&self, file: &'a ValidatedFile) -> Vec<&'a str> {
-        let Some(dataset) = self.get_stored_dataset() else {
-            return Vec::new();
-        };
-        let names = dataset
-            .columns
-            .iter()
-            .map(String::as_str)
-            .chain([crate::SOURCE_COLUMN]);
-        let keys = foldhash::HashSet::from_iter(names.map(|name| Column::from_name(name).key));
-        let mut added_columns = DropList::from_values(&self.options.add_columns);
+    /// Asks about the columns with a value that no earlier import has seen, and that `--add-columns` does
+    /// not name. One may be a dropped column under another name.
+    pub fn ask_about_columns(&self, details: &RowDetails) -> Option<Question> {
+        let (dataset, options) = (self.get_stored_dataset()?, &self.options);
+        let get_key = |name: &str| Column::from_name(name).key;
+        let mut keys = foldhash::HashSet::from_iter([get_key(crate::SOURCE_COLUMN)]);
+        keys.extend(dataset.columns.iter().map(|name| get_key(name)));
+        let mut names =
+            Vec::from_iter(details.columns.keys().filter(|name| details.columns[*name]));
         // Nested names can be data, as in a map of counts, so they matter only beside a dropped one.
-        let nested_names = (file.member_names.iter()).filter(|name| {
-            !dataset.dropped_columns.is_empty() && !file.columns.contains_key(*name)
-        });
-        let names = (file.columns.iter())
-            .filter_map(|(name, &has_value)| has_value.then_some(name))
-            .chain(nested_names)
-            .map(String::as_str);
-        Vec::from_iter(names.filter(|name| {
-            !keys.contains(&Column::from_name(name).key) && !added_columns.match_column(name)
-        }))
-    }
-
-    /// An unseen column may be a dropped one under another name.
-    pub fn ask_about_columns(&self, file: &ValidatedFile) -> Option<Question> {
-        let names = Some(self.list_unseen_columns(file)).filter(|names| !names.is_empty())?;
+        if !dataset.dropped_columns.is_empty() {
+            let is_nested = |name: &&String| !details.columns.contains_key(*name);
+            names.extend(details.member_names.iter().filter(is_nested));
+        }
+        let mut added_columns = DropList::from_values(&options.add_columns);
+        names.retain(|name| !keys.contains(&get_key(name)) && !added_columns.match_column(name));
         let message = format!(
             "the dataset {:?} has not seen {} of the file: {}",
-            self.dataset.as_ref()?.name,
+            dataset.name,
             format_count(names.len(), "column"),
             format_names(&names)
         );
-        let quote_name = |name: &&str| match name.contains([',', '"']) {
-            true => format!("\"{}\"", name.replace('"', "\"\"")),
+        let values = names.iter().map(|name| match name.contains([',', '"']) {
+            true => DropList::quote_name(name),
             false => name.to_string(),
-        };
-        let extend_list = |list: &[String]| {
-            Vec::from_iter(list.iter().cloned().chain(names.iter().map(quote_name)))
-        };
-        Some(
-            Question::new(QuestionKind::PrivateData, message)
-                .with_choice(
-                    "Publish the rows without them",
-                    "drop_columns",
-                    extend_list(&self.options.drop_columns),
-                )
-                .with_choice(
-                    "Publish them too",
-                    "add_columns",
-                    extend_list(&self.options.add_columns),
-                )
-                .with_action(
-                    "Import another file with this name as a separate dataset",
-                    "dataset",
-                    ChoiceAction::Enter("NAME".into()),
-                ),
-        )
+        });
+        let [dropped, added] = [&options.drop_columns, &options.add_columns]
+            .map(|list| list.iter().cloned().chain(values.clone()).collect_vec());
+        let question = QuestionKind::PrivateData
+            .ask(message)
+            .with_choice("Publish the rows without them", "drop_columns", dropped)
+            .with_choice("Publish them too", "add_columns", added);
+        (!names.is_empty()).then(|| question.with_separate_dataset())
     }
 
     /// Whether the missing rows are no longer withheld. A newly omitted row may be unrelated to them,
@@ -475,8 +375,9 @@ impl Settings {
 
     /// An omitted row that was edited looks new. The file lacks `private_count` dropped private rows.
     pub fn ask_about_omitted_rows(&self, private_count: usize) -> Option<Question> {
+        let is_resolved = self.are_missing_rows_resolved();
         let row_count = private_count
-            + if self.are_missing_rows_resolved() {
+            + if is_resolved {
                 0
             } else {
                 self.missing_rows.len()
@@ -485,17 +386,11 @@ impl Settings {
             "the file no longer has {} that an earlier import omitted. Such a row may have been edited, and be among the new rows",
             format_count(row_count, "row")
         );
-        let question = Question::new(QuestionKind::PrivateData, message)
-            .with_action(
-                "Omit the edited rows",
-                "skip_lines",
-                ChoiceAction::Enter("LINE,...".into()),
-            )
-            .with_choice(
-                "Publish the new rows, once each such row is omitted or deleted",
-                "forget",
-                self.extend_forget_list(MISSING_ROWS),
-            );
+        let label = "Publish the new rows, once each such row is omitted or deleted";
+        let question = QuestionKind::PrivateData
+            .ask(message)
+            .with_input("Omit the edited rows", "skip_lines", "LINE,...")
+            .with_choice(label, "forget", self.extend_forget_list(MISSING_ROWS));
         (row_count > 0).then_some(question)
     }
 
@@ -505,38 +400,28 @@ impl Settings {
         let mut dataset = self.dataset.clone().unwrap_or_default();
         (dataset.imported_at_us, dataset.content_hash) = (now.0, self.content_hash.clone());
         dataset.options = self.options.to_map();
-        (dataset.options).retain(|name, _| {
-            REUSED_OPTIONS
-                .iter()
-                .chain(&LINE_LIST_OPTIONS)
-                .any(|option| option == name)
-        });
-        if has_key {
-            dataset
-                .options
-                .entry("key")
-                .or_insert(vec![DEFAULT_KEY_COLUMN].into());
+        let names = format!("{REUSED_OPTIONS} {LINE_LIST_OPTIONS}");
+        dataset.options.retain(|name, _| is_listed(&names, name));
+        if has_key && self.options.key.is_empty() {
+            let key = vec![DEFAULT_KEY_COLUMN].into();
+            dataset.options.insert("key".into(), key);
         }
         let mut added_columns = DropList::from_values(&self.options.add_columns);
         let names = file
+            .details
             .columns
             .keys()
-            .chain(&file.member_names)
-            .filter(|name| !self.is_dataset_stored || added_columns.match_column(name));
-        dataset.columns.extend(names.cloned());
-        (dataset.dropped_columns).retain(|name| self.options.withheld_columns.contains(name));
-        dataset
-            .dropped_columns
-            .extend(file.summary.dropped_columns.iter().cloned());
-        (dataset.columns).retain(|name| !dataset.dropped_columns.contains(name));
+            .chain(&file.details.member_names);
+        let is_accepted =
+            |name: &&String| !self.is_dataset_stored || added_columns.match_column(name);
+        dataset.columns.extend(names.filter(is_accepted).cloned());
+        let dropped_columns = &mut dataset.dropped_columns;
+        dropped_columns.retain(|name| self.options.withheld_columns.contains(name));
+        dropped_columns.extend(file.summary.dropped_columns.clone());
+        dataset.columns = &dataset.columns - dropped_columns;
         let list_hashes = |lines: &[u64]| {
-            Vec::from_iter(
-                file.named_lines
-                    .rows
-                    .iter()
-                    .filter(|row| lines.contains(&row.0))
-                    .map(|row| row.1),
-            )
+            let rows = file.details.named_lines.rows.iter();
+            Vec::from_iter(rows.filter(|row| lines.contains(&row.0)).map(|row| row.1))
         };
         dataset.skipped_rows = list_hashes(&self.options.skip_lines);
         dataset.kept_rows = list_hashes(&self.options.keep_lines);
@@ -545,11 +430,10 @@ impl Settings {
         }
         (dataset.suspicious_rows)
             .retain(|hash| self.missing_rows.contains(hash) && dataset.skipped_rows.contains(hash));
-        (dataset.suspicious_rows).extend(list_hashes(&file.named_lines.suspicious_lines));
-        let included_columns = file.private_cells.keys().filter(|(_, is_whole)| *is_whole);
-        dataset
-            .included_columns
-            .extend(included_columns.map(|(name, _)| name.clone()));
+        (dataset.suspicious_rows).extend(list_hashes(&file.details.named_lines.suspicious_lines));
+        for (name, _) in file.details.private_cells.keys().filter(|column| column.1) {
+            dataset.included_columns.insert(name.clone());
+        }
         dataset
     }
 }
@@ -559,23 +443,18 @@ impl Settings {
 fn derive_dataset_name(path: &Path, options: &ImportOptions) -> Option<String> {
     let is_stream =
         path == "-" || path == "/dev/stdin" || path.starts_with("/dev/fd") || !path.is_file();
-    let mut path = options
-        .file_name
-        .as_deref()
-        .or((!is_stream).then_some(path))?;
+    let local_path = (!is_stream).then_some(path);
+    let mut path = options.file_name.as_deref().or(local_path)?;
     if path
         .extension()
-        .is_some_and(|extension| extension.eq_ignore_ascii_case("gz"))
+        .unwrap_or_default()
+        .eq_ignore_ascii_case("gz")
     {
         path = path.file_stem()?.as_ref();
     }
     let name = path.file_stem()?.to_string_lossy();
-    let tables = Vec::from_iter(BTreeSet::from_iter(
-        options.table.iter().map(String::as_str),
-    ));
-    Some(if tables.is_empty() {
-        name.into()
-    } else {
-        format!("{name}/{}", tables.join("+"))
+    Some(match options.table.iter().sorted().dedup().join("+") {
+        tables if tables.is_empty() => name.into(),
+        tables => format!("{name}/{tables}"),
     })
 }

@@ -3,14 +3,17 @@
 
 use std::collections::VecDeque;
 
+use itertools::Itertools;
+
 use super::layout::{Layout, has_column_names};
 use super::row::Row;
 use super::row_shape::ObservationShape;
 use crate::columns::Column;
+use crate::format_excerpt;
 use crate::privacy::{has_annotation_mark, has_explicit_mark, has_private_mark, is_marked_name};
 use crate::row_errors::SuspiciousRow;
 use crate::rows::RowCollector;
-use crate::vocabulary::{is_listed, is_numeric, split_words};
+use crate::vocabulary::has_listed_word;
 
 /// The rows above the header that can name groups of columns.
 const MAX_GROUP_ROW_COUNT: usize = 3;
@@ -26,8 +29,9 @@ pub struct TitleScanner {
 
 impl TitleScanner {
     pub fn add_row(&mut self, row: Row, collector: &mut RowCollector) {
-        row.iter_values()
-            .for_each(|title| collector.check_title(title));
+        for title in row.iter_values() {
+            collector.check_title(title);
+        }
         if let Some(mark) = find_marked_pair(&row) {
             collector.table_mark = Some(format!("a title is {mark:?}"));
         }
@@ -48,8 +52,8 @@ impl TitleScanner {
                 break;
             }
             // As in `Birds of private gardens` or `Site,Hidden Valley`.
-            let is_title = !row.get_text(0).trim().is_empty() && row.get_width() <= 2;
-            if is_title || row.iter_values().any(is_numeric) {
+            let is_title = !row.is_blank_at(0) && row.get_width() <= 2;
+            if is_title || row.has_numbers() {
                 continue;
             }
             let mut is_marked = false;
@@ -105,15 +109,11 @@ impl<'a> BodyScanner<'a> {
         collector: &mut RowCollector,
     ) -> Option<&'static str> {
         let line_number = row.line_number;
-        if row.blank_line_count > 0
-            && self
-                .pending_mark
-                .as_ref()
-                .is_some_and(|mark| !mark.starts_block)
-        {
+        let follows_observation = matches!(&self.pending_mark, Some(mark) if !mark.starts_block);
+        if row.blank_line_count > 0 && follows_observation {
             self.apply_footer(collector);
         }
-        if collector.selection.is_past_end(line_number)
+        if collector.options.is_past_end(line_number)
             && self.track_other_table(row, next_row, suspicion, collector)
         {
             return suspicion;
@@ -122,12 +122,11 @@ impl<'a> BodyScanner<'a> {
         let is_kept = collector.options.keep_lines.contains(&line_number);
         let is_single_cell = row.get_width() == 1 && self.header.get_width() > 1;
         let is_note = !is_kept && row.get_width() > 1 && self.shape.is_marked_note(row);
+        let is_other_row =
+            suspicion.is_some_and(|text| !SuspiciousRow::SYNTAX_ERRORS.contains(&text));
         let is_annotation = match is_single_cell {
             true => !is_kept && !self.shape.is_unsplit_observation(row),
-            false => {
-                is_note
-                    || suspicion.is_some_and(|text| !SuspiciousRow::SYNTAX_ERRORS.contains(&text))
-            }
+            false => is_note || is_other_row,
         };
         let is_subheader = !self.has_observations
             && (is_annotation || is_skipped && !is_single_cell && !self.shape.has_all_numbers(row));
@@ -161,13 +160,13 @@ impl<'a> BodyScanner<'a> {
         collector: &mut RowCollector,
     ) -> bool {
         self.is_in_other_table &= row.blank_line_count == 0;
-        let has_numbers = row.iter_values().any(is_numeric);
+        let has_numbers = row.has_numbers();
         let is_header = !has_numbers
             && (suspicion == Some(SuspiciousRow::OTHER_HEADER) || has_column_names(row))
             && next_row
                 .is_some_and(|next_row| next_row.blank_line_count == 0 && next_row.get_width() > 1);
         if !is_header && !self.is_in_other_table
-            || row.iter_values().count() == 1
+            || row.count_values() == 1
             || has_annotation_mark(row.get_text(0))
             || row.get_width() == 2
                 && !has_numbers
@@ -196,32 +195,25 @@ impl<'a> BodyScanner<'a> {
     ) {
         let (header, line_number) = (self.header, row.line_number);
         let is_skipped = collector.options.skip_lines.contains(&line_number);
-        let has_names = is_skipped && !is_heading && !row.iter_values().any(is_numeric);
+        let has_names = is_skipped && !is_heading && !row.has_numbers();
         let mut mark = find_marked_pair(row).filter(|_| !is_subheader);
         for (index, (text, _)) in row.iter_cells().enumerate() {
             let (text, name) = (text.trim(), header.get_text(index).trim());
             let is_flag = || index > 0 && is_marked_pair(row.get_text(0), text);
-            if is_subheader
-                && (has_private_mark(text)
-                    || has_names && is_flag()
-                    || has_names && is_marked_name(text))
-            {
+            let is_marked_label = has_names && (is_flag() || is_marked_name(text));
+            if is_subheader && (is_marked_label || has_private_mark(text)) {
                 mark_column(header, index, collector);
             }
             let is_about_rows = !is_subheader || is_heading || name.is_empty();
             if is_about_rows && text != name && has_annotation_mark(text) {
-                mark = Some(format!("{text:.60}"));
+                mark = Some(text.into());
             }
         }
         if let Some(mark) = mark {
             let description = describe_note(line_number, &mark, collector);
             collector.table_mark = Some(description.clone());
             self.set_pending_mark(row, description);
-            if row
-                .iter_values()
-                .flat_map(split_words)
-                .any(|word| is_listed(BACK_REFERENCE_WORDS, &word))
-            {
+            if has_listed_word(BACK_REFERENCE_WORDS, &row.iter_values().join(" ")) {
                 self.apply_footer(collector);
             }
         }
@@ -247,14 +239,10 @@ impl<'a> BodyScanner<'a> {
 
 /// Applies a mark in `text` to all rows, if the options omit its line. For formats without a header row.
 pub fn check_omitted_note(line_number: u64, text: &str, collector: &mut RowCollector) {
-    let is_omitted = collector.options.skip_lines.contains(&line_number)
-        || collector.selection.is_past_end(line_number);
+    let options = collector.options;
+    let is_omitted = options.skip_lines.contains(&line_number) || options.is_past_end(line_number);
     if is_omitted && has_annotation_mark(text) {
-        collector.privacy.footer_mark = Some(describe_note(
-            line_number,
-            &format!("{text:.60}"),
-            collector,
-        ));
+        collector.privacy.footer_mark = Some(describe_note(line_number, text, collector));
     }
 }
 
@@ -265,14 +253,13 @@ fn mark_column(header: &Row, column_index: usize, collector: &mut RowCollector) 
 
 fn describe_note(line_number: u64, text: &str, collector: &RowCollector) -> String {
     let location = collector.locations.describe_current_line(line_number);
-    format!("{location} has the note {text:?}")
+    format!("{location} has the note {}", format_excerpt(text))
 }
 
 /// Finds a mark in a row of alternating names and values, as in `Public,no`.
 fn find_marked_pair(row: &Row) -> Option<String> {
-    let values = Vec::from_iter(row.iter_values());
-    let mut pairs = values.as_chunks().0.iter();
-    let [name, value] = pairs.find(|[name, value]| is_marked_pair(name, value))?;
+    let mut pairs = row.iter_values().tuples();
+    let (name, value) = pairs.find(|(name, value)| is_marked_pair(name, value))?;
     Some(format!("{name:.60} {value:.60}"))
 }
 

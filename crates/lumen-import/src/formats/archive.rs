@@ -2,10 +2,10 @@
 
 use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
-use std::io::Read;
 
 use anyhow::{Context, bail, ensure};
 use encoding_rs::{UTF_16BE, UTF_16LE};
+use itertools::Itertools;
 use zip::ZipArchive;
 
 use super::annotations::check_omitted_note;
@@ -14,13 +14,13 @@ use super::layout::{SAMPLE_ROW_COUNT, infer_cell_count};
 use super::lines::LineReader;
 use super::row::Row;
 use super::table_file::TableFile;
-use super::zip_content::{get_file_name, list_entries};
+use super::zip_content::{get_file_name, list_entries, resolve_path};
 use super::{InputFile, check_file_size, read_prefix};
 use crate::columns::Column;
 use crate::privacy::find_row_mark;
 use crate::row_errors::SuspiciousRow;
 use crate::rows::{RowCollector, RowLink};
-use crate::{CORE_ID_COLUMN, PrivateRows, Question, QuestionKind, Quotes};
+use crate::{CORE_ID_COLUMN, PrivateRows, QuestionKind, Quotes};
 
 struct Archive<'a> {
     zip: ZipArchive<&'a File>,
@@ -36,12 +36,10 @@ impl Archive<'_> {
             !location.contains("://"),
             "{DESCRIPTOR_NAME} refers to the URL {location:?}, which is not downloaded. Add that file to the archive, and its name to <location>"
         );
-        let expected_path = normalize_path(&format!("{}/../{location}", self.descriptor_path));
-        let path = self
-            .paths
-            .iter()
-            .find(|path| normalize_path(path) == expected_path);
-        path.cloned().with_context(|| {
+        let expected_path = resolve_path(&self.descriptor_path, &format!("../{location}"));
+        let is_expected = |path: &&String| resolve_path("", path) == expected_path;
+        let path = self.paths.iter().find(is_expected).cloned();
+        path.with_context(|| {
             format!("{DESCRIPTOR_NAME} refers to {location:?}, which is not in the archive")
         })
     }
@@ -65,15 +63,13 @@ impl Archive<'_> {
             let mut lines = LineReader::new(self.zip.by_name(&path)?, encoding, None);
             let header = lines
                 .read_line()
-                .with_context(|| format!("{location:?} in the archive"))?;
+                .with_context(|| describe_entry(location))?;
             terminator =
                 terminator.filter(|text| header.is_some_and(|(_, line)| line.ends_with(text)));
         }
         let entry = self.zip.by_name(&path)?;
         check_file_size(entry.size())?;
-        self.input.progress.set_length(entry.size());
-        self.input.progress.set_position(0);
-        let source: Box<dyn Read> = Box::new(self.input.progress.wrap_read(entry));
+        let source = self.input.track_entry(entry.size(), entry);
         TableFile::new(LineReader::new(source, encoding, terminator), table)
     }
 
@@ -125,96 +121,73 @@ impl Archive<'_> {
     }
 }
 
-fn normalize_path(path: &str) -> Vec<String> {
-    let mut segments = Vec::new();
-    for segment in path.split(['/', '\\']) {
-        match segment {
-            "" | "." => {}
-            ".." => drop(segments.pop()),
-            _ => segments.push(segment.to_owned()),
-        }
-    }
-    segments
+fn describe_entry(location: &str) -> String {
+    format!("{location:?} in the archive")
 }
 
 pub fn read_archive(input: &InputFile, collector: &mut RowCollector) -> anyhow::Result<()> {
     let mut zip = ZipArchive::new(&input.file)?;
-    let paths = list_entries(&zip)?;
-    let descriptor_paths = Vec::from_iter(
-        paths
-            .iter()
-            .filter(|path| get_file_name(path) == DESCRIPTOR_NAME)
-            .cloned(),
-    );
-    let [descriptor_path] = &descriptor_paths[..] else {
-        bail!(
+    let (paths, options) = (list_entries(&zip)?, collector.options);
+    let is_descriptor = |path: &&String| get_file_name(path) == DESCRIPTOR_NAME;
+    let descriptor_path = match paths.iter().filter(is_descriptor).exactly_one() {
+        Ok(path) => path.clone(),
+        Err(paths) => bail!(
             "a Darwin Core Archive has one {DESCRIPTOR_NAME}, but this ZIP archive has {}",
-            descriptor_paths.len()
-        );
+            paths.count()
+        ),
     };
-    let mut tables = read_descriptor(zip.by_name(descriptor_path)?).context(DESCRIPTOR_NAME)?;
-    if let Some(quotes) = collector.options.quotes {
-        for Table { dialect, .. } in &mut tables {
-            dialect.quote = dialect
-                .quote
-                .or(Some('"'))
-                .filter(|_| quotes == Quotes::Enclosing);
+    let mut tables = read_descriptor(zip.by_name(&descriptor_path)?).context(DESCRIPTOR_NAME)?;
+    for Table { dialect, .. } in &mut tables {
+        match options.quotes {
+            Some(Quotes::Enclosing) => dialect.quote = dialect.quote.or(Some('"')),
+            Some(Quotes::Literal) => dialect.quote = None,
+            None => {}
         }
     }
     let mut archive = Archive {
         zip,
         paths,
-        descriptor_path: descriptor_path.clone(),
+        descriptor_path,
         input,
     };
     let names = Vec::from_iter(tables.iter().map(|table| table.locations[0].clone()));
     let selected_names = collector.selection.find_selected_tables(&names);
-    let core_only = collector.options.core_only;
-    let mut repeated_tables = Vec::new();
-    if selected_names.is_empty() && !core_only {
-        // A table that cannot be compared stays selected, so that reading it reports the error.
-        repeated_tables.extend(tables[1..].iter().filter(|table| {
+    let (mut omission_causes, mut file_count, mut total_bytes) = (Vec::new(), 0, 0_u64);
+    for (table, name) in tables.iter().zip(&names) {
+        let mut is_repeat = || {
+            // A table that cannot be compared stays selected, so that reading it reports the error.
             table.is_verbatim_version(&tables)
                 || table.may_repeat_core(&tables[0])
                     && archive
                         .repeats_core_rows(table, &tables[0])
                         .unwrap_or(false)
-        }));
+        };
+        let cause = if !selected_names.is_empty() {
+            (!selected_names.contains(name)).then_some("--table does not name it")
+        } else if table.is_core || options.core_only {
+            (!table.is_core).then_some("of --core-only")
+        } else {
+            is_repeat().then_some("it repeats the rows of another table. --table can select it")
+        };
+        omission_causes.push(cause);
+        file_count += cause.map_or(table.locations.len(), |_| 0);
+        for location in &table.locations {
+            if let Ok(path) = archive.resolve_location(location)
+                && (table.is_core || !options.core_only)
+            {
+                let entry_bytes = archive.zip.by_name(&path).map_or(0, |entry| entry.size());
+                total_bytes = total_bytes.saturating_add(entry_bytes);
+                check_file_size(total_bytes)?;
+            }
+        }
     }
-    let is_repeated = |table: &Table| {
-        repeated_tables
-            .iter()
-            .any(|other| std::ptr::eq(*other, table))
-    };
-    let is_selected = |table: &&Table| match selected_names.is_empty() {
-        true => table.is_core || !core_only && !is_repeated(table),
-        false => selected_names.contains(&table.locations[0]),
-    };
-    let selected_tables = Vec::from_iter(tables.iter().filter(is_selected));
-    let mut total_bytes = 0u64;
-    for location in tables
-        .iter()
-        .filter(|table| table.is_core || !core_only)
-        .flat_map(|table| &table.locations)
-    {
-        let entry_bytes = archive.resolve_location(location).map_or(0, |path| {
-            archive.zip.by_name(&path).map_or(0, |entry| entry.size())
-        });
-        total_bytes = total_bytes.saturating_add(entry_bytes);
-        check_file_size(total_bytes)?;
-    }
-    collector.set_table_count(
-        selected_tables
-            .iter()
-            .map(|table| table.locations.len())
-            .sum(),
-    )?;
+    collector.set_table_count(file_count)?;
     let id_hasher = RandomState::new();
     let hash_id =
         |table: &Table, row: &Row| Some(id_hasher.hash_one(row.get_text(table.key_index?).trim()));
     // A mark in any extension, published or not, concerns the location in its core row.
     let mut row_counts = vec![None; tables.len()];
-    let mut has_links = selected_tables.iter().any(|table| !table.is_core);
+    let mut has_links = omission_causes[1..].contains(&None);
     let mut scan_failure = None;
     for (table, row_count) in tables.iter().zip(&mut row_counts).skip(1) {
         let result = archive.scan_table(table, |row, mark| {
@@ -237,41 +210,33 @@ pub fn read_archive(input: &InputFile, collector: &mut RowCollector) -> anyhow::
     }
     let get_link = |table: &Table, row: &Row| {
         let id = hash_id(table, row).filter(|_| has_links)?;
-        Some(if table.is_core {
-            RowLink::Core(id)
-        } else {
-            RowLink::Extension(id)
-        })
+        match table.is_core {
+            true => Some(RowLink::Core(id)),
+            false => Some(RowLink::Extension(id)),
+        }
     };
-    for (table, row_count) in tables.iter().zip(row_counts) {
-        let name = &table.locations[0];
+    for ((table, mut row_count), cause) in tables.iter().zip(row_counts).zip(omission_causes) {
         collector.timestamps.date_format =
             (table.date_format.clone()).or(tables[0].date_format.clone());
-        if is_selected(&table) {
-            for location in &table.locations {
-                let file = archive.open_file(table, location)?;
-                ensure!(
-                    table.is_core || table.key_index.is_some(),
-                    "{DESCRIPTOR_NAME} has no <coreid> for {location:?}, so its rows would lose their link to the core. Add it, or pass --core-only"
-                );
-                collector.start_table(location);
-                read_table_file(file, table, &tables, |row| get_link(table, row), collector)
-                    .with_context(|| format!("{location:?} in the archive"))?;
+        if let Some(cause) = cause {
+            if table.is_core {
+                row_count = Some(archive.scan_table(table, |row, mark| {
+                    (collector.row_mark, collector.row_link) = (mark, get_link(table, row));
+                    collector.add_omitted_core_row(name_cells(&table.fields, row))
+                })?);
             }
-        } else if table.is_core {
-            let row_count = archive.scan_table(table, |row, mark| {
-                collector.row_mark = mark;
-                collector.row_link = get_link(table, row);
-                collector.add_omitted_core_row(name_cells(&table.fields, row))
-            })?;
-            collector.omit_table(name, Some(row_count), "--table does not name it");
-        } else {
-            let cause = match (core_only, selected_names.is_empty()) {
-                (true, _) => "of --core-only",
-                (false, false) => "--table does not name it",
-                (false, true) => "it repeats the rows of another table. --table can select it",
-            };
-            collector.omit_table(name, row_count, cause);
+            collector.omit_table(&table.locations[0], row_count, cause);
+            continue;
+        }
+        for location in &table.locations {
+            let file = archive.open_file(table, location)?;
+            ensure!(
+                table.is_core || table.key_index.is_some(),
+                "{DESCRIPTOR_NAME} has no <coreid> for {location:?}, so its rows would lose their link to the core. Add it, or pass --core-only"
+            );
+            collector.start_table(location);
+            read_table_file(file, table, &tables, |row| get_link(table, row), collector)
+                .with_context(|| describe_entry(location))?;
         }
     }
     // Reading a selected table has reported its own errors.
@@ -281,13 +246,12 @@ pub fn read_archive(input: &InputFile, collector: &mut RowCollector) -> anyhow::
         let message = format!(
             "{name:?} in the archive cannot be searched for private marks on the core rows: {error:#}"
         );
-        bail!(
-            Question::new(QuestionKind::PrivateData, message).with_choice(
-                "Publish every row, private or not",
-                "private_rows",
-                "include"
-            )
-        );
+        let question = QuestionKind::PrivateData.ask(message);
+        bail!(question.with_choice(
+            "Publish every row, private or not",
+            "private_rows",
+            "include"
+        ));
     }
     Ok(())
 }
@@ -319,12 +283,10 @@ fn read_table_file(
         collector.check_title(row.get_text(0));
     }
     let privacy_columns = file.list_privacy_columns();
+    let has_private_name = |name: &str| Column::from_name(name).role.is_private();
     let is_private = |field: &&Field| {
-        field.index.is_some_and(|index| {
-            Column::from_name(file.header.get_text(index))
-                .role
-                .is_private()
-        }) && !Column::from_name(&field.name).role.is_private()
+        let header_name = file.header.get_text(field.index.unwrap_or(usize::MAX));
+        has_private_name(header_name) && !has_private_name(&field.name)
     };
     let private_fields = table.fields.iter().filter(is_private);
     collector.privacy.hidden_columns = private_fields.map(|field| field.name.clone()).collect();
@@ -334,20 +296,21 @@ fn read_table_file(
     let has_header = file.header.get_cell_count() > 1;
     let column_count =
         mapped_count.max(if has_header { &file.header } else { first_row }.get_cell_count());
-    let cell_count = infer_cell_count(
-        sampled_rows,
-        if has_header {
-            column_count
-        } else {
-            mapped_count
-        },
-    );
-    let describe_syntax = |row: &Row| {
+    let min_cell_count = mapped_count.max(usize::from(has_header) * column_count);
+    let cell_count = infer_cell_count(sampled_rows, min_cell_count);
+    let describe_row = |row: &Row, next_row: Option<&Row>, cells: &[(&str, &str)]| {
+        let is_name = |(name, text): &&(&str, &str)| name.eq_ignore_ascii_case(text.trim());
         let has_unquoted = |characters: &[char]| {
             row.iter_cells()
                 .any(|(text, is_quoted)| !is_quoted && text.contains(characters))
         };
-        if row.get_cell_count() > cell_count {
+        if row.get_cell_count() == 1 && column_count > 1 {
+            Some("a fragment, or has another separator than fieldsTerminatedBy")
+        } else if next_row.is_some_and(|next_row| row.is_continued_by(next_row, column_count)) {
+            Some(SuspiciousRow::SPLIT_ROW)
+        } else if 2 * cells.iter().filter(is_name).count() >= row.get_cell_count() {
+            Some("a header that ignoreHeaderLines does not cover")
+        } else if row.get_cell_count() > cell_count {
             Some(SuspiciousRow::SURPLUS_CELL)
         } else if (column_count == 1 || !has_header && row.get_cell_count() > mapped_count)
             && has_unquoted(&['\r', '\n'])
@@ -366,11 +329,11 @@ fn read_table_file(
         if row.get_width() == 1 {
             check_omitted_note(row.line_number, row.get_text(0), collector);
         }
-        if collector.selection.is_past_end(row.line_number) {
+        if collector.options.is_past_end(row.line_number) {
             break;
         }
         let next_row = rows.peek().and_then(|result| result.as_ref().ok());
-        let texts = row.iter_cells().map(|(text, _)| text);
+        let texts = row.iter_texts();
         collector.check_row(row.line_number, row.blank_line_count, texts, |collector| {
             ensure!(
                 row.get_width() <= column_count,
@@ -378,13 +341,10 @@ fn read_table_file(
                 row.get_width()
             );
             let cells = name_cells(&table.fields, &row);
-            if let Some(description) = describe_suspicious_row(&row, next_row, &cells, column_count)
-                .or_else(|| describe_syntax(&row))
+            if let Some(description) = describe_row(&row, next_row, &cells)
+                && !collector.options.keep_lines.contains(&row.line_number)
             {
-                ensure!(
-                    collector.options.keep_lines.contains(&row.line_number),
-                    SuspiciousRow(description)
-                );
+                bail!(SuspiciousRow(description));
             }
             collector.row_mark = find_header_mark(&privacy_columns, &row);
             collector.row_link = get_link(&row);
@@ -396,43 +356,14 @@ fn read_table_file(
 
 /// `columns` is the result of [`TableFile::list_privacy_columns`].
 fn find_header_mark(columns: &[(usize, String)], row: &Row) -> Option<String> {
-    find_row_mark(
-        columns
-            .iter()
-            .map(|(index, name)| (name.as_str(), row.get_text(*index))),
-    )
-}
-
-fn describe_suspicious_row(
-    row: &Row,
-    next_row: Option<&Row>,
-    cells: &[(&str, &str)],
-    column_count: usize,
-) -> Option<&'static str> {
-    let count_names = || {
-        cells
-            .iter()
-            .filter(|(name, text)| name.eq_ignore_ascii_case(text.trim()))
-            .count()
-    };
-    if row.get_cell_count() == 1 && column_count > 1 {
-        Some("a fragment, or has another separator than fieldsTerminatedBy")
-    } else if next_row.is_some_and(|next_row| row.is_continued_by(next_row, column_count)) {
-        Some("the first part of a row with a line break in a cell without quotes")
-    } else if 2 * count_names() >= row.get_cell_count() {
-        Some("a header that ignoreHeaderLines does not cover")
-    } else {
-        None
-    }
+    let columns = columns.iter();
+    find_row_mark(columns.map(|(index, name)| (name.as_str(), row.get_text(*index))))
 }
 
 fn name_cells<'a>(fields: &'a [Field], row: &'a Row) -> Vec<(&'a str, &'a str)> {
-    let name_cell = |field: &'a Field| {
-        let text = field
-            .index
-            .map(|index| row.get_text(index))
-            .filter(|text| !text.is_empty());
-        (field.name.as_str(), text.unwrap_or(&field.default))
+    let name_cell = |field: &'a Field| match row.get_text(field.index.unwrap_or(usize::MAX)) {
+        "" => (&*field.name, &*field.default),
+        text => (&*field.name, text),
     };
     fields.iter().map(name_cell).collect()
 }

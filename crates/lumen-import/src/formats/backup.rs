@@ -1,11 +1,12 @@
 //! Reads and verifies the signed records of a backup or a record stream.
 
-use std::io::BufRead;
+use std::io::BufReader;
 
 use anyhow::{Context, ensure};
-use lumen_core::{RING_LENGTH, Timestamp, verify_batch};
+use lumen_core::{RING_LENGTH, verify_batch};
 use rayon::prelude::*;
 
+use super::InputFile;
 use crate::rows::RowCollector;
 use crate::submission::read_batch;
 use lumen_client::backup_marker::{BACKUP_VERSION, BackupMarker};
@@ -15,6 +16,15 @@ const RECORDS_PER_VERIFICATION_JOB: usize = 512;
 const MAX_FALSE_TRUNCATION_PROBABILITY: f64 = 1e-9;
 /// The probability that the addresses of a full export count as not uniform.
 const MAX_FALSE_GAP_PROBABILITY: f64 = 1e-6;
+
+const INCOMPLETE_EXPORT: &str = "The backup is from an incomplete export, so it may lack records. \
+    Export it again, or also import another backup.";
+const INCOMPLETE_INCREMENT: &str = "The backup has the increment of an incomplete export. \
+    The records that it lacks are in later increments of its cursor.";
+const TRUNCATED_BACKUP: &str = "The backup is truncated: its header or trailer is missing, or the \
+    trailer has another record count. Copy or export it again.";
+const UNVERIFIABLE_STREAM: &str = "A record stream does not show whether its last records are \
+    missing. Use `lumen export --format backup` for backups.";
 
 /// The distribution of ascending addresses, which is the only evidence in a file without a header.
 #[derive(Default)]
@@ -76,20 +86,13 @@ impl MarkerValidator {
         Ok(())
     }
 
-    fn add_record(&mut self) {
-        self.open_record_count = self.open_record_count.map(|count| count + 1);
-    }
-
     fn is_truncated(&self) -> bool {
         self.has_mismatch || self.open_record_count.is_some()
     }
 }
 
-pub fn read_backup(
-    mut reader: impl BufRead,
-    timestamp_limit: Timestamp,
-    collector: &mut RowCollector,
-) -> anyhow::Result<()> {
+pub fn read_backup(input: &InputFile, collector: &mut RowCollector) -> anyhow::Result<()> {
+    let mut reader = BufReader::new(input.read_from_start()?);
     let (mut record_number, mut future_record_count) = (1_u64, 0_u64);
     let (mut last_id, mut is_sorted) = (None, true);
     let mut addresses = AddressStatistics::default();
@@ -106,12 +109,12 @@ pub fn read_backup(
                 markers.add_marker(marker)?;
                 continue;
             }
-            markers.add_record();
+            markers.open_record_count = markers.open_record_count.map(|count| count + 1);
             let record = result.with_context(|| format!("record {record_number}"))?;
             record_number += 1;
             is_sorted &= last_id.replace(record.id()) < Some(record.id());
             addresses.add_address(record.id().address().into());
-            match record.check_timestamp(timestamp_limit) {
+            match record.check_timestamp(input.timestamp_limit) {
                 Ok(()) => collector.add_entry(record.bytes())?,
                 Err(_) => future_record_count += 1,
             }
@@ -132,35 +135,24 @@ pub fn read_backup(
              {future_record_count}). Check the clock, or import the file again after their time."
         ));
     }
+    let (omissions, notes) = (&mut summary.omissions, &mut summary.notes);
+    omissions.extend(
+        markers
+            .has_incomplete_export
+            .then(|| INCOMPLETE_EXPORT.into()),
+    );
+    notes.extend(
+        markers
+            .has_incomplete_increment
+            .then(|| INCOMPLETE_INCREMENT.into()),
+    );
     if markers.has_marker {
-        summary
-            .omissions
-            .extend(markers.has_incomplete_export.then(|| {
-            "The backup is from an incomplete export, so it may lack records. Export it again, or \
-             also import another backup."
-                .into()
-        }));
-        summary.notes.extend(markers.has_incomplete_increment.then(|| {
-            "The backup has the increment of an incomplete export. The records that it lacks are in \
-             later increments of its cursor."
-                .into()
-        }));
-        summary.omissions.extend(markers.is_truncated().then(|| {
-            "The backup is truncated: its header or trailer is missing, or the trailer has another \
-             record count. Copy or export it again."
-                .into()
-        }));
+        omissions.extend(markers.is_truncated().then(|| TRUNCATED_BACKUP.into()));
     } else if let Some(last_id) = last_id.filter(|_| is_sorted && addresses.is_truncated()) {
-        summary.omissions.push(format!(
-            "The backup is truncated, unless it is the increment after an incomplete export: an export \
-             is in ID order, and this one ends at {last_id}. Copy or export it again."
-        ));
+        omissions.push(format!("The backup is truncated, unless it is the increment after an incomplete export: an export \
+             is in ID order, and this one ends at {last_id}. Copy or export it again."));
     } else {
-        summary.notes.push(
-            "A record stream does not show whether its last records are missing. \
-             Use `lumen export --format backup` for backups."
-                .into(),
-        );
+        notes.push(UNVERIFIABLE_STREAM.into());
     }
     Ok(())
 }

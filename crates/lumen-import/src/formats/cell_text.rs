@@ -94,20 +94,18 @@ impl CellFormatter {
         let code = (code.len() <= MAX_FORMAT_CODE_BYTES).then_some(code);
         let font = style.and_then(|style| style.font.as_ref());
         let fill_color = style.and_then(|style| match style.fill.as_ref()? {
+            fill if fill.pattern == FillPattern::None => None,
             fill if fill.pattern == FillPattern::Solid => fill.foreground_color,
             // The foreground color of any other pattern covers only its lines or dots.
-            fill => fill
-                .background_color
-                .filter(|_| fill.pattern != FillPattern::None),
+            fill => fill.background_color,
         });
+        let font_size = font.and_then(|font| font.size);
         let get_channels = |color: calamine::Color| [color.red, color.green, color.blue];
         Self {
             code: code.unwrap_or_default().into(),
             format: code.map(NumberFormat::from_code),
             date_system,
-            has_tiny_font: font
-                .and_then(|font| font.size)
-                .is_some_and(|size| size < MIN_FONT_SIZE),
+            has_tiny_font: font_size.is_some_and(|size| size < MIN_FONT_SIZE),
             font_color: font.and_then(|font| font.color).map(get_channels).or(BLACK),
             background_color: fill_color.map(get_channels).or(WHITE),
         }
@@ -115,20 +113,19 @@ impl CellFormatter {
 
     /// Whether `value` is illegible. `run_colors` are those of the parts of its text.
     pub fn is_invisible(&self, value: &DataRef, run_colors: &[Color]) -> bool {
-        let section = self
-            .format
-            .as_ref()
-            .and_then(|format| match get_number(value) {
-                // A zero is commonly hidden to keep a table legible.
-                Some(0.0) => None,
-                Some(number) => Some(format.select_section(number)),
-                None => (format.get_text_section()).or(Some(format.select_section(1.0)).filter(
-                    |section| section.has_token(Token::Text) || section.has_token(Token::General),
-                )),
-            });
-        let color = section
-            .and_then(|section| section.color)
-            .unwrap_or(self.font_color);
+        let shows_text = |section: &&Section| {
+            section.has_token(Token::Text) || section.has_token(Token::General)
+        };
+        let section = match (&self.format, get_number(value)) {
+            // A zero is commonly hidden to keep a table legible.
+            (None, _) | (_, Some(0.0)) => None,
+            (Some(format), Some(number)) => Some(format.select_section(number)),
+            (Some(format), None) => {
+                (format.get_text_section()).or(Some(format.select_section(1.0)).filter(shows_text))
+            }
+        };
+        let color = section.and_then(|section| section.color);
+        let color = color.unwrap_or(self.font_color);
         let mut colors = run_colors.iter().chain([&color]);
         self.has_tiny_font || colors.any(|&color| is_illegible(color, self.background_color))
     }
@@ -149,11 +146,9 @@ impl CellFormatter {
         };
         let section = format.select_section(number);
         let positive_section = format.select_section(1.0);
-        let is_time_token =
-            |token: &Token| matches!(token, Token::DateTime(_) | Token::ElapsedTime);
         let is_time = matches!(value, DataRef::DateTime(_));
         // The East Asian built-in formats have no code.
-        if section.tokens.iter().any(is_time_token) || is_time && self.code == "General" {
+        if section.tokens.iter().any(Token::is_time) || is_time && self.code == "General" {
             Ok((self.format_serial_date(number, section, series)?, None))
         } else if section.shows_value() {
             Ok(format_number(number, section))
@@ -178,18 +173,12 @@ impl CellFormatter {
         let is_1904 = self.date_system == DateSystem::Excel1904;
         let days = serial + if is_1904 { SERIAL_DATE_1904_01_01 } else { 0.0 };
         let has_part = |letter| section.has_token(Token::DateTime(letter));
-        let has_digits = section
-            .tokens
-            .iter()
-            .any(|token| matches!(token, Token::Digit(_)));
+        let has_digits = section.tokens.iter().any(Token::is_digit);
         let is_elapsed = section.has_token(Token::ElapsedTime);
         let has_time = has_part('h') || has_part('s') || is_elapsed;
         // As in `0.0 ha`, without quotes around the unit.
-        let mut parts = section
-            .tokens
-            .iter()
-            .take_while(|token| !matches!(token, Token::DateTime(_) | Token::ElapsedTime));
-        let is_unit = !has_part('y') && parts.any(|token| matches!(token, Token::Digit(_)));
+        let mut parts = section.tokens.iter().take_while(|token| !token.is_time());
+        let is_unit = !has_part('y') && parts.any(Token::is_digit);
         let has_date = has_part('y') || has_part('d') || has_part('m') && !has_time;
         ensure!(
             SERIAL_DATE_RANGE.contains(&days) && !is_unit,
@@ -211,10 +200,9 @@ impl CellFormatter {
             ),
             _ => (serial + DAYS_PER_2000_YEARS, 2000),
         };
-        let serial = if has_digits {
-            serial
-        } else {
-            series.remove_error(serial)
+        let serial = match has_digits {
+            true => serial,
+            false => series.remove_error(serial),
         };
         let time = ExcelDateTime::new(serial, ExcelDateTimeType::DateTime, is_1904);
         Ok(format_date(&time, year_offset))
@@ -245,9 +233,8 @@ pub fn format_stored_value(value: &DataRef) -> String {
 
 /// Whether `section` displays a word or a symbol such as `♂`, and not only a mask such as `***`.
 fn has_label(section: &Section) -> bool {
-    join_literals(&section.tokens)
-        .chars()
-        .any(|character| !character.is_whitespace() && !MASK_CHARACTERS.contains(character))
+    let is_label = |next: char| !next.is_whitespace() && !MASK_CHARACTERS.contains(next);
+    join_literals(&section.tokens).contains(is_label)
 }
 
 /// Returns what `section` displays in place of the value, as in `"withheld"`.
@@ -272,13 +259,12 @@ fn add_affixes(value: String, section: &Section, is_padded: bool) -> CellText {
     let labeled_value = displayed_value.trim().to_owned();
     let prefix = prefix.trim_start();
     let has_token = |is_match: fn(&Token) -> bool| section.tokens.iter().any(is_match);
-    let has_digits = has_token(|token| matches!(token, Token::Digit(_)));
+    let has_digits = has_token(Token::is_digit);
+    let is_code_character = |next: char| next.is_alphanumeric() || "-_".contains(next);
     // Digit placeholders form a code only from an integer.
     let has_code_prefix = (prefix.contains(char::is_alphabetic)
         || has_digits && prefix.contains(char::is_numeric))
-        && prefix
-            .chars()
-            .all(|character| character.is_alphanumeric() || "-_".contains(character))
+        && prefix.chars().all(is_code_character)
         && !has_token(|token| matches!(token, Token::Notation(_) | Token::Percent))
         && !value.starts_with('-')
         && !(value.contains('.') && has_digits);
@@ -291,11 +277,8 @@ fn add_affixes(value: String, section: &Section, is_padded: bool) -> CellText {
     if has_code_prefix || is_padded && !may_be_unit {
         return (labeled_value, None);
     }
-    let is_positive = !section.has_token(Token::Text)
-        && value
-            .trim_end_matches('%')
-            .parse()
-            .is_ok_and(|number: f64| number > 0.0);
+    let number = value.trim_end_matches('%').parse().unwrap_or(0.0);
+    let is_positive = !section.has_token(Token::Text) && number > 0.0;
     let value = match prefix.trim_end() {
         sign @ ("-" | "−" | "<" | ">" | "≤" | "≥") if is_positive => format!("{sign}{value}"),
         _ => value,
@@ -310,27 +293,17 @@ fn format_number(number: f64, section: &Section) -> CellText {
         return add_affixes(format_decimal(100.0 * number) + "%", section, false);
     }
     let mut digits = format_decimal(number);
-    let is_digit = |token: &Token| matches!(token, Token::Digit(_));
-    let end_index = section
-        .tokens
-        .iter()
-        .rposition(is_digit)
-        .map_or(0, |index| index + 1);
-    let tokens = &section.tokens[section.tokens.iter().position(is_digit).unwrap_or(0)..end_index];
-    let zero_count = tokens
-        .iter()
-        .filter(|&&token| token == Token::Digit('0'))
-        .count();
+    let tokens = &section.tokens;
+    let has_notation = (tokens.iter()).any(|token| matches!(token, Token::Notation(_)));
+    let end_index = tokens.iter().rposition(Token::is_digit);
+    let start_index = tokens.iter().position(Token::is_digit).unwrap_or(0);
+    let tokens = &tokens[start_index..end_index.map_or(0, |index| index + 1)];
+    let zeros = tokens.iter().filter(|&&token| token == Token::Digit('0'));
     // A space or an apostrophe separates thousands.
     let has_infix = join_literals(tokens)
         .contains(|character: char| !character.is_whitespace() && !"'’".contains(character));
-    if zero_count < 2 && !has_infix
-        || section
-            .tokens
-            .iter()
-            .any(|token| matches!(token, Token::Notation(_)))
-        || !digits.bytes().all(|byte| byte.is_ascii_digit())
-    {
+    let is_integer = digits.bytes().all(|byte| byte.is_ascii_digit());
+    if zeros.count() < 2 && !has_infix || has_notation || !is_integer {
         return add_affixes(digits, section, false);
     }
     let mut reversed_text = String::new();
@@ -361,34 +334,24 @@ fn format_duration(days: f64, has_milliseconds: bool) -> String {
         true => (days.abs() * 86_400_000.0).round(),
         false => (days.abs() * 86_400.0).round() * 1000.0,
     } as u64;
-    let (sign, seconds) = (if days < 0.0 { "-" } else { "" }, milliseconds / 1000);
-    sign.to_owned()
-        + &format_clock(
-            seconds / 3600,
-            seconds / 60 % 60,
-            seconds % 60,
-            milliseconds % 1000,
-        )
+    let sign = if days < 0.0 { "-" } else { "" };
+    sign.to_owned() + &format_clock(milliseconds)
 }
 
 /// Subtracts `year_offset` from the year of `time`.
 fn format_date(time: &ExcelDateTime, year_offset: u16) -> String {
     let (year, month, day, hour, minute, second, millisecond) = time.to_ymd_hms_milli();
     let date = format!("{:04}-{month:02}-{day:02}", year - year_offset);
-    match format_clock(
-        hour.into(),
-        minute.into(),
-        second.into(),
-        millisecond.into(),
-    )
-    .as_str()
-    {
+    let seconds = 3600 * u64::from(hour) + 60 * u64::from(minute) + u64::from(second);
+    match format_clock(1000 * seconds + u64::from(millisecond)).as_str() {
         "00:00" => date,
         clock => format!("{date} {clock}"),
     }
 }
 
-fn format_clock(hour: u64, minute: u64, second: u64, millisecond: u64) -> String {
+fn format_clock(milliseconds: u64) -> String {
+    let (seconds, millisecond) = (milliseconds / 1000, milliseconds % 1000);
+    let (hour, minute, second) = (seconds / 3600, seconds / 60 % 60, seconds % 60);
     match (second, millisecond) {
         (0, 0) => format!("{hour:02}:{minute:02}"),
         (_, 0) => format!("{hour:02}:{minute:02}:{second:02}"),

@@ -6,9 +6,12 @@ use std::fs::File;
 use std::io::Read;
 
 use anyhow::{Context, ensure};
+use roxmltree::Node;
 use zip::ZipArchive;
 
 use super::sheet_scan::{SheetScan, parse_range, parse_reference};
+use super::zip_content::{find_entry, resolve_path};
+use crate::format_excerpt;
 use crate::privacy::has_annotation_mark;
 
 /// The XML is parsed in memory.
@@ -35,62 +38,43 @@ pub fn find_sheet_annotations(
         else {
             continue;
         };
-        let path = resolve_target(
-            directory,
-            relationship.attribute("Target").unwrap_or_default(),
-        );
+        let path = resolve_path(directory, relationship.attribute("Target").unwrap_or(""));
         let content = match read_entry(archive, &path)? {
             // Some libraries refer to a drawing in every sheet, and write none.
             None if kind == "drawing" => continue,
             content => content.with_context(|| format!("the workbook lacks {path:?}"))?,
         };
         for node in roxmltree::Document::parse(&content)?.descendants() {
-            if node
-                .attribute("totalsRowCount")
-                .is_some_and(|count| count != "0")
-            {
-                let range = parse_range(node.attribute("ref").unwrap_or_default());
-                scan.total_rows.insert(*range.rows.end());
-            }
-            if !matches!(
-                node.tag_name().name(),
-                "comment" | "threadedComment" | "txBody"
-            ) {
-                continue;
-            }
-            let text =
-                String::from_iter(node.descendants().filter_map(|node| match node.is_text() {
-                    true => node.text(),
-                    false => matches!(node.tag_name().name(), "p" | "br").then_some("\n"),
-                }));
-            if !has_annotation_mark(&text) {
-                continue;
-            }
-            let excerpt = format!("{:.60}", text.trim());
-            match node.attribute("ref") {
-                Some(reference) => {
-                    let position =
-                        parse_reference(reference.split(':').next().unwrap_or_default())?;
-                    scan.marked_comments.insert(
-                        position,
-                        format!("the comment on {reference} is {excerpt:?}"),
-                    );
-                }
-                None => scan.sheet_mark = Some(format!("a text box has {excerpt:?}")),
-            }
+            add_annotation(node, &mut scan)?;
         }
     }
     Ok(scan)
 }
 
-/// Returns the index of the entry. The names of a workbook's parts are case-insensitive.
-pub fn find_entry(archive: &ZipArchive<&File>, path: &str) -> Option<usize> {
-    archive.index_for_name(path).or_else(|| {
-        let mut names = archive.file_names();
-        names.position(|name| {
-            name.is_ok_and(|name| name.replace('\\', "/").eq_ignore_ascii_case(path))
-        })
-    })
+fn add_annotation(node: Node, scan: &mut SheetScan) -> anyhow::Result<()> {
+    let reference = node.attribute("ref");
+    if node.attribute("totalsRowCount").unwrap_or("0") != "0" {
+        let range = parse_range(reference.unwrap_or_default());
+        scan.total_rows.insert(*range.rows.end());
+    }
+    if !["comment", "threadedComment", "txBody"].contains(&node.tag_name().name()) {
+        return Ok(());
+    }
+    let text = String::from_iter(node.descendants().filter_map(|node| match node.is_text() {
+        true => node.text(),
+        false => matches!(node.tag_name().name(), "p" | "br").then_some("\n"),
+    }));
+    let excerpt = format_excerpt(&text);
+    match reference {
+        _ if !has_annotation_mark(&text) => {}
+        Some(reference) => {
+            let position = parse_reference(reference.split(':').next().unwrap_or_default())?;
+            let mark = format!("the comment on {reference} is {excerpt}");
+            scan.marked_comments.insert(position, mark);
+        }
+        None => scan.sheet_mark = Some(format!("a text box has {excerpt}")),
+    }
+    Ok(())
 }
 
 pub fn read_entry(archive: &mut ZipArchive<&File>, path: &str) -> anyhow::Result<Option<String>> {
@@ -106,18 +90,4 @@ pub fn read_entry(archive: &mut ZipArchive<&File>, path: &str) -> anyhow::Result
     let mut content = String::new();
     entry.read_to_string(&mut content)?;
     Ok(Some(content))
-}
-
-/// `target` is absolute, or relative to `directory`.
-pub fn resolve_target(directory: &str, target: &str) -> String {
-    let mut segments = Vec::from_iter(directory.split('/'));
-    for segment in target.split('/') {
-        match segment {
-            "" => segments.clear(),
-            "." => {}
-            ".." => drop(segments.pop()),
-            _ => segments.push(segment),
-        }
-    }
-    segments.join("/")
 }

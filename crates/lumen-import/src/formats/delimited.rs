@@ -4,6 +4,8 @@
 use super::lines::{LineReader, MAX_ROW_BYTES};
 use super::row::Row;
 
+/// The values of `--separator`, in descending order of precedence for inference.
+pub const SEPARATORS: [char; 4] = ['\t', ';', '|', ','];
 const LINE_TERMINATORS: [char; 2] = ['\r', '\n'];
 
 /// The syntax of a delimited file.
@@ -14,6 +16,13 @@ pub struct Dialect {
     pub quote: Option<char>,
     /// Whether one space after a separator belongs to the separator.
     pub has_separator_space: bool,
+}
+
+impl Dialect {
+    pub fn remove_quote(mut self) -> Self {
+        self.quote = None;
+        self
+    }
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -4,6 +4,7 @@ use std::io::Read;
 
 use anyhow::{Context, bail, ensure};
 use encoding_rs::{Encoding, UTF_8};
+use itertools::Itertools;
 use roxmltree::{Document, Node, ParsingOptions};
 
 use super::delimited::Dialect;
@@ -67,9 +68,8 @@ impl Table {
 /// Returns the core first.
 pub fn read_descriptor(source: impl Read) -> anyhow::Result<Vec<Table>> {
     let mut bytes = Vec::new();
-    source
-        .take(MAX_DESCRIPTOR_BYTES + 1)
-        .read_to_end(&mut bytes)?;
+    let mut source = source.take(MAX_DESCRIPTOR_BYTES + 1);
+    source.read_to_end(&mut bytes)?;
     ensure!(
         bytes.len() as u64 <= MAX_DESCRIPTOR_BYTES,
         "the file exceeds the maximum of {MAX_DESCRIPTOR_BYTES} bytes"
@@ -87,27 +87,23 @@ pub fn read_descriptor(source: impl Read) -> anyhow::Result<Vec<Table>> {
         ..Default::default()
     };
     let document = Document::parse_with_options(&text, options)?;
-    let cores = Vec::from_iter(find_elements(document.root(), "core"));
-    let [core] = cores[..] else {
-        bail!(
-            "there must be one <core> element, but there are {}",
-            cores.len()
-        );
+    let core = match find_elements(document.root(), "core").exactly_one() {
+        Ok(core) => core,
+        Err(cores) => bail!("there must be one <core>, but there are {}", cores.count()),
     };
-    let extensions = find_elements(document.root(), "extension")
-        .filter(|extension| extension.parent() == core.parent());
-    std::iter::once(core)
-        .chain(extensions)
-        .map(|node| parse_table(node, node == core))
-        .collect()
+    let mut tables = vec![parse_table(core, true)?];
+    for extension in find_elements(document.root(), "extension") {
+        if extension.parent() == core.parent() {
+            tables.push(parse_table(extension, false)?);
+        }
+    }
+    Ok(tables)
 }
 
 /// Also accepts the names of Java and Python, such as `ISO8859_1` and `latin-1`.
 fn find_encoding(label: &str) -> Option<&'static Encoding> {
-    let label = label
-        .to_lowercase()
-        .replace('_', "-")
-        .replace("utf16", "utf-16");
+    let label = label.to_lowercase().replace('_', "-");
+    let label = label.replace("utf16", "utf-16");
     let compact_label = label.replace(['-', ' '], "");
     let alias = match &*compact_label {
         "" | "utf8sig" | "utf8bom" => "utf-8",
@@ -115,27 +111,23 @@ fn find_encoding(label: &str) -> Option<&'static Encoding> {
         "macroman" => "macintosh",
         name => name,
     };
-    [&label, alias]
-        .into_iter()
-        .find_map(|label| Encoding::for_label_no_replacement(label.as_bytes()))
+    let find_label = |label: &str| Encoding::for_label_no_replacement(label.as_bytes());
+    find_label(&label).or(find_label(alias))
 }
 
 fn parse_table(node: Node, is_core: bool) -> anyhow::Result<Table> {
     let get_attribute = |name: &str, default| {
-        let attribute = node
-            .attributes()
-            .find(|attribute| attribute.name().eq_ignore_ascii_case(name));
-        let value = attribute.map_or(default, |attribute| {
+        let mut attributes = node.attributes();
+        let value = match attributes.find(|other| other.name().eq_ignore_ascii_case(name)) {
             // XML turns a literal tab in an attribute into a space.
-            match &node.document().input_text()[attribute.range_value()] {
-                "\t" => "\t",
-                _ => attribute.value(),
+            Some(attribute) if &node.document().input_text()[attribute.range_value()] == "\t" => {
+                "\t"
             }
-        });
-        value
-            .replace("\\t", "\t")
-            .replace("\\n", "\n")
-            .replace("\\r", "\r")
+            Some(attribute) => attribute.value(),
+            None => default,
+        };
+        let value = value.replace("\\t", "\t");
+        value.replace("\\n", "\n").replace("\\r", "\r")
     };
     let parse_character = |name: &str, default| -> anyhow::Result<Option<char>> {
         let value = get_attribute(name, default);
@@ -144,14 +136,10 @@ fn parse_table(node: Node, is_core: bool) -> anyhow::Result<Table> {
     };
     let encoding = get_attribute("encoding", "UTF-8");
     let locations = find_elements(node, "location").filter_map(|element| element.text());
-    let locations = Vec::from_iter(
-        locations.map(|location| location.trim().trim_start_matches("./").to_owned()),
-    );
-    ensure!(
-        !locations.is_empty(),
-        "<{}> has no <location>",
-        node.tag_name().name()
-    );
+    let locations = locations.map(|location| location.trim().trim_start_matches("./").to_owned());
+    let (locations, tag) = (locations.collect_vec(), node.tag_name().name());
+    ensure!(!locations.is_empty(), "<{tag}> has no <location>");
+    let header_line_count = get_attribute("ignoreHeaderLines", "0").trim().parse();
     let mut table = Table {
         is_core,
         row_type: get_attribute(ROW_TYPE_NAME, ""),
@@ -174,60 +162,43 @@ fn parse_table(node: Node, is_core: bool) -> anyhow::Result<Table> {
                 bail!("linesTerminatedBy is {value:?}, but only \\n, \\r\\n and \\r are supported")
             }
         },
-        header_line_count: get_attribute("ignoreHeaderLines", "0")
-            .trim()
-            .parse()
-            .context("ignoreHeaderLines is not a number")?,
+        header_line_count: header_line_count.context("ignoreHeaderLines is not a number")?,
         date_format: Some(get_attribute("dateFormat", "")).filter(|format| !format.is_empty()),
         key_index: None,
         fields: Vec::new(),
         terms: Vec::new(),
     };
-    parse_fields(node, &mut table)?;
+    let key_name = if is_core { ID_NAME } else { CORE_ID_COLUMN };
+    parse_fields(node, key_name, &mut table)?;
     Ok(table)
 }
 
 /// Names each field after the last segment of its term, or the whole term if that name is taken.
-fn parse_fields(node: Node, table: &mut Table) -> anyhow::Result<()> {
-    let key_name = if table.is_core {
-        ID_NAME
-    } else {
-        CORE_ID_COLUMN
-    };
+fn parse_fields(node: Node, key_name: &str, table: &mut Table) -> anyhow::Result<()> {
     let key_element = find_elements(node, key_name).next();
     let elements = Vec::from_iter(key_element.into_iter().chain(find_elements(node, "field")));
     check_column_count(elements.len())?;
-    ensure!(
-        !elements.is_empty(),
-        "<{}> has no <field>",
-        node.tag_name().name()
-    );
+    let tag = node.tag_name().name();
+    ensure!(!elements.is_empty(), "<{tag}> has no <field>");
     for element in elements {
         let is_key = Some(element) == key_element;
-        let term = element
-            .attribute("term")
-            .or(is_key.then_some(key_name))
-            .context("a <field> has no term")?;
+        let term = element.attribute("term").or(is_key.then_some(key_name));
+        let term = term.context("a <field> has no term")?;
         let is_free = |name: &&str| {
             let is_reserved = *name == ROW_TYPE_NAME && !table.is_core;
             !name.is_empty() && !is_reserved && table.fields.iter().all(|field| field.name != *name)
         };
-        let name = term
-            .rsplit(['/', '#'])
-            .next()
-            .filter(is_free)
-            .unwrap_or(term);
-        let index = element
-            .attribute("index")
-            .map(|text| text.trim().parse())
-            .transpose();
-        let index = index.with_context(|| format!("the index of {term:?} is not a number"))?;
+        let segment = term.rsplit(['/', '#']).next().filter(is_free);
+        let index = element.attribute("index").map(|text| text.trim().parse());
+        let Ok(index) = index.transpose() else {
+            bail!("the index of {term:?} is not a number")
+        };
         match is_key {
             true => table.key_index = index,
             false => table.terms.push(term.into()),
         }
         table.fields.push(Field {
-            name: name.into(),
+            name: segment.unwrap_or(term).into(),
             index,
             default: element.attribute("default").unwrap_or_default().into(),
             is_key,
@@ -241,17 +212,11 @@ fn parse_fields(node: Node, table: &mut Table) -> anyhow::Result<()> {
             is_key: false,
         });
     }
-    check_column_names(&Vec::from_iter(
-        table.fields.iter().map(|field| field.name.as_str()),
-    ))
+    check_column_names(&table.fields.iter().map(|field| &*field.name).collect_vec())
 }
 
 /// Ignores case, because the guide has `<coreId>` and its schema has `<coreid>`.
-fn find_elements<'a, 'input>(
-    parent: Node<'a, 'input>,
-    name: &'static str,
-) -> impl Iterator<Item = Node<'a, 'input>> {
-    parent
-        .descendants()
-        .filter(move |node| node.tag_name().name().eq_ignore_ascii_case(name))
+pub fn find_elements<'a>(parent: Node<'a, 'a>, name: &str) -> impl Iterator<Item = Node<'a, 'a>> {
+    let has_name = move |node: &Node| node.tag_name().name().eq_ignore_ascii_case(name);
+    parent.descendants().filter(has_name)
 }

@@ -3,13 +3,13 @@
 mod quoting;
 
 use anyhow::{Context, bail};
-use clap::ValueEnum;
+use itertools::Itertools;
 
 use super::InputFile;
-use super::delimited::{Dialect, UnbalancedQuote, read_row};
+use super::delimited::{Dialect, SEPARATORS, UnbalancedQuote, read_row};
 use super::layout::{Layout, SAMPLE_ROW_COUNT, count_column_names};
 use super::row::Row;
-use crate::{ImportOptions, Question, QuestionKind, Quotes, Separator};
+use crate::{ImportOptions, QuestionKind, Quotes};
 use quoting::has_enclosing_quotes;
 
 /// The first rows of a file in one dialect.
@@ -86,42 +86,43 @@ pub fn infer_dialect(
     options: &ImportOptions,
 ) -> anyhow::Result<(Dialect, Layout)> {
     let declared_separator = read_separator_declaration(input)?;
-    let first_line = options
-        .header_line
-        .unwrap_or(1 + u64::from(declared_separator.is_some()));
-    let to_character = |separator: &Separator| char::from(*separator as u8);
-    let separators = match options
-        .separator
-        .as_ref()
-        .map(to_character)
-        .or(declared_separator)
-    {
+    let default_line = 1 + u64::from(declared_separator.is_some());
+    let first_line = options.header_line.unwrap_or(default_line);
+    let read_sample = |dialect| read_sample(input, options, first_line, dialect);
+    let given_separator = options.separator.map(|value| char::from(value as u8));
+    let separators = match given_separator.or(declared_separator) {
         Some(separator) => vec![separator],
-        None => Separator::value_variants()
-            .iter()
-            .map(to_character)
-            .collect(),
+        None => SEPARATORS.into(),
     };
-    let Sample {
-        mut dialect,
-        layout,
-        ..
-    } = choose_separator(input, options, first_line, &separators)?;
-    let header = layout.header;
+    let mut samples = Vec::new();
+    for separator in separators {
+        let is_quoted = options.quotes == Some(Quotes::Enclosing)
+            || options.quotes.is_none() && separator != '\t';
+        let dialect = Dialect {
+            separator,
+            quote: is_quoted.then_some('"'),
+            has_separator_space: false,
+        };
+        // An unbalanced quote is an error to report, and no evidence for another separator.
+        let sample = match read_sample(dialect) {
+            Ok(sample) if sample.quote_error.is_none() => sample,
+            Err(error) if !error.is::<UnbalancedQuote>() => return Err(error),
+            _ => read_sample(dialect.remove_quote())?,
+        };
+        samples.push(Sample { dialect, ..sample });
+    }
+    let sample = choose_sample(samples)?;
+    let (mut dialect, header) = (sample.dialect, sample.layout.header);
     let mut later_names = header.iter_cells().take(header.get_width()).skip(1);
     dialect.has_separator_space = header.get_width() > 1
         && later_names.all(|(text, is_quoted)| !is_quoted && text.starts_with(' '));
     if dialect.separator == '\t' && options.quotes.is_none() {
         dialect.quote = has_enclosing_quotes(input, dialect, &header)?.then_some('"');
     }
-    let sample = read_sample(input, options, first_line, dialect)?;
-    match sample.quote_error.filter(|error| {
-        options
-            .last_line
-            .is_none_or(|last_line| error.line_number <= last_line)
-    }) {
-        Some(error) => Err(error.into()),
-        None => Ok((dialect, sample.layout)),
+    let sample = read_sample(dialect)?;
+    match sample.quote_error {
+        Some(error) if !options.is_past_end(error.line_number) => Err(error.into()),
+        _ => Ok((dialect, sample.layout)),
     }
 }
 
@@ -129,49 +130,14 @@ pub fn infer_dialect(
 fn read_separator_declaration(input: &InputFile) -> anyhow::Result<Option<char>> {
     let mut lines = input.read_lines_from(1)?;
     Ok(lines.read_line()?.and_then(|(_, line)| {
-        line.trim_matches(['\r', '\n', '"'])
-            .strip_prefix("sep=")?
-            .parse()
-            .ok()
+        let line = line.trim_matches(['\r', '\n', '"']);
+        line.strip_prefix("sep=")?.parse().ok()
     }))
 }
 
 /// Chooses the separator whose reading excludes that of each other one that splits many rows, or asks.
-fn choose_separator(
-    input: &InputFile,
-    options: &ImportOptions,
-    first_line: u64,
-    separators: &[char],
-) -> anyhow::Result<Sample> {
-    let mut samples = Vec::new();
-    for &separator in separators {
-        let is_quoted = options
-            .quotes
-            .map_or(separator != '\t', |quotes| quotes == Quotes::Enclosing);
-        let dialect = Dialect {
-            separator,
-            quote: is_quoted.then_some('"'),
-            has_separator_space: false,
-        };
-        // An unbalanced quote is an error to report, and no evidence for another separator.
-        let sample = match read_sample(input, options, first_line, dialect) {
-            Ok(sample) if sample.quote_error.is_none() => sample,
-            Err(error) if !error.is::<UnbalancedQuote>() => return Err(error),
-            _ => read_sample(
-                input,
-                options,
-                first_line,
-                Dialect {
-                    quote: None,
-                    ..dialect
-                },
-            )?,
-        };
-        samples.push(Sample { dialect, ..sample });
-    }
-    let split_counts = samples
-        .iter()
-        .map(|sample| sample.layout.count_split_rows());
+fn choose_sample(mut samples: Vec<Sample>) -> anyhow::Result<Sample> {
+    let split_counts = (samples.iter()).map(|sample| sample.layout.count_split_rows());
     let max_split_count = split_counts.max().unwrap_or(0);
     if max_split_count == 0 {
         return samples.pop().context("no separator applies");
@@ -190,21 +156,13 @@ fn choose_separator(
         return Ok(samples.swap_remove(index));
     }
     let candidates = Vec::from_iter(samples.iter().map(|sample| sample.dialect.separator));
-    let message = format!(
-        "line {}: the separator could be {}",
-        samples[0].layout.header.line_number,
-        Vec::from_iter(candidates.iter().map(|separator| format!("{separator:?}"))).join(" or ")
-    );
-    let mut question = Question::new(QuestionKind::Layout, message);
-    for separator in Separator::value_variants() {
-        if let Some(value) = separator.to_possible_value()
-            && candidates.contains(&char::from(*separator as u8))
-        {
-            question = question.with_choice(
-                &format!("Split at each {}", value.get_name()),
-                "separator",
-                value.get_name(),
-            );
+    let line = samples[0].layout.header.line_number;
+    let list = candidates.iter().format(" or ");
+    let mut question =
+        QuestionKind::Layout.ask(format!("line {line}: the separator could be {list:?}"));
+    for (separator, name) in SEPARATORS.iter().zip(["tab", "semicolon", "pipe", "comma"]) {
+        if candidates.contains(separator) {
+            question = question.with_choice(&format!("Split at each {name}"), "separator", name);
         }
     }
     bail!(question)
@@ -221,13 +179,7 @@ fn read_sample(
     let mut quote_error = None;
     while rows.len() < SAMPLE_ROW_COUNT && quote_error.is_none() {
         match read_row(&mut lines, dialect) {
-            Ok(Some(row))
-                if options
-                    .last_line
-                    .is_none_or(|last_line| row.line_number <= last_line) =>
-            {
-                rows.push(row)
-            }
+            Ok(Some(row)) if !options.is_past_end(row.line_number) => rows.push(row),
             Ok(_) => break,
             Err(error) if rows.is_empty() => return Err(error),
             Err(error) => quote_error = Some(error.downcast()?),

@@ -23,9 +23,8 @@ pub fn read_json(input: &InputFile, collector: &mut RowCollector) -> anyhow::Res
             }
             outline => outline?,
         };
-    let paths = collector
-        .selection
-        .find_selected_tables(&outline.array_paths);
+    let selection = &mut collector.selection;
+    let paths = selection.find_selected_tables(&outline.array_paths);
     if paths.is_empty() {
         check_for_wrapper(&outline, is_line_based, collector)?;
         if is_line_based {
@@ -40,13 +39,10 @@ pub fn read_json(input: &InputFile, collector: &mut RowCollector) -> anyhow::Res
     collector.summary.format = ImportFormat::Json;
     options.check_applicability(ImportFormat::Json)?;
     collector.set_table_count(paths.len())?;
-    collector.locations.unit = "item";
+    collector.locations.unit = Some("item");
     let mut item_number = 0;
-    for path in paths
-        .iter()
-        .map(|path| Some(path.as_str()))
-        .chain(paths.is_empty().then_some(None))
-    {
+    for index in 0..paths.len().max(1) {
+        let path = paths.get(index).map(String::as_str);
         if let Some(path) = path {
             collector.start_table(path);
             collector.table_mark = collector.table_mark.take().or(outline.private_mark.clone());
@@ -74,17 +70,15 @@ fn check_for_wrapper(
     collector: &RowCollector,
 ) -> anyhow::Result<()> {
     let paths = &outline.array_paths;
-    let is_wrapper = match (
-        outline.is_single_object,
-        paths.iter().any(|path| is_wrapper_name(path)),
-    ) {
-        (true, has_wrapper_name) => {
+    let has_wrapper_name = paths.iter().any(|path| is_wrapper_name(path));
+    let is_wrapper = match outline.is_single_object {
+        true => {
             has_wrapper_name
                 || !outline.has_observation_member
                 || !is_line_based
                 || outline.has_taxon_in_item && !outline.has_taxon
         }
-        (false, has_wrapper_name) => has_wrapper_name && !outline.has_observation_member,
+        false => has_wrapper_name && !outline.has_observation_member,
     };
     let question = if is_wrapper && !paths.is_empty() {
         let message = format!(
@@ -109,21 +103,16 @@ fn check_for_wrapper(
 
 /// Refuses a wrapper among the rows, as a script writes that collects the pages of an API.
 fn check_item(json: &str) -> Result<(), Question> {
-    let has_object_array = json
-        .split('[')
-        .skip(1)
-        .any(|items| items.trim_start().starts_with('{'));
+    let mut arrays = json.split('[').skip(1);
+    let has_object_array = arrays.any(|items| items.trim_start().starts_with('{'));
     // The caller reports invalid JSON with its location.
     let Some(Ok(outline)) =
         has_object_array.then(|| DocumentOutline::from_text(json.as_bytes(), false))
     else {
         return Ok(());
     };
-    match outline
-        .array_paths
-        .iter()
-        .find(|path| is_wrapper_name(path))
-    {
+    let mut paths = outline.array_paths.iter();
+    match paths.find(|path| is_wrapper_name(path)) {
         Some(path) if !outline.has_observation_member && !outline.has_taxon => {
             Err(refuse_content(&format!(
                 "a list of wrappers, such as the pages of an API response, with rows in {path:?}"
@@ -140,7 +129,7 @@ fn read_json_lines(input: &InputFile, collector: &mut RowCollector) -> anyhow::R
         if !line.starts_with('{') {
             check_omitted_note(line_number, line, collector);
         }
-        if collector.selection.is_past_end(line_number) && !line.is_empty() {
+        if collector.options.is_past_end(line_number) && !line.is_empty() {
             break;
         }
         if line.is_empty() {
@@ -156,11 +145,8 @@ fn read_json_lines(input: &InputFile, collector: &mut RowCollector) -> anyhow::R
         }
         collector.check_row(line_number, 0, [line], |collector| {
             let members: Members = serde_json::from_str(line).map_err(|error| {
-                anyhow!(
-                    "expected one complete JSON object per line, but parsing fails at column {}",
-                    error.column().max(1)
-                )
-            })?;
+                let column = error.column().max(1);
+anyhow!("expected one complete JSON object per line, but parsing fails at column {column}")})?;
             collector.add_json_row(line_number, line, &members)
         })?;
     }

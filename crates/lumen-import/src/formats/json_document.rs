@@ -13,7 +13,7 @@ use serde_json::value::RawValue;
 use super::lines::MAX_ROW_BYTES;
 use crate::columns::{Column, MAX_COLUMN_COUNT};
 use crate::privacy::has_private_mark;
-use crate::vocabulary::{is_listed, is_observation_column, split_words};
+use crate::vocabulary::{has_listed_word, has_only_listed_words, is_listed, is_observation_column};
 
 const BUFFER_BYTES: usize = 16 << 10;
 /// Indentation can take several times the bytes of the values.
@@ -33,22 +33,15 @@ const DOCUMENT_NAMES: &str = "version dependencies devdependencies scripts main 
 const TAXON_WORDS: &str = "species taxon scientific* vernacular* soort* espece especie";
 
 pub fn is_wrapper_name(path: &str) -> bool {
-    split_words(path)
-        .iter()
-        .any(|word| is_listed(WRAPPER_WORDS, word))
+    has_listed_word(WRAPPER_WORDS, path)
 }
 
-/// What [`Walker`] reports. A path is the names of the enclosing members, joined by periods.
+/// What [`Walker`] reports, with the names of the enclosing members, joined by periods.
 enum Event<'a> {
-    Item {
-        path: &'a str,
-        json: &'a str,
-    },
-    Scalar {
-        path: &'a str,
-        name: &'a str,
-        text: &'a str,
-    },
+    /// The path and the JSON of an item of an array.
+    Item(&'a str, &'a str),
+    /// The path, the name and the text of a member.
+    Scalar(&'a str, &'a str, &'a str),
 }
 
 type EventHandler<'a> = dyn FnMut(Event) -> anyhow::Result<()> + 'a;
@@ -92,18 +85,12 @@ impl DocumentOutline {
     }
 
     fn add_event(&mut self, event: Event) {
-        let (Event::Item { path, .. } | Event::Scalar { path, .. }) = event;
+        let (Event::Item(path, _) | Event::Scalar(path, ..)) = event;
         let outer_name = path.split('.').next().unwrap_or(path);
-        self.has_document_member |= DOCUMENT_NAMES
-            .split_ascii_whitespace()
-            .any(|name| name.eq_ignore_ascii_case(outer_name));
-        let is_taxon = |name: &str| {
-            split_words(name)
-                .iter()
-                .any(|word| is_listed(TAXON_WORDS, word))
-        };
+        self.has_document_member |= is_listed(DOCUMENT_NAMES, &outer_name.to_lowercase());
+        let is_taxon = |name: &str| has_listed_word(TAXON_WORDS, name);
         match event {
-            Event::Item { path, json } => {
+            Event::Item(path, json) => {
                 self.has_other_list |= json.starts_with('[');
                 if json.starts_with('"')
                     && let Ok(text) = serde_json::from_str::<String>(json)
@@ -122,14 +109,12 @@ impl DocumentOutline {
                         .is_some_and(|members| members.0.iter().any(|(name, _)| is_taxon(name)));
                 }
             }
-            Event::Scalar { path, name, text } => {
+            Event::Scalar(path, name, text) => {
                 self.has_taxon |= is_taxon(path);
                 self.has_scalar_member |= path == name;
                 self.has_other_list |= is_wrapper_name(path);
                 self.has_observation_member |= (path, text) == ("type", "Feature");
-                let is_about_response = split_words(name)
-                    .iter()
-                    .all(|word| is_listed(RESPONSE_WORDS, word));
+                let is_about_response = has_only_listed_words(RESPONSE_WORDS, name);
                 self.has_observation_member |=
                     path == name && is_observation_column(name) && !is_about_response;
                 if Column::from_name(name).role.marks_row(text) {
@@ -161,8 +146,8 @@ pub fn read_document(
         return Ok(());
     }
     let mut handle_event = |event: Event| match event {
-        Event::Item { path, json } if path == array_path.unwrap_or_default() => add_row(json),
-        Event::Scalar { path, .. } | Event::Item { path, .. } if array_path.is_none() => {
+        Event::Item(path, json) if path == array_path.unwrap_or_default() => add_row(json),
+        Event::Scalar(path, ..) | Event::Item(path, _) if array_path.is_none() => {
             anyhow::bail!("the array is followed by another value, with the member {path:?}")
         }
         _ => Ok(()),
@@ -188,9 +173,8 @@ fn walk_values(
     let mut is_first_value = true;
     loop {
         if let Err(error) = (&mut walker).deserialize(&mut deserializer) {
-            return Err(walker
-                .handler_error
-                .unwrap_or_else(|| anyhow::Error::new(error).context("invalid JSON")));
+            let error = anyhow::Error::new(error).context("invalid JSON");
+            return Err(walker.handler_error.unwrap_or(error));
         }
         match deserializer.end() {
             Ok(()) => return Ok(is_first_value),
@@ -210,20 +194,16 @@ fn create_deserializer(
     impl<R: Read> Read for BoundedReader<'_, R> {
         fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
             let length = self.0.read(buffer)?;
-            let error = || {
-                io::Error::other(format!(
-                    "a value exceeds the maximum of {MAX_ITEM_BYTES} bytes"
-                ))
+            let Some(remaining_bytes) = self.1.get().checked_sub(length) else {
+                let message = format!("a value exceeds the maximum of {MAX_ITEM_BYTES} bytes");
+                return Err(io::Error::other(message));
             };
-            self.1
-                .set(self.1.get().checked_sub(length).ok_or_else(error)?);
+            self.1.set(remaining_bytes);
             Ok(length)
         }
     }
-    serde_json::Deserializer::from_reader(BufReader::with_capacity(
-        BUFFER_BYTES,
-        BoundedReader(source, remaining_bytes),
-    ))
+    let source = BufReader::with_capacity(BUFFER_BYTES, BoundedReader(source, remaining_bytes));
+    serde_json::Deserializer::from_reader(source)
 }
 
 /// Descends into objects, but not into the items of arrays.
@@ -240,12 +220,11 @@ struct Walker<'a, 'handler> {
 impl Walker<'_, '_> {
     fn finish_event<E: Error>(&mut self, result: anyhow::Result<()>) -> Result<(), E> {
         self.remaining_bytes.set(MAX_ITEM_BYTES);
-        self.handler_error = result.err();
-        if self.handler_error.is_some() {
-            Err(E::custom("stopped"))
-        } else {
-            Ok(())
-        }
+        let stop = |error| {
+            self.handler_error = Some(error);
+            E::custom("stopped")
+        };
+        result.map_err(stop)
     }
 }
 
@@ -280,10 +259,7 @@ impl<'de> Visitor<'de> for &mut Walker<'_, '_> {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<(), A::Error> {
         while let Some(item) = items.next_element::<Box<RawValue>>()? {
-            let result = (self.handle_event)(Event::Item {
-                path: &self.path,
-                json: item.get(),
-            });
+            let result = (self.handle_event)(Event::Item(&self.path, item.get()));
             self.finish_event(result)?;
         }
         Ok(())
@@ -291,11 +267,7 @@ impl<'de> Visitor<'de> for &mut Walker<'_, '_> {
 
     fn visit_str<E: Error>(self, text: &str) -> Result<(), E> {
         let name = self.path.get(self.name_offset..).unwrap_or_default();
-        let result = (self.handle_event)(Event::Scalar {
-            path: &self.path,
-            name,
-            text,
-        });
+        let result = (self.handle_event)(Event::Scalar(&self.path, name, text));
         self.finish_event(result)
     }
 

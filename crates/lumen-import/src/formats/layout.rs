@@ -9,7 +9,7 @@ use crate::rows::RowCollector;
 use crate::vocabulary::{
     is_listed, is_missing_value, is_numeric, is_observation_column, split_words,
 };
-use crate::{ChoiceAction, ImportOptions, Question, QuestionKind, format_names};
+use crate::{ImportOptions, Question, QuestionKind, format_names};
 
 /// The rows from which the separator and the header are inferred.
 pub const SAMPLE_ROW_COUNT: usize = 100;
@@ -41,21 +41,15 @@ impl Layout {
             Some(_) => 0,
             None => widths.get(widths.len() / 2).copied().unwrap_or(0),
         };
-        let is_header = |row: &Row| {
-            row.get_width() >= min_width && row.iter_values().count() >= min_width.min(2)
-        };
+        let is_header =
+            |row: &Row| row.get_width() >= min_width && row.count_values() >= min_width.min(2);
         // A header can start with `#` too, so such lines are comments only above a recognizable one.
-        let comment_count = rows
-            .iter()
-            .position(|row| !is_comment(row))
-            .filter(|&index| options.header_line.is_none() && has_column_names(&rows[index]));
-        let comment_count = comment_count.unwrap_or(0);
-        let header_index = rows
-            .iter()
-            .skip(comment_count)
-            .position(is_header)
-            .unwrap_or(0);
-        let mut sample = rows.split_off(comment_count + header_index);
+        let comment_count = match rows.iter().position(|row| !is_comment(row)) {
+            Some(index) if options.header_line.is_none() && has_column_names(&rows[index]) => index,
+            _ => 0,
+        };
+        let header_index = rows[comment_count..].iter().position(is_header);
+        let mut sample = rows.split_off(comment_count + header_index.unwrap_or(0));
         Ok(Self {
             titles: rows,
             header: sample.remove(0),
@@ -65,11 +59,8 @@ impl Layout {
 
     /// Counts the sampled rows that have several cells, the header included.
     pub fn count_split_rows(&self) -> usize {
-        self.sample
-            .iter()
-            .chain([&self.header])
-            .filter(|row| row.get_cell_count() > 1)
-            .count()
+        let rows = self.sample.iter().chain([&self.header]);
+        rows.filter(|row| row.get_cell_count() > 1).count()
     }
 
     /// Refuses a header that could be data and a title that could be the header, and describes the
@@ -78,11 +69,14 @@ impl Layout {
         let options = collector.options;
         let line_number = self.header.line_number;
         let location = collector.locations.describe_current_line(line_number);
+        let label = format!("The header is {location}");
         let ask = |message: String| {
-            Question::new(QuestionKind::Layout, message).with_choice(
-                &format!("The header is {location}"),
-                "header_line",
-                line_number,
+            let question = QuestionKind::Layout.ask(message);
+            question.with_choice(&label, "header_line", line_number)
+        };
+        let describe_value = |description: String| {
+            format!(
+                "{location} should name the columns, but has {description}. If it is an observation, add a header that names every column"
             )
         };
         if let Some(header_line) = options.header_line {
@@ -92,102 +86,78 @@ impl Layout {
             );
         } else if let Some(row) = self.find_other_header(options) {
             let other_location = collector.locations.describe_current_line(row.line_number);
+            let (other_width, width) = (row.get_width(), self.header.get_width());
             let message = format!(
-                "the header could be {other_location} ({} cells) or {location} ({} cells), as in a file with two tables",
-                row.get_width(),
-                self.header.get_width()
+                "the header could be {other_location} ({other_width} cells) or {location} ({width} cells), as in a file with two tables"
             );
-            bail!(ask(message).with_choice(
-                &format!("The header is {other_location}"),
-                "header_line",
-                row.line_number
-            ));
+            let label = format!("The header is {other_location}");
+            bail!(ask(message).with_choice(&label, "header_line", row.line_number));
         } else if let Some(value) = self.header.iter_values().find(|value| is_numeric(value)) {
-            bail!(ask(format!(
-                "{location} should name the columns, but has the value {value:?}. If it is an observation, add a header that names every column"
-            )));
+            bail!(ask(describe_value(format!("the value {value:?}"))));
         } else if let Some(column_index) = self.find_gap_between_tables() {
             bail!(ask(format!(
                 "{location} seems to start two tables, side by side, because the columns after column {} have another number of rows. Move one to its own file",
                 column_index + 1
             )));
         } else if let Some(value) = self.find_name_among_values() {
-            let message = format!(
-                "{location} should name the columns, but has {value:?}, which resembles the values below it. If it is an observation, add a header that names every column"
-            );
+            let message = describe_value(format!("{value:?}, which resembles the values below it"));
             // The preview shows the effect of the wrong header best. That of an upload offers
             // publication, so it must have no open question.
             ensure!(options.dry_run && options.file_name.is_none(), ask(message));
             collector.summary.notes.push(format!("The file may have no header: {message}. Otherwise publication needs --header-line {line_number}."));
         }
-        let cell_count = infer_cell_count(self.sample.iter(), self.header.get_cell_count());
-        let mut long_rows = self.sample.iter().filter(|row| {
-            row.get_cell_count() > self.header.get_cell_count()
-                && !options.skip_lines.contains(&row.line_number)
-        });
-        // A value without a name is an error of its row.
-        if cell_count > self.header.get_cell_count()
-            && long_rows.clone().all(|row| {
-                row.get_width() <= self.header.get_width()
-                    && !options.keep_lines.contains(&row.line_number)
-            })
-            && let Some(row) = long_rows.next()
-        {
-            let message = format!(
-                "{location} has {} names, but the rows have {cell_count} cells, of which the last is empty. If the header lacks a name, add it",
-                self.header.get_cell_count()
-            );
-            bail!(Question::new(QuestionKind::Layout, message).with_choice(
-                "The header is complete, and the rows end with a separator",
-                "keep_lines",
-                [&options.keep_lines[..], &[row.line_number]].concat()
-            ));
-        }
+        self.check_name_count(&location, options)?;
         if options.skip_lines.contains(&line_number) {
             let message = format!("--skip-lines names {location}, which is the header");
-            bail!(
-                Question::new(QuestionKind::InapplicableOption, message)
-                    .with_value_removal("skip_lines", &options.skip_lines, &line_number)
-                    .with_action(
-                        "Name the real header",
-                        "header_line",
-                        ChoiceAction::Enter("LINE".into())
-                    )
-            );
+            let question = QuestionKind::InapplicableOption
+                .ask(message)
+                .with_value_removal("skip_lines", &options.skip_lines, &line_number);
+            bail!(question.with_input("Name the real header", "header_line", "LINE"));
         }
         let names = format_names(self.header.iter_values().take(NOTED_NAME_COUNT));
-        let ellipsis = if self.header.iter_values().count() > NOTED_NAME_COUNT {
-            " and more"
-        } else {
-            ""
-        };
-        let remark = if line_number > 1 {
-            " Everything above it is ignored."
-        } else {
-            ""
-        };
+        let mut note =
+            format!("{label}. It names the columns and is not published as a row: {names}");
+        note.extend((self.header.count_values() > NOTED_NAME_COUNT).then_some(" and more"));
+        note.extend((line_number > 1).then_some(". Everything above it is ignored"));
         collector.summary.header_line.get_or_insert(line_number);
-        collector.summary.notes.push(format!("The header is {location}. It names the columns and is not published as a row: {names}{ellipsis}.{remark}"));
+        collector.summary.notes.push(note + ".");
         Ok(())
     }
 
+    /// Asks if every row has an empty cell beyond the header. A value there is an error of its row.
+    fn check_name_count(&self, location: &str, options: &ImportOptions) -> Result<(), Question> {
+        let name_count = self.header.get_cell_count();
+        let cell_count = infer_cell_count(self.sample.iter(), name_count);
+        let mut long_rows = Vec::from_iter(&self.sample);
+        long_rows.retain(|row| {
+            row.get_cell_count() > name_count && !options.skip_lines.contains(&row.line_number)
+        });
+        let is_explained = |row: &&Row| {
+            row.get_width() > self.header.get_width()
+                || options.keep_lines.contains(&row.line_number)
+        };
+        if cell_count == name_count || long_rows.is_empty() || long_rows.iter().any(is_explained) {
+            return Ok(());
+        }
+        let question = QuestionKind::Layout.ask(format!("{location} has {name_count} names, but the rows have {cell_count} cells, of which the last is empty. If the header lacks a name, add it"));
+        let lines = [&options.keep_lines[..], &[long_rows[0].line_number]].concat();
+        let label = "The header is complete, and the rows end with a separator";
+        Err(question.with_choice(label, "keep_lines", lines))
+    }
+
     fn find_other_header(&self, options: &ImportOptions) -> Option<&Row> {
-        let Self {
-            titles,
-            header,
-            sample,
-        } = self;
+        let (titles, header, sample) = (&self.titles, &self.header, &self.sample);
         let is_table = self.count_split_rows() > sample.len().div_ceil(2).max(1);
         let is_title = |index: usize| {
             let row = &titles[index];
-            let value_count = row.iter_values().count();
+            let value_count = row.count_values();
             // Unlike `Site,North pond` and `Date,2024-01-31`, these have the shape of a table.
             let starts_table = titles.get(index + 1).is_some_and(|next_row| {
-                let next_count = next_row.iter_values().count();
+                let next_count = next_row.count_values();
                 next_count > 1 && has_column_names(row)
                     || next_count == value_count
                         && (value_count > 2 || value_count == 2 && !is_metadata(next_row, row))
-                        && !row.iter_values().next().unwrap_or_default().contains(':')
+                        && !row.get_first_value().contains(':')
             });
             let has_title_shape = is_comment(row) && has_column_names(header)
                 || is_table
@@ -197,13 +167,11 @@ impl Layout {
                 || has_title_shape && self.is_header_likelier_than(row)
         };
         // A title is as wide as the header of a single column.
-        let below_title = sample
-            .first()
-            .filter(|row| header.get_width() == 1 && row.blank_line_count > 0);
-        (0..titles.len())
-            .find(|&index| !is_title(index))
-            .map(|index| &titles[index])
-            .or(below_title)
+        let is_below_title = |row: &&Row| header.get_width() == 1 && row.blank_line_count > 0;
+        let index = (0..titles.len()).find(|&index| !is_title(index));
+        index.map_or(sample.first().filter(is_below_title), |index| {
+            titles.get(index)
+        })
     }
 
     /// Whether more than its width shows that the header is no observation below `title`, which would
@@ -211,7 +179,7 @@ impl Layout {
     fn is_header_likelier_than(&self, title: &Row) -> bool {
         let header = &self.header;
         let name_count = count_column_names(header);
-        let title_value_count = title.iter_values().count();
+        let title_value_count = title.count_values();
         let is_phrase = title_value_count == 1 && title.text.trim().contains(' ');
         let title_name_count = count_column_names(title);
         let is_name_above_numbers = |(index, (name, _)): (usize, (&str, bool))| {
@@ -239,23 +207,19 @@ impl Layout {
     /// Finds a column without a name after which several columns end earlier than those before it, or later.
     fn find_gap_between_tables(&self) -> Option<usize> {
         let (width, last_row) = (self.header.get_width(), self.sample.last()?);
-        let is_blank = |row: &Row, indexes: Range<usize>| {
-            indexes
-                .into_iter()
-                .all(|index| row.get_text(index).trim().is_empty())
+        let is_blank =
+            |row: &Row, indexes: &Range<usize>| indexes.clone().all(|index| row.is_blank_at(index));
+        let ends_early = |indexes: Range<usize>| {
+            let mut rows = self
+                .sample
+                .iter()
+                .skip_while(|row| !is_blank(row, &indexes));
+            !is_blank(&self.sample[0], &indexes)
+                && is_blank(last_row, &indexes)
+                && rows.all(|row| is_blank(row, &indexes))
         };
         (2..width.saturating_sub(2)).find(|&index| {
-            let ends_early = |indexes: Range<usize>| {
-                let mut rows = self
-                    .sample
-                    .iter()
-                    .skip_while(|row| !is_blank(row, indexes.clone()));
-                !is_blank(&self.sample[0], indexes.clone())
-                    && is_blank(last_row, indexes.clone())
-                    && rows.all(|row| is_blank(row, indexes.clone()))
-            };
-            is_blank(&self.header, index..index + 1)
-                && (ends_early(0..index) || ends_early(index + 1..width))
+            self.header.is_blank_at(index) && (ends_early(0..index) || ends_early(index + 1..width))
         })
     }
 
@@ -284,24 +248,20 @@ impl Layout {
 /// Whether `row` has several values, most of which are usual column names.
 pub fn has_column_names(row: &Row) -> bool {
     let name_count = count_column_names(row);
-    name_count > 1
-        && 2 * name_count > row.iter_values().count()
-        && !row.iter_values().any(is_numeric)
+    name_count > 1 && 2 * name_count > row.count_values() && !row.has_numbers()
 }
 
 /// Counts the values of `row` that are usual column names.
 pub fn count_column_names(row: &Row) -> usize {
-    row.iter_values()
-        .filter(|value| is_observation_column(value))
-        .count()
+    let values = row.iter_values();
+    values.filter(|value| is_observation_column(value)).count()
 }
 
 /// The cells of a complete row: `column_count`, or more if all of `rows` end with further separators.
 pub fn infer_cell_count<'a>(rows: impl Iterator<Item = &'a Row>, column_count: usize) -> usize {
-    rows.map(Row::get_cell_count)
-        .filter(|&cell_count| cell_count >= column_count)
-        .min()
-        .unwrap_or(column_count)
+    let counts = rows.map(Row::get_cell_count);
+    let complete_counts = counts.filter(|&count| count >= column_count);
+    complete_counts.min().unwrap_or(column_count)
 }
 
 fn is_comment(row: &Row) -> bool {
@@ -311,7 +271,7 @@ fn is_comment(row: &Row) -> bool {
 /// Whether `row` starts with a label such as `Start time`. A value such as `Plot A` has another word or
 /// a digit, or repeats that of `previous_row`.
 fn is_metadata(row: &Row, previous_row: &Row) -> bool {
-    let label = row.iter_values().next().unwrap_or_default();
+    let label = row.get_first_value();
     let is_known = |word: &String| is_observation_column(word) || is_listed(METADATA_WORDS, word);
     label.contains(char::is_alphabetic)
         && !label.contains(char::is_numeric)

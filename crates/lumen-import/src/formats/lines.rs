@@ -95,15 +95,10 @@ impl<'a> LineReader<'a> {
             self.decode_block()?;
         }
         let is_present = |terminator: &&str| self.text.contains(terminator);
-        let first_terminator = self
-            .text
-            .find(['\r', '\n'])
-            .map(|index| self.text[index..].trim_start_matches('\r'));
-        let has_line_feeds = first_terminator.is_some_and(|text| text.starts_with('\n'));
-        self.terminator = self
-            .terminator
-            .filter(is_present)
-            .or(has_line_feeds.then_some("\n"));
+        let suffix = self.text.trim_start_matches(|next| !"\r\n".contains(next));
+        let has_line_feeds = suffix.trim_start_matches('\r').starts_with('\n');
+        let declared_terminator = self.terminator.filter(is_present);
+        self.terminator = declared_terminator.or(has_line_feeds.then_some("\n"));
         Ok(())
     }
 
@@ -111,16 +106,11 @@ impl<'a> LineReader<'a> {
         self.text.drain(..std::mem::take(&mut self.offset));
         let block = self.source.fill_buf()?;
         self.is_at_end = block.is_empty();
-        let max_length = self
-            .decoder
-            .max_utf8_buffer_length_without_replacement(block.len());
-        self.text
-            .reserve(max_length.context("the decoded length overflows")?);
-        let (result, read_bytes) = self.decoder.decode_to_string_without_replacement(
-            block,
-            &mut self.text,
-            self.is_at_end,
-        );
+        let (decoder, text) = (&mut self.decoder, &mut self.text);
+        let max_length = decoder.max_utf8_buffer_length_without_replacement(block.len());
+        text.reserve(max_length.context("the decoded length overflows")?);
+        let (result, read_bytes) =
+            decoder.decode_to_string_without_replacement(block, text, self.is_at_end);
         self.is_malformed = matches!(result, DecoderResult::Malformed(..));
         self.source.consume(read_bytes);
         Ok(())
@@ -132,10 +122,9 @@ impl Read for LineReader<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         while self.offset == self.text.len() && !self.is_at_end {
             if self.is_malformed {
-                return Err(io::Error::other(format!(
-                    "the file is not valid {}: save it as UTF-8",
-                    self.decoder.encoding().name()
-                )));
+                let name = self.decoder.encoding().name();
+                let message = format!("the file is not valid {name}: save it as UTF-8");
+                return Err(io::Error::other(message));
             }
             self.decode_block().map_err(io::Error::other)?;
         }

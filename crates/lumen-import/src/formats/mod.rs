@@ -28,7 +28,7 @@ mod workbook;
 mod zip_content;
 
 use std::fs::File;
-use std::io::{self, BufReader, Read, Seek, Write};
+use std::io::{self, Read, Seek, Write};
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
@@ -37,7 +37,7 @@ use indicatif::ProgressBar;
 use lumen_core::{RECORD_VERSION, Timestamp};
 
 use super::rows::RowCollector;
-use super::{ImportFormat, Question, QuestionKind, start_phase};
+use super::{ImportFormat, ImportOptions, Question, QuestionKind, ValidatedFile, start_phase};
 use lines::LineReader;
 use lumen_client::backup_marker::BackupMarker;
 use lumen_client::record_file::read_entry;
@@ -55,11 +55,117 @@ const MAX_STRAY_NUL_COUNT: usize = 8;
 /// A file that can be read repeatedly.
 pub struct InputFile<'a> {
     file: File,
+    pub path: &'a Path,
+    /// No row or record may have a later timestamp.
+    pub timestamp_limit: Timestamp,
     progress: &'a ProgressBar,
 }
 
-impl InputFile<'_> {
-    fn read_from_start(&self) -> io::Result<impl Read> {
+impl<'a> InputFile<'a> {
+    /// Opens the file at `path`, or a copy of a pipe or, for `-`, of stdin.
+    pub fn open(
+        path: &'a Path,
+        timestamp_limit: Timestamp,
+        progress: &'a ProgressBar,
+    ) -> anyhow::Result<Self> {
+        let file = match (path != "-").then(|| File::open(path)).transpose()? {
+            Some(file) if file.metadata()?.is_file() => file,
+            Some(pipe) => copy_to_temporary_file(pipe)?,
+            None => copy_to_temporary_file(io::stdin())?,
+        };
+        Ok(Self {
+            file,
+            path,
+            timestamp_limit,
+            progress,
+        })
+    }
+
+    pub fn validate(&self, options: &ImportOptions) -> anyhow::Result<ValidatedFile> {
+        let mut collector = RowCollector::new(options)?;
+        let read_result = self.read_rows(&mut collector);
+        collector.finish_validation(read_result, self)
+    }
+
+    pub fn read_rows(&self, collector: &mut RowCollector) -> anyhow::Result<()> {
+        let file = self.file.try_clone()?;
+        let mut input = Self { file, ..*self };
+        let inferred_format = input.decompress(collector)?;
+        let format = input.choose_format(inferred_format, collector.options)?;
+        collector.summary.format = format;
+        collector.options.check_applicability(format)?;
+        match format {
+            ImportFormat::Csv => table::read_delimited_table(&input, collector),
+            ImportFormat::Dwca => archive::read_archive(&input, collector),
+            ImportFormat::Json | ImportFormat::Jsonl => json::read_json(&input, collector),
+            ImportFormat::Records => backup::read_backup(&input, collector),
+            ImportFormat::Xlsx => workbook::read_workbook(&input, collector),
+        }
+    }
+
+    fn choose_format(
+        &self,
+        inferred_format: ImportFormat,
+        options: &ImportOptions,
+    ) -> anyhow::Result<ImportFormat> {
+        use ImportFormat::{Csv, Json, Jsonl, Records};
+        // A record stream can be empty, and then has no signature.
+        let is_empty = self.file.metadata()?.len() == 0;
+        let name = options.file_name.as_deref().unwrap_or(self.path);
+        match (options.format.unwrap_or(inferred_format), inferred_format) {
+            (Records, _) if is_empty => Ok(Records),
+            _ if is_empty && name.extension() == Some("records".as_ref()) => {
+                let message = "the backup has 0 bytes: either its export had no records, or the export or a copy failed";
+                let question = QuestionKind::UnsupportedContent.ask(message);
+                let label = "Accept it as a backup without records";
+                bail!(question.with_choice(label, "format", "records"))
+            }
+            (format @ (Csv | Json | Jsonl), Csv | Json | Jsonl) => Ok(format),
+            (format, _) if format == inferred_format => Ok(format),
+            _ => {
+                let description = inferred_format.describe();
+                let cause = format!("does not match the file, which is {description}");
+                bail!(Question::for_inapplicable_option("format", &cause))
+            }
+        }
+    }
+
+    /// Returns the format by the content, because extensions are unreliable: GBIF's `.csv` files are
+    /// tab-separated.
+    fn decompress(&mut self, collector: &mut RowCollector) -> anyhow::Result<ImportFormat> {
+        for _ in 0..=MAX_COMPRESSION_DEPTH {
+            let file_bytes = self.file.metadata()?.len();
+            start_phase(self.progress, "Validating", file_bytes);
+            let prefix = read_prefix(self.read_from_start()?)?;
+            if is_backup(&prefix) {
+                return Ok(ImportFormat::Records);
+            }
+            check_file_size(file_bytes)?;
+            self.file = match recognize_signature(&prefix)? {
+                Signature::Other => {
+                    return text_kind::infer_text_format(&prefix, collector.options);
+                }
+                Signature::Gzip => {
+                    let source = MultiGzDecoder::new(self.read_from_start()?);
+                    copy_to_temporary_file(source).context("in the gzip file")?
+                }
+                Signature::Zip => match zip_content::inspect_zip(&self.file, collector)? {
+                    ZipContent::Format(format) => return Ok(format),
+                    ZipContent::ExtractedFile(file) => file,
+                },
+            };
+        }
+        bail!("the file is compressed more than {MAX_COMPRESSION_DEPTH} times. Decompress it first")
+    }
+
+    /// Restarts the progress for `entry`, which has `entry_bytes`.
+    fn track_entry<R: Read>(&self, entry_bytes: u64, entry: R) -> impl Read + use<R> {
+        self.progress.set_length(entry_bytes);
+        self.progress.set_position(0);
+        self.progress.wrap_read(entry)
+    }
+
+    pub fn read_from_start(&self) -> io::Result<impl Read> {
         let mut reader = self.progress.wrap_read(&self.file);
         reader.rewind()?;
         Ok(reader)
@@ -81,98 +187,8 @@ impl InputFile<'_> {
 enum Signature {
     Gzip,
     Zip,
-    Backup,
-    Text,
-}
-
-/// Reads `file`, which was opened from `path`. No record of a backup may exceed `timestamp_limit`.
-pub fn read_file(
-    file: File,
-    path: &Path,
-    timestamp_limit: Timestamp,
-    progress: &ProgressBar,
-    collector: &mut RowCollector,
-) -> anyhow::Result<()> {
-    let (input, mut inferred_format) = decompress_file(file, progress, collector)?;
-    // A record stream can be empty, and then has no signature.
-    let name = collector.options.file_name.as_deref().unwrap_or(path);
-    if input.file.metadata()?.len() == 0 {
-        if collector.options.format == Some(ImportFormat::Records) {
-            inferred_format = ImportFormat::Records;
-        } else if name
-            .extension()
-            .is_some_and(|extension| extension == "records")
-        {
-            let message = "the backup has 0 bytes: either its export had no records, or the export or a copy failed";
-            bail!(
-                Question::new(QuestionKind::UnsupportedContent, message).with_choice(
-                    "Accept it as a backup without records",
-                    "format",
-                    "records"
-                )
-            );
-        }
-    }
-    let is_text = |format| {
-        matches!(
-            format,
-            ImportFormat::Csv | ImportFormat::Json | ImportFormat::Jsonl
-        )
-    };
-    let format = collector.options.format.unwrap_or(inferred_format);
-    if format != inferred_format && !(is_text(format) && is_text(inferred_format)) {
-        let message = format!(
-            "--format does not match the file, which is {}",
-            inferred_format.describe()
-        );
-        bail!(Question::for_inapplicable_option("format", message));
-    }
-    collector.summary.format = format;
-    collector.options.check_applicability(format)?;
-    match format {
-        ImportFormat::Csv => table::read_delimited_table(&input, collector),
-        ImportFormat::Dwca => archive::read_archive(&input, collector),
-        ImportFormat::Json | ImportFormat::Jsonl => json::read_json(&input, collector),
-        ImportFormat::Records => backup::read_backup(
-            BufReader::new(input.read_from_start()?),
-            timestamp_limit,
-            collector,
-        ),
-        ImportFormat::Xlsx => workbook::read_workbook(&input, collector),
-    }
-}
-
-/// Uses the content, because extensions are unreliable: GBIF's `.csv` files are tab-separated.
-fn decompress_file<'a>(
-    file: File,
-    progress: &'a ProgressBar,
-    collector: &mut RowCollector,
-) -> anyhow::Result<(InputFile<'a>, ImportFormat)> {
-    let mut input = InputFile { file, progress };
-    for _ in 0..=MAX_COMPRESSION_DEPTH {
-        let file_bytes = input.file.metadata()?.len();
-        start_phase(progress, "Validating", file_bytes);
-        let prefix = read_prefix(input.read_from_start()?)?;
-        if !is_backup(&prefix) {
-            check_file_size(file_bytes)?;
-        }
-        input.file = match recognize_signature(&prefix)? {
-            Signature::Backup => return Ok((input, ImportFormat::Records)),
-            Signature::Text => {
-                let format = text_kind::infer_text_format(&prefix, collector.options)?;
-                return Ok((input, format));
-            }
-            Signature::Gzip => {
-                let source = input.read_from_start()?;
-                copy_to_temporary_file(MultiGzDecoder::new(source)).context("in the gzip file")?
-            }
-            Signature::Zip => match zip_content::inspect_zip(&input.file, collector)? {
-                ZipContent::Format(format) => return Ok((input, format)),
-                ZipContent::ExtractedFile(file) => file,
-            },
-        };
-    }
-    bail!("the file is compressed more than {MAX_COMPRESSION_DEPTH} times. Decompress it first")
+    /// Text or a backup.
+    Other,
 }
 
 fn read_prefix(source: impl Read) -> io::Result<Vec<u8>> {
@@ -187,52 +203,37 @@ fn is_backup(prefix: &[u8]) -> bool {
         || first_entry.is_some_and(|entry| BackupMarker::from_entry(&entry).is_some())
 }
 
-fn recognize_signature(prefix: &[u8]) -> anyhow::Result<Signature> {
-    match prefix {
-        [b'P', b'K', 3, 4, ..] | [b'P', b'K', 5, 6, ..] => return Ok(Signature::Zip),
-        [0x1f, 0x8b, ..] => return Ok(Signature::Gzip),
-        [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => return Ok(Signature::Text),
-        [0xd0, 0xcf, 0x11, 0xe0, ..] => bail!(refuse_content(
-            "an XLS workbook, a DOC document or an Office file with a password"
-        )),
-        [b'P', b'A', b'R', b'1', ..] if prefix.contains(&0) => {
-            bail!(refuse_content("a Parquet file"))
-        }
-        _ if is_backup(prefix) => return Ok(Signature::Backup),
-        _ => {}
-    }
+fn recognize_signature(prefix: &[u8]) -> Result<Signature, Question> {
     // Text can start with a short signature, as a column `BMI` does with that of a bitmap.
     let is_binary = prefix.iter().any(|byte| matches!(byte, 0..=8));
     let nul_count = prefix.iter().filter(|&&byte| byte == 0).count();
-    match infer::get(prefix).map(|kind| kind.extension()) {
-        Some(extension) if is_binary || matches!(extension, "pdf" | "rtf") => {
-            bail!(refuse_content(&format!(
-                "a file of the type {}",
-                extension.to_uppercase()
-            )))
+    let mut first_line = prefix.iter().take_while(|&&byte| byte != b'\n');
+    let has_nul_bytes = nul_count > MAX_STRAY_NUL_COUNT || first_line.any(|&byte| byte == 0);
+    let kind = match (prefix, infer::get(prefix).map(|kind| kind.extension())) {
+        ([b'P', b'K', 3, 4, ..] | [b'P', b'K', 5, 6, ..], _) => return Ok(Signature::Zip),
+        ([0x1f, 0x8b, ..], _) => return Ok(Signature::Gzip),
+        ([0xff, 0xfe, ..] | [0xfe, 0xff, ..], _) => return Ok(Signature::Other),
+        _ if is_backup(prefix) => return Ok(Signature::Other),
+        ([0xd0, 0xcf, 0x11, 0xe0, ..], _) => {
+            "an XLS workbook, a DOC document or an Office file with a password"
         }
-        _ if prefix
-            .split(|&byte| byte == b'\n')
-            .next()
-            .is_some_and(|line| line.contains(&0))
-            || nul_count > MAX_STRAY_NUL_COUNT =>
-        {
-            bail!(refuse_content(
-                "data with NUL bytes, such as a binary file or UTF-16 without a byte order mark"
-            ))
+        ([b'P', b'A', b'R', b'1', ..], _) if nul_count > 0 => "a Parquet file",
+        (_, Some(extension)) if is_binary || matches!(extension, "pdf" | "rtf") => {
+            &format!("a file of the type {}", extension.to_uppercase())
         }
-        _ => Ok(Signature::Text),
-    }
+        _ if has_nul_bytes => {
+            "data with NUL bytes, such as a binary file or UTF-16 without a byte order mark"
+        }
+        _ => return Ok(Signature::Other),
+    };
+    Err(refuse_content(kind))
 }
 
 /// `kind` completes "this is".
 fn refuse_content(kind: &str) -> Question {
-    Question::new(
-        QuestionKind::UnsupportedContent,
-        format!(
-            "this is {kind}, which cannot be imported. Save the observations as a table in CSV, XLSX or JSON"
-        ),
-    )
+    let advice = "Save the observations as a table in CSV, XLSX or JSON";
+    let message = format!("this is {kind}, which cannot be imported. {advice}");
+    QuestionKind::UnsupportedContent.ask(message)
 }
 
 fn check_file_size(file_bytes: u64) -> anyhow::Result<()> {
@@ -242,18 +243,6 @@ fn check_file_size(file_bytes: u64) -> anyhow::Result<()> {
         MAX_FILE_BYTES >> 30
     );
     Ok(())
-}
-
-/// Opens the file at `path`, or a copy of a pipe or, for `-`, of stdin.
-pub fn open_seekable_file(path: &Path) -> anyhow::Result<File> {
-    if path == "-" {
-        return copy_to_temporary_file(io::stdin());
-    }
-    let file = File::open(path)?;
-    match file.metadata()?.is_file() {
-        true => Ok(file),
-        false => copy_to_temporary_file(file),
-    }
 }
 
 /// Refuses unsupported content before it copies the bulk.

@@ -27,6 +27,16 @@ pub enum Token {
     Literal(char),
 }
 
+impl Token {
+    pub fn is_digit(&self) -> bool {
+        matches!(self, Self::Digit(_))
+    }
+
+    pub fn is_time(&self) -> bool {
+        matches!(self, Self::DateTime(_) | Self::ElapsedTime)
+    }
+}
+
 /// The part of a format for one class of values.
 #[derive(Default)]
 pub struct Section {
@@ -46,12 +56,8 @@ impl Section {
 
     /// Whether the section displays anything of the cell's value.
     pub fn shows_value(&self) -> bool {
-        let is_constant = |token: &Token| {
-            matches!(
-                token,
-                Token::Literal(_) | Token::Notation(_) | Token::Percent
-            )
-        };
+        use Token::{Literal, Notation, Percent};
+        let is_constant = |token: &Token| matches!(token, Literal(_) | Notation(_) | Percent);
         !self.tokens.iter().all(is_constant)
     }
 
@@ -61,10 +67,8 @@ impl Section {
             |token: &Token| matches!(token, Token::Digit(_) | Token::General | Token::Text);
         let start_index = self.tokens.iter().position(is_value).unwrap_or(0);
         let end_index = self.tokens.iter().rposition(is_value).unwrap_or(0);
-        (
-            join_literals(&self.tokens[..start_index]),
-            join_literals(&self.tokens[end_index..]),
-        )
+        let prefix = join_literals(&self.tokens[..start_index]);
+        (prefix, join_literals(&self.tokens[end_index..]))
     }
 
     fn has_localized_date_codes(&self) -> bool {
@@ -100,9 +104,8 @@ impl NumberFormat {
         while let Some(character) = characters.next() {
             let remainder = characters.as_str();
             let general_suffix = GENERAL_SUFFIXES.into_iter().find(|suffix| {
-                remainder
-                    .get(..suffix.len())
-                    .is_some_and(|text| text.eq_ignore_ascii_case(suffix))
+                let prefix = remainder.get(..suffix.len()).unwrap_or_default();
+                prefix.eq_ignore_ascii_case(suffix)
             });
             let token = match character.to_ascii_lowercase() {
                 ';' => {
@@ -178,11 +181,8 @@ impl NumberFormat {
 
     /// `None` if text is displayed unchanged.
     pub fn get_text_section(&self) -> Option<&Section> {
-        let last_section = self
-            .0
-            .last()
-            .filter(|section| section.has_token(Token::Text));
-        self.0.get(3).or(last_section)
+        let has_text = |section: &&Section| section.has_token(Token::Text);
+        self.0.get(3).or(self.0.last().filter(has_text))
     }
 }
 

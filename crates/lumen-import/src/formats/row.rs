@@ -1,6 +1,7 @@
 //! One row of a delimited file or a sheet.
 
 use crate::columns::MAX_COLUMN_COUNT;
+use crate::vocabulary::is_numeric;
 
 #[derive(Clone, Copy, Debug)]
 struct Cell {
@@ -39,19 +40,22 @@ impl Row {
         });
     }
 
-    /// Returns a copy that has `replacement` at `column_index`.
-    pub fn replace_text(&self, column_index: usize, replacement: &str) -> Self {
+    /// Returns a row on the same line whose cells are `texts`, without quotes.
+    pub fn replace_texts<'a>(&self, texts: impl Iterator<Item = &'a str>) -> Self {
         let mut row = Self::with_capacity(self.line_number, self.text.len());
         row.blank_line_count = self.blank_line_count;
-        for (index, (text, is_quoted)) in self.iter_cells().enumerate() {
-            row.text += if index == column_index {
-                replacement
-            } else {
-                text
-            };
-            row.end_cell(is_quoted);
+        for text in texts {
+            row.text += text;
+            row.end_cell(false);
         }
         row
+    }
+
+    /// Returns a copy that has `replacement` at `column_index`.
+    pub fn replace_text(&self, column_index: usize, replacement: &str) -> Self {
+        let mut texts = Vec::from_iter(self.iter_texts());
+        texts[column_index] = replacement;
+        self.replace_texts(texts.into_iter())
     }
 
     pub fn get_cell_count(&self) -> usize {
@@ -63,32 +67,47 @@ impl Row {
         let Some(cell) = self.cells.get(column_index) else {
             return "";
         };
-        let start_offset = column_index
-            .checked_sub(1)
-            .map_or(0, |index| self.cells[index].end_offset);
+        let previous_cell = self.cells[..column_index].last();
+        let start_offset = previous_cell.map_or(0, |cell| cell.end_offset);
         &self.text[start_offset as usize..cell.end_offset as usize]
     }
 
     /// The text of each cell, and whether it was quoted.
-    pub fn iter_cells(
-        &self,
-    ) -> impl DoubleEndedIterator<Item = (&str, bool)> + ExactSizeIterator + Clone {
+    pub fn iter_cells(&self) -> impl Iterator<Item = (&str, bool)> + Clone {
         let cells = self.cells.iter().enumerate();
         cells.map(|(index, cell)| (self.get_text(index), cell.is_quoted))
     }
 
+    pub fn iter_texts(&self) -> impl Iterator<Item = &str> + Clone {
+        (0..self.cells.len()).map(|index| self.get_text(index))
+    }
+
     /// The trimmed text of each cell that is not blank.
     pub fn iter_values(&self) -> impl Iterator<Item = &str> + Clone {
-        self.iter_cells()
-            .map(|(text, _)| text.trim())
-            .filter(|text| !text.is_empty())
+        let texts = self.iter_texts().map(str::trim);
+        texts.filter(|text| !text.is_empty())
+    }
+
+    pub fn count_values(&self) -> usize {
+        self.iter_values().count()
+    }
+
+    pub fn get_first_value(&self) -> &str {
+        self.iter_values().next().unwrap_or_default()
+    }
+
+    pub fn has_numbers(&self) -> bool {
+        self.iter_values().any(is_numeric)
+    }
+
+    pub fn is_blank_at(&self, column_index: usize) -> bool {
+        self.get_text(column_index).trim().is_empty()
     }
 
     /// The number of cells, without trailing blank ones.
     pub fn get_width(&self) -> usize {
-        self.iter_cells()
-            .rposition(|(text, _)| !text.trim().is_empty())
-            .map_or(0, |index| index + 1)
+        let last_index = (0..self.cells.len()).rfind(|&index| !self.is_blank_at(index));
+        last_index.map_or(0, |index| index + 1)
     }
 
     /// Whether this row and `next_row` are the two parts of a row with an unquoted line break.

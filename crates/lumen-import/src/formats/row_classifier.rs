@@ -1,15 +1,15 @@
 //! Recognizes rows below the header that are no observations: totals, footers and further tables.
 
-use clap::ValueEnum;
+use itertools::Itertools;
 
 use super::column_totals::ColumnTotals;
-use super::delimited::spans_rows;
+use super::delimited::{SEPARATORS, spans_rows};
 use super::layout::{Layout, SAMPLE_ROW_COUNT, has_column_names, infer_cell_count};
 use super::row::Row;
-use crate::Separator;
+
 use crate::row_errors::SuspiciousRow;
 use crate::vocabulary::{
-    is_listed, is_missing_value, is_numeric, is_observation_column, split_words,
+    has_listed_word, is_listed, is_missing_value, is_numeric, is_observation_column, split_words,
 };
 
 const TOTAL_LABELS: &str = "total totals subtotal sum totaal subtotaal summe gesamt ergebnis \
@@ -54,8 +54,8 @@ impl Profile {
                 column.text_count += 1;
             }
         }
-        if self.row_count == 0 || row.iter_values().count() < self.min_value_count {
-            self.min_value_count = row.iter_values().count();
+        if self.row_count == 0 || row.count_values() < self.min_value_count {
+            self.min_value_count = row.count_values();
         }
         self.row_count += 1;
         self.spaced_count += usize::from(row.blank_line_count > 0);
@@ -69,14 +69,11 @@ impl Profile {
         let get_column = |index: usize| self.columns.get(index).copied().unwrap_or_default();
         // The values in the column of the type of `text`, and those of the other type.
         let count_types = |index: usize, text: &str| {
-            let ColumnProfile {
-                number_count,
-                text_count,
-            } = get_column(index);
+            let column = get_column(index);
             match is_numeric(text) {
                 _ if is_missing_value(text) => (1, 0),
-                true => (number_count, text_count),
-                false => (text_count, number_count),
+                true => (column.number_count, column.text_count),
+                false => (column.text_count, column.number_count),
             }
         };
         let can_join = |index: usize| {
@@ -104,17 +101,12 @@ impl Profile {
 
     /// Counts the cells of `row` that have text in a column of numbers.
     fn count_misplaced_texts(&self, row: &Row) -> usize {
-        let is_misplaced = |(column, (text, _)): &(&ColumnProfile, (&str, bool))| {
-            column.number_count > 0
-                && column.text_count == 0
-                && !is_missing_value(text)
-                && !is_numeric(text)
+        let is_misplaced = |(column, text): &(&ColumnProfile, &str)| {
+            let is_numeric_column = column.number_count > 0 && column.text_count == 0;
+            is_numeric_column && !is_missing_value(text) && !is_numeric(text)
         };
-        self.columns
-            .iter()
-            .zip(row.iter_cells())
-            .filter(is_misplaced)
-            .count()
+        let cells = self.columns.iter().zip(row.iter_texts());
+        cells.filter(is_misplaced).count()
     }
 }
 
@@ -134,38 +126,28 @@ struct Deviation<'a> {
 
 impl Deviation<'_> {
     fn is_other_header(&self, row: &Row) -> bool {
-        let evidence_count = self.misplaced_count
-            + usize::from(self.starts_block)
-            + usize::from(
-                has_column_names(row)
-                    || self.starts_block
-                        && row
-                            .iter_values()
-                            .any(|value| !value.contains(' ') && is_observation_column(value)),
-            );
-        !self.has_numbers && self.value_count > 1 && evidence_count >= 2
+        let is_name = |value: &str| !value.contains(' ') && is_observation_column(value);
+        let has_names =
+            has_column_names(row) || self.starts_block && row.iter_values().any(is_name);
+        let other_evidence = usize::from(self.starts_block) + usize::from(has_names);
+        !self.has_numbers && self.value_count > 1 && self.misplaced_count + other_evidence >= 2
     }
 
     fn is_total(&self, row: &Row, profile: &Profile) -> bool {
-        let has_label = || {
-            let mut texts = row.iter_values().filter(|value| !is_numeric(value));
-            texts.any(|text| {
-                split_words(text)
-                    .iter()
-                    .any(|word| is_listed(SUMMARY_WORDS, word))
-            }) && row.iter_values().filter(|value| !is_numeric(value)).count() == 1
-        };
-        let lacks_label = || {
-            row.iter_values().all(is_numeric)
-                && profile
-                    .columns
-                    .iter()
-                    .any(|column| column.text_count == profile.row_count)
-        };
         let is_at_boundary = self.starts_block || self.ends_block;
-        self.has_numbers
-            && ((is_at_boundary || self.is_sparser) && has_label()
-                || is_at_boundary && self.is_sparser && lacks_label())
+        let has_labels = |column: &ColumnProfile| column.text_count == profile.row_count;
+        match row
+            .iter_values()
+            .filter(|value| !is_numeric(value))
+            .at_most_one()
+        {
+            _ if !self.has_numbers => false,
+            Ok(Some(label)) => {
+                (is_at_boundary || self.is_sparser) && has_listed_word(SUMMARY_WORDS, label)
+            }
+            Ok(None) => is_at_boundary && self.is_sparser && profile.columns.iter().any(has_labels),
+            Err(_) => false,
+        }
     }
 
     fn is_note(&self, is_dense: bool, width: usize) -> bool {
@@ -175,9 +157,10 @@ impl Deviation<'_> {
                 || text.contains(": ")
                 || text.ends_with(':')
                 || self.value_count == 1 && text.split_whitespace().count() >= MIN_WORDS_IN_NOTE
-                || split_words(text)
-                    .first()
-                    .is_some_and(|word| is_listed(NOTE_WORDS, word))
+                || is_listed(
+                    NOTE_WORDS,
+                    split_words(text).first().map_or("", |word| word),
+                )
         };
         if self.value_count == 1 && width > 1 {
             return is_dense
@@ -214,21 +197,19 @@ pub struct RowClassifier {
 impl RowClassifier {
     pub fn new(layout: &Layout, separator: Option<char>) -> Self {
         let width = layout.header.get_width();
-        let value_counts = layout.sample.iter().map(|row| row.iter_values().count());
+        let mut value_counts = layout.sample.iter().map(Row::count_values);
         let dense_count = value_counts.clone().filter(|&count| count > 1).count();
-        let mut later_rows = Profile::default();
-        layout
-            .sample
-            .iter()
-            .skip(1)
-            .for_each(|row| later_rows.add_row(row, width));
         let cell_count = infer_cell_count(layout.sample.iter(), layout.header.get_cell_count());
-        let mut regular_rows = Profile::default();
-        for row in &layout.sample {
+        let (mut later_rows, mut regular_rows) = (Profile::default(), Profile::default());
+        for (index, row) in layout.sample.iter().enumerate() {
+            if index > 0 {
+                later_rows.add_row(row, width);
+            }
             if row.get_cell_count() == cell_count {
                 regular_rows.add_row(row, width);
             }
         }
+        let is_sparse = |count| (2..MIN_VALUES_IN_DENSE_ROW).contains(&count);
         Self {
             header: layout.header.clone(),
             width,
@@ -240,11 +221,8 @@ impl RowClassifier {
             later_rows: Some(later_rows),
             earlier_rows: Profile::default(),
             follows_other_header: false,
-            is_dense: dense_count > 1
-                && 2 * dense_count > layout.sample.len()
-                && value_counts
-                    .clone()
-                    .all(|count| count == 1 || count >= MIN_VALUES_IN_DENSE_ROW),
+            is_dense: dense_count > (layout.sample.len() / 2).max(1)
+                && !value_counts.any(is_sparse),
         }
     }
 
@@ -257,15 +235,14 @@ impl RowClassifier {
         is_confirmed: bool,
     ) -> Option<&'static str> {
         let is_units = self.later_rows.take().is_some_and(|later_rows| {
-            !row.iter_values().any(is_numeric) && later_rows.count_misplaced_texts(row) > 0
+            !row.has_numbers() && later_rows.count_misplaced_texts(row) > 0
                 || has_column_names(row) && !has_column_names(&self.header)
         });
+        let follows_header = self.follows_other_header;
         let description = self
             .describe_label(row)
             .or(is_units.then_some("units, or the real header (see --header-line)"))
-            .or(self
-                .follows_other_header
-                .then_some("the first row of another table"))
+            .or(follows_header.then_some("the first row of another table"))
             .or_else(|| self.describe_deviation(row, next_row))
             .or_else(|| self.describe_syntax(row, next_row))
             .filter(|_| !is_confirmed);
@@ -285,19 +262,13 @@ impl RowClassifier {
         let is_name = |(value, name): (&str, &str)| value.eq_ignore_ascii_case(name);
         let is_rule =
             |value: &str| value.len() > 2 && value.bytes().all(|byte| b"-=_*:+ ".contains(&byte));
-        if self
-            .total_labels
-            .contains(label.trim_start_matches("grand "))
-        {
+        let label = label.trim_start_matches("grand ");
+        let mut pairs = row.iter_values().zip(self.header.iter_values());
+        if self.total_labels.contains(label) {
             Some("a total")
         } else if first_value.starts_with("```") {
             Some("the end of a Markdown code block")
-        } else if row
-            .iter_values()
-            .zip(self.header.iter_values())
-            .all(is_name)
-            && row.get_width() == self.width
-        {
+        } else if pairs.all(is_name) && row.get_width() == self.width {
             Some("a repeated header")
         } else if row.iter_values().all(is_rule)
             || self.width > 1 && row.iter_values().all(is_missing_value)
@@ -314,13 +285,12 @@ impl RowClassifier {
         let starts_block = is_compact && row.blank_line_count > 0;
         let ends_block =
             next_row.is_none_or(|next_row| is_compact && next_row.blank_line_count > 0);
-        let value_count = row.iter_values().count();
+        let value_count = row.count_values();
         let is_sparser = value_count < profile.min_value_count;
-        let has_numbers = row.iter_values().any(is_numeric);
-        let misplaced_count = if has_numbers && !starts_block && !ends_block {
-            0
-        } else {
-            profile.count_misplaced_texts(row)
+        let has_numbers = row.has_numbers();
+        let misplaced_count = match has_numbers && !starts_block && !ends_block {
+            true => 0,
+            false => profile.count_misplaced_texts(row),
         };
         if !(starts_block || ends_block || is_sparser || misplaced_count > 0 || value_count == 1) {
             return None;
@@ -363,17 +333,14 @@ impl RowClassifier {
         };
         let are_rows_complete =
             self.earlier_rows.short_count == 0 && self.earlier_rows.row_count > 0;
-        let is_complete_with = |other: &Separator| {
-            let other = char::from(*other as u8);
-            other != separator && row.text.matches(other).count() + 1 >= self.width
-        };
+        let is_complete_with =
+            |other| other != separator && row.text.matches(other).count() + 1 >= self.width;
         if row.get_cell_count() > self.cell_count
             && row.get_width() <= self.width
             && self.regular_rows.may_have_shifted_values(row)
         {
             Some(SuspiciousRow::SURPLUS_CELL)
-        } else if row.get_cell_count() < self.width
-            && Separator::value_variants().iter().any(is_complete_with)
+        } else if row.get_cell_count() < self.width && SEPARATORS.into_iter().any(is_complete_with)
         {
             Some(SuspiciousRow::OTHER_SEPARATOR)
         } else if row.iter_cells().any(is_merged) {

@@ -1,10 +1,11 @@
 //! Distinguishes a note with a private mark, which is about other rows, from a private observation.
 
-use clap::ValueEnum;
+use itertools::Itertools;
 
+use super::delimited::SEPARATORS;
 use super::layout::Layout;
 use super::row::Row;
-use crate::Separator;
+
 use crate::privacy::has_annotation_mark;
 use crate::vocabulary::{is_missing_value, is_numeric};
 
@@ -24,23 +25,18 @@ impl<'a> ObservationShape<'a> {
         let mut rows = Vec::from_iter(&layout.sample);
         rows.retain(|row| row.get_width() > 1 && !row.iter_values().any(has_annotation_mark));
         let is_usual = |index: usize, predicate: fn(&str) -> bool| {
-            let match_count = rows
-                .iter()
-                .filter(|row| predicate(row.get_text(index)))
-                .count();
+            let matches = rows.iter().filter(|row| predicate(row.get_text(index)));
+            let match_count = matches.count();
             match_count > 0 && 4 * match_count >= 3 * rows.len()
         };
         let header_width = layout.header.get_width();
         let width = (0..header_width)
             .rfind(|&index| is_usual(index, |text| !text.trim().is_empty()))
             .map_or(0, |index| index + 1);
+        let complete_rows = rows.iter().filter(|row| row.get_width() >= width);
         Self {
             is_column_numeric: Vec::from_iter((0..width).map(|index| is_usual(index, is_numeric))),
-            first_values: Vec::from_iter(
-                rows.iter()
-                    .filter(|row| row.get_width() >= width)
-                    .filter_map(|row| row.iter_values().next()),
-            ),
+            first_values: complete_rows.map(|row| row.get_first_value()).collect(),
             rows,
             header_width,
         }
@@ -55,32 +51,31 @@ impl<'a> ObservationShape<'a> {
     /// Whether there are numeric columns, and `row` has a first cell and a number in each of them.
     pub fn has_all_numbers(&self, row: &Row) -> bool {
         self.is_column_numeric.contains(&true)
-            && !row.get_text(0).trim().is_empty()
+            && !row.is_blank_at(0)
             && self.iter_numeric_columns(row).all(is_numeric)
     }
 
     /// Whether the first cell of `row` is a whole observation with another separator.
     pub fn is_unsplit_observation(&self, row: &Row) -> bool {
-        self.is_column_numeric.contains(&true)
-            && Separator::value_variants().iter().any(|&separator| {
-                let texts = row.get_text(0).split(char::from(separator as u8));
-                texts.clone().count() == self.header_width
-                    && texts
-                        .zip(&self.is_column_numeric)
-                        .all(|(text, &is_number)| !is_number || is_numeric(text))
-            })
+        let is_observation = |separator: char| {
+            let texts = row.get_text(0).split(separator);
+            let mut cells = texts.clone().zip(&self.is_column_numeric);
+            texts.count() == self.header_width
+                && cells.all(|(text, &is_number)| !is_number || is_numeric(text))
+        };
+        self.is_column_numeric.contains(&true) && SEPARATORS.into_iter().any(is_observation)
     }
 
     /// Whether `row` has a mark, and is shaped like a sentence that was split at its commas, or like
     /// a label and its value.
     pub fn is_marked_note(&self, row: &Row) -> bool {
-        let first_value = row.iter_values().next().unwrap_or_default();
+        let first_value = row.get_first_value();
         let is_marked_sentence = |text: &str| {
             text.split_whitespace().count() >= MIN_WORDS_IN_SENTENCE && has_annotation_mark(text)
         };
         let mut misplaced_texts = self.iter_misplaced_texts(row);
         let is_truncated = self.is_truncated(row);
-        if row.iter_values().any(is_numeric) {
+        if row.has_numbers() {
             let is_label = is_truncated && row.get_width() == 2;
             (is_label || !misplaced_texts.all(has_annotation_mark))
                 && has_annotation_mark(first_value)
@@ -98,9 +93,7 @@ impl<'a> ObservationShape<'a> {
     }
 
     fn has_known_first_value(&self, row: &Row) -> bool {
-        row.iter_values()
-            .next()
-            .is_some_and(|text| self.first_values.contains(&text))
+        self.first_values.contains(&row.get_first_value())
     }
 
     fn has_known_later_value(&self, row: &Row) -> bool {
@@ -115,10 +108,8 @@ impl<'a> ObservationShape<'a> {
     }
 
     fn iter_numeric_columns<'row>(&self, row: &'row Row) -> impl Iterator<Item = &'row str> {
-        let columns = self.is_column_numeric.iter().enumerate();
-        columns
-            .filter(|column| *column.1)
-            .map(|(index, _)| row.get_text(index))
+        let indexes = self.is_column_numeric.iter().positions(|&flag| flag);
+        indexes.map(|index| row.get_text(index))
     }
 
     fn iter_misplaced_texts<'row>(&self, row: &'row Row) -> impl Iterator<Item = &'row str> {

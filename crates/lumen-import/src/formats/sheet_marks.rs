@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::colors::{BLACK, WHITE};
 use super::layout::Layout;
+use super::row::Row;
 use super::sheet_scan::{MAX_ROW_COUNT, SheetScan};
 use super::table::ROW_LABEL_COLUMN;
 use crate::privacy::is_marked_name;
@@ -15,27 +16,19 @@ pub fn apply_sheet_marks<'a>(
     layout: &Layout,
     collector: &mut RowCollector,
 ) -> BTreeMap<u32, &'a String> {
-    let header = &layout.header;
+    let (header, options) = (&layout.header, collector.options);
     let header_index = header.line_number as u32 - 1;
     let get_end = |start: (u32, u32)| *scan.merged_ranges.get(&start).unwrap_or(&start);
     let mut column_ranges = scan.hidden_columns.clone();
     for (range, style) in &scan.conditional_formats {
-        if style.hides_cell(BLACK, WHITE)
-            && *range.rows.end() > header_index
-            && !collector
-                .selection
-                .is_past_end(u64::from(*range.rows.start()) + 1)
-        {
+        let is_omitted = options.is_past_end(u64::from(*range.rows.start()) + 1);
+        if style.hides_cell(BLACK, WHITE) && *range.rows.end() > header_index && !is_omitted {
             column_ranges.push(range.columns.clone());
         }
     }
     let mut last_header_index = header_index;
-    let skip_lines = &collector.options.skip_lines;
-    for row in layout
-        .sample
-        .iter()
-        .take_while(|row| skip_lines.contains(&row.line_number))
-    {
+    let is_skipped = |row: &&Row| options.skip_lines.contains(&row.line_number);
+    for row in layout.sample.iter().take_while(is_skipped) {
         last_header_index = row.line_number as u32 - 1;
         let starts = (last_header_index, 0)..=(last_header_index, u32::MAX);
         for (start, end) in scan.merged_ranges.range(starts) {
@@ -46,7 +39,7 @@ pub fn apply_sheet_marks<'a>(
     let (mut row_marks, mut next_row_index) = (BTreeMap::new(), 0);
     for (&(row_index, column_index), mark) in &scan.marked_comments {
         let end = get_end((row_index, column_index));
-        let has_no_name = header.get_text(column_index as usize).trim().is_empty();
+        let has_no_name = header.is_blank_at(column_index as usize);
         let is_row_label = column_index == 0 && row_index > last_header_index;
         if row_index < header_index
             || has_no_name && !is_row_label
@@ -61,14 +54,10 @@ pub fn apply_sheet_marks<'a>(
             next_row_index = index + 1;
         }
     }
-    collector.privacy.hidden_columns = (0..header.get_width())
-        .filter(|&index| {
-            column_ranges
-                .iter()
-                .any(|range| range.contains(&(index as u32)))
-        })
-        .map(|index| get_column_name(layout, index).into())
-        .collect();
+    let is_hidden = |index: &u32| column_ranges.iter().any(|range| range.contains(index));
+    let indexes = (0..header.get_width() as u32).filter(is_hidden);
+    let names = indexes.map(|index| get_column_name(layout, index as usize).into());
+    collector.privacy.hidden_columns = names.collect();
     row_marks
 }
 

@@ -132,11 +132,8 @@ impl<'a, 'file> SheetReader<'a, 'file> {
         let first_index = std::mem::replace(&mut self.next_row_index, row_index + 1);
         self.merged_cells.retain(|_, (end, _)| end.0 >= row_index);
         let mut displayed_count = cells.iter().filter(|cell| !cell.text.is_empty()).count();
-        for (start, &end) in self
-            .scan
-            .merged_ranges
-            .range((first_index, 0)..(row_index + 1, 0))
-        {
+        let starts = (first_index, 0)..(row_index + 1, 0);
+        for (start, &end) in self.scan.merged_ranges.range(starts) {
             if end.0 >= row_index && (start.1 as usize) < MAX_COLUMN_COUNT {
                 let cell = cells.get(start.1 as usize).filter(|_| start.0 == row_index);
                 let cell = cell.cloned().unwrap_or_default();
@@ -156,19 +153,10 @@ impl<'a, 'file> SheetReader<'a, 'file> {
             if !content.text.is_empty() && cells.len() <= first_index {
                 cells.resize_with(first_index + 1, Cell::default);
             }
-            for (index, cell) in cells
-                .iter_mut()
-                .enumerate()
-                .take(end_index)
-                .skip(first_index)
-            {
-                let displayed_cell = if index == first_index {
-                    content.clone()
-                } else {
-                    Cell::default()
-                };
-                let stored_cell = std::mem::replace(cell, displayed_cell);
-                displayed_count -= usize::from(!stored_cell.text.is_empty());
+            let mut displayed_cell = content.clone();
+            for cell in cells.iter_mut().take(end_index).skip(first_index) {
+                displayed_count -= usize::from(!cell.text.is_empty());
+                *cell = std::mem::take(&mut displayed_cell);
             }
         }
         Ok(displayed_count > 0)
@@ -206,11 +194,8 @@ impl<'a, 'file> SheetReader<'a, 'file> {
                         && !style.hides_cell(BLACK, WHITE)
                 })
             };
-            let run_colors = self
-                .scan
-                .run_colors
-                .get(&position)
-                .map_or(&[][..], |colors| colors);
+            let run_colors = self.scan.run_colors.get(&position);
+            let run_colors = run_colors.map_or(&[][..], |colors| colors);
             let anomaly = CellAnomaly {
                 error,
                 is_invisible: formatter.is_invisible(value, run_colors)
@@ -219,11 +204,9 @@ impl<'a, 'file> SheetReader<'a, 'file> {
                 labeled_text,
                 stored_text: (stored_text != text).then_some(stored_text),
             };
-            self.next_cell = (!text.trim().is_empty()).then_some((
-                row_index,
-                column_index,
-                Cell { text, anomaly },
-            ));
+            if !text.trim().is_empty() {
+                self.next_cell = Some((row_index, column_index, Cell { text, anomaly }));
+            }
         }
         Ok(self.next_cell.take())
     }

@@ -5,17 +5,21 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::File;
 use std::io::{BufReader, Read};
 use std::ops::RangeInclusive;
+use std::str::FromStr;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use quick_xml::events::{BytesStart, Event};
+use roxmltree::{Document, Node};
 use zip::ZipArchive;
 
 use super::cell_text::{DateSystem, TimeSeries};
 use super::colors::{Color, ConditionalStyle, Palette, RunScanner, StyleScanner};
-use super::comments::{MarkedComments, read_entry, resolve_target};
+use super::comments::{MarkedComments, read_entry};
+use super::descriptor::find_elements;
 use super::lines::MAX_ROW_BYTES;
 use super::workbook::WORKBOOK_PATH;
+use super::zip_content::resolve_path;
 use crate::privacy::has_annotation_mark;
 use crate::vocabulary::is_listed;
 
@@ -26,8 +30,9 @@ const AGGREGATE_FUNCTIONS: &str = "SUM* SUBTOTAL *AGGREGATE AVERAGE* MEDIAN COUN
 const PLACEHOLDER_CONDITIONS: &str = "containsErrors containsBlanks";
 /// The rows of a sheet in Excel. It also bounds the hidden and merged ranges.
 pub const MAX_ROW_COUNT: u32 = 1 << 20;
-const MAX_FORMAT_COUNT: usize = 1 << 20;
-const TOO_MANY_FORMATS: &str = "the sheet has too many conditional formats";
+/// Bounds the memory of a scan.
+const MAX_ITEM_COUNT: usize = 4 << 20;
+const TOO_MANY_ITEMS: &str = "the sheet has too many merged cells, colors or formats";
 /// No text is legible in a lower row, in points, or in a narrower column, in characters.
 const MIN_ROW_HEIGHT: f64 = 2.0;
 const MIN_COLUMN_WIDTH: f64 = 0.75;
@@ -81,35 +86,22 @@ pub fn read_workbook_properties(
     let mut read_entry =
         |path| read_entry(archive, path)?.with_context(|| format!("it lacks {path:?}"));
     let (workbook, relationships) = (read_entry(WORKBOOK_PATH)?, read_entry(RELATIONSHIPS_PATH)?);
-    let (workbook, relationships) = (
-        roxmltree::Document::parse(&workbook)?,
-        roxmltree::Document::parse(&relationships)?,
-    );
-    let find_path = |sheet: roxmltree::Node| {
-        let id = sheet
-            .attributes()
-            .find(|attribute| attribute.name() == "id")?
-            .value();
-        let target = relationships
-            .descendants()
-            .find(|node| node.attribute("Id") == Some(id))?
-            .attribute("Target")?;
-        Some((
-            sheet.attribute("name")?.to_owned(),
-            resolve_target("xl", target),
-        ))
+    let workbook = Document::parse(&workbook)?;
+    let relationships = Document::parse(&relationships)?;
+    let find_path = |sheet: Node| {
+        let id = sheet.attributes().find(|other| other.name() == "id")?;
+        let mut nodes = relationships.descendants();
+        let relationship = nodes.find(|node| node.attribute("Id") == Some(id.value()))?;
+        let path = resolve_path("xl", relationship.attribute("Target")?);
+        Some((sheet.attribute("name")?.to_owned(), path))
     };
-    let find_elements = |name| {
-        workbook
-            .descendants()
-            .filter(move |node| node.tag_name().name() == name)
-    };
+    let find_elements = |name| find_elements(workbook.root(), name);
     let get_property = |element, name| find_elements(element).find_map(|node| node.attribute(name));
     let is_set = |element, name| matches!(get_property(element, name), Some("1" | "true"));
     let targets = (relationships.descendants()).filter_map(|node| node.attribute("Target"));
     let path_aliases = targets.filter_map(|target| {
         let alias = (target.strip_prefix('/')).map_or_else(|| format!("xl/{target}"), String::from);
-        Some((resolve_target("xl", target), alias))
+        Some((resolve_path("xl", target), alias))
             .filter(|(path, alias)| path != alias && target.contains("./"))
     });
     Ok(WorkbookProperties {
@@ -136,11 +128,7 @@ pub fn scan_sheet(
     let mut reader =
         quick_xml::Reader::from_reader(BufReader::with_capacity(64 << 10, source).take(0));
     reader.config_mut().expand_empty_elements = true;
-    scan.blank_marked_rows = scan
-        .marked_comments
-        .keys()
-        .map(|(row_index, _)| *row_index)
-        .collect();
+    scan.blank_marked_rows = scan.marked_comments.keys().map(|cell| cell.0).collect();
     let (mut is_shared_string, mut is_in_formula, mut is_in_page_header) = (false, false, false);
     let (mut buffer, mut follows_start) = (Vec::new(), false);
     let (mut runs, mut column_number, mut shared_index) = (RunScanner::default(), 0_u32, None);
@@ -164,9 +152,10 @@ pub fn scan_sheet(
         }
         let has_content = !std::mem::replace(&mut follows_start, matches!(event, Event::Start(_)));
         runs.add_event(&event, palette);
-        is_in_formula |=
-            matches!(&event, Event::Start(element) if element.local_name().as_ref() == "f");
-        is_in_page_header |= matches!(&event, Event::Start(element) if element.local_name().as_ref() == "headerFooter");
+        let position = (row_number.max(1) - 1, column_number.max(1) - 1);
+        let item_count =
+            scan.merged_ranges.len() + scan.run_colors.len() + scan.hidden_columns.len();
+        ensure!(item_count <= MAX_ITEM_COUNT, TOO_MANY_ITEMS);
         match event {
             Event::Start(element) => match element.local_name().as_ref() {
                 "c" => {
@@ -177,7 +166,8 @@ pub fn scan_sheet(
                     is_text = !needs_recalculation && element.attributes_raw().contains("\"str\"");
                     is_shared_string = element.attributes_raw().contains("\"s\"");
                 }
-                "f" => lacks_result = !is_text,
+                "f" => (is_in_formula, lacks_result) = (true, !is_text),
+                "headerFooter" => is_in_page_header = true,
                 "row" => {
                     (value_count, column_number) = (0, 0);
                     row_number = parse_attribute(&element, "r")?.unwrap_or(row_number + 1);
@@ -189,35 +179,22 @@ pub fn scan_sheet(
                         scan.hidden_rows.insert(row_number - 1);
                     }
                 }
-                "col"
-                    if is_hidden(&element, "width", MIN_COLUMN_WIDTH)?
-                        && scan.hidden_columns.len() < MAX_ROW_COUNT as usize =>
-                {
-                    let get_index = |name| {
-                        anyhow::Ok(
-                            parse_attribute(&element, name)?
-                                .unwrap_or(1u32)
-                                .saturating_sub(1),
-                        )
-                    };
-                    scan.hidden_columns
-                        .push(get_index("min")?..=get_index("max")?);
+                "col" if is_hidden(&element, "width", MIN_COLUMN_WIDTH)? => {
+                    let first: u32 = parse_attribute(&element, "min")?.unwrap_or(1);
+                    let last: u32 = parse_attribute(&element, "max")?.unwrap_or(1);
+                    let range = first.saturating_sub(1)..=last.saturating_sub(1);
+                    scan.hidden_columns.push(range);
                 }
                 "conditionalFormatting" => {
                     format_reader = Some(ConditionalFormatReader::new(&element)?)
                 }
                 "mergeCell" => {
-                    ensure!(
-                        scan.merged_ranges.len() < 4 * MAX_ROW_COUNT as usize,
-                        "the sheet has too many merged cells"
-                    );
                     let range: String = parse_attribute(&element, "ref")?.unwrap_or_default();
                     if let Some((start, end)) = range.split_once(':') {
                         let (start, end) = (parse_reference(start)?, parse_reference(end)?);
-                        scan.merged_ranges.insert(
-                            (start.0.min(end.0), start.1.min(end.1)),
-                            (start.0.max(end.0), start.1.max(end.1)),
-                        );
+                        let first = (start.0.min(end.0), start.1.min(end.1));
+                        let last = (start.0.max(end.0), start.1.max(end.1));
+                        scan.merged_ranges.insert(first, last);
                     }
                 }
                 _ => {}
@@ -235,33 +212,24 @@ pub fn scan_sheet(
                         Some(index) => palette.string_colors.get(&index).cloned(),
                         None => runs.take_colors(),
                     };
-                    if let Some(colors) = colors {
-                        ensure!(
-                            scan.run_colors.len() < 4 * MAX_ROW_COUNT as usize,
-                            "the sheet has too many cells with several colors"
-                        );
-                        let position = (
-                            row_number.saturating_sub(1),
-                            column_number.saturating_sub(1),
-                        );
-                        scan.run_colors.insert(position, colors);
-                    }
+                    scan.run_colors
+                        .extend(colors.map(|colors| (position, colors)));
                     value_count += 1;
                     scan.has_values = true;
-                    scan.blank_marked_rows.remove(&row_number.saturating_sub(1));
+                    scan.blank_marked_rows.remove(&position.0);
                     scan.table_row_count += usize::from(value_count == 2);
                 }
                 _ => {}
             },
-            Event::Text(text) if is_in_formula && is_column_total(text.as_ref(), column_number) => {
-                scan.total_rows.insert(row_number.saturating_sub(1));
+            Event::Text(text) if is_in_formula && is_column_total(text.as_ref(), position.1) => {
+                scan.total_rows.insert(position.0);
             }
             Event::Text(text) if !is_in_formula && !text.as_ref().trim().is_empty() => {
                 let text = text.as_ref().trim();
                 if text.contains('.')
                     && let Ok(serial) = text.parse()
                 {
-                    let series = scan.time_series.entry(column_number.saturating_sub(1));
+                    let series = scan.time_series.entry(position.1);
                     series.or_default().add_serial_date(serial);
                 }
                 lacks_result &= needs_recalculation && text == "0";
@@ -272,18 +240,14 @@ pub fn scan_sheet(
                 );
                 shared_index = is_shared_string.then(|| text.parse::<u32>().ok()).flatten();
                 // Each `&` ends the event, and the letter after it is a formatting code.
-                let code_length = if text.starts_with('K') {
-                    "KRRGGBB".len()
+                let code = if text.starts_with('K') {
+                    "KRRGGBB"
                 } else {
-                    1
+                    "C"
                 };
-                if is_in_page_header
-                    && [text, text.get(code_length..).unwrap_or_default()]
-                        .into_iter()
-                        .any(has_annotation_mark)
-                {
-                    scan.sheet_mark =
-                        Some("the header or footer for printing has a private mark".into());
+                let texts = [text, text.get(code.len()..).unwrap_or_default()];
+                if is_in_page_header && texts.into_iter().any(has_annotation_mark) {
+                    scan.sheet_mark = Some("the print header or footer has a mark".into());
                 }
             }
             Event::Eof => return Ok(scan),
@@ -347,31 +311,28 @@ impl ConditionalFormatReader {
                 for text in self.references.split_whitespace() {
                     let formats = &mut scan.conditional_formats;
                     formats.extend(self.styles.iter().map(|&style| (parse_range(text), style)));
-                    ensure!(formats.len() <= MAX_FORMAT_COUNT, TOO_MANY_FORMATS);
+                    ensure!(formats.len() <= MAX_ITEM_COUNT, TOO_MANY_ITEMS);
                 }
                 return Ok(None);
             }
             _ => {}
         }
         ensure!(
-            self.styles.len() + self.references.len() <= MAX_FORMAT_COUNT,
-            TOO_MANY_FORMATS
+            self.styles.len() + self.references.len() <= MAX_ITEM_COUNT,
+            TOO_MANY_ITEMS
         );
         Ok(Some(self))
     }
 }
 
 /// Whether `formula` aggregates a range in its own column, unlike a running total or the sum of a row.
-fn is_column_total(formula: &str, column_number: u32) -> bool {
-    let mut terms = formula
-        .split(['(', ')', ',', '+', '-', '*', '/', '='])
-        .map(str::trim);
+fn is_column_total(formula: &str, column_index: u32) -> bool {
+    let mut terms = formula.split(['(', ')', ',', '+', '-', '*', '/', '=']);
     let is_in_column = |text: &str| {
-        let columns = text.contains(':').then(|| parse_range(text).columns);
-        columns == Some(column_number.saturating_sub(1)..=column_number.saturating_sub(1))
+        text.contains(':') && parse_range(text.trim()).columns == (column_index..=column_index)
     };
     // `any` consumes the terms up to the function.
-    terms.any(|name| is_listed(AGGREGATE_FUNCTIONS, name)) && terms.any(is_in_column)
+    terms.any(|name| is_listed(AGGREGATE_FUNCTIONS, name.trim())) && terms.any(is_in_column)
 }
 
 /// A size below `min_size` hides a row or column too.
@@ -381,40 +342,27 @@ fn is_hidden(element: &BytesStart, size_name: &str, min_size: f64) -> anyhow::Re
         || parse_attribute::<f64>(element, size_name)?.is_some_and(|size| size < min_size))
 }
 
-pub fn parse_attribute<T: std::str::FromStr>(
-    element: &BytesStart,
-    name: &str,
-) -> anyhow::Result<Option<T>> {
-    let attribute = element.try_get_attribute(name)?;
-    attribute
-        .map(|attribute| {
-            attribute
-                .value
-                .parse()
-                .ok()
-                .with_context(|| format!("the attribute {name} is invalid"))
-        })
-        .transpose()
+pub fn parse_attribute<T: FromStr>(element: &BytesStart, name: &str) -> anyhow::Result<Option<T>> {
+    match element
+        .try_get_attribute(name)?
+        .map(|text| text.value.parse())
+    {
+        Some(Err(_)) => bail!("the attribute {name} is invalid"),
+        result => Ok(result.and_then(Result::ok)),
+    }
 }
 
 /// Converts `B3` to the row 2 and the column 1.
 pub fn parse_reference(reference: &str) -> anyhow::Result<(u32, u32)> {
-    let (letters, digits) = reference.split_at(
-        reference
-            .bytes()
-            .take(3)
-            .take_while(u8::is_ascii_alphabetic)
-            .count(),
-    );
-    let column_number = letters.bytes().fold(0, |number, letter| {
-        26 * number + u32::from(letter.to_ascii_uppercase() - b'A' + 1)
-    });
-    let row_number: u32 = digits
-        .parse()
-        .with_context(|| format!("the cell reference {reference:?} is invalid"))?;
+    let prefix = reference.bytes().take(3);
+    let letters = prefix.take_while(u8::is_ascii_alphabetic);
+    let add_letter = |number, letter: u8| 26 * number + u32::from(letter % 32);
+    let Ok(row_number) = reference[letters.clone().count()..].parse::<u32>() else {
+        bail!("the cell reference {reference:?} is invalid");
+    };
     Ok((
-        row_number.saturating_sub(1),
-        column_number.saturating_sub(1),
+        row_number.max(1) - 1,
+        letters.fold(0, add_letter).max(1) - 1,
     ))
 }
 
@@ -423,9 +371,8 @@ pub fn parse_range(text: &str) -> CellRange {
     let text = text.replace('$', "");
     let (start, end) = text.split_once(':').unwrap_or((&text, &text));
     let parse_corner = |text: &str| {
-        parse_reference(text)
-            .ok()
-            .filter(|_| text.starts_with(char::is_alphabetic))
+        let position = parse_reference(text).ok();
+        position.filter(|_| text.starts_with(char::is_alphabetic))
     };
     let start = parse_corner(start).or_else(|| parse_corner(&format!("{start}1")));
     let end = parse_corner(end).or_else(|| parse_corner(&format!("{end}{MAX_ROW_COUNT}")));

@@ -27,45 +27,31 @@ pub fn read_delimited_table(input: &InputFile, collector: &mut RowCollector) -> 
     while lines.get_line_number() + 1 < header_line {
         let line_number = lines.get_line_number() + 1;
         // A title need not have valid quotes. The distance bounds how often the file is reread.
-        let quote = dialect
-            .quote
-            .filter(|_| header_line - line_number <= SAMPLE_ROW_COUNT as u64);
-        let title = match read_any_row(&mut lines, Dialect { quote, ..dialect }) {
+        let title = match header_line - line_number <= SAMPLE_ROW_COUNT as u64 {
+            true => read_any_row(&mut lines, dialect),
+            false => read_any_row(&mut lines, dialect.remove_quote()),
+        };
+        let title = match title {
             Ok(title) if lines.get_line_number() < header_line => title,
             _ => {
                 lines = input.read_lines_from(line_number)?;
-                read_any_row(
-                    &mut lines,
-                    Dialect {
-                        quote: None,
-                        ..dialect
-                    },
-                )?
+                read_any_row(&mut lines, dialect.remove_quote())?
             }
         };
-        let title = title.context("the file has changed")?;
+        let mut title = title.context("the file has changed")?;
         // Numbers the rows consecutively, although a quoted cell can span lines.
         title_count += 1;
-        let mut row = Row::with_capacity(title_count, title.text.len());
-        for (text, _) in title.iter_cells() {
-            row.text.push_str(text.trim().trim_matches('"'));
-            row.end_cell(false);
-        }
-        titles.add_row(row, collector);
+        title.line_number = title_count;
+        let texts = title.iter_texts().map(|text| text.trim().trim_matches('"'));
+        titles.add_row(title.replace_texts(texts), collector);
     }
     let mut header = layout.header.clone();
     header.line_number = title_count + 1;
     titles.mark_column_groups(&header, collector);
     read_row(&mut lines, dialect)?;
     let rows = std::iter::from_fn(|| read_row(&mut lines, dialect).transpose());
-    read_table(
-        &layout,
-        Some(dialect),
-        rows,
-        |_| None,
-        &BTreeSet::new(),
-        collector,
-    )
+    let totals = BTreeSet::new();
+    read_table(&layout, Some(dialect), rows, |_| None, &totals, collector)
 }
 
 /// `rows` are all rows below the header. `dialect` is `None` for a sheet. `total_rows` has the indexes
@@ -83,15 +69,11 @@ pub fn read_table(
         check_for_plain_text(layout, dialect)?;
     }
     layout.check_header(collector)?;
-    check_column_count(header.get_width())
-        .and_then(|()| check_column_names(&Vec::from_iter(header.iter_values())))
-        .with_context(|| {
-            collector
-                .locations
-                .describe_current_line(header.line_number)
-        })?;
+    let location = (collector.locations).describe_current_line(header.line_number);
+    check_column_count(header.get_width()).context(location.clone())?;
+    check_column_names(&Vec::from_iter(header.iter_values())).context(location)?;
     collector.selection.match_lines(0, header.line_number);
-    let names = Vec::from_iter(header.iter_cells().map(|(text, _)| text.trim()));
+    let names = Vec::from_iter(header.iter_texts().map(str::trim));
     let mut annotations = BodyScanner::new(layout);
     let mut classifier = RowClassifier::new(layout, dialect.map(|dialect| dialect.separator));
     let mut rows = rows.peekable();
@@ -105,14 +87,18 @@ pub fn read_table(
         let is_total = !is_kept && total_rows.contains(&((line_number - 1) as u32));
         let suspicion = suspicion.or(is_total.then_some("a total"));
         let suspicion = annotations.add_row(&row, next_row, suspicion, collector);
-        is_at_end = collector.selection.is_past_end(line_number + 1);
-        if collector.selection.is_past_end(line_number) {
+        is_at_end = collector.options.is_past_end(line_number + 1);
+        if collector.options.is_past_end(line_number) {
             continue;
         }
         if suspicion.is_some() && collector.options.skip_lines.contains(&line_number) {
-            collector.named_lines.suspicious_lines.push(line_number);
+            collector
+                .details
+                .named_lines
+                .suspicious_lines
+                .push(line_number);
         }
-        let texts = row.iter_cells().map(|(text, _)| text);
+        let texts = row.iter_texts();
         collector.check_row(line_number, row.blank_line_count, texts, |collector| {
             if let Some(description) = suspicion {
                 bail!(SuspiciousRow(description));

@@ -1,16 +1,16 @@
 //! Reads one file of a Darwin Core Archive, and finds where it contradicts `meta.xml`.
 
-use anyhow::{bail, ensure};
+use anyhow::bail;
 use encoding_rs::UTF_8;
 
 use super::delimited::{UnbalancedQuote, read_any_row, read_row};
 use super::descriptor::{DESCRIPTOR_NAME, Field, Table};
 use super::lines::LineReader;
 use super::row::Row;
+use crate::Question;
 use crate::columns::Column;
 use crate::privacy::ColumnRole;
 use crate::vocabulary::is_numeric;
-use crate::{Question, QuestionKind};
 
 /// Bounds the memory, whatever `ignoreHeaderLines` is.
 const MAX_IGNORED_ROW_COUNT: usize = 100;
@@ -46,9 +46,8 @@ impl<'a> TableFile<'a> {
                 Err(error) => return Err(error),
             }
         }
-        let header = ignored_rows
-            .iter()
-            .max_by_key(|row| count_matching_names(row, table));
+        let count_names = |row: &&Row| count_matching_names(row, table);
+        let header = ignored_rows.iter().max_by_key(count_names);
         let header = header.cloned().unwrap_or_default();
         Ok(Self {
             lines,
@@ -74,55 +73,39 @@ impl<'a> TableFile<'a> {
     pub fn check_header(&self, first_row: &Row, tables: &[Table]) -> anyhow::Result<()> {
         let (table, header) = (self.table, &self.header);
         let keys = Vec::from_iter(header.iter_cells().map(|(name, _)| get_term_key(name)));
-        let term_keys = foldhash::HashSet::from_iter(
-            tables
-                .iter()
-                .flat_map(iter_terms)
-                .map(|(_, field)| get_term_key(&field.name)),
-        );
+        let terms = tables.iter().flat_map(iter_terms);
+        let term_keys = foldhash::HashSet::from_iter(terms.map(|term| get_term_key(&term.1.name)));
         let mut other_terms = Vec::new();
         for (index, field) in iter_terms(table) {
             let (key, name) = (get_term_key(&field.name), &field.name);
             if keys.get(index) == Some(&key) {
                 continue;
             }
-            let message = || {
-                let header_name = header.get_text(index);
-                format!(
-                    "{DESCRIPTOR_NAME} has {name:?} at index {index}, but the header has {header_name:?} there"
-                )
-            };
-            if let Some(other_index) = keys.iter().position(|other| *other == key) {
-                bail!(
-                    "{}, and {name:?} at index {other_index}. Correct one of them",
-                    message()
-                );
-            }
-            other_terms.extend(
-                keys.get(index)
-                    .filter(|key| term_keys.contains(key))
-                    .map(|_| message()),
+            let header_name = header.get_text(index);
+            let message = format!(
+                "{DESCRIPTOR_NAME} has {name:?} at index {index}, but the header has {header_name:?} there"
             );
+            if let Some(other_index) = keys.iter().position(|other| *other == key) {
+                bail!("{message}, and {name:?} at index {other_index}. Correct one of them");
+            } else if keys.get(index).is_some_and(|key| term_keys.contains(key)) {
+                other_terms.push(message);
+            }
         }
         // One column can deliberately be mapped to another term, but not most of them.
-        ensure!(
-            other_terms.len() < 2 || other_terms.len() <= count_matching_names(header, table),
-            "{}. Correct the <location> or the header",
-            other_terms[0]
-        );
+        if other_terms.len() > count_matching_names(header, table).max(1) {
+            bail!("{}. Correct the <location> or the header", other_terms[0]);
+        }
+        let is_alike = |(text, next_text): &(&str, &str)| {
+            is_numeric(text) && is_numeric(next_text) || !text.is_empty() && text == next_text
+        };
         if let Some(row) = self.ignored_rows.last()
             && row.get_cell_count() == first_row.get_cell_count()
             && count_matching_names(row, table) == 0
-            && let Some(((value, _), _)) = std::iter::zip(row.iter_cells(), first_row.iter_cells())
-                .find(|((text, _), (next_text, _))| {
-                    is_numeric(text) && is_numeric(next_text)
-                        || !text.is_empty() && text == next_text
-                })
+            && let Some((value, _)) = row.iter_texts().zip(first_row.iter_texts()).find(is_alike)
         {
+            let (count, line) = (table.header_line_count, row.line_number);
             bail!(
-                "ignoreHeaderLines is {}, but line {} has the value {value:?}, like the row below it. Correct {DESCRIPTOR_NAME}",
-                table.header_line_count,
-                row.line_number
+                "ignoreHeaderLines is {count}, but line {line} has the value {value:?}, like the row below it. Correct {DESCRIPTOR_NAME}"
             );
         }
         Ok(())
@@ -133,18 +116,15 @@ impl<'a> TableFile<'a> {
         let is_enclosed =
             |text: &str| text.len() > 1 && text.starts_with('"') && text.ends_with('"');
         if self.table.dialect.quote == Some('"')
-            || row.iter_values().count() < 2
+            || row.count_values() < 2
             || !row.iter_values().all(is_enclosed)
         {
             return Ok(());
         }
-        let message = format!(
-            "line {} has quotes around every value, although fieldsEnclosedBy declares none",
-            row.line_number
-        );
-        Err(Question::new(QuestionKind::Layout, message)
-            .with_choice("Quotes enclose cells", "quotes", "enclosing")
-            .with_choice("Quotes are part of the text", "quotes", "literal"))
+        let line = row.line_number;
+        Err(Question::for_quotes(format!(
+            "line {line} has quotes around every value, although fieldsEnclosedBy declares none"
+        )))
     }
 
     /// Returns `None` at the end, unless the whole file contradicts the descriptor.
@@ -162,10 +142,8 @@ impl<'a> TableFile<'a> {
             return Ok(Some(row));
         }
         // Short texts in a multibyte encoding are often valid UTF-8 by chance.
-        if let Some(line) = self
-            .utf8_line
-            .filter(|_| encoding.is_single_byte() || !self.has_other_encoding)
-        {
+        let is_evidence = encoding.is_single_byte() || !self.has_other_encoding;
+        if let Some(line) = self.utf8_line.filter(|_| is_evidence) {
             bail!(
                 "{DESCRIPTOR_NAME} declares the encoding {}, but line {line} is in UTF-8. Save the whole file as UTF-8, and declare that",
                 encoding.name()

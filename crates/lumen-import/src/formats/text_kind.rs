@@ -7,7 +7,7 @@ use super::delimited::Dialect;
 use super::layout::Layout;
 use super::refuse_content;
 use super::row::Row;
-use crate::vocabulary::{is_listed, is_observation_column, split_words};
+use crate::vocabulary::{has_listed_word, is_observation_column};
 use crate::{ImportFormat, ImportOptions, Question};
 
 /// Formats by the start of their first line, in lowercase.
@@ -42,54 +42,40 @@ pub fn infer_text_format(prefix: &[u8], options: &ImportOptions) -> anyhow::Resu
     let text = UTF_8.decode(prefix).0.trim_start().to_lowercase();
     if is_markup(&text) {
         let kind = MARKUP_KINDS.iter().find(|(tag, _)| text.contains(tag));
-        bail!(refuse_content(
-            kind.map_or("an XML or HTML document", |(_, kind)| kind)
-        ));
+        let kind = kind.map_or("an XML or HTML document", |(_, kind)| kind);
+        bail!(refuse_content(kind));
     }
     let mut lines = text.lines().map(str::trim).filter(|line| !line.is_empty());
     // The JSON reader names the line of a comment or code fence.
-    let first_line = lines
-        .clone()
-        .find(|line| !line.starts_with(['`', '#', '/']))
-        .unwrap_or_default();
+    let is_content = |line: &&str| !line.starts_with(['`', '#', '/']);
+    let first_line = lines.clone().find(is_content).unwrap_or_default();
     let array_content = text.strip_prefix('[').map(str::trim_start);
     if first_line == "["
         || first_line.starts_with("[{")
         || array_content.is_some_and(|content| content.starts_with(['{', '[', ']', '"']))
+        || first_line.starts_with('{') && first_line.ends_with(['[', '{']) && text.contains('\n')
     {
         return Ok(ImportFormat::Json);
     } else if first_line.starts_with('{') {
-        let is_document = first_line.ends_with(['[', '{']) && text.contains('\n');
-        return Ok(if is_document {
-            ImportFormat::Json
-        } else {
-            ImportFormat::Jsonl
-        });
+        return Ok(ImportFormat::Jsonl);
     } else if options.header_line.is_some()
-        || options
-            .format
-            .is_some_and(|format| format != ImportFormat::Csv)
+        || options.format.unwrap_or_default() != ImportFormat::Csv
     {
         return Ok(ImportFormat::Csv);
     }
     if let Some((_, kind)) = SIGNATURES.iter().find(|(start, _)| text.starts_with(start)) {
         bail!(refuse_content(kind));
     }
-    let (line_count, prose_count) = (
-        lines.clone().count(),
-        lines.clone().filter(|line| is_prose(line)).count(),
-    );
+    let prose_count = lines.clone().filter(|line| is_prose(line)).count();
     let is_header = |line: &str| {
         !line.ends_with(SENTENCE_ENDINGS)
             && line.contains(',')
-            && line
-                .split(',')
-                .all(|name| name.split_whitespace().count() <= 3)
+            && line.split(',').all(|name| count_words(name) <= 3)
             && line.split(',').any(is_observation_column)
     };
     // Long titles can outnumber the rows of a short table.
     let is_tabular = |line: &&str| !has_only_punctuation(line);
-    if 2 * prose_count > line_count
+    if 2 * prose_count > lines.clone().count()
         && lines.clone().filter(is_tabular).count() < 2
         && !lines.any(is_header)
     {
@@ -109,13 +95,12 @@ fn is_markup(text: &str) -> bool {
 
 /// Whether each separator in `line` could be punctuation.
 fn has_only_punctuation(line: &str) -> bool {
-    let precedes_space = |(index, _): (usize, &str)| {
-        line[index + 1..]
-            .chars()
-            .next()
-            .is_none_or(|next| next == ' ')
-    };
+    let precedes_space = |(index, _)| matches!(line.as_bytes().get(index + 1), None | Some(b' '));
     !line.contains(['\t', '|']) && line.match_indices([',', ';']).all(precedes_space)
+}
+
+fn count_words(text: &str) -> usize {
+    text.split_whitespace().count()
 }
 
 fn is_prose(line: &str) -> bool {
@@ -131,7 +116,7 @@ fn is_prose(line: &str) -> bool {
 /// `dialect` is `None` for a sheet.
 pub fn check_for_plain_text(layout: &Layout, dialect: Option<Dialect>) -> Result<(), Question> {
     let Layout { header, sample, .. } = layout;
-    let count_words = |text: &str| text.split_whitespace().count();
+
     let has_usual_name = header
         .iter_values()
         .any(|name| count_words(name) <= 2 && is_observation_column(name));
@@ -151,15 +136,10 @@ pub fn check_for_plain_text(layout: &Layout, dialect: Option<Dialect>) -> Result
         };
         // A title above short lines, as in a shopping list, has the shape of a table too.
         let count_values = |is_counted: fn(&str) -> bool| {
-            sample
-                .iter()
-                .filter(|row| is_counted(row.text.trim()))
-                .count()
+            let texts = sample.iter().map(|row| row.text.trim());
+            texts.filter(|text| is_counted(text)).count()
         };
-        let is_list = if split_words(name)
-            .iter()
-            .any(|word| is_listed(NOTES_WORDS, word))
-        {
+        let is_list = if has_listed_word(NOTES_WORDS, name) {
             2 * count_values(|text| text.contains(' ')) > sample.len()
         } else {
             let code_count =
@@ -184,18 +164,14 @@ pub fn check_for_plain_text(layout: &Layout, dialect: Option<Dialect>) -> Result
         };
         !has_usual_name && header.iter_values().any(is_fragment)
     };
-    if is_plain_text {
-        Err(refuse_plain_text(header.line_number))
-    } else {
-        Ok(())
+    match is_plain_text {
+        true => Err(refuse_plain_text(header.line_number)),
+        false => Ok(()),
     }
 }
 
 fn refuse_plain_text(header_line: u64) -> Question {
-    refuse_content("plain text, such as a letter, source code or columns separated by spaces")
-        .with_choice(
-            &format!("It is a table with its header on line {header_line}"),
-            "header_line",
-            header_line,
-        )
+    let kind = "plain text, such as a letter, source code or columns separated by spaces";
+    let label = format!("It is a table with its header on line {header_line}");
+    refuse_content(kind).with_choice(&label, "header_line", header_line)
 }

@@ -10,19 +10,22 @@ use calamine::{Reader, SheetType, SheetVisible, Xlsx};
 use zip::{ZipArchive, ZipWriter};
 
 use super::annotations::TitleScanner;
-use super::comments::{find_entry, find_sheet_annotations};
+use super::comments::find_sheet_annotations;
 use super::layout::{Layout, SAMPLE_ROW_COUNT};
 use super::sheet_marks::{apply_sheet_marks, get_column_name};
 use super::sheet_reader::{SheetReader, SheetRow};
 use super::sheet_scan::{read_workbook_properties, scan_sheet};
 use super::table::read_table;
+use super::zip_content::find_entry;
 use super::{InputFile, check_file_size};
 use crate::columns::Column;
 use crate::privacy::{ColumnRole, DropList, has_explicit_mark};
 use crate::rows::RowCollector;
-use crate::{CellLabels, PrivateColumns, Question, QuestionKind, format_names};
+use crate::vocabulary::is_listed;
+use crate::{CellLabels, PrivateColumns, QuestionKind, format_excerpt, format_names};
 
 pub const WORKBOOK_PATH: &str = "xl/workbook.xml";
+const DAMAGED_WORKBOOK: &str = "the workbook is damaged";
 const STYLES_PATH: &str = "xl/styles.xml";
 const SHARED_STRINGS_PATH: &str = "xl/sharedStrings.xml";
 /// The cell reader keeps the shared strings, the styles and the list of sheets in memory.
@@ -32,13 +35,15 @@ const MAX_METADATA_BYTES: u64 = 8 << 20;
 pub fn read_workbook(input: &InputFile, collector: &mut RowCollector) -> anyhow::Result<()> {
     let mut archive = ZipArchive::new(&input.file)?;
     check_entry_sizes(&mut archive)?;
-    verify_checksums(&mut archive).context("the workbook is damaged")?;
-    let mut properties =
-        read_workbook_properties(&mut archive).context("the workbook is damaged")?;
+    // The ZIP reader verifies the checksum of an entry at its end, before which the cell reader stops.
+    for index in 0..archive.len() {
+        io::copy(&mut archive.by_index(index)?, &mut io::sink()).context(DAMAGED_WORKBOOK)?;
+    }
+    let mut properties = read_workbook_properties(&mut archive).context(DAMAGED_WORKBOOK)?;
     for path in [STYLES_PATH, SHARED_STRINGS_PATH] {
         if let Some(index) = find_entry(&archive, path) {
             let result = properties.palette.scan_part(archive.by_index(index)?);
-            result.context("the workbook is damaged")?;
+            result.context(DAMAGED_WORKBOOK)?;
         }
     }
     // Both readers share the file's offset, so all scans precede the cell reader.
@@ -49,56 +54,44 @@ pub fn read_workbook(input: &InputFile, collector: &mut RowCollector) -> anyhow:
         let index = find_entry(&archive, path)
             .with_context(|| format!("the workbook is damaged: it lacks {path:?}"))?;
         let entry = archive.by_index(index)?;
-        input.progress.set_length(entry.size());
-        input.progress.set_position(0);
-        let source = input.progress.wrap_read(entry);
-        scans.insert(
-            name.clone(),
-            scan.and_then(|scan| scan_sheet(source, scan, &properties)),
-        );
+        let source = input.track_entry(entry.size(), entry);
+        let scan = scan.and_then(|scan| scan_sheet(source, scan, &properties));
+        scans.insert(name.clone(), scan);
     }
     let copy = copy_with_aliases(&mut archive, &properties.path_aliases)?;
     let file = copy.as_ref().unwrap_or(&input.file);
-    let mut workbook = Xlsx::new(BufReader::new(file)).context("the workbook is damaged")?;
-    let sheets = workbook.sheets_metadata().to_vec();
-    let (mut names, mut visible_names, mut note_names) = (Vec::new(), Vec::new(), Vec::new());
-    for sheet in sheets
-        .into_iter()
-        .filter(|sheet| sheet.typ == SheetType::WorkSheet)
-    {
-        if sheet.visible == SheetVisible::Visible
-            && matches!(scans.get(&sheet.name), Some(Ok(scan)) if scan.table_row_count < 2)
-        {
-            note_names.push(sheet.name.clone());
-        }
-        if scans
+    let mut workbook = Xlsx::new(BufReader::new(file)).context(DAMAGED_WORKBOOK)?;
+    let [
+        mut names,
+        mut visible_names,
+        mut note_names,
+        mut default_names,
+    ] = [const { Vec::new() }; 4];
+    for sheet in workbook.sheets_metadata() {
+        let Some(scan) = scans
             .get(&sheet.name)
-            .is_some_and(|scan| !scan.as_ref().is_ok_and(|scan| !scan.has_values))
-        {
-            visible_names
-                .extend((sheet.visible == SheetVisible::Visible).then(|| sheet.name.clone()));
-            names.push(sheet.name);
+            .filter(|_| sheet.typ == SheetType::WorkSheet)
+        else {
+            continue;
+        };
+        let has_values = scan.as_ref().map_or(true, |scan| scan.has_values);
+        let has_table = scan.as_ref().map_or(true, |scan| scan.table_row_count > 1);
+        names.extend(has_values.then(|| sheet.name.clone()));
+        if sheet.visible == SheetVisible::Visible {
+            visible_names.extend(has_values.then(|| sheet.name.clone()));
+            default_names.extend(has_table.then(|| sheet.name.clone()));
+            note_names.extend((!has_table).then(|| sheet.name.clone()));
         }
     }
-    let is_table = |name: &&String| {
-        !scans[*name]
-            .as_ref()
-            .is_ok_and(|scan| scan.table_row_count < 2)
-    };
-    let table_names = Vec::from_iter(visible_names.iter().filter(is_table).cloned());
-    let default_names = if table_names.is_empty() {
-        &visible_names
-    } else {
-        &table_names
-    };
-    let selected_names = select_sheets(&names, default_names, collector)?;
+    if default_names.is_empty() {
+        default_names.clone_from(&visible_names);
+    }
+    let selected_names = select_sheets(&names, &default_names, collector)?;
     collector.set_table_count(selected_names.len())?;
-    collector.locations.unit = "row";
+    collector.locations.unit = Some("row");
     let mut workbook_mark = None;
-    for name in note_names
-        .iter()
-        .filter(|name| !selected_names.contains(name))
-    {
+    note_names.retain(|name| !selected_names.contains(name));
+    for name in &note_names {
         let Ok(scan) = &scans[name] else { continue };
         let cells = workbook.worksheet_cells_reader(name)?;
         let mark = find_marked_note(SheetReader::new(cells, scan, properties.date_system));
@@ -117,10 +110,8 @@ pub fn read_workbook(input: &InputFile, collector: &mut RowCollector) -> anyhow:
             continue;
         }
         let describe_sheet = || format!("sheet {name:?}");
-        let scan = scans
-            .remove(name)
-            .context("two sheets have one name")?
-            .with_context(describe_sheet)?;
+        let scan = scans.remove(name).context("two sheets have one name")?;
+        let scan = scan.with_context(describe_sheet)?;
         collector.start_table(name);
         if !visible_names.contains(name) {
             collector.table_mark = Some("its sheet is hidden".into());
@@ -128,11 +119,8 @@ pub fn read_workbook(input: &InputFile, collector: &mut RowCollector) -> anyhow:
         if let Some(mark) = scan.sheet_mark.as_ref().or(workbook_mark.as_ref()) {
             collector.table_mark = Some(mark.clone());
         }
-        let rows = SheetReader::new(
-            workbook.worksheet_cells_reader(name)?,
-            &scan,
-            properties.date_system,
-        );
+        let cells = workbook.worksheet_cells_reader(name)?;
+        let rows = SheetReader::new(cells, &scan, properties.date_system);
         read_sheet(rows, collector).with_context(describe_sheet)?;
     }
     Ok(())
@@ -167,12 +155,7 @@ fn check_entry_sizes(archive: &mut ZipArchive<&File>) -> anyhow::Result<()> {
         let path = entry.name()?.to_lowercase();
         let max_bytes = match path.rsplit('/').next().unwrap_or_default() {
             "sharedstrings.xml" => MAX_SHARED_STRING_BYTES,
-            name if ["styles", "workbook", "theme", ".rels"]
-                .iter()
-                .any(|prefix| name.starts_with(prefix)) =>
-            {
-                MAX_METADATA_BYTES
-            }
+            name if is_listed("styles* workbook* theme* .rels*", name) => MAX_METADATA_BYTES,
             _ => u64::MAX,
         };
         ensure!(
@@ -183,14 +166,6 @@ fn check_entry_sizes(archive: &mut ZipArchive<&File>) -> anyhow::Result<()> {
         total_bytes = total_bytes.saturating_add(entry.size());
     }
     check_file_size(total_bytes)
-}
-
-/// The ZIP reader verifies an entry at its end, before which the cell reader stops.
-fn verify_checksums(archive: &mut ZipArchive<&File>) -> anyhow::Result<()> {
-    for index in 0..archive.len() {
-        io::copy(&mut archive.by_index(index)?, &mut io::sink())?;
-    }
-    Ok(())
 }
 
 fn select_sheets(
@@ -205,16 +180,11 @@ fn select_sheets(
     } else if default_names.len() == 1 {
         return Ok(default_names.into());
     }
-    let mut question = collector.selection.ask_for_table(
-        format!("the workbook has the sheets {}", format_names(names)),
-        names,
-    );
+    let message = format!("the workbook has the sheets {}", format_names(names));
+    let mut question = collector.selection.ask_for_table(message, names);
     if default_names.len() > 1 {
-        question = question.with_choice(
-            "Import all visible tables",
-            "table",
-            [&collector.selection.matched_tables[..], default_names].concat(),
-        );
+        let names = [&collector.selection.matched_tables[..], default_names].concat();
+        question = question.with_choice("Import all visible tables", "table", names);
     }
     bail!(question)
 }
@@ -222,7 +192,7 @@ fn select_sheets(
 fn find_marked_note(mut reader: SheetReader) -> anyhow::Result<Option<String>> {
     while let Some(SheetRow { row, .. }) = reader.read_row()? {
         if let Some(text) = row.iter_values().find(|text| has_explicit_mark(text)) {
-            return Ok(Some(format!("a note is {:?}", format!("{text:.60}"))));
+            return Ok(Some(format!("a note is {}", format_excerpt(text))));
         }
     }
     Ok(reader.scan.sheet_mark.clone())
@@ -230,11 +200,6 @@ fn find_marked_note(mut reader: SheetReader) -> anyhow::Result<Option<String>> {
 
 fn read_sheet(mut reader: SheetReader, collector: &mut RowCollector) -> anyhow::Result<()> {
     let (options, scan) = (collector.options, reader.scan);
-    let is_past_end = |line_number| {
-        options
-            .last_line
-            .is_some_and(|last_line| line_number > last_line)
-    };
     let mut rows = std::iter::from_fn(|| reader.read_row().transpose());
     let (mut titles, mut first_rows, mut sample) =
         (TitleScanner::default(), Vec::new(), Vec::new());
@@ -247,7 +212,7 @@ fn read_sheet(mut reader: SheetReader, collector: &mut RowCollector) -> anyhow::
             continue;
         }
         first_rows.push(sheet_row);
-        if is_past_end(row.line_number) {
+        if options.is_past_end(row.line_number) {
             break;
         }
         sample.push(row);
@@ -257,35 +222,24 @@ fn read_sheet(mut reader: SheetReader, collector: &mut RowCollector) -> anyhow::
         titles.add_row(row.clone(), collector);
     }
     let comment_marks = apply_sheet_marks(scan, &layout, collector);
-    let get_comment_mark = |row_number: u64| {
-        comment_marks
-            .get(&(row_number as u32 - 1))
-            .copied()
-            .cloned()
-    };
+    let get_comment_mark =
+        |row_number: u64| Some(comment_marks.get(&(row_number as u32 - 1))?.to_string());
     titles.mark_column_groups(&layout.header, collector);
     let mut drop_list = DropList::from_values(&options.drop_columns);
-    let is_column_dropped = Vec::from_iter((0..layout.header.get_width()).map(|index| {
+    let (mut roles, mut is_column_dropped) = (Vec::new(), Vec::new());
+    let drops_private = options.private_columns == Some(PrivateColumns::Drop);
+    for index in 0..layout.header.get_width() {
         let name = get_column_name(&layout, index);
-        let is_private = Column::from_name(name).role.is_private()
-            || collector
-                .privacy
-                .hidden_columns
-                .iter()
-                .any(|hidden_name| hidden_name == name);
-        drop_list.match_column(name)
-            || is_private && options.private_columns == Some(PrivateColumns::Drop)
-    }));
-    let roles = Vec::from_iter(
-        (0..layout.header.get_width())
-            .map(|index| Column::from_name(get_column_name(&layout, index)).role),
-    );
+        roles.push(Column::from_name(name).role);
+        let is_private = roles[index].is_private() || collector.privacy.is_hidden(name);
+        is_column_dropped.push(drop_list.match_column(name) || is_private && drops_private);
+    }
     let mut footer_mark = None;
     let cell_marks = RefCell::new(BTreeMap::new());
     let check_cells = |sheet_row: anyhow::Result<SheetRow>| {
         let SheetRow { mut row, anomalies } = sheet_row?;
         let row_number = row.line_number;
-        if is_past_end(row_number) || options.skip_lines.contains(&row_number) {
+        if options.is_past_end(row_number) || options.skip_lines.contains(&row_number) {
             if row.get_width() == 1
                 && let Some(mark) = get_comment_mark(row_number)
             {
@@ -300,7 +254,7 @@ fn read_sheet(mut reader: SheetReader, collector: &mut RowCollector) -> anyhow::
                 let role = roles.get(index).copied().unwrap_or(ColumnRole::Ordinary);
                 let label = row.get_text(index);
                 if role.marks_row(text) {
-                    let mark = format!("column {name:?} stores {:?}", format!("{text:.60}"));
+                    let mark = format!("column {name:?} stores {}", format_excerpt(text));
                     cell_marks.borrow_mut().insert(row_number, mark);
                 } else if text == "0"
                     && role.marks_row(label)
@@ -328,15 +282,13 @@ fn read_sheet(mut reader: SheetReader, collector: &mut RowCollector) -> anyhow::
                     let message = format!(
                         "row {row_number}, column {name:?}: the number format displays {value:?} as {text:?}"
                     );
-                    bail!(
-                        Question::new(QuestionKind::Layout, message)
-                            .with_choice(
-                                "Publish such cells with their labels or units",
-                                "cell_labels",
-                                "include"
-                            )
-                            .with_choice("Publish only their values", "cell_labels", "drop")
+                    let label = "Publish such cells with their labels or units";
+                    let question = QuestionKind::Layout.ask(message).with_choice(
+                        label,
+                        "cell_labels",
+                        "include",
                     );
+                    bail!(question.with_choice("Publish only their values", "cell_labels", "drop"));
                 }
                 _ => {}
             }
@@ -351,16 +303,8 @@ fn read_sheet(mut reader: SheetReader, collector: &mut RowCollector) -> anyhow::
             .or(cell_marks.borrow_mut().remove(&row_number))
             .or_else(|| get_comment_mark(row_number))
     };
-    read_table(
-        &layout,
-        None,
-        rows,
-        get_row_mark,
-        &scan.total_rows,
-        collector,
-    )?;
-    if footer_mark.is_some() {
-        collector.privacy.footer_mark = footer_mark;
-    }
+    let totals = &scan.total_rows;
+    read_table(&layout, None, rows, get_row_mark, totals, collector)?;
+    collector.privacy.footer_mark = footer_mark.or(collector.privacy.footer_mark.take());
     Ok(())
 }

@@ -18,12 +18,10 @@ const METADATA_NAMES: &str = "readme* license.txt licence.txt license-cc* licenc
     citation.txt citations.txt rights.txt \
     terms_of_use.txt datapackage.json";
 /// The names of entries that identify other formats.
-const OTHER_KINDS: [(&str, &str); 4] = [
+const OTHER_KINDS: [(&str, &str); 5] = [
     ("workbook.bin", "an XLSB workbook"),
-    (
-        "document.xml presentation.xml",
-        "a Word or PowerPoint document",
-    ),
+    ("document.xml", "a Word document"),
+    ("presentation.xml", "a PowerPoint document"),
     ("content.xml", "an OpenDocument file, such as ODS"),
     ("*.iwa", "a Numbers or Pages document"),
 ];
@@ -50,10 +48,37 @@ pub fn list_entries(archive: &ZipArchive<&File>) -> anyhow::Result<Vec<String>> 
 
 /// In lowercase.
 pub fn get_file_name(path: &str) -> String {
-    path.rsplit(['/', '\\'])
-        .next()
-        .unwrap_or(path)
-        .to_lowercase()
+    let name = path.rsplit(['/', '\\']).next();
+    name.unwrap_or(path).to_lowercase()
+}
+
+/// `target` is absolute, or relative to `directory`. The result has no empty, `.` or `..` segment.
+pub fn resolve_path(directory: &str, target: &str) -> String {
+    let directory = if target.starts_with('/') {
+        ""
+    } else {
+        directory
+    };
+    let mut segments = Vec::new();
+    for segment in [directory, target]
+        .iter()
+        .flat_map(|path| path.split(['/', '\\']))
+    {
+        match segment {
+            "" | "." => {}
+            ".." => drop(segments.pop()),
+            _ => segments.push(segment),
+        }
+    }
+    segments.join("/")
+}
+
+/// Returns the index of the entry. The names of a workbook's parts are case-insensitive.
+pub fn find_entry(archive: &ZipArchive<&File>, path: &str) -> Option<usize> {
+    let is_equal = |name: &str| name.replace('\\', "/").eq_ignore_ascii_case(path);
+    let mut names = archive.file_names();
+    let search_names = || names.position(|name| name.is_ok_and(|name| is_equal(&name)));
+    archive.index_for_name(path).or_else(search_names)
 }
 
 fn is_table_path(path: &str) -> bool {
@@ -64,15 +89,9 @@ fn is_table_path(path: &str) -> bool {
 pub fn inspect_zip(file: &File, collector: &mut RowCollector) -> anyhow::Result<ZipContent> {
     let mut archive = ZipArchive::new(file).context("the ZIP archive is damaged")?;
     let mut paths = list_entries(&archive)?;
-    let has_entry = |names| {
-        paths
-            .iter()
-            .any(|path| is_listed(names, &get_file_name(path)))
-    };
-    if paths
-        .iter()
-        .any(|path| path.replace('\\', "/").eq_ignore_ascii_case(WORKBOOK_PATH))
-    {
+    let file_names = Vec::from_iter(paths.iter().map(|path| get_file_name(path)));
+    let has_entry = |list| file_names.iter().any(|name| is_listed(list, name));
+    if find_entry(&archive, WORKBOOK_PATH).is_some() {
         return Ok(ZipContent::Format(ImportFormat::Xlsx));
     } else if let Some((_, kind)) = OTHER_KINDS.iter().find(|(names, _)| has_entry(names))
         // OpenDocument files have a `meta.xml` too.
@@ -91,20 +110,17 @@ pub fn inspect_zip(file: &File, collector: &mut RowCollector) -> anyhow::Result<
         )),
         ([path], _) | (_, [path]) => path,
         _ => {
+            let names = format_names(&paths);
             let message = format!(
-                "the ZIP archive has the files {}, and no {DESCRIPTOR_NAME} that relates them. Import one at a time",
-                format_names(&paths)
+                "the ZIP archive has the files {names}, and no {DESCRIPTOR_NAME} that relates them. Import one at a time"
             );
-
             bail!(collector.selection.ask_for_table(message, &paths))
         }
     };
     let entry = archive.by_name(path)?;
     check_file_size(entry.size())?;
-    collector
-        .summary
-        .notes
-        .push(format!("Only {path:?} of the ZIP archive is read."));
+    let note = format!("Only {path:?} of the ZIP archive is read.");
+    collector.summary.notes.push(note);
     let file = copy_to_temporary_file(entry).with_context(|| format!("{path:?} in the archive"))?;
     Ok(ZipContent::ExtractedFile(file))
 }

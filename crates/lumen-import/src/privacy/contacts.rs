@@ -7,7 +7,7 @@ use aho_corasick::AhoCorasick;
 use unicode_normalization::UnicodeNormalization;
 
 use crate::json_filter::{JsonFilter, Value, is_nested};
-use crate::vocabulary::{is_listed, split_words};
+use crate::vocabulary::{has_listed_word, has_only_listed_words, is_listed, split_words};
 
 const DISGUISES: [(&str, &str); 7] = [
     ("[", "("),
@@ -35,21 +35,19 @@ const IDENTIFIER_WORDS: &str = "id key code catalog* date time timestamp";
 /// Excludes most cells faster than splitting them into words.
 static TELEPHONE_STEMS: LazyLock<AhoCorasick> = LazyLock::new(|| {
     let stems = ["tel", "phone", "mobi", "cel", "gsm", "whatsapp", "handy"];
-    let builder = AhoCorasick::builder()
-        .ascii_case_insensitive(true)
-        .build(stems);
-    builder.expect("the list is small")
+    let mut builder = AhoCorasick::builder();
+    builder.ascii_case_insensitive(true);
+    builder.build(stems).expect("the list is small")
 });
 
 /// Whether `text`, or a value at any depth of the JSON `text`, is a label such as `phone`, as in a
 /// table of types and values.
 pub fn has_telephone_label(text: &str) -> bool {
     let is_label = |text: &str| {
-        let is_label_word = |word: &String| is_listed(TELEPHONE_LABEL_WORDS, word);
         text.len() <= MAX_LABEL_BYTES
             && text.bytes().any(|byte| byte.is_ascii_alphabetic())
             && TELEPHONE_STEMS.is_match(text)
-            && split_words(text).iter().all(is_label_word)
+            && has_only_listed_words(TELEPHONE_LABEL_WORDS, text)
     };
     if !is_nested(text) || !TELEPHONE_STEMS.is_match(text) {
         return is_label(text);
@@ -68,8 +66,7 @@ pub fn has_telephone_label(text: &str) -> bool {
 
 /// Whether the cell `text` of the column `name` is the number to which a label in its row refers.
 pub fn is_labeled_number(name: &str, text: &str) -> bool {
-    let is_identifier_word = |word: &String| is_listed(IDENTIFIER_WORDS, word);
-    is_dialable_number(text) && !split_words(name).iter().any(is_identifier_word)
+    is_dialable_number(text) && !has_listed_word(IDENTIFIER_WORDS, name)
 }
 
 /// Whether all of `text` can be a telephone number, which takes a label to tell from an identifier.
@@ -106,10 +103,8 @@ pub fn has_contact_details(text: &str) -> bool {
 }
 
 fn has_email_address(text: &str) -> bool {
-    if !["@", "%40", "at)", "at]", " dot "]
-        .iter()
-        .any(|part| text.contains(part))
-    {
+    let markers = ["@", "%40", "at)", "at]", " dot "];
+    if !markers.iter().any(|marker| text.contains(marker)) {
         return false;
     }
     let mut text = text.to_lowercase();
@@ -122,14 +117,9 @@ fn has_email_address(text: &str) -> bool {
     text.match_indices('@').any(|(index, _)| {
         let is_delimiter =
             |character: char| !character.is_alphanumeric() && !".-".contains(character);
-        let domain = text[index + 1..]
-            .split(is_delimiter)
-            .next()
-            .unwrap_or_default();
-        let (_, suffix) = domain
-            .trim_end_matches('.')
-            .rsplit_once('.')
-            .unwrap_or_default();
+        let domain = text[index + 1..].split(is_delimiter).next().unwrap_or("");
+        let domain = domain.trim_end_matches('.');
+        let (_, suffix) = domain.rsplit_once('.').unwrap_or_default();
         text[..index].ends_with(|character: char| character.is_alphanumeric() || character == '_')
             && suffix.len() > 1
             && suffix.chars().all(char::is_alphabetic)
@@ -141,23 +131,14 @@ fn has_telephone_number(text: &str) -> bool {
     let bytes = text.as_bytes();
     let can_start = |&index: &usize| {
         matches!(bytes[index], b'+' | b'(' | b'0'..=b'9')
-            && (index == 0
-                || matches!(
-                    bytes[index - 1],
-                    b' ' | b'(' | b':' | b',' | b';' | b'"' | b'\n'
-                ))
+            && (index == 0 || b" (:,;\"\n".contains(&bytes[index - 1]))
     };
     (0..bytes.len()).filter(can_start).any(|start| {
         let is_part =
             |byte: &&u8| matches!(byte, b'0'..=b'9' | b' ' | b'(' | b')' | b'/' | b'-' | b'.');
         // The limit keeps a long list of numbers from taking quadratic time.
-        let end = start
-            + 1
-            + bytes[start + 1..]
-                .iter()
-                .take(40)
-                .take_while(is_part)
-                .count();
+        let later_bytes = bytes[start + 1..].iter().take(40);
+        let end = start + 1 + later_bytes.take_while(is_part).count();
         let number =
             text[start..end].trim_end_matches(|character: char| !character.is_ascii_digit());
         let next_byte = bytes.get(start + number.len()).unwrap_or(&b' ');

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use crate::columns::{Column, MAX_COLUMN_COUNT};
-use crate::{ChoiceAction, Question, QuestionKind, format_names};
+use crate::{Question, QuestionKind, format_names};
 
 const OPTION_NAME: &str = "drop_columns";
 
@@ -23,20 +23,18 @@ impl DropList {
     pub fn from_values(values: &[String]) -> Self {
         let mut texts = Vec::<String>::new();
         for part in values.iter().flat_map(|value| value.split(',')) {
+            let is_open = |text: &str| {
+                text.trim_start().starts_with('"') && text.matches('"').count() % 2 == 1
+            };
             match texts.last_mut() {
-                Some(text)
-                    if text.trim_start().starts_with('"') && text.matches('"').count() % 2 == 1 =>
-                {
-                    text.extend([",", part])
-                }
+                Some(text) if is_open(text) => text.extend([",", part]),
                 _ => texts.push(part.into()),
             }
         }
         let create_entry = |text: &String| {
             let text = text.trim();
-            let quoted_text = text
-                .strip_prefix('"')
-                .and_then(|text| text.strip_suffix('"'));
+            let suffix = text.strip_prefix('"');
+            let quoted_text = suffix.and_then(|text| text.strip_suffix('"'));
             DropEntry {
                 text: text.into(),
                 exact_name: quoted_text.map(|text| text.replace("\"\"", "\"")),
@@ -47,17 +45,19 @@ impl DropList {
         Self(texts.iter().map(create_entry).collect())
     }
 
+    /// The value that matches only the column `name`.
+    pub fn quote_name(name: &str) -> String {
+        format!("\"{}\"", name.replace('"', "\"\""))
+    }
+
     /// Returns whether any reading of the list drops the column `name`.
     pub fn match_column(&mut self, name: &str) -> bool {
         if self.0.is_empty() {
             return false;
         }
         // An archive names a column by its whole term if another term has the same last segment.
-        let segment = name
-            .rsplit(['/', '#'])
-            .next()
-            .filter(|_| name.contains("://"));
-        let matches_segment = segment.is_some_and(|segment| self.match_name(segment));
+        let segment = name.rsplit(['/', '#']).next().unwrap_or(name);
+        let matches_segment = name.contains("://") && self.match_name(segment);
         self.match_name(name) || matches_segment
     }
 
@@ -89,32 +89,27 @@ impl DropList {
 
     /// Asks about a name that has matched no column, or several.
     pub fn check_matches(&self) -> Result<(), Question> {
-        let enter_names = ChoiceAction::Enter("NAME,...".into());
         if let Some(entry) = self.0.iter().find(|entry| entry.matched_names.is_empty()) {
             let text = &entry.text;
             let message = format!("--drop-columns names {text:?}, but the file has no such column");
             let texts = Vec::from_iter(self.0.iter().map(|entry| entry.text.clone()));
-            return Err(Question::new(QuestionKind::InapplicableOption, message)
-                .with_action("Correct the name", OPTION_NAME, enter_names)
+            return Err(QuestionKind::InapplicableOption
+                .ask(message)
+                .with_input("Correct the name", OPTION_NAME, "NAME,...")
                 .with_value_removal(OPTION_NAME, &texts, text));
         }
         let Some(entry) = self.0.iter().find(|entry| entry.matched_names.len() > 1) else {
             return Ok(());
         };
-        let message = format!(
-            "{:?} in --drop-columns can refer to each of the columns {}",
-            entry.text,
-            format_names(&entry.matched_names)
-        );
+        let (text, names) = (&entry.text, format_names(&entry.matched_names));
+        let message =
+            format!("{text:?} in --drop-columns can refer to each of the columns {names}");
         let names = BTreeSet::from_iter(self.0.iter().flat_map(|entry| &entry.matched_names));
-        let quote_name = |name: &String| format!("\"{}\"", name.replace('"', "\"\""));
-        let quoted_names = Vec::from_iter(names.into_iter().map(quote_name));
-        Err(Question::new(QuestionKind::Layout, message)
+        let quoted_names = Vec::from_iter(names.into_iter().map(|name| Self::quote_name(name)));
+        let label = "Put each exact name in double quotes";
+        Err(QuestionKind::Layout
+            .ask(message)
             .with_choice("Drop all of them", OPTION_NAME, quoted_names)
-            .with_action(
-                "Put each exact name in double quotes",
-                OPTION_NAME,
-                enter_names,
-            ))
+            .with_input(label, OPTION_NAME, "NAME,..."))
     }
 }

@@ -4,7 +4,7 @@ use super::contacts::{has_contact_details, is_dialable_number};
 use super::phrases::{has_private_mark, has_private_word};
 use crate::booleans::parse_boolean;
 use crate::columns::Column;
-use crate::vocabulary::{is_listed, is_missing_value, is_numeric, separate_words, split_words};
+use crate::vocabulary::{has_listed_word, is_listed, is_missing_value, is_numeric, separate_words};
 
 /// Matched against the concatenated words of a name.
 const PRIVATE_COMPOUNDS: &str = "*privat* *confidential* *donotpublish* *dontpublish* *donotshare* \
@@ -52,6 +52,9 @@ const RESTRICTED_VALUES: &str = "internal friends members only* denied user grou
 const ROW_WORDS: &str = "is may can ok to do not for flag status record row observation sighting \
     species taxon data donnee* until date collection object";
 const LOCATION_WORDS: &str = "location locality coordinates";
+/// Unlike a compound such as `privatelatitude`, these can name a flag.
+const FLAG_WORDS: &str =
+    "private privat prive confidential secret sensitive hidden restricted geheim";
 /// A private column with one of these words is no flag.
 const VALUE_WORDS: &str =
     "*lat *latitude *lon *longitude lng x y count number id note* comment* remark*";
@@ -127,22 +130,25 @@ impl ColumnRole {
         }
         let has_word = |list| words.iter().any(|word| is_listed(list, word));
         let has_only = |lists: &[&str]| {
-            words
-                .iter()
-                .all(|word| lists.iter().any(|list| is_listed(list, word)))
+            let is_known = |word: &&str| lists.iter().any(|list| is_listed(list, word));
+            words.iter().all(is_known)
         };
         // Also finds a word that irregular case has split.
         let joined_words = words.concat();
+        let is_in_brackets = || {
+            name.ends_with([')', ']']) && is_listed(AMBIGUOUS_PRIVATE_WORDS, words[words.len() - 1])
+        };
+        let plain_lists = [
+            AMBIGUOUS_PRIVATE_WORDS,
+            ROW_WORDS,
+            LOCATION_WORDS,
+            VALUE_WORDS,
+        ];
         let has_ambiguous_mark = has_word(AMBIGUOUS_PRIVATE_WORDS)
             && !is_listed("*id hide masked", &joined_words)
-            && (name.ends_with([')', ']'])
-                && is_listed(AMBIGUOUS_PRIVATE_WORDS, words[words.len() - 1])
-                || has_only(&[
-                    AMBIGUOUS_PRIVATE_WORDS,
-                    ROW_WORDS,
-                    LOCATION_WORDS,
-                    VALUE_WORDS,
-                ]));
+            && (is_in_brackets() || has_only(&plain_lists));
+        // Whether the name has a word of `list`, and is about the whole row or its location.
+        let describes_row = |list| has_word(list) && has_only(&[list, ROW_WORDS, LOCATION_WORDS]);
         let is_private = has_private_word(&spaced_words)
             || has_private_word(&format!(" {joined_words} "))
             || is_listed(PRIVATE_COMPOUNDS, &joined_words)
@@ -159,20 +165,12 @@ impl ColumnRole {
             && !joined_words.contains("privat")
         {
             Self::PrivacyLevel
+        } else if is_private && has_only(&[FLAG_WORDS, CONSENT_WORDS, ROW_WORDS]) {
+            Self::PrivateFlag
+        } else if is_private && has_word(VALUE_WORDS) {
+            Self::Private
         } else if is_private {
-            // A compound such as `privatelatitude` names a value.
-            let is_flag = has_only(&[
-                "private privat prive confidential secret sensitive hidden restricted geheim",
-                CONSENT_WORDS,
-                ROW_WORDS,
-            ]);
-            if is_flag {
-                Self::PrivateFlag
-            } else if has_word(VALUE_WORDS) {
-                Self::Private
-            } else {
-                Self::PrivateValueOrFlag
-            }
+            Self::PrivateValueOrFlag
         } else if has_word(CONTACT_WORDS)
             || is_listed(CONTACT_WORDS, &joined_words)
             || has_contact_details(name)
@@ -184,11 +182,9 @@ impl ColumnRole {
             && has_only(&[CELL_WORDS, AMBIGUOUS_CONTACT_WORDS, PERSON_WORDS])
         {
             Self::TelephoneOrGrid
-        } else if has_word(CONSENT_WORDS) && has_only(&[CONSENT_WORDS, ROW_WORDS, LOCATION_WORDS]) {
+        } else if describes_row(CONSENT_WORDS) {
             Self::Consent
-        } else if has_word(AMBIGUOUS_FLAG_WORDS)
-            && has_only(&[AMBIGUOUS_FLAG_WORDS, ROW_WORDS, LOCATION_WORDS])
-        {
+        } else if describes_row(AMBIGUOUS_FLAG_WORDS) {
             Self::AmbiguousFlag
         } else if has_word("visibility") && has_only(&["visibility locality", ROW_WORDS]) {
             Self::Visibility
@@ -214,39 +210,20 @@ impl ColumnRole {
     /// Whether a cell with `text` makes its whole row private.
     pub fn marks_row(self, text: &str) -> bool {
         let text = text.trim();
+        let is_boolean =
+            |list, value| is_value_listed(list, text) || parse_boolean(text) == Some(value);
         match self {
             _ if text.is_empty() => false,
             Self::PrivateFlag | Self::PrivacyLevel => !is_negation(text),
             // A habitat or the name of a bird hide. A Danish spreadsheet writes `SAND` for true.
             Self::AmbiguousFlag if matches!(text, "Sand" | "sand") => false,
-            Self::PrivateValueOrFlag | Self::AmbiguousFlag
-                if is_value_listed(TRUE_VALUES, text) || parse_boolean(text) == Some(true) =>
-            {
-                true
-            }
-            Self::Consent
-                if is_value_listed(FALSE_VALUES, text) || parse_boolean(text) == Some(false) =>
-            {
-                true
-            }
+            Self::PrivateValueOrFlag | Self::AmbiguousFlag if is_boolean(TRUE_VALUES, true) => true,
+            Self::Consent if is_boolean(FALSE_VALUES, false) => true,
             Self::Land if text.eq_ignore_ascii_case("private") => false,
-            Self::Withholding
-                if (split_words(text).iter()).any(|word| is_listed(PROTECTION_WORDS, word)) =>
-            {
-                true
-            }
+            Self::Withholding if has_listed_word(PROTECTION_WORDS, text) => true,
             Self::Access | Self::Visibility if is_value_listed(RESTRICTED_VALUES, text) => true,
             _ if iter_embedded_cells(text).next().is_none() => has_private_mark(text),
-            _ => text
-                .split(PAIR_SEPARATORS)
-                .any(|part| match iter_embedded_cells(part).next() {
-                    // A label such as `secret location:` is about the row. A number is a private value.
-                    Some((Self::PrivateValueOrFlag, value)) if !is_numeric(value) => {
-                        !is_negation(value)
-                    }
-                    Some((role, value)) => role.marks_row(value),
-                    None => has_private_mark(part),
-                }),
+            _ => text.split(PAIR_SEPARATORS).any(is_marked_part),
         }
     }
 
@@ -262,15 +239,23 @@ impl ColumnRole {
                     && !is_uppercase_boolean(text, true)
             }
             Self::Private => !is_missing_value(text),
-            _ => {
-                has_contact_details(text)
-                    || iter_embedded_cells(text).any(|(role, value)| {
-                        role.is_private()
-                            && value.contains(char::is_numeric)
-                            && role.has_private_value(value)
-                    })
-            }
+            _ if has_contact_details(text) => true,
+            _ => iter_embedded_cells(text).any(|(role, value)| {
+                role.is_private()
+                    && value.contains(char::is_numeric)
+                    && role.has_private_value(value)
+            }),
         }
+    }
+}
+
+/// `part` is a pair of a name and a value, or other text beside such pairs.
+fn is_marked_part(part: &str) -> bool {
+    match iter_embedded_cells(part).next() {
+        // A label such as `secret location:` is about the row. A number is a private value.
+        Some((ColumnRole::PrivateValueOrFlag, value)) if !is_numeric(value) => !is_negation(value),
+        Some((role, value)) => role.marks_row(value),
+        None => has_private_mark(part),
     }
 }
 
@@ -303,10 +288,8 @@ fn iter_embedded_cells(text: &str) -> impl Iterator<Item = (ColumnRole, &str)> {
             && name.split_whitespace().count() <= 2;
         let role = is_name.then(|| Column::from_name(name).role)?;
         let value = value.trim_matches([' ', '"', '\'']);
-        let is_relevant = !matches!(
-            role,
-            ColumnRole::Ordinary | ColumnRole::Land | ColumnRole::Weather
-        );
+        let is_relevant =
+            ![ColumnRole::Ordinary, ColumnRole::Land, ColumnRole::Weather].contains(&role);
         (is_relevant && !value.is_empty()).then_some((role, value))
     })
 }

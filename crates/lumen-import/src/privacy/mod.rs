@@ -14,6 +14,7 @@ use super::json_filter::Value;
 use super::{
     ImportOptions, PrivateColumns, PrivateRows, Question, QuestionKind, format_count, format_names,
 };
+use crate::format_excerpt;
 use contacts::{has_telephone_label, is_labeled_number};
 pub use drop_list::DropList;
 pub use marks::ColumnRole;
@@ -23,27 +24,18 @@ pub use phrases::{has_explicit_mark, has_private_mark};
 const MAX_NAMED_ROW_COUNT: usize = 5;
 const PUBLIC_CELL_CACHE_LENGTH: usize = 4096;
 
-fn is_private_cell(name: &str, role: ColumnRole, text: &str, has_label: bool) -> bool {
-    role.has_private_value(text) || has_label && is_labeled_number(name, text)
-}
-
 /// Describes the first of `cells` that makes their row private.
 pub fn find_row_mark<'a>(cells: impl IntoIterator<Item = (&'a str, &'a str)>) -> Option<String> {
     let mut cells = cells.into_iter().filter(|(_, text)| !text.is_empty());
     let (name, text) = cells.find(|(name, text)| Column::from_name(name).role.marks_row(text))?;
-    Some(format!(
-        "column {name:?} is {:?}",
-        format!("{:.60}", text.trim())
-    ))
+    Some(format!("column {name:?} is {}", format_excerpt(text)))
 }
 
 /// Whether `text`, such as a title, a footer or a comment, makes what it annotates private.
 pub fn has_annotation_mark(text: &str) -> bool {
     // A line can be a pair such as `public: no`, and a phrase can span lines.
-    has_private_mark(text.trim())
-        || text
-            .lines()
-            .any(|line| ColumnRole::Ordinary.marks_row(line))
+    let is_mark = |line| ColumnRole::Ordinary.marks_row(line);
+    has_private_mark(text.trim()) || text.lines().any(is_mark)
 }
 
 /// Whether `name`, of a table or a group of columns, has a private mark.
@@ -111,21 +103,22 @@ impl<'a> PrivacyFilter<'a> {
         }
     }
 
+    pub fn is_hidden(&self, name: &str) -> bool {
+        self.hidden_columns.iter().any(|other| other == name)
+    }
+
     /// Returns whether the cell stays. A mark counts even if its column is dropped.
     pub fn filter_cell(&mut self, findings: &mut RowFindings, name: &str, value: Value) -> bool {
-        let is_hidden = self
-            .hidden_columns
-            .iter()
-            .any(|hidden_name| hidden_name == name);
-        let (Value::Text(text), false) = (value, is_hidden || findings.has_telephone_label) else {
-            return self.inspect_cell(findings, name, value, is_hidden);
+        let has_context = self.is_hidden(name) || findings.has_telephone_label;
+        let (Value::Text(text), false) = (value, has_context) else {
+            return self.inspect_cell(findings, name, value);
         };
         let hash = self.hasher.hash_one((name, text));
         let index = hash as usize % PUBLIC_CELL_CACHE_LENGTH;
         if self.public_cell_hashes[index] == hash {
             return true;
         }
-        let is_kept = self.inspect_cell(findings, name, value, false);
+        let is_kept = self.inspect_cell(findings, name, value);
         let has_mark = findings.mark.is_some() || findings.visibility_mark.is_some();
         if is_kept && !has_mark && findings.private_cells.is_empty() {
             self.public_cell_hashes[index] = hash;
@@ -133,13 +126,8 @@ impl<'a> PrivacyFilter<'a> {
         is_kept
     }
 
-    fn inspect_cell(
-        &mut self,
-        findings: &mut RowFindings,
-        name: &str,
-        value: Value,
-        is_hidden: bool,
-    ) -> bool {
+    fn inspect_cell(&mut self, findings: &mut RowFindings, name: &str, value: Value) -> bool {
+        let is_hidden = self.is_hidden(name);
         let role = Column::from_name(name).role;
         if let Value::Text(text) = value
             && findings.mark.is_none()
@@ -161,22 +149,18 @@ impl<'a> PrivacyFilter<'a> {
             && match value {
                 Value::Text(text) if is_hidden => !text.trim().is_empty(),
                 Value::Text(text) => {
-                    is_private_cell(name, role, text, findings.has_telephone_label)
+                    role.has_private_value(text)
+                        || findings.has_telephone_label && is_labeled_number(name, text)
                 }
                 Value::Nested => is_private_column,
             };
-        if is_private {
-            findings
-                .private_cells
-                .push((name.into(), is_private_column));
-        }
+        let cell = is_private.then(|| (name.into(), is_private_column));
+        findings.private_cells.extend(cell);
         let drops_private = self.options.private_columns == Some(PrivateColumns::Drop);
         is_dropped |= drops_private && is_private_column;
-        if is_dropped
-            && !self.dropped_columns.contains(name)
-            && self.dropped_columns.len() < MAX_COLUMN_COUNT
-        {
-            self.dropped_columns.insert(name.into());
+        let names = &mut self.dropped_columns;
+        if is_dropped && !names.contains(name) && names.len() < MAX_COLUMN_COUNT {
+            names.insert(name.into());
         }
         !(is_dropped || drops_private && is_private)
     }
@@ -217,99 +201,68 @@ impl<'a> PrivacyFilter<'a> {
     /// Asks about the private data that no option covers. Otherwise returns the notes for the preview.
     pub fn check_choices(&self) -> Result<Vec<String>, Question> {
         self.drop_list.check_matches()?;
-        let mut question = Question::new(QuestionKind::PrivateData, "");
-        let (mut causes, mut notes) = (Vec::new(), Vec::new());
+        let mut question = QuestionKind::PrivateData.ask("");
+        let (mut causes, mut notes, mut inclusions) = (Vec::new(), Vec::new(), Vec::new());
         if !self.dropped_columns.is_empty() {
-            notes.push(format!(
-                "Dropped columns: {}.",
-                format_names(&self.dropped_columns)
-            ));
+            let names = format_names(&self.dropped_columns);
+            notes.push(format!("Dropped columns: {names}."));
         }
         let private_rows = format_count(self.private_row_count, "private row");
         match self.options.private_rows {
             _ if self.private_row_count == 0 => {}
             Some(PrivateRows::Drop) => notes.push(format!("Dropped: {private_rows}.")),
-            Some(PrivateRows::Include) => {
-                notes.push(format!("Included, and public for good: {private_rows}."))
-            }
+            Some(PrivateRows::Include) => inclusions.push(private_rows),
             None => {
                 causes.extend(self.first_private_rows.iter().cloned());
                 causes.push(format!("The file has {private_rows}"));
-                question = question
-                    .with_choice(
-                        "Publish the file without the private rows",
-                        "private_rows",
-                        "drop",
-                    )
-                    .with_choice(
-                        "Publish the private rows too, with their locations",
-                        "private_rows",
-                        "include",
-                    );
+                let label = "Publish the file without the private rows";
+                question = question.with_choice(label, "private_rows", "drop");
+                let label = "Publish the private rows too, with their locations";
+                question = question.with_choice(label, "private_rows", "include");
             }
         }
         match (&self.footer_mark, self.options.private_rows) {
             (None, _) => {}
-            (Some(mark), Some(PrivateRows::Include)) => notes.push(format!(
-                "Included, and public for good: all rows, although {mark}."
-            )),
+            (Some(mark), Some(PrivateRows::Include)) => {
+                inclusions.push(format!("all rows, although {mark}"))
+            }
             (Some(mark), _) => {
-                causes.push(format!(
-                    "{mark}, which makes every row of its table private. Delete the note if it does not apply to them"
-                ));
+                causes.push(format!("{mark}, which makes every row of its table private. Delete the note if it does not apply to them"));
                 question.choices.clear();
-                question = question.with_choice(
-                    "Publish all private rows, with their locations",
-                    "private_rows",
-                    "include",
-                );
+                let label = "Publish all private rows, with their locations";
+                question = question.with_choice(label, "private_rows", "include");
             }
         }
         let columns = &self.private_columns;
+        let mixed_names = format_names(columns.keys().filter(|name| !columns[*name].1));
         match self.options.private_columns {
             _ if columns.is_empty() => {}
-            Some(PrivateColumns::Drop) => {
-                let names = Vec::from_iter(
-                    columns
-                        .iter()
-                        .filter(|(_, (_, is_whole))| !is_whole)
-                        .map(|(name, _)| name),
-                );
-                if !names.is_empty() {
-                    notes.push(format!(
-                        "Dropped: the cells with private values in {}.",
-                        format_names(names)
-                    ));
-                }
-            }
-            Some(PrivateColumns::Include) => notes.push(format!(
-                "Included, and public for good: the private values in {}.",
+            Some(PrivateColumns::Drop) if mixed_names.is_empty() => {}
+            Some(PrivateColumns::Drop) => notes.push(format!(
+                "Dropped: the cells with private values in {mixed_names}."
+            )),
+            Some(PrivateColumns::Include) => inclusions.push(format!(
+                "the private values in {}",
                 format_names(columns.keys())
             )),
             None => {
-                causes.extend(columns.iter().map(|(name, (location, is_whole))| {
+                for (name, (location, is_whole)) in columns {
                     let cause = match Column::from_name(name).role {
-                        ColumnRole::Private
-                        | ColumnRole::PrivateValueOrFlag
-                        | ColumnRole::PrivateFlag => "has a value, and is marked private",
                         ColumnRole::Contact => "has contact details",
+                        role if role.is_private() => "has a value, and is marked private",
                         _ if !is_whole => "has contact details or another private value",
                         _ => "has a value, and is hidden or marked private",
                     };
-                    format!("{location}: column {name:?} {cause}")
-                }));
-                question = question
-                    .with_choice(
-                        "Publish the rows without the private values",
-                        "private_columns",
-                        "drop",
-                    )
-                    .with_choice(
-                        "Publish the private values too",
-                        "private_columns",
-                        "include",
-                    );
+                    causes.push(format!("{location}: column {name:?} {cause}"));
+                }
+                let label = "Publish the rows without the private values";
+                question = question.with_choice(label, "private_columns", "drop");
+                let label = "Publish the private values too";
+                question = question.with_choice(label, "private_columns", "include");
             }
+        }
+        for description in inclusions {
+            notes.push(format!("Included, and public for good: {description}."));
         }
         if causes.is_empty() {
             return Ok(notes);

@@ -3,6 +3,7 @@
 use std::sync::LazyLock;
 
 use aho_corasick::{AhoCorasick, AhoCorasickKind};
+use itertools::iproduct;
 use unicode_normalization::UnicodeNormalization;
 
 use crate::vocabulary::{is_listed, separate_words};
@@ -48,53 +49,35 @@ const CLAUSE_SEPARATORS: [char; 13] = [
     '\n', ',', ';', ':', '.', '!', '|', '#', '=', '(', ')', '[', ']',
 ];
 
-/// Finds any pattern of a list in the result of [`separate_words`], in one pass.
-struct PhraseList(AhoCorasick);
+static EXPLICIT_LIST: LazyLock<AhoCorasick> = LazyLock::new(|| build_matcher(""));
+static COMBINED_LIST: LazyLock<AhoCorasick> = LazyLock::new(|| build_matcher(PRIVATE_WORDS));
 
-impl PhraseList {
-    fn new(list: &str) -> Self {
-        let patterns = list.split_ascii_whitespace().map(|pattern| {
-            let text = format!(" {} ", pattern.replace('_', " ").nfkd());
-            text.replace(" *", "").replace("* ", "")
-        });
-        let mut builder = AhoCorasick::builder();
-        // A DFA would take longer to build than a small file takes to import.
-        builder.kind(Some(AhoCorasickKind::ContiguousNFA));
-        Self(builder.build(patterns).expect("the list is small"))
-    }
-
-    fn is_found(&self, words: &str) -> bool {
-        self.0.is_match(words)
-    }
-}
-
-static EXPLICIT_LIST: LazyLock<PhraseList> =
-    LazyLock::new(|| PhraseList::new(&list_explicit_marks()));
-static COMBINED_LIST: LazyLock<PhraseList> =
-    LazyLock::new(|| PhraseList::new(&format!("{} {PRIVATE_WORDS}", list_explicit_marks())));
-
-fn list_explicit_marks() -> String {
-    let mut list = EXPLICIT_MARKS.to_owned();
+/// Finds the explicit marks and `other_words` in the result of [`separate_words`], in one pass.
+fn build_matcher(other_words: &str) -> AhoCorasick {
+    let mut list = format!("{EXPLICIT_MARKS} {other_words}");
     for (prefixes, suffixes) in PROHIBITIONS {
-        for prefix in prefixes.split(' ') {
-            list.extend(
-                suffixes
-                    .split(' ')
-                    .map(|suffix| format!(" {prefix}_{suffix}")),
-            );
+        for (prefix, suffix) in iproduct!(prefixes.split(' '), suffixes.split(' ')) {
+            list += &format!(" {prefix}_{suffix}");
         }
     }
-    list
+    let patterns = list.split_ascii_whitespace().map(|pattern| {
+        let text = format!(" {} ", pattern.replace('_', " ").nfkd());
+        text.replace(" *", "").replace("* ", "")
+    });
+    let mut builder = AhoCorasick::builder();
+    // A DFA would take longer to build than a small file takes to import.
+    builder.kind(Some(AhoCorasickKind::ContiguousNFA));
+    builder.build(patterns).expect("the list is small")
 }
 
 /// `words` is a result of [`separate_words`].
 pub fn has_private_word(words: &str) -> bool {
-    COMBINED_LIST.is_found(words)
+    COMBINED_LIST.is_match(words)
 }
 
 /// Whether `text` has a phrase such as `do not publish`. A lone `private` can be an item of a list.
 pub fn has_explicit_mark(text: &str) -> bool {
-    EXPLICIT_LIST.is_found(&separate_words(text))
+    EXPLICIT_LIST.is_match(&separate_words(text))
 }
 
 /// Whether `text` says that something must not be published.
@@ -113,5 +96,5 @@ pub fn has_private_mark(text: &str) -> bool {
         .flat_map(|part| part.split(CLAUSE_SEPARATORS));
     let words = separate_words(text);
     has_private_word(&words)
-        && (EXPLICIT_LIST.is_found(&words) || text.contains("PRIVATE") || clauses.any(is_mark))
+        && (EXPLICIT_LIST.is_match(&words) || text.contains("PRIVATE") || clauses.any(is_mark))
 }

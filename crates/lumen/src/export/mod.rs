@@ -29,8 +29,8 @@ pub use self::query::{ExportFormat, ExportQuery, ExportSelection};
 use self::resumed_output::read_entries;
 use self::table::Table;
 pub(crate) use self::table::encode_parquet_page;
-use crate::api::RecordPage;
 use crate::client::Client;
+use crate::client::types::RecordPage;
 use crate::record_file::write_entry;
 
 /// The result of an export.

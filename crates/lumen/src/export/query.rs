@@ -8,9 +8,9 @@ use lumen_query::{Columns, FilterOptions};
 use serde::{Deserialize, Serialize};
 
 use super::ExportReport;
-use crate::api::ListParameters;
 use crate::backup_marker::{BACKUP_VERSION, BackupMarker};
 use crate::client::Client;
+use crate::client::types::ListParameters;
 use crate::ring_walk::{Listing, RingWalk};
 
 /// The format of an export.

@@ -2,11 +2,11 @@
 
 use anyhow::bail;
 
+use crate::Question;
 use crate::formats::InputFile;
 use crate::formats::delimited::{Dialect, UnbalancedQuote, read_row, spans_rows};
 use crate::formats::row::Row;
 use crate::vocabulary::is_missing_value;
-use crate::{Question, QuestionKind};
 
 /// Spreadsheets quote a cell with the list separator of their locale, even between tabs.
 const LIST_SEPARATORS: [char; 2] = [',', ';'];
@@ -111,9 +111,5 @@ pub fn has_enclosing_quotes(
         (None, None, Some(line)) => describe_ambiguity(line),
         (None, Some(_), _) => return Ok(false),
     };
-    bail!(
-        Question::new(QuestionKind::Layout, message)
-            .with_choice("Quotes enclose cells", "quotes", "enclosing")
-            .with_choice("Quotes are part of the text", "quotes", "literal")
-    )
+    bail!(Question::for_quotes(message))
 }
