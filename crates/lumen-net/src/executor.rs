@@ -23,6 +23,14 @@ pub trait Executor: Send + Sync + 'static {
     fn spawn_compute_job(&self, job: Job);
     /// The number of compute jobs that can run at once.
     fn compute_thread_count(&self) -> usize;
+    /// Blocks. Runs `work` at a low CPU and I/O priority, so it must take no lock that a request needs.
+    fn run_at_low_priority(&self, work: &mut (dyn FnMut() + Send)) {
+        work()
+    }
+    /// Whether the machine draws its power from a battery.
+    fn is_on_battery(&self) -> BoxFuture<'_, bool> {
+        Box::pin(async { false })
+    }
 }
 
 impl dyn Executor {

@@ -20,6 +20,8 @@ const MIN_SCRUB_PASS_DURATION: Duration = Duration::from_secs(120);
 const MAX_SCRUB_PASS_DURATION: Duration = Duration::from_secs(420);
 /// The position of the scrub is stored at most once in this time.
 const SCRUB_POSITION_INTERVAL: Duration = Duration::from_secs(30);
+/// The background scrub pauses on battery, and checks for that at this interval.
+const POWER_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 const SCRUB_STEP_BYTES: u64 = 4 << 20;
 const SCRUB_FILE: &str = "scrub";
 const FORMAT_VERSION: u16 = 1;
@@ -50,9 +52,17 @@ pub(crate) async fn run_scrub_loop(slice: Arc<SliceManager>) {
     let (mut next_step_at, mut next_position_write_at) = (Instant::now(), Instant::now());
     // The greatest length of the log during the pass, so that compaction does not slow the pass.
     let mut pass_bytes = 0;
+    let mut next_power_check_at = Instant::now();
     loop {
+        if Instant::now() >= next_power_check_at {
+            while slice.environment.executor.is_on_battery().await {
+                sleep(POWER_CHECK_INTERVAL).await;
+                next_step_at = Instant::now();
+            }
+            next_power_check_at = Instant::now() + POWER_CHECK_INTERVAL;
+        }
         pass_bytes = slice.store.get_log_bytes().max(pass_bytes);
-        let (report, next_cursor) = (run_scrub_step(&slice, cursor).await)
+        let (report, next_cursor) = (run_scrub_step(&slice, cursor, true).await)
             .inspect_err(|error| tracing::warn!(%error, "scrub failed"))
             .unwrap_or_default();
         next_step_at += compute_step_interval(report.checked_bytes, pass_bytes);
@@ -92,7 +102,7 @@ pub(crate) async fn scrub_store(slice: &SliceManager) -> Result<ScrubReport, Sto
     let mut next_cursor = Some(LogCursor::default());
     while let Some(cursor) = next_cursor {
         let report;
-        (report, next_cursor) = run_scrub_step(slice, cursor).await?;
+        (report, next_cursor) = run_scrub_step(slice, cursor, false).await?;
         total.checked_record_count += report.checked_record_count;
         total.checked_bytes += report.checked_bytes;
         total.damaged_record_count += report.damaged_record_count;
@@ -105,9 +115,16 @@ pub(crate) async fn scrub_store(slice: &SliceManager) -> Result<ScrubReport, Sto
 async fn run_scrub_step(
     slice: &SliceManager,
     cursor: LogCursor,
+    is_background: bool,
 ) -> Result<(ScrubReport, Option<LogCursor>), StoreError> {
+    let executor = slice.environment.executor.clone();
     let result = slice
-        .run_store_job(move |store| store.scrub_log(cursor, SCRUB_STEP_BYTES))
+        .run_store_job(move |store| {
+            store.scrub_log_with(cursor, SCRUB_STEP_BYTES, |scan| match is_background {
+                true => executor.run_at_low_priority(scan),
+                false => scan(),
+            })
+        })
         .await;
     slice.apply_store_damage();
     result

@@ -41,6 +41,7 @@ struct ExecutorState {
     deferred_wakers: BTreeMap<usize, Waker>,
     poll_hook: Option<Box<dyn FnMut() + Send>>,
     disk_latency: Duration,
+    is_on_battery: bool,
     rng: Xoshiro256PlusPlus,
 }
 
@@ -53,6 +54,7 @@ impl SimulatedExecutor {
             deferred_wakers: BTreeMap::new(),
             poll_hook: None,
             disk_latency: DEFAULT_DISK_LATENCY,
+            is_on_battery: false,
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
         };
         Self {
@@ -86,6 +88,10 @@ impl SimulatedExecutor {
     /// It must not use the executor.
     pub fn set_poll_hook(&self, hook: impl FnMut() + Send + 'static) {
         self.state.lock().poll_hook = Some(Box::new(hook));
+    }
+
+    pub fn set_on_battery(&self, is_on_battery: bool) {
+        self.state.lock().is_on_battery = is_on_battery;
     }
 
     pub fn set_disk_latency(&self, disk_latency: Duration) {
@@ -141,6 +147,10 @@ impl Executor for SimulatedExecutor {
 
     fn spawn_compute_job(&self, job: Job) {
         self.spawn_boxed(Box::pin(async move { job() }));
+    }
+
+    fn is_on_battery(&self) -> BoxFuture<'_, bool> {
+        Box::pin(async { self.state.lock().is_on_battery })
     }
 
     fn compute_thread_count(&self) -> usize {

@@ -137,6 +137,11 @@ impl Process {
         self.executor.set_poll_hook(hook);
     }
 
+    /// Sets the power source that the process sees.
+    pub fn set_on_battery(&self, is_on_battery: bool) {
+        self.executor.set_on_battery(is_on_battery);
+    }
+
     /// Sets the mean delay of a disk job; the default is 2 ms. Each job takes up to twice the mean,
     /// so concurrent jobs run in any order.
     pub fn set_disk_latency(&self, disk_latency: Duration) {

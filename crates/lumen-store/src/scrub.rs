@@ -76,8 +76,18 @@ impl Store {
     /// Blocks. Verifies about `max_bytes` from `cursor`; returns the next cursor, or `None` at the end.
     pub fn scrub_log(
         &self,
+        cursor: LogCursor,
+        max_bytes: u64,
+    ) -> Result<(ScrubReport, Option<LogCursor>), StoreError> {
+        self.scrub_log_with(cursor, max_bytes, |scan| scan())
+    }
+
+    /// Like [`Self::scrub_log`]. `run_scan` calls its argument once, which reads and hashes without a lock.
+    pub fn scrub_log_with(
+        &self,
         mut cursor: LogCursor,
         max_bytes: u64,
+        run_scan: impl Fn(&mut (dyn FnMut() + Send)),
     ) -> Result<(ScrubReport, Option<LogCursor>), StoreError> {
         let mut report = ScrubReport::default();
         while let Some(file_length) = self.seek_unchecked_file(&mut cursor) {
@@ -86,26 +96,29 @@ impl Store {
             }
             let (mut valid_ids, mut valid_offsets) = (Vec::new(), Vec::new());
             let (mut damaged_ranges, mut unreadable_ranges) = (Vec::new(), Vec::new());
-            let reader = LogReader::open(&self.log_files, cursor.file_number, CacheMode::Uncached);
-            for item in reader.scan_range(cursor.offset..file_length) {
-                let (range, verdict) = check_item(item);
-                cursor.offset = range.end;
-                report.checked_bytes += range.end - range.start;
-                match verdict {
-                    Verdict::ValidRecord(id) => {
-                        valid_ids.push(id);
-                        valid_offsets.push(range.start);
+            run_scan(&mut || {
+                let reader =
+                    LogReader::open(&self.log_files, cursor.file_number, CacheMode::Uncached);
+                for item in reader.scan_range(cursor.offset..file_length) {
+                    let (range, verdict) = check_item(item);
+                    cursor.offset = range.end;
+                    report.checked_bytes += range.end - range.start;
+                    match verdict {
+                        Verdict::ValidRecord(id) => {
+                            valid_ids.push(id);
+                            valid_offsets.push(range.start);
+                        }
+                        Verdict::ValidControlEntry => {}
+                        Verdict::Damaged if reader.is_unreadable(&range) => {
+                            unreadable_ranges.push(range)
+                        }
+                        Verdict::Damaged => damaged_ranges.push(range),
                     }
-                    Verdict::ValidControlEntry => {}
-                    Verdict::Damaged if reader.is_unreadable(&range) => {
-                        unreadable_ranges.push(range)
+                    if report.checked_bytes >= max_bytes {
+                        break;
                     }
-                    Verdict::Damaged => damaged_ranges.push(range),
                 }
-                if report.checked_bytes >= max_bytes {
-                    break;
-                }
-            }
+            });
             let record_count = self.discard_ranges(cursor.file_number, &damaged_ranges) as u64
                 + self.report_read_failures(cursor.file_number, &unreadable_ranges) as u64;
             report.checked_record_count += record_count

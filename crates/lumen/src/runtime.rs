@@ -11,6 +11,8 @@ use lumen_net::{Executor, Job};
 use lumen_peer::{Clock, MAX_DISK_WRITE_COUNT};
 use tokio::runtime::{Builder, Handle, Runtime};
 
+use crate::platform;
+
 /// Tasks only move bytes; verification, compression and disk access run on other threads.
 const MAX_TASK_THREADS: usize = 4;
 /// The disk threads beyond those that durable writes can occupy. Further jobs wait in a queue.
@@ -91,6 +93,23 @@ impl Executor for ThreadPoolExecutor {
     fn compute_thread_count(&self) -> usize {
         self.compute_thread_count
     }
+
+    fn run_at_low_priority(&self, work: &mut (dyn FnMut() + Send)) {
+        // An unprivileged thread cannot raise its priority again, so each call has its own.
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                if let Err(error) = platform::lower_thread_priority() {
+                    tracing::debug!(%error, "cannot lower the priority of a thread");
+                }
+                work()
+            });
+        })
+    }
+
+    fn is_on_battery(&self) -> BoxFuture<'_, bool> {
+        let job = self.runtime.spawn_blocking(platform::is_on_battery);
+        Box::pin(async { job.await.unwrap_or(false) })
+    }
 }
 
 impl Drop for ThreadPoolExecutor {
@@ -138,6 +157,18 @@ fn hash_machine_id(system_id: &str) -> anyhow::Result<String> {
     );
     let digest = blake3::derive_key("lumen machine ID v1", system_id.as_bytes());
     Ok(hex::encode(&digest[..8]))
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn only_background_work_has_a_low_priority() -> io::Result<()> {
+    let get_nice_value = || rustix::process::getpriority_process(None).unwrap();
+    let (initial_value, mut background_value) = (get_nice_value(), None);
+    ThreadPoolExecutor::new(1)?
+        .run_at_low_priority(&mut || background_value = Some(get_nice_value()));
+    assert_eq!(background_value, Some((initial_value + 10).min(19)));
+    assert_eq!(get_nice_value(), initial_value);
+    Ok(())
 }
 
 #[test]

@@ -143,6 +143,22 @@ fn scrub_finds_damage_at_the_end_of_a_large_log_within_nine_minutes() {
 }
 
 #[test]
+fn background_scrub_pauses_on_battery() {
+    run_simulation(1, async |simulation| {
+        let peer = simulation.add_peers(1).await.remove(0);
+        let store = peer.peer().store().clone();
+        let records = simulation.create_records(10, 100);
+        store.append_records(&records, Origin::Replica).unwrap();
+        (peer.disk()).flip_bits(LOG_NAME, get_record_offset(&peer) as u64, 1);
+        for (is_on_battery, expected_count) in [(true, 0), (false, 1)] {
+            peer.process().set_on_battery(is_on_battery);
+            sleep(Duration::from_secs(540)).await;
+            assert_eq!(store.get_statistics().damaged_record_count, expected_count);
+        }
+    });
+}
+
+#[test]
 fn read_error_in_a_state_file_fails_the_start_and_keeps_the_file() {
     run_simulation(1, async |simulation| {
         let (peers, _) = replicate_record(&simulation).await;

@@ -22,6 +22,7 @@ mod recover;
 mod relay;
 mod run;
 mod scrub;
+mod service;
 mod status;
 mod sync;
 mod terminal;
@@ -69,6 +70,9 @@ enum Command {
     // A cluster appends its user's options to its own.
     #[command(args_override_self = true)]
     Run(run::Arguments),
+    /// Start the peer at each login
+    #[command(subcommand)]
+    Service(service::Arguments),
     /// Serve as a relay for peers behind NAT
     Relay(relay::Arguments),
     /// Print a ticket with which another peer can join
@@ -124,6 +128,7 @@ impl Command {
         matches!(
             self,
             Self::Run(_)
+                | Self::Service(_)
                 | Self::Import(_)
                 | Self::Open(_)
                 | Self::Key(key::Arguments::Import { .. })
@@ -133,6 +138,7 @@ impl Command {
     async fn dispatch(self, context: &Context) -> anyhow::Result<Outcome> {
         match self {
             Self::Run(arguments) => run::run_command(context, arguments).await,
+            Self::Service(arguments) => service::run_command(context, arguments),
             Self::Relay(arguments) => relay::run_command(context, arguments).await,
             Self::Invite => invite::run_command(context).await,
             Self::Put(arguments) => put::run_command(context, arguments).await,

@@ -11,8 +11,10 @@ use tokio::net::windows::named_pipe::ServerOptions;
 use tokio::signal::windows::{ctrl_break, ctrl_c, ctrl_close};
 use windows_sys::Win32::Foundation::{HANDLE_FLAG_INHERIT, SetHandleInformation};
 use windows_sys::Win32::Storage::FileSystem::FILE_FLAG_DELETE_ON_CLOSE;
+use windows_sys::Win32::System::Power::{GetSystemPowerStatus, SYSTEM_POWER_STATUS};
 use windows_sys::Win32::System::Threading::{
-    DETACHED_PROCESS, OpenProcess, PROCESS_TERMINATE, TerminateProcess,
+    DETACHED_PROCESS, GetCurrentThread, OpenProcess, PROCESS_TERMINATE, SetThreadPriority,
+    THREAD_MODE_BACKGROUND_BEGIN, TerminateProcess,
 };
 
 use super::TemporaryPath;
@@ -96,4 +98,20 @@ pub(crate) fn create_reopenable_file() -> io::Result<(File, TemporaryPath)> {
             _guard: Box::new(guard),
         },
     ))
+}
+
+/// Lowers the CPU, I/O and memory priority of the calling thread.
+pub(crate) fn lower_thread_priority() -> io::Result<()> {
+    // SAFETY: the handle of the current thread is always valid.
+    match unsafe { SetThreadPriority(GetCurrentThread(), THREAD_MODE_BACKGROUND_BEGIN) } {
+        0 => Err(io::Error::last_os_error()),
+        _ => Ok(()),
+    }
+}
+
+/// Whether the machine draws its power from a battery.
+pub(crate) fn is_on_battery() -> bool {
+    let mut status = SYSTEM_POWER_STATUS::default();
+    // SAFETY: `status` is writable. Its line status is 0 if offline, 1 if online and 255 if unknown.
+    unsafe { GetSystemPowerStatus(&mut status) != 0 && status.ACLineStatus == 0 }
 }

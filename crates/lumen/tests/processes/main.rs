@@ -21,5 +21,7 @@ mod queries;
 mod recovery;
 mod restart_settings;
 mod run;
+#[cfg(target_os = "linux")]
+mod service;
 mod stalled_clients;
 mod support;
