@@ -34,6 +34,8 @@ use self::introducers::Introducers;
 pub use self::links::Link;
 use self::links::Links;
 pub(crate) use self::links::{AMPLIFICATION_FACTOR, is_local_address};
+#[cfg(feature = "sockets")]
+pub(crate) use self::packet::is_full_quic_packet;
 pub use self::packet::{
     Cipher, CipherContext, MAX_DATAGRAM_BYTES, MAX_PACKET_BYTES, Nonce, NullCipher, ShortId,
     WIRE_VERSION,

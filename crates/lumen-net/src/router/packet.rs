@@ -19,6 +19,9 @@ const FORWARD_KIND: u8 = 0x20;
 const FORWARDED_KIND: u8 = 0x21;
 const RELAY_QUERY_KIND: u8 = 0x22;
 pub(super) const FRAGMENT_KIND: u8 = 0x23;
+/// The size to which QUIC pads its first packet, and the least of a full one.
+#[cfg(feature = "sockets")]
+const FULL_QUIC_PACKET_BYTES: usize = 1200;
 /// Set in the first byte of every QUIC packet.
 const QUIC_FIXED_BIT: u8 = 0x40;
 
@@ -177,6 +180,16 @@ pub(super) fn encode_forward(target: ShortId, proof: Token, inner: &[u8]) -> Vec
 
 pub(super) fn encode_forwarded(sender: ShortId, inner: &[u8]) -> Vec<u8> {
     [&[FORWARDED_KIND][..], &sender.0, inner].concat()
+}
+
+/// Whether `bytes`, with or without an envelope, starts a connection or belongs to a transfer.
+#[cfg(feature = "sockets")]
+pub(crate) fn is_full_quic_packet(bytes: &[u8]) -> bool {
+    let inner = match Packet::decode(bytes) {
+        Some(Packet::Forward { inner, .. } | Packet::Forwarded { inner, .. }) => inner,
+        _ => bytes,
+    };
+    inner.len() >= FULL_QUIC_PACKET_BYTES && matches!(Packet::decode(inner), Some(Packet::Quic))
 }
 
 pub(super) fn encode_relay_query(proof: [u8; 32], sender_id: PeerId) -> Vec<u8> {

@@ -18,6 +18,8 @@ const QUIC_ACTIVITY_PERIOD: Duration = Duration::from_millis(300);
 const RESELECTION_BYTES: u64 = 64 << 10;
 /// Lets one move show in the loads before the next.
 const MIN_MOVE_INTERVAL: Duration = Duration::from_millis(300);
+/// Holds the end of a handshake and the first requests, and is less than one request of an exchange.
+const DIAL_ALLOWANCE_BYTES: usize = 4 << 10;
 
 impl Router {
     /// The route through the peer's other introducer, if fewer active connections of this peer share
@@ -80,7 +82,7 @@ impl Router {
         self.record_address(now, address);
         let peer = self.get_peer(now, address.peer_id);
         (peer.has_unanswered_packet, peer.probe_backoff) = (true, Backoff::default());
-        peer.traversal_bytes = Some(0);
+        (peer.traversal_bytes, peer.dial_allowance_bytes) = (Some(0), DIAL_ALLOWANCE_BYTES);
         let initial_bytes = self.caused_bytes;
         let has_moved = self.select_forwarder(now, address.peer_id);
         for route in self.select_routes(now, address.peer_id, 0) {
@@ -136,6 +138,17 @@ impl Router {
         }
     }
 
+    /// Whether a packet of `byte_count` may precede the validation of `link`. After hole punching,
+    /// that validation ends half a round trip after the handshake.
+    fn use_dial_allowance(&mut self, peer_id: PeerId, link: Link, byte_count: usize) -> bool {
+        !self.links.is_validated(link)
+            && self.is_advertised(peer_id, link)
+            && self.peers.get_mut(&peer_id.into()).is_some_and(|peer| {
+                peer.dial_allowance_bytes = peer.dial_allowance_bytes.saturating_sub(byte_count);
+                peer.dial_allowance_bytes > 0
+            })
+    }
+
     /// Sends QUIC `packets`, unless they can go unchanged to the UDP address that is returned.
     /// None of them is longer than the first.
     pub fn send_quic<'a>(
@@ -175,7 +188,15 @@ impl Router {
         for packet in packets {
             initial_bytes += packet.len() as u64;
             for (route, trust) in &routes {
-                self.send_on_route(now, peer_id, *route, *trust, packet.to_vec());
+                let trust = match *trust {
+                    Trust::Source
+                        if self.use_dial_allowance(peer_id, route.link(), packet.len()) =>
+                    {
+                        Trust::Advertised
+                    }
+                    trust => trust,
+                };
+                self.send_on_route(now, peer_id, *route, trust, packet.to_vec());
             }
         }
         self.count_quic_overhead(peer_id, initial_bytes);

@@ -106,6 +106,8 @@ pub(super) struct Peer {
     pub quic_hop: Option<(PeerId, Instant)>,
     /// The received bytes of `quic_overhead` when the loads of the peer's introducers were last compared.
     pub reselected_at_bytes: u64,
+    /// The QUIC bytes of the latest dial that need not wait for the validation of an advertised link.
+    pub dial_allowance_bytes: usize,
     /// Which of the advertised routes comes first. It is random, which spreads the forwarding load.
     pub route_offset: u32,
     /// Whether a QUIC packet was sent since the selected route last delivered a packet.
@@ -164,6 +166,7 @@ impl Router {
             known_routes: Default::default(),
             quic_hop: None,
             reselected_at_bytes: 0,
+            dial_allowance_bytes: 0,
             route_offset,
             has_unanswered_packet: false,
             probe_backoff: Backoff::default(),

@@ -17,8 +17,10 @@ use noq_proto::RttEstimator;
 use super::delay_limit::DelayLimit;
 use super::endpoint::PACKET_BYTES;
 
-/// 64 packets save 2.5 round trips of slow start against the usual 10.
-const INITIAL_WINDOW_BYTES: u64 = 64 * PACKET_BYTES;
+/// 128 packets save 3.5 round trips of slow start against the usual 10.
+const INITIAL_WINDOW_BYTES: u64 = 128 * PACKET_BYTES;
+/// The bound on the pacing rate. BBR alone sends its initial window as one burst.
+const MAX_WINDOWS_PER_ROUND_TRIP: f64 = 3.0;
 /// A path whose minimum round-trip time is below this switches to CUBIC.
 const LOCAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(2);
 /// A path counts as saturated for this long after it last delayed the sender or lost a burst.
@@ -175,6 +177,12 @@ impl Controller for AdaptiveController {
         // A short queue drops packets before the delay limit applies.
         if let (Some(rate), None) = (&mut metrics.pacing_rate, self.lossy_until) {
             *rate = (*rate as f64 * PACING_HEADROOM_FACTOR) as u64;
+        }
+        if let (Some(rate), Some(time)) =
+            (&mut metrics.pacing_rate, self.delay_limit.get_base_time())
+        {
+            let max_rate = MAX_WINDOWS_PER_ROUND_TRIP * self.window() as f64 / time.as_secs_f64();
+            *rate = (*rate).min(max_rate as u64);
         }
         metrics
     }

@@ -19,6 +19,44 @@ const MIN_WINDOW_BYTES: f64 = 16.0 * PACKET_BYTES as f64;
 const MIN_WINDOW_TIMEOUT: Duration = Duration::from_secs(1);
 /// A shorter train of acknowledgements gives no rate.
 const MIN_TRAIN_DURATION: Duration = Duration::from_millis(10);
+/// One acknowledgement for packets that were sent this far apart shows a stall, as when a TCP link
+/// retransmits. Its delay comes from no queue.
+const MIN_STALL_DURATION: Duration = Duration::from_millis(40);
+/// For this long after a stall, only the lowest delay of the latest filter periods counts.
+const STALL_MEMORY: Duration = Duration::from_secs(1);
+const FILTER_PERIOD: Duration = Duration::from_millis(50);
+
+/// Removes the delay of stalls from round-trip times.
+#[derive(Clone, Copy, Debug)]
+struct StallFilter {
+    /// The lowest round-trip time of each period with a sample, newest first.
+    minima: [Duration; 3],
+    period_started_at: Instant,
+    active_until: Instant,
+}
+
+impl StallFilter {
+    fn filter_sample(&mut self, now: Instant, sample: Sample) -> Duration {
+        if now - self.period_started_at >= FILTER_PERIOD {
+            self.minima.rotate_right(1);
+            (self.minima[0], self.period_started_at) = (Duration::MAX, now);
+        }
+        self.minima[0] = self.minima[0].min(sample.shortest_time);
+        if sample.longest_time - sample.shortest_time >= MIN_STALL_DURATION {
+            self.active_until = now + STALL_MEMORY;
+        }
+        let minima = self.minima.into_iter().filter(|_| now < self.active_until);
+        minima.fold(sample.shortest_time, Duration::min)
+    }
+}
+
+/// The bytes and the round-trip times of the packets of one acknowledgement.
+#[derive(Clone, Copy, Debug)]
+struct Sample {
+    byte_count: u64,
+    shortest_time: Duration,
+    longest_time: Duration,
+}
 
 /// The acknowledgements since the queue was last empty or the sender paused. They arrive at the bottleneck's rate.
 #[derive(Clone, Copy, Debug)]
@@ -44,8 +82,9 @@ pub(super) struct DelayLimit {
     base_round_trip_time: Duration,
     /// When the window was last above its minimum.
     above_minimum_at: Instant,
-    /// The bytes of the acknowledgement that is being processed, and its shortest round-trip time.
-    sample: Option<(u64, Duration)>,
+    /// The acknowledgement that is being processed.
+    sample: Option<Sample>,
+    stall_filter: StallFilter,
     /// `Some` until the window has first reached the path's capacity.
     startup_train: Option<Train>,
 }
@@ -57,12 +96,22 @@ impl DelayLimit {
             base_round_trip_time: Duration::MAX,
             above_minimum_at: now,
             sample: None,
+            stall_filter: StallFilter {
+                minima: [Duration::MAX; _],
+                period_started_at: now,
+                active_until: now,
+            },
             startup_train: Some(Train::new(now)),
         }
     }
 
     pub fn window_bytes(&self) -> u64 {
         self.window_bytes as u64
+    }
+
+    /// The round-trip time without a queue; `None` before the first sample.
+    pub fn get_base_time(&self) -> Option<Duration> {
+        Some(self.base_round_trip_time).filter(|time| *time < Duration::MAX)
     }
 
     /// Keeps the base round-trip time.
@@ -72,8 +121,14 @@ impl DelayLimit {
     }
 
     pub fn add_acknowledged_packet(&mut self, bytes: u64, round_trip_time: Duration) {
-        let (total_bytes, shortest_time) = self.sample.unwrap_or((0, Duration::MAX));
-        self.sample = Some((total_bytes + bytes, shortest_time.min(round_trip_time)));
+        let sample = self.sample.get_or_insert(Sample {
+            byte_count: 0,
+            shortest_time: round_trip_time,
+            longest_time: round_trip_time,
+        });
+        sample.byte_count += bytes;
+        sample.shortest_time = sample.shortest_time.min(round_trip_time);
+        sample.longest_time = sample.longest_time.max(round_trip_time);
     }
 
     /// Returns whether the window is still below the path's capacity. The first windows leave as
@@ -107,14 +162,23 @@ impl DelayLimit {
 
     /// Scales the window by about (base + target) / round-trip time in each round trip.
     pub fn finish_acknowledgement(&mut self, now: Instant, in_flight_bytes: u64) {
-        let Some((bytes, round_trip_time)) = self.sample.take() else {
+        let Some(sample) = self.sample.take() else {
             return;
         };
+        let (bytes, round_trip_time) = (
+            sample.byte_count,
+            self.stall_filter.filter_sample(now, sample),
+        );
         self.base_round_trip_time = self.base_round_trip_time.min(round_trip_time);
         let delay = round_trip_time - self.base_round_trip_time;
         // A window that is not in use says nothing about a larger one.
         let is_window_used = (in_flight_bytes + bytes) as f64 >= 0.75 * self.window_bytes;
-        let delay_gain = if self.update_startup(now, bytes, delay, is_window_used) {
+        let delay_gain = if self.update_startup(
+            now,
+            bytes,
+            sample.shortest_time - self.base_round_trip_time,
+            is_window_used,
+        ) {
             1.0
         } else if delay < TARGET_DELAY / 4 {
             EMPTY_QUEUE_GAIN
@@ -196,6 +260,26 @@ mod tests {
         for bytes_per_second in [250e3, 25e3] {
             assert!(measure_second_window(bytes_per_second) < 64 * PACKET_BYTES);
         }
+    }
+
+    #[test]
+    fn stalls_do_not_shrink_the_window() {
+        let mut now = Instant::now();
+        let mut limits = [DelayLimit::new(now, 76_800)];
+        run_connections(&mut limits, &mut now, BASE_TIME);
+        let [mut limit] = limits;
+        let initial_bytes = limit.window_bytes();
+        // Each stall holds the packets of 100 ms, which two acknowledgements then cover.
+        for _ in 0..20 {
+            now += Duration::from_millis(100);
+            for delays_ms in [[100, 50], [50, 0]] {
+                for delay in delays_ms.map(Duration::from_millis) {
+                    limit.add_acknowledged_packet(initial_bytes / 4, BASE_TIME + delay);
+                }
+                limit.finish_acknowledgement(now, 0);
+            }
+        }
+        assert!(limit.window_bytes() >= initial_bytes * 3 / 4);
     }
 
     #[test]

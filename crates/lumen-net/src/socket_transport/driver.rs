@@ -135,7 +135,10 @@ impl Driver {
             timer_change: Notify::new(),
             udp: RwLock::new(Some(udp.clone())),
             bound_address: udp.bound_address,
-            tcp_links: Mutex::default(),
+            tcp_links: Mutex::new(TcpLinks::new(match is_relay {
+                true => MAX_RELAY_TCP_LINKS,
+                false => MAX_PEER_TCP_LINKS,
+            })),
             datagram_sender,
             quic_sender,
             bytes_sent: AtomicU64::new(0),
@@ -147,12 +150,7 @@ impl Driver {
         driver.spawn_task(driver.clone().receive_datagrams(udp));
         driver.spawn_task(driver.clone().run_timers());
         if let Ok(listener) = sockets.listener {
-            let max_count = if is_relay {
-                MAX_RELAY_TCP_LINKS
-            } else {
-                MAX_PEER_TCP_LINKS
-            };
-            driver.spawn_task(driver.clone().accept_links(listener, max_count));
+            driver.spawn_task(driver.clone().accept_links(listener));
         }
         let receivers = Receivers {
             datagrams,
@@ -315,18 +313,23 @@ impl Driver {
         let mut buffer = vec![0; RECEIVE_BUFFER_BYTES];
         loop {
             let (source, length, stride) = udp.receive_segments(&mut buffer).await;
-            self.handle_packets(Link::Udp(source), &buffer[..length], stride);
+            self.handle_packets(Link::Udp(source), buffer[..length].chunks(stride));
         }
     }
 
-    /// Handles packets of `stride` bytes each. Returns whether the router accepted one.
-    pub fn handle_packets(self: &Arc<Self>, link: Link, bytes: &[u8], stride: usize) -> bool {
-        (self.bytes_received).fetch_add(bytes.len() as u64, Ordering::Relaxed);
+    /// Returns whether the router accepted one of `packets`.
+    pub fn handle_packets<'a>(
+        self: &Arc<Self>,
+        link: Link,
+        packets: impl Iterator<Item = &'a [u8]> + Clone,
+    ) -> bool {
+        let byte_count: usize = packets.clone().map(<[u8]>::len).sum();
+        (self.bytes_received).fetch_add(byte_count as u64, Ordering::Relaxed);
         let (mut is_accepted, mut batch) = (false, None::<QuicSegments>);
         let deliver_batch =
             |batch: Option<_>| batch.map(|batch| self.quic_sender.try_send(batch).ok());
         self.with_router(|router, now| {
-            for packet in bytes.chunks(stride) {
+            for packet in packets {
                 let reassembled = router.reassemble_packet(link, packet);
                 let packet = reassembled.as_deref().unwrap_or(packet);
                 let received = router.handle_packet(now, link, packet);
@@ -342,7 +345,7 @@ impl Driver {
                     (Some(Received::Quic { sender_id, packet }), _) => {
                         let mut segments = QuicSegments {
                             sender_id,
-                            bytes: Vec::with_capacity(bytes.len()),
+                            bytes: Vec::with_capacity(byte_count),
                             stride: packet.len(),
                         };
                         segments.bytes.extend_from_slice(packet);

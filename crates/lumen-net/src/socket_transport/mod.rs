@@ -11,6 +11,7 @@ mod receive_window;
 mod relay_server;
 mod send_buffer;
 mod tcp;
+mod tcp_bundle;
 #[cfg(test)]
 mod tests;
 mod tls;

@@ -1,4 +1,4 @@
-//! TCP links, for peers without UDP. Each packet follows its length, a big-endian u16.
+//! TCP links, for peers without UDP: their table, and the setup of their connections.
 
 use std::collections::HashMap;
 use std::io;
@@ -6,30 +6,38 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use socket2::Type;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::driver::Driver;
+use super::tcp_bundle::{Bundle, BundleHandler, JOIN_MARKER, Outgoing, Token};
 use super::udp::{bind_socket, canonicalize_address};
-use crate::{Link, MAX_PACKET_BYTES};
+use crate::Link;
 
 const LISTEN_BACKLOG: i32 = 256;
 /// A full queue drops packets, like a router.
-const SEND_QUEUE_LENGTH: usize = 512;
-const READ_BUFFER_BYTES: usize = 32 << 10;
+const SEND_QUEUE_LENGTH: usize = 1024;
 /// The time to connect, and then again to deliver the first packet that the router accepts.
 const SETUP_TIMEOUT: Duration = Duration::from_secs(4);
+/// A second attempt to connect starts after this long, because TCP repeats a lost one only after 1 s.
+const CONNECT_HEDGE_DELAY: Duration = Duration::from_millis(250);
 /// A new connection recovers from an outage sooner than TCP's exponential backoff.
 /// On Linux, a connection closes if sent bytes stay unacknowledged for this long.
 #[cfg(target_os = "linux")]
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(4);
 /// The TCP payload of an IPv4 packet of 576 bytes. A path may drop larger ones without an ICMP error.
-/// The handshake applies the limit to both directions.
-#[cfg(target_os = "linux")]
-const MAX_SEGMENT_BYTES: u32 = 536;
+const PRIMARY_SEGMENT_BYTES: usize = 536;
+/// The same for 1,500 bytes. Auxiliary connections carry packets only after such a segment has passed.
+const AUXILIARY_SEGMENT_BYTES: usize = 1460;
+/// Two turns fit in TCP's initial window.
+const SEGMENTS_PER_TURN: usize = 4;
+const AUXILIARY_CONNECTIONS_PER_LINK: usize = 7;
 /// Exceeds the lifetime of a route.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_OUTGOING_LINKS: usize = 256;
@@ -44,42 +52,99 @@ pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 struct Entry {
+    bundle: Arc<Bundle<LinkHandler>>,
+    sender: mpsc::Sender<Outgoing>,
+    auxiliary_sender: mpsc::Sender<(TcpStream, OwnedSemaphorePermit)>,
     /// Dropping it closes the link.
-    sender: mpsc::Sender<Vec<u8>>,
+    _close_sender: oneshot::Sender<()>,
+    token: Option<Token>,
     /// Whether the router has accepted a packet.
     is_established: bool,
     /// When an established link last carried an outgoing packet, or else when it was created.
     used_at: Instant,
 }
 
-#[derive(Default)]
-pub(super) struct TcpLinks(HashMap<Link, Entry>);
+pub(super) struct TcpLinks {
+    entries: HashMap<Link, Entry>,
+    max_incoming_count: usize,
+    auxiliary_permits: Arc<Semaphore>,
+    /// Signals that a link was established or has a new token.
+    token_change: Arc<Notify>,
+}
 
 impl TcpLinks {
-    pub fn close_all(&mut self) -> Vec<Link> {
-        self.0.drain().map(|(link, _)| link).collect()
+    /// Admits a third as many auxiliary connections as incoming links.
+    pub fn new(max_incoming_count: usize) -> Self {
+        Self {
+            entries: HashMap::new(),
+            max_incoming_count,
+            auxiliary_permits: Arc::new(Semaphore::new(max_incoming_count / 3)),
+            token_change: Arc::default(),
+        }
     }
 
-    /// `max_count` bounds the links of the direction of `link`. At a bound, the oldest pending link is
-    /// closed, or else the least recently used one.
-    fn insert_link(&mut self, link: Link, max_count: usize) -> mpsc::Receiver<Vec<u8>> {
+    pub fn close_all(&mut self) -> Vec<Link> {
+        self.entries.drain().map(|(link, _)| link).collect()
+    }
+
+    /// At a bound on the links of the direction of `link`, closes the oldest pending one, or else the
+    /// least recently used one.
+    fn evict_link(&mut self, link: Link) {
+        let max_count = match link {
+            Link::TcpOutgoing(_) => MAX_OUTGOING_LINKS,
+            _ => self.max_incoming_count,
+        };
         let kind = std::mem::discriminant(&link);
-        let similar = (self.0.iter()).filter(|(other, _)| std::mem::discriminant(*other) == kind);
+        let similar =
+            (self.entries.iter()).filter(|(other, _)| std::mem::discriminant(*other) == kind);
         let pending = similar.clone().filter(|(_, entry)| !entry.is_established);
         if (similar.clone().count() >= max_count || pending.count() >= MAX_PENDING_LINKS)
             && let Some((&evicted, _)) =
                 similar.min_by_key(|(_, entry)| (entry.is_established, entry.used_at))
         {
-            self.0.remove(&evicted);
+            self.entries.remove(&evicted);
         }
-        let (sender, receiver) = mpsc::channel(SEND_QUEUE_LENGTH);
-        let entry = Entry {
-            sender,
-            is_established: false,
-            used_at: Instant::now(),
-        };
-        self.0.insert(link, entry);
-        receiver
+    }
+}
+
+struct LinkHandler {
+    /// Weak, because the driver owns the link's entry.
+    driver: std::sync::Weak<Driver>,
+    link: Link,
+    /// When the router last accepted a packet.
+    accepted_at: parking_lot::Mutex<Option<Instant>>,
+}
+
+impl LinkHandler {
+    fn update_entry(&self, update: impl FnOnce(&mut Entry)) -> Option<()> {
+        let driver = self.driver.upgrade()?;
+        let mut links = driver.tcp_links.lock();
+        update(links.entries.get_mut(&self.link)?);
+        links.token_change.notify_waiters();
+        Some(())
+    }
+
+    async fn wait_until_silent(&self) {
+        let mut deadline = Instant::now() + SETUP_TIMEOUT;
+        while Instant::now() < deadline {
+            sleep_until(deadline).await;
+            deadline = (*self.accepted_at.lock()).map_or(deadline, |time| time + IDLE_TIMEOUT);
+        }
+    }
+}
+
+impl BundleHandler for LinkHandler {
+    fn handle_packets(&self, packets: &[&[u8]]) {
+        if let Some(driver) = self.driver.upgrade()
+            && driver.handle_packets(self.link, packets.iter().copied())
+            && self.accepted_at.lock().replace(Instant::now()).is_none()
+        {
+            self.update_entry(|entry| entry.is_established = true);
+        }
+    }
+
+    fn handle_token(&self, token: Token) {
+        self.update_entry(|entry| entry.token = Some(token));
     }
 }
 
@@ -87,20 +152,22 @@ impl Driver {
     /// Queues `packet`, and dials an outgoing link if needed.
     pub(super) fn send_over_tcp(self: &Arc<Self>, link: Link, packet: Vec<u8>) {
         let mut links = self.tcp_links.lock();
-        if let (Link::TcpOutgoing(address), false) = (link, links.0.contains_key(&link)) {
-            let receiver = links.insert_link(link, MAX_OUTGOING_LINKS);
-            let connecting = connect_stream(self.bound_address, address);
-            self.spawn_task(self.clone().run_link(link, connecting, receiver));
+        if matches!(link, Link::TcpOutgoing(_)) && !links.entries.contains_key(&link) {
+            self.start_link(&mut links, link, None);
         }
-        if let Some(entry) = links.0.get_mut(&link) {
+        if let Some(entry) = links.entries.get_mut(&link) {
             if entry.is_established {
                 entry.used_at = Instant::now();
             }
-            entry.sender.try_send(packet).ok();
+            entry.bundle.record_packet(&packet);
+            let byte_count = packet.len();
+            if entry.sender.try_send(Outgoing::Packet(packet)).is_ok() {
+                self.count_sent_bytes(byte_count);
+            }
         }
     }
 
-    pub(super) async fn accept_links(self: Arc<Self>, listener: TcpListener, max_count: usize) {
+    pub(super) async fn accept_links(self: Arc<Self>, listener: TcpListener) {
         loop {
             let Ok((stream, source)) = listener.accept().await else {
                 // The process may lack file descriptors.
@@ -109,90 +176,226 @@ impl Driver {
             };
             let link = Link::TcpIncoming(canonicalize_address(source));
             if !self.is_paused() {
-                let receiver = self.tcp_links.lock().insert_link(link, max_count);
-                self.spawn_task(self.clone().run_link(link, async { Ok(stream) }, receiver));
+                self.start_link(&mut self.tcp_links.lock(), link, Some(stream));
             }
         }
     }
 
-    async fn run_link(
-        self: Arc<Self>,
-        link: Link,
-        connecting: impl Future<Output = io::Result<TcpStream>>,
-        mut receiver: mpsc::Receiver<Vec<u8>>,
-    ) {
-        if let Ok(Ok(mut stream)) = timeout(SETUP_TIMEOUT, connecting).await {
-            stream.set_nodelay(true).ok();
-            #[cfg(target_os = "linux")]
-            (socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT)))
-                .ok();
-            let (reader, writer) = stream.split();
-            tokio::select! {
-                _ = self.receive_packets(link, reader) => {}
-                _ = self.send_packets(&mut receiver, writer) => {}
-            }
-        }
-        let mut links = self.tcp_links.lock();
-        // Otherwise the link was evicted, and its entry belongs to a newer connection.
-        if !receiver.is_closed() || !links.0.contains_key(&link) {
-            links.0.remove(&link);
-            drop(links);
-            self.with_router(|router, _| router.handle_link_closed(link));
-        }
-    }
-
-    async fn receive_packets(
+    /// Dials the link unless there is an `accepted_stream`.
+    fn start_link(
         self: &Arc<Self>,
+        links: &mut TcpLinks,
         link: Link,
-        reader: impl AsyncReadExt + Unpin,
-    ) -> io::Result<()> {
-        let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, reader);
-        let (mut buffer, mut is_pending) = ([0; MAX_PACKET_BYTES], true);
-        let mut deadline = Instant::now() + SETUP_TIMEOUT;
-        loop {
-            let reading = async {
-                let length = usize::from(reader.read_u16().await?);
-                let packet = buffer.get_mut(..length).ok_or(io::ErrorKind::InvalidData)?;
-                reader.read_exact(packet).await
+        accepted_stream: Option<TcpStream>,
+    ) {
+        let (sender, receiver) = mpsc::channel(SEND_QUEUE_LENGTH);
+        let (auxiliary_sender, auxiliaries) = mpsc::channel(AUXILIARY_CONNECTIONS_PER_LINK);
+        let (close_sender, mut close_receiver) = oneshot::channel();
+        let handler = LinkHandler {
+            driver: Arc::downgrade(self),
+            link,
+            accepted_at: Default::default(),
+        };
+        let bundle = Arc::new(Bundle::new(handler, receiver));
+        let entry = Entry {
+            bundle: bundle.clone(),
+            sender,
+            auxiliary_sender,
+            _close_sender: close_sender,
+            token: None,
+            is_established: false,
+            used_at: Instant::now(),
+        };
+        links.evict_link(link);
+        links.entries.insert(link, entry);
+        let driver = self.clone();
+        self.spawn_task(async move {
+            let running = async {
+                match accepted_stream {
+                    Some(stream) => driver.run_incoming_link(&bundle, stream, auxiliaries).await,
+                    None => driver.run_outgoing_link(&bundle, link).await,
+                }
             };
-            let length = tokio::time::timeout_at(deadline, reading).await??;
-            if self.handle_packets(link, &buffer[..length], MAX_PACKET_BYTES) {
-                deadline = Instant::now() + IDLE_TIMEOUT;
-                if std::mem::take(&mut is_pending)
-                    && let Some(entry) = self.tcp_links.lock().0.get_mut(&link)
-                {
-                    entry.is_established = true;
+            tokio::select! {
+                _ = running => {}
+                _ = &mut close_receiver => {}
+            }
+            let mut links = driver.tcp_links.lock();
+            // Otherwise the link was evicted, and its entry belongs to a newer connection.
+            if (links.entries.get(&link)).is_none_or(|entry| Arc::ptr_eq(&entry.bundle, &bundle)) {
+                links.entries.remove(&link);
+                drop(links);
+                driver.with_router(|router, _| router.handle_link_closed(link));
+            }
+        });
+    }
+
+    async fn run_outgoing_link(&self, bundle: &Bundle<LinkHandler>, link: Link) -> io::Result<()> {
+        let primary = async {
+            let address = link.remote_address();
+            let connect = || connect_stream(self.bound_address, address, PRIMARY_SEGMENT_BYTES);
+            let stream = tokio::select! {
+                result = timeout(SETUP_TIMEOUT, connect()) => result??,
+                Ok(stream) = sleep(CONNECT_HEDGE_DELAY).then(|()| connect()) => stream,
+            };
+            run_primary(bundle, stream, &[]).await
+        };
+        tokio::select! {
+            result = primary => result,
+            result = self.dial_auxiliaries(bundle, link) => result,
+        }
+    }
+
+    /// Keeps auxiliary connections open during each transfer. Fails if one fails while in use.
+    async fn dial_auxiliaries(&self, bundle: &Bundle<LinkHandler>, link: Link) -> io::Result<()> {
+        loop {
+            bundle.wait_for_transfer().await;
+            let (token, has_full_mtu): (Token, _) = (rand::random(), watch::Sender::new(false));
+            (bundle.handler)
+                .update_entry(|entry| drop(entry.sender.try_send(Outgoing::Token(token))));
+            let permits = self.tcp_links.lock().auxiliary_permits.clone();
+            let run_connection = async |index| {
+                let Ok(_permit) = permits.try_acquire() else {
+                    return Ok(());
+                };
+                let address = link.remote_address();
+                let setup = async {
+                    let stream =
+                        connect_stream(self.bound_address, address, AUXILIARY_SEGMENT_BYTES);
+                    request_join(stream.await?, token, index == 0, &has_full_mtu).await
+                };
+                match timeout(SETUP_TIMEOUT, setup).await {
+                    Ok(Ok(stream)) => run_auxiliary(bundle, stream).await,
+                    _ => Ok(()),
+                }
+            };
+            try_join_all((0..AUXILIARY_CONNECTIONS_PER_LINK).map(run_connection)).await?;
+            bundle.wait_until_idle().await;
+        }
+    }
+
+    /// Hands `stream` to another link if it is an auxiliary connection of that one.
+    async fn run_incoming_link(
+        &self,
+        bundle: &Bundle<LinkHandler>,
+        mut stream: TcpStream,
+        mut auxiliaries: mpsc::Receiver<(TcpStream, OwnedSemaphorePermit)>,
+    ) -> io::Result<()> {
+        configure_stream(&stream);
+        let first_bytes = timeout(SETUP_TIMEOUT, stream.read_u16()).await??;
+        if first_bytes == JOIN_MARKER {
+            return timeout(SETUP_TIMEOUT, self.join_link(stream)).await?;
+        }
+        let first_bytes = first_bytes.to_be_bytes();
+        let mut primary = std::pin::pin!(run_primary(bundle, stream, &first_bytes));
+        let mut running = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                result = &mut primary => return result,
+                Some(result) = running.next() => result?,
+                Some((stream, permit)) = auxiliaries.recv() => {
+                    let has_room = running.len() < AUXILIARY_CONNECTIONS_PER_LINK;
+                    running.extend(has_room.then_some(async move {
+                        let _permit = permit;
+                        match timeout(SETUP_TIMEOUT, accept_join(stream)).await {
+                            Ok(Ok(stream)) => run_auxiliary(bundle, stream).await,
+                            _ => Ok(()),
+                        }
+                    }));
                 }
             }
-            tokio::task::coop::consume_budget().await;
         }
     }
 
-    async fn send_packets(
-        &self,
-        receiver: &mut mpsc::Receiver<Vec<u8>>,
-        mut writer: impl AsyncWriteExt + Unpin,
-    ) -> io::Result<()> {
-        let mut packets = Vec::new();
-        while receiver
-            .recv_many(&mut packets, SEND_QUEUE_LENGTH / 8)
-            .await
-            > 0
-        {
-            let mut bytes = Vec::new();
-            for packet in packets.drain(..) {
-                self.count_sent_bytes(packet.len());
-                bytes.extend((packet.len() as u16).to_be_bytes());
-                bytes.extend(packet);
+    /// Waits for the established link whose token `stream` sends, which may arrive later.
+    async fn join_link(&self, mut stream: TcpStream) -> io::Result<()> {
+        let token = Some(stream.read_u128().await?.to_be_bytes());
+        let token_change = self.tcp_links.lock().token_change.clone();
+        loop {
+            let change = token_change.notified();
+            {
+                let links = self.tcp_links.lock();
+                let mut entries = links.entries.values();
+                if let Some(entry) = entries.find(|it| it.is_established && it.token == token) {
+                    if let Ok(permit) = links.auxiliary_permits.clone().try_acquire_owned() {
+                        entry.auxiliary_sender.try_send((stream, permit)).ok();
+                    }
+                    return Ok(());
+                }
             }
-            writer.write_all(&bytes).await?;
+            change.await;
         }
-        Ok(())
     }
 }
 
-/// Dials from the IP address that the peer listens on.
-async fn connect_stream(bound_address: SocketAddr, address: SocketAddr) -> io::Result<TcpStream> {
+async fn run_primary(
+    bundle: &Bundle<LinkHandler>,
+    stream: TcpStream,
+    received: &[u8],
+) -> io::Result<()> {
+    let turn_bytes = SEGMENTS_PER_TURN * PRIMARY_SEGMENT_BYTES;
+    tokio::select! {
+        () = bundle.run_primary(stream, received, turn_bytes) => {}
+        () = bundle.handler.wait_until_silent() => {}
+    }
+    Ok(())
+}
+
+async fn run_auxiliary(bundle: &Bundle<LinkHandler>, stream: TcpStream) -> io::Result<()> {
+    (bundle.run_auxiliary(stream, SEGMENTS_PER_TURN * AUXILIARY_SEGMENT_BYTES)).await
+}
+
+/// The dialer's part of the setup of an auxiliary connection. The one with `is_probe` exchanges a full
+/// segment and then sets `has_full_mtu`, for which all wait.
+async fn request_join(
+    mut stream: TcpStream,
+    token: Token,
+    is_probe: bool,
+    has_full_mtu: &watch::Sender<bool>,
+) -> io::Result<TcpStream> {
+    let mut padding = vec![0; if is_probe { AUXILIARY_SEGMENT_BYTES } else { 1 }];
+    let length = (padding.len() as u16).to_be_bytes();
+    let request = [&JOIN_MARKER.to_be_bytes()[..], &token, &length, &padding].concat();
+    stream.write_all(&request).await?;
+    stream.read_exact(&mut padding).await?;
+    if is_probe {
+        has_full_mtu.send_replace(true);
+    }
+    has_full_mtu.subscribe().wait_for(|it| *it).await.ok();
+    stream.write_u8(0).await?;
+    Ok(stream)
+}
+
+/// Echoes the padding that follows the token, and waits for the dialer's confirmation.
+async fn accept_join(mut stream: TcpStream) -> io::Result<TcpStream> {
+    let (mut buffer, length) = ([0; AUXILIARY_SEGMENT_BYTES], stream.read_u16().await?);
+    let padding = (buffer.get_mut(..length.into())).ok_or(io::ErrorKind::InvalidData)?;
+    stream.read_exact(padding).await?;
+    stream.write_all(padding).await?;
+    stream.read_u8().await?;
+    Ok(stream)
+}
+
+fn configure_stream(stream: &TcpStream) {
+    stream.set_nodelay(true).ok();
+    #[cfg(target_os = "linux")]
+    {
+        let socket = socket2::SockRef::from(stream);
+        (socket.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT))).ok();
+        // Packets then wait in the link's queue, from which the first free connection takes them.
+        (socket.set_tcp_notsent_lowat((SEGMENTS_PER_TURN * AUXILIARY_SEGMENT_BYTES) as u32)).ok();
+        // Unlike CUBIC, it keeps its rate under random loss. The system may lack it.
+        socket.set_tcp_congestion(b"bbr").ok();
+    }
+}
+
+/// Dials from the IP address that the peer listens on. On Linux, the handshake applies `segment_bytes`
+/// to both directions.
+async fn connect_stream(
+    bound_address: SocketAddr,
+    address: SocketAddr,
+    #[cfg_attr(not(target_os = "linux"), expect(unused_variables))] segment_bytes: usize,
+) -> io::Result<TcpStream> {
     let socket = match address {
         SocketAddr::V4(_) => TcpSocket::new_v4()?,
         SocketAddr::V6(_) => TcpSocket::new_v6()?,
@@ -201,8 +404,10 @@ async fn connect_stream(bound_address: SocketAddr, address: SocketAddr) -> io::R
         socket.bind((bound_address.ip(), 0).into())?;
     }
     #[cfg(target_os = "linux")]
-    socket2::SockRef::from(&socket).set_tcp_mss(MAX_SEGMENT_BYTES)?;
-    socket.connect(address).await
+    socket2::SockRef::from(&socket).set_tcp_mss(segment_bytes as u32)?;
+    let stream = socket.connect(address).await?;
+    configure_stream(&stream);
+    Ok(stream)
 }
 
 #[cfg(all(test, target_os = "linux"))]
@@ -210,8 +415,12 @@ async fn connect_stream(bound_address: SocketAddr, address: SocketAddr) -> io::R
 async fn segments_of_both_directions_fit_the_smallest_mtu() {
     let address = SocketAddr::from(([127, 0, 0, 1], 0));
     let listener = bind_listener(address).unwrap();
-    let client = connect_stream(address, listener.local_addr().unwrap()).await;
-    for stream in [client.unwrap(), listener.accept().await.unwrap().0] {
+    let client = connect_stream(
+        address,
+        listener.local_addr().unwrap(),
+        PRIMARY_SEGMENT_BYTES,
+    );
+    for stream in [client.await.unwrap(), listener.accept().await.unwrap().0] {
         assert!(socket2::SockRef::from(&stream).tcp_mss().unwrap() <= 536);
     }
 }
