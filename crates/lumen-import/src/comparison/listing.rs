@@ -80,7 +80,8 @@ impl RecordLister<'_> {
                 true => IdSet::default(),
                 false => list_pending_ids(self.client).await?,
             };
-            let plan = block_in_place(|| self.comparison.pair_rows(published_rows, &pending_ids))?;
+            let mut plan =
+                block_in_place(|| self.comparison.pair_rows(published_rows, &pending_ids))?;
             if scope == Scope::Selection && plan.needs_all_records {
                 scope = Scope::Local;
                 continue;
@@ -90,6 +91,7 @@ impl RecordLister<'_> {
             } else if !options.dry_run && (scope == Scope::Network || is_stamp_valid(directory)) {
                 commit_stamp(directory).context(STAMP_ERROR)?;
             }
+            plan.has_logged_omission = self.find_logged_omission(&plan).await?;
             block_in_place(|| self.comparison.check_plan(&plan))?;
             // No listing has a pending record while it is unreadable, but it is sent once the disk returns it.
             if store.unreadable_bytes > 0
@@ -105,6 +107,24 @@ impl RecordLister<'_> {
             }
             return Ok(plan);
         }
+    }
+
+    /// The log of recent imports has their options, also those of an earlier release.
+    async fn find_logged_omission(&self, plan: &ImportPlan) -> anyhow::Result<bool> {
+        let row_count = plan.unlogged_rows.len() as u64;
+        if row_count == 0 {
+            return Ok(false);
+        }
+        let list = retry_while_overloaded(|| self.client.list_imports()).await?;
+        Ok(list.imports.iter().any(|entry| {
+            let (source, Some(earlier)) = (&entry.source, &entry.progress.plan) else {
+                return false;
+            };
+            let is_same_file = self.comparison.file_rows.file.path == Path::new(&source.file_name)
+                || earlier.new_count + earlier.duplicate_count == row_count;
+            let has_option = |name| source.options.contains_key(name);
+            is_same_file && (has_option("skip_lines") || has_option("last_line"))
+        }))
     }
 
     /// Also returns whether the network has records of the author that are not the peer's own records.

@@ -23,6 +23,8 @@ pub struct ImportPlan {
     pub equal_rows: Vec<(usize, Option<u32>)>,
     /// The index and the timestamp of those that were imported by an earlier release or another peer.
     pub unlogged_rows: Vec<(usize, Timestamp)>,
+    /// Whether the import log shows that the import of those rows omitted lines.
+    pub has_logged_omission: bool,
     /// The ascending indexes of the rows whose key is published with other values.
     pub changed_indexes: Vec<usize>,
     /// The ascending indexes of the dropped private rows that are published.

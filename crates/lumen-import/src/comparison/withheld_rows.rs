@@ -55,7 +55,8 @@ impl Comparison<'_> {
     /// A mark is lost with its column, or when a workbook is saved as CSV. A copy under another name,
     /// or on stdin, does not have the options of its dataset.
     pub(super) fn ask_about_withheld_rows(&self, plan: &ImportPlan) -> Option<Question> {
-        let (file, settings) = (self.file_rows.file, self.file_rows.settings);
+        let (details, settings) = (&self.file_rows.file.details, self.file_rows.settings);
+        let foreign_indexes = &details.named_lines.foreign_indexes;
         if settings.is_forgotten(WITHHELD_ROWS) {
             return None;
         }
@@ -75,35 +76,27 @@ impl Comparison<'_> {
             let row = self.file_rows.identities[*index];
             // A row that has a mark is new only with `--private-rows include`.
             (has_lost_mark(row.digest) || row.key.is_some_and(has_lost_mark))
-                && file.details.private_indexes.binary_search(index).is_err()
-                || is_copy
-                    && (file
-                        .details
-                        .named_lines
-                        .foreign_indexes
-                        .binary_search(index))
-                    .is_ok()
+                && details.private_indexes.binary_search(index).is_err()
+                || is_copy && foreign_indexes.binary_search(index).is_ok()
         }));
         let (cause, indexes) = match indexes.is_empty() {
             false => ("withheld", indexes),
-            true => (
-                "left no options, and may have withheld",
-                self.find_passed_rows(plan),
-            ),
+            true => ("may have withheld", self.find_passed_rows(plan)),
         };
-        (!indexes.is_empty()).then(|| {
-            let message = format!(
-                "an earlier import {cause} {} that this one would publish. A private mark may have been lost, or the file is a copy without the options of its dataset",
-                self.describe_rows(&indexes)
-            );
-            QuestionKind::PrivateData.ask(message)
-                .with_input("Omit them", "skip_lines", "LINE,...")
-                .with_choice("Publish them", "forget", settings.extend_forget_list(WITHHELD_ROWS))
-        })
+        let rows = self.describe_rows(&indexes);
+        let message = format!(
+            "an earlier import {cause} {rows} that this one would publish. A private mark may have been lost, or this import lacks the options of that one"
+        );
+        let names = settings.extend_forget_list(WITHHELD_ROWS);
+        let question = QuestionKind::PrivateData
+            .ask(message)
+            .with_input("Omit them", "skip_lines", "LINE,...")
+            .with_choice("Publish them", "forget", names);
+        (!indexes.is_empty()).then_some(question)
     }
 
     /// The new rows that an import with unknown options has seemingly read without publishing them:
-    /// those above its last row, or all if the file is older than its records.
+    /// those above its last row, or all if it omitted lines or the file is older than its records.
     fn find_passed_rows(&self, plan: &ImportPlan) -> Vec<usize> {
         let (file, options) = (self.file_rows.file, &self.file_rows.settings.options);
         let is_answered = !options.skip_lines.is_empty() || options.last_line.is_some();
@@ -117,7 +110,8 @@ impl Comparison<'_> {
         // Another file can have a few equal rows.
         let is_version =
             indexes.partition_point(|&index| index < last_index) <= plan.unlogged_rows.len();
-        indexes.retain(|&index| is_version && (is_unchanged || index < last_index));
+        let is_passed = |index| is_version && (is_unchanged || index < last_index);
+        indexes.retain(|&index| plan.has_logged_omission || is_passed(index));
         indexes
     }
 

@@ -497,22 +497,25 @@ async fn row_that_was_withheld_on_stdin_causes_a_question() -> Result<()> {
 
 #[tokio::test]
 async fn row_that_an_import_with_unknown_options_has_passed_causes_a_question() -> Result<()> {
-    let importer = Importer::start().await?;
+    let mut importer = Importer::start().await?;
     let table = "species,count\nHeron,1\nOrchid,5\nCoot,2\nEagle,1\n";
     importer.assert_new_count("a.csv --skip-lines 3,5", table, 2);
-    // Leaves what an earlier release wrote.
+    importer.cluster.copy_author_key(0, 4).await?;
+    importer.cluster.wait_until_complete(TIMEOUT).await?;
+    let arguments = ["import", "--skip-equal-rows"];
+    let mut command = importer.cluster.build_command(4, &arguments);
+    command.arg(importer.directory.path().join("a.csv"));
+    assert_failure(&mut command, 1, "may have withheld 2 rows (line 3, line 5)");
+    let table = format!("{table}Swan,7\n");
+    importer.peer_index = 4;
+    let expected = ["may have withheld 1 row (line 3)"];
+    importer.assert_question("a.csv --skip-equal-rows", &table, &expected);
+    // Leaves what an earlier release wrote, which includes the log of imports.
     for name in ["datasets-v1.json", "dataset-records-v1"] {
         std::fs::remove_file(importer.cluster.get_data_directory(0).join(name))?;
     }
-    let path = importer.directory.path().join("a.csv");
-    let mut command = importer.cluster.build_command(0, &["import"]);
-    assert_failure(
-        command.arg(path),
-        1,
-        "may have withheld 2 rows (line 3, line 5)",
-    );
-    let table = format!("{table}Swan,7\n");
-    importer.assert_question("a.csv", &table, &["may have withheld 1 row (line 3)"]);
+    importer.peer_index = 0;
+    importer.assert_question("a.csv", &table, &["may have withheld 3 rows"]);
     importer.assert_new_count("a.csv --skip-lines 3,5", &table, 1);
     Ok(())
 }
