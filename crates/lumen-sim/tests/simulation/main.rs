@@ -38,3 +38,6 @@ mod write_hedging;
 mod write_obstacles;
 mod write_quorums;
 mod writes;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
