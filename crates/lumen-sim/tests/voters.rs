@@ -182,6 +182,14 @@ fn fast_churn_keeps_every_quorum_and_few_ranges() {
     });
 }
 
+fn flip_record_byte(peer: &SimulatedPeer, record: &VerifiedRecord) {
+    let files = peer.disk().read_files();
+    let (name, content) = files.iter().find(|it| it.0.ends_with(".log")).unwrap();
+    let suffix = record.bytes().last_chunk::<32>().unwrap();
+    let offset = content.windows(32).position(|it| it == suffix);
+    peer.disk().flip_bits(name, offset.unwrap() as u64, 1);
+}
+
 /// Damages one record at each of the first 8 of 9 voters, and expects all votes and records back.
 fn assert_damage_is_repaired(seed: u64, get_record_index: fn(usize) -> usize) {
     run_simulation(seed, async |simulation| {
@@ -189,13 +197,7 @@ fn assert_damage_is_repaired(seed: u64, get_record_index: fn(usize) -> usize) {
         sleep(SETTLING_DURATION).await;
         let peers = simulation.get_peers();
         for (peer_index, peer) in peers[1..].iter().enumerate() {
-            let files = peer.disk().read_files();
-            let (name, content) = files.iter().find(|it| it.0.ends_with(".log")).unwrap();
-            let bytes = &records[get_record_index(peer_index)].bytes()[..];
-            let offset = content
-                .windows(32)
-                .position(|it| it == &bytes[bytes.len() - 32..]);
-            peer.disk().flip_bits(name, offset.unwrap() as u64, 1);
+            flip_record_byte(peer, &records[get_record_index(peer_index)]);
         }
         let scrubs = peers[1..].iter().map(|peer| {
             peer.call_peer(async |peer| peer.scrub_store().await.unwrap().damaged_record_count)
@@ -218,6 +220,71 @@ fn damage_to_different_records_at_most_voters_ends_no_quorum() {
 #[test]
 fn voters_that_refetch_one_damaged_record_have_their_votes_back() {
     assert_damage_is_repaired(8, |_| 0);
+}
+
+#[test]
+fn killed_voters_with_a_flipped_byte_after_their_snapshots_need_no_recovery() {
+    for (damaged_count, record_count) in [(4, 4), (7, 1)] {
+        run_simulation(13, async |simulation| {
+            let records = start_ring(&simulation, 8).await;
+            sleep(SETTLING_DURATION / 2).await;
+            let peers = simulation.get_peers();
+            for (index, peer) in peers[..damaged_count].iter().enumerate() {
+                peer.kill();
+                peer.disk().mount().remove_file("index.snapshot").ok();
+                flip_record_byte(peer, &records[index % record_count]);
+            }
+            futures::future::join_all(peers[..damaged_count].iter().map(SimulatedPeer::start))
+                .await;
+            sleep(SETTLING_DURATION).await;
+            assert_settled(&simulation, 8);
+            assert_exact_reads(&simulation, &peers[0], &records).await;
+        });
+    }
+}
+
+/// Four of 7 voters save records, and two of those then lose `voters.state`.
+#[test]
+fn voters_with_a_lost_or_damaged_state_file_give_no_wrong_answer() {
+    let remove_file: fn(&SimulatedPeer) = |peer| {
+        let file_system = peer.disk().mount();
+        file_system.remove_file("voters.state").unwrap();
+        file_system.sync_directory().unwrap();
+    };
+    let damage_both_copies: fn(&SimulatedPeer) = |peer| {
+        let length = peer.disk().read_files()["voters.state"].len() as u64;
+        for offset in [20, length / 2 + 20] {
+            peer.disk().flip_bits("voters.state", offset, 1);
+        }
+    };
+    for apply_fault in [remove_file, damage_both_copies] {
+        run_simulation(14, async |simulation| {
+            let mut records = start_ring(&simulation, 7).await;
+            let peers = simulation.get_peers();
+            let (writers, others) = peers.split_at(4);
+            others.iter().for_each(SimulatedPeer::kill);
+            let new_records = simulation.create_records(20, 100);
+            writers[3].save_records(&new_records).await;
+            writers.iter().for_each(SimulatedPeer::kill);
+            writers[..2].iter().for_each(apply_fault);
+            for peer in others {
+                peer.start().await;
+            }
+            sleep(SETTLING_DURATION).await;
+            let result = read_record(&others[0], &new_records[0]).await;
+            assert_eq!(result, Err(ReadError::Unavailable));
+
+            for peer in writers {
+                peer.start().await;
+            }
+            sleep(SETTLING_DURATION).await;
+            assert_settled(&simulation, 7);
+            records.extend(new_records);
+            for peer in [&writers[0], &others[0]] {
+                assert_exact_reads(&simulation, peer, &records).await;
+            }
+        });
+    }
 }
 
 /// Kills `peer`, and removes all files but its state files.

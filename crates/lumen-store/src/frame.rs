@@ -19,7 +19,7 @@ const MARKER_BYTE: u8 = 0xf5;
 pub(crate) const MARKER: [u8; 8] = [MARKER_BYTE; 8];
 /// Follows each pair of marker bytes in a body.
 const ESCAPE_BYTE: u8 = 0;
-const HEADER_BYTES: usize = MARKER.len() + 8;
+pub(crate) const HEADER_BYTES: usize = MARKER.len() + 8;
 pub(crate) const MAX_FRAME_BYTES: usize = 100_000;
 /// The frame header and the ID prefix.
 pub(crate) const RECORD_OVERHEAD_BYTES: u64 = (HEADER_BYTES + size_of::<IdPrefix>()) as u64;
@@ -203,7 +203,12 @@ fn decode_record_entry(mut body: Bytes, origin: Origin) -> Option<LogEntry> {
         })
 }
 
-fn compute_checksum(file_number: u32, offset: u64, descriptor: [u8; 4], body: &[u8]) -> [u8; 4] {
+pub(crate) fn compute_checksum(
+    file_number: u32,
+    offset: u64,
+    descriptor: [u8; 4],
+    body: &[u8],
+) -> [u8; 4] {
     let mut hasher = crc32fast::Hasher::new();
     hasher.update(
         [

@@ -13,6 +13,7 @@ mod compaction;
 mod error;
 mod file_system;
 mod frame;
+mod frame_correction;
 mod group_commit;
 mod headroom;
 mod id_locks;

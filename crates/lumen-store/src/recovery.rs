@@ -312,6 +312,25 @@ fn replay_file(
                 tail.unreadable_gaps.push(range);
                 continue;
             }
+            // The loss of a known record costs a voter one address, and not its whole slice.
+            LogItem::Gap(range)
+                if range.end - range.start >= MIN_RECORD_FRAME_BYTES
+                    && let Some(frame) = reader.identify_gap(&range) =>
+            {
+                tracing::warn!(
+                    file_number,
+                    offset = range.start,
+                    "replay skipped a damaged frame"
+                );
+                catalog.files.mark_stale(file_number);
+                match frame.entry {
+                    LogEntry::Record { id, .. } => catalog.damage.add_known_record(id),
+                    LogEntry::Control(_) => catalog.damage.event_count += 1,
+                }
+                tail.has_committed_gap = true;
+                tail.uncommitted_range.end = range.end;
+                continue;
+            }
             LogItem::Gap(range) => {
                 tail.first_gap_offset.get_or_insert(range.start);
                 tail.gap_bytes += range.end - range.start;

@@ -88,7 +88,8 @@ fn check_flipped_byte(
     );
     match damaged_entries.first() {
         Some(LogEntry::Record { id, .. }) => {
-            assert!(is_saved && ranges.iter().any(|range| range.contains(id.address())))
+            assert!(is_saved);
+            assert_eq!(ranges, [AddressRange::new(id.address(), 1)]);
         }
         Some(LogEntry::Control(ControlEntry::Receipt { .. })) => {
             assert_eq!(store.list_pending_writes(None, 10).len(), 3)

@@ -48,6 +48,13 @@ impl Damage {
         self.record_count += 1;
         self.add_range(range);
     }
+
+    pub fn add_known_record(&mut self, id: IdPrefix) {
+        self.add_record(AddressRange::new(id.address(), 1));
+        if self.unreported_ranges != [AddressRange::FULL] {
+            self.unreported_ids.push(id);
+        }
+    }
 }
 
 impl Catalog {
@@ -58,10 +65,7 @@ impl Catalog {
         for &(id, location) in records {
             if self.get_location(&id) == Some(location) {
                 self.files.mark_stale(location.file_number());
-                self.damage.add_record(AddressRange::new(id.address(), 1));
-                if self.damage.unreported_ranges != [AddressRange::FULL] {
-                    self.damage.unreported_ids.push(id);
-                }
+                self.damage.add_known_record(id);
                 if self.outbox.get(&id).is_some() {
                     self.lost_writes.insert_id(id);
                 }
