@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use lumen_core::ranges::{RangeSet, split_at_boundaries};
-use lumen_core::{AddressRange, IdPrefix, PeerId, RingMap};
+use lumen_core::{AddressRange, IdPrefix, PeerId, RingMap, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, History, HistoryMap, Lineage, StoreId};
@@ -49,6 +49,7 @@ pub struct Ledger {
     pub(crate) lost_records: BTreeMap<IdPrefix, Epoch>,
     /// The greatest epoch that a proposer has announced.
     pub(crate) reserved_epochs: EpochMap,
+pub(crate) timestamp_bound: Timestamp,
 }
 
 impl Ledger {
@@ -63,6 +64,7 @@ impl Ledger {
             vote_floors: EpochMap::default(),
             lost_records: BTreeMap::new(),
             reserved_epochs: EpochMap::default(),
+timestamp_bound: Timestamp::MIN,
         }
     }
 
@@ -84,6 +86,16 @@ impl Ledger {
     /// The dormant lineages.
     pub fn dormant_histories(&self) -> &HistoryMap {
         &self.dormant_histories
+    }
+
+    /// No own record with a later timestamp has had the store's vote.
+    pub fn timestamp_bound(&self) -> Timestamp {
+        self.timestamp_bound
+    }
+
+    /// Whether the founder is the sole voter of the whole ring, and has proposed no other.
+    pub fn is_founding(&self) -> bool {
+        (self.histories.iter_parts(AddressRange::FULL)).all(|it| it.1.is_founding())
     }
 
     /// Whether this peer is the only voter of the whole ring.

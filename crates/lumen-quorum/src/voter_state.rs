@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use lumen_core::ranges::{RangeSet, subtract_ranges};
-use lumen_core::{AddressRange, IdPrefix, RingMap};
+use lumen_core::{AddressRange, IdPrefix, RingMap, Timestamp};
 
 use crate::ballot::Vote;
 use crate::encoding::{HistoryList, MAX_EPOCH};
@@ -55,6 +55,16 @@ impl VoterState {
     /// The current ledger, which may not be stored yet.
     pub fn ledger(&self) -> &Ledger {
         &self.ledger
+    }
+
+    /// The durable ledger.
+    pub fn stored_ledger(&self) -> &Ledger {
+        &self.stored_ledger
+    }
+
+    /// Raises [`Ledger::timestamp_bound`] to `timestamp`.
+    pub fn raise_timestamp_bound(&mut self, timestamp: Timestamp) {
+        self.ledger.timestamp_bound = self.ledger.timestamp_bound.max(timestamp);
     }
 
     /// The incarnation of this process.

@@ -243,9 +243,9 @@ fn killed_voters_with_a_flipped_byte_after_their_snapshots_need_no_recovery() {
     }
 }
 
-/// Four of 7 voters save records, and two of those then lose `voters.state`.
+
 #[test]
-fn voters_with_a_lost_or_damaged_state_file_give_no_wrong_answer() {
+fn voter_with_a_lost_or_damaged_state_file_votes_only_once_it_is_named_anew() {
     let remove_file: fn(&SimulatedPeer) = |peer| {
         let file_system = peer.disk().mount();
         file_system.remove_file("voters.state").unwrap();
@@ -263,20 +263,20 @@ fn voters_with_a_lost_or_damaged_state_file_give_no_wrong_answer() {
             let peers = simulation.get_peers();
             let (writers, others) = peers.split_at(4);
             others.iter().for_each(SimulatedPeer::kill);
+            sleep(SETTLING_DURATION).await;
             let new_records = simulation.create_records(20, 100);
             writers[3].save_records(&new_records).await;
             writers.iter().for_each(SimulatedPeer::kill);
-            writers[..2].iter().for_each(apply_fault);
-            for peer in others {
+            apply_fault(&writers[0]);
+            for peer in others.iter().chain(&writers[..3]) {
                 peer.start().await;
             }
             sleep(SETTLING_DURATION).await;
-            let result = read_record(&others[0], &new_records[0]).await;
+            // Two restarted voters of 4 are no quorum, and the third has lost its vote.
+            let result = read_record(&others[0], &simulation.create_records(1, 100)[0]).await;
             assert_eq!(result, Err(ReadError::Unavailable));
 
-            for peer in writers {
-                peer.start().await;
-            }
+            writers[3].start().await;
             sleep(SETTLING_DURATION).await;
             assert_settled(&simulation, 7);
             records.extend(new_records);

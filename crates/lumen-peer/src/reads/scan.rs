@@ -42,7 +42,7 @@ pub(super) async fn scan_local_records(
     let known_histories = request.known_histories.clone();
     let selector = CandidateSelector {
         store: reads.store.clone(),
-        timestamp_limit: reads.membership.get_timestamp_limit(),
+        omission_time: reads.voting.get_omission_time(None),
     };
     let result = run_scan(reads, request, selector).await;
     let mut ballot = close_ballot(reads, open_ballot, &known_histories);
@@ -117,13 +117,13 @@ struct CandidateSelector {
     store: Arc<Store>,
     /// A pending write beyond it is no candidate: this store has not voted for it, and no reader
     /// accepts it.
-    timestamp_limit: Timestamp,
+    omission_time: Timestamp,
 }
 
 impl CandidateSelector {
     fn is_candidate(&self, scope: &ScanScope, entry: &IndexEntry) -> bool {
         scope.contains_entry(entry)
-            && (self.timestamp_limit >= { entry.timestamp }
+            && (self.omission_time >= { entry.timestamp }
                 || !self.store.is_write_pending(&entry.id))
     }
 

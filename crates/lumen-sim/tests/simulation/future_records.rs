@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use lumen_core::VerifiedRecord;
+use lumen_core::{AddressRange, ChunkState, VerifiedRecord};
+use lumen_store::Origin;
 use lumen_sim::{
     Direction, SimulatedPeer, Simulation, UNFILTERED_QUERY, list_all_pages, run_simulation,
 };
@@ -89,5 +90,40 @@ fn side_with_most_clocks_ahead_saves_its_writes_after_the_heal() {
             (ids.len(), uncovered_ranges),
             (records.len() + 100, Vec::new())
         );
+    });
+}
+
+/// Peers 0 to 3 have a record that was saved through peer 3 while all clocks were a day ahead, and that
+/// is a pending write of peer 0. The quorum of the listing shares only that peer with them.
+#[test]
+fn voter_leaves_out_no_pending_write_that_can_have_had_its_vote() {
+    run_simulation(3, async |simulation| {
+        let peers = add_voters(&simulation, 7).await;
+        let set_clocks = async |offset_us| {
+            for peer in &peers {
+                peer.kill();
+                simulation.get_clock(peer.machine()).set_offset_us(offset_us);
+            }
+            futures::future::join_all(peers.iter().map(SimulatedPeer::start)).await;
+            sleep(HEAL_TIMEOUT).await;
+        };
+        set_clocks(DAY_US).await;
+        let timestamp = lumen_core::Timestamp(simulation.get_true_time().0 + DAY_US);
+        let records = [simulation.create_record_at(timestamp, 100)];
+        set_clocks(0).await;
+        for (index, peer) in peers[..4].iter().enumerate() {
+            let origin = if index == 0 { Origin::Own } else { Origin::Replica };
+            peer.peer().store().append_records(&records, origin).unwrap();
+        }
+        peers[1..4].iter().for_each(SimulatedPeer::kill);
+        let (_, uncovered_ranges) = list_all_pages(&peers[4], UNFILTERED_QUERY).await;
+        assert_eq!(uncovered_ranges, [AddressRange::new(records[0].address(), 1)]);
+
+        peers[6].shut_down().await;
+        peers[6].start().await;
+        sleep(HEAL_TIMEOUT).await;
+        let chunks = peers[6].peer().get_status().chunks;
+        let chunk = chunks.iter().find(|it| it.range.contains(records[0].address()));
+        assert_eq!(chunk.unwrap().state, ChunkState::Partial);
     });
 }

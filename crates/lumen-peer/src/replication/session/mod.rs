@@ -90,8 +90,7 @@ pub(super) fn create_round_input(
         recent_arrivals: Vec::new(),
     };
     if let Some(request) = ballot_request {
-        // An own pending write beyond both limits was signed under a wrong clock, and cannot be saved yet.
-        let limit = input.timestamp_limit.max(request.timestamp_limit);
+        let limit = replication.voting.get_omission_time(Some(request.timestamp_limit));
         let future_ids = input
             .index
             .iter_later_entries(range, limit)
