@@ -93,11 +93,6 @@ timestamp_bound: Timestamp::MIN,
         self.timestamp_bound
     }
 
-    /// Whether the founder is the sole voter of the whole ring, and has proposed no other.
-    pub fn is_founding(&self) -> bool {
-        (self.histories.iter_parts(AddressRange::FULL)).all(|it| it.1.is_founding())
-    }
-
     /// Whether this peer is the only voter of the whole ring.
     pub fn is_sole_voter(&self) -> bool {
         self.histories

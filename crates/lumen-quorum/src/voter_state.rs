@@ -57,11 +57,6 @@ impl VoterState {
         &self.ledger
     }
 
-    /// The durable ledger.
-    pub fn stored_ledger(&self) -> &Ledger {
-        &self.stored_ledger
-    }
-
     /// Raises [`Ledger::timestamp_bound`] to `timestamp`.
     pub fn raise_timestamp_bound(&mut self, timestamp: Timestamp) {
         self.ledger.timestamp_bound = self.ledger.timestamp_bound.max(timestamp);

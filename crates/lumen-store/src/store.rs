@@ -218,6 +218,11 @@ impl Store {
         self.index.get_snapshot()
     }
 
+    /// The entry of a record, without a snapshot of the index.
+    pub fn get_index_entry(&self, id: &IdPrefix) -> Option<IndexEntry> {
+        self.index.get(id)
+    }
+
     /// Whether the record is durable and indexed.
     pub fn contains_record(&self, id: &IdPrefix) -> bool {
         self.index.get(id).is_some()

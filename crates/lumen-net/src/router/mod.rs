@@ -18,6 +18,7 @@ mod replays;
 mod routes;
 mod sending;
 mod table;
+mod versions;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -50,8 +51,6 @@ use crate::{Datagram, NetworkSecret, PeerAddress, Reachability};
 
 /// After this long without an answer, another route or peer is tried in addition.
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(400);
-/// How long [`Router::get_incompatible_version`] reports a packet.
-const VERSION_REPORT_LIFETIME: Duration = Duration::from_secs(600);
 
 /// The configuration of a [`Router`].
 pub struct RouterOptions {
@@ -129,7 +128,7 @@ pub struct Router {
     relays: Relays,
     forwarder: Forwarder,
     fragmentation: Fragmentation,
-    incompatible_version: Option<(u8, Instant)>,
+    incompatible_members: versions::IncompatibleMembers,
     transmits: VecDeque<Transmit>,
     /// The bytes of all transmits, and of the second hops of the forwarded ones.
     caused_bytes: u64,
@@ -159,7 +158,7 @@ impl Router {
             relays: Relays::default(),
             forwarder: Forwarder::new(now, options.forwarding_limits),
             fragmentation: Fragmentation::default(),
-            incompatible_version: None,
+            incompatible_members: Default::default(),
             transmits: VecDeque::new(),
             caused_bytes: 0,
         }
@@ -222,12 +221,6 @@ impl Router {
         self.get_reachability() == Reachability::Public
     }
 
-    /// See [`Transport::get_incompatible_version`](crate::Transport::get_incompatible_version).
-    pub fn get_incompatible_version(&self, now: Instant) -> Option<u8> {
-        let (version, received_at) = self.incompatible_version?;
-        (now - received_at < VERSION_REPORT_LIFETIME).then_some(version)
-    }
-
     /// Replaces the addresses of the bound socket. The loss of one counts as a change of network.
     pub fn set_local_addresses(&mut self, now: Instant, addresses: Vec<SocketAddr>) {
         let previous = std::mem::replace(&mut self.measurement.local_addresses, addresses);
@@ -259,6 +252,7 @@ impl Router {
             self.measurement.next_request_at,
             self.introducers.next_maintenance_at,
             self.relays.get_next_timeout(),
+self.incompatible_members.next_check_at,
         ];
         times.into_iter().flatten().min()
     }
@@ -276,8 +270,8 @@ impl Router {
         if is_due(self.introducers.next_maintenance_at) {
             self.maintain_introducers(now);
         }
-        self.query_relays(now);
-    }
+        if is_due(self.incompatible_members.next_check_at) { self.check_incompatible_members(now); }
+self.query_relays(now); }
 
     /// Whether this endpoint and `peer_id` belong to one network, which a relay does not.
     fn is_member(&self, peer_id: PeerId) -> bool {

@@ -3,9 +3,9 @@
 use lumen_core::PeerId;
 use tokio::time::Instant;
 
-use super::packet::{Frame, HEADER_BYTES, Header, Packet, Token, are_tokens_equal, decode_frames};
+use super::packet::{Frame, HEADER_BYTES, Packet, are_tokens_equal, decode_frames};
 use super::{
-    CipherContext, Link, MAX_PACKET_BYTES, Nonce, Received, Route, Router, Trust, WIRE_VERSION,
+    CipherContext, Link, MAX_PACKET_BYTES, Received, Route, Router, Trust, WIRE_VERSION,
 };
 use crate::Datagram;
 
@@ -156,42 +156,6 @@ impl Router {
             payload: payload.to_vec(),
             wire_bytes: wire_bytes + traversal_bytes.take().unwrap_or(0),
         }))
-    }
-
-    /// Tells the own version. A version is reported only with an echo of a recent own token, so
-    /// that a replay reports none. The body is a token to echo, empty, or a longer ciphertext.
-    fn handle_incompatible_packet(
-        &mut self,
-        now: Instant,
-        route: Route,
-        header: Header,
-        body: &[u8],
-    ) {
-        let peer_id = header.sender_id;
-        let is_fresh = self.is_recent_token(now, peer_id, route, header.nonce.as_chunks().0[0]);
-        if is_fresh
-            && self.is_member(peer_id)
-            && Some(header.version) >= self.get_incompatible_version(now)
-        {
-            self.incompatible_version = Some((header.version, now));
-        }
-        let mut nonce = Nonce::default();
-        if body.len() == size_of::<Token>() {
-            nonce[..body.len()].copy_from_slice(body);
-        }
-        if body.len() >= size_of::<Token>()
-            && let Some(mut answer) = self.encode_header(peer_id, nonce)
-        {
-            answer.extend(
-                (!is_fresh)
-                    .then(|| self.create_token(now, peer_id, route))
-                    .iter()
-                    .flatten(),
-            );
-            if let Some(transmit) = self.wrap_packet(peer_id, route, answer) {
-                self.queue_transmit(transmit);
-            }
-        }
     }
 
     /// Acts on the frames of one packet, of each kind at most once, and returns its datagram.

@@ -153,7 +153,7 @@ impl Transport for SocketTransport {
     }
 
     fn get_incompatible_version(&self) -> Option<u8> {
-        (self.driver).with_router(|router, now| router.get_incompatible_version(now))
+        (self.driver).with_router(|router, _| router.get_incompatible_version())
     }
 
     async fn connect(&self, address: &PeerAddress) -> Result<Arc<dyn Connection>, NetError> {

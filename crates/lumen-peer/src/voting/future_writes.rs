@@ -1,48 +1,47 @@
 //! Which own pending writes a vote may leave out.
 //!
 //! No other peer accepts a write that was signed under a fast clock, so it would cost its author the
-//! vote at that address. But the same record can be saved through another peer, with this store's vote,
-//! before network time falls behind it. So the ledger bounds the timestamps that the store has voted for.
+//! vote at that address. An author does not vote for its own write. But it votes for the same record
+//! in another peer's write or in a spread, and network time can then fall behind the record. So the
+//! ledger has a bound on the timestamps of those records.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
-use lumen_core::{AddressRange, Timestamp};
+use lumen_core::{IdPrefix, Timestamp};
 use lumen_store::{Origin, Store};
 
 use super::Voting;
 
-/// The bound is raised by this much once the timestamp limit is within half of it.
-const BOUND_MARGIN: Duration = Duration::from_mins(10);
+/// The bound is raised by this much more than needed, so that the next vote finds it stored.
+const BOUND_MARGIN: Duration = Duration::from_mins(2);
 
 impl Voting {
-    /// The timestamp after which a round or a listing leaves out own pending writes. `remote_limit`
-    /// is the timestamp limit of the other side of a round.
-    pub fn get_omission_time(&self, remote_limit: Option<Timestamp>) -> Timestamp {
-        let own_limit = self.membership.get_timestamp_limit();
-        let limit = remote_limit.map_or(own_limit, |it| it.max(own_limit));
-        let has_network_time = self.membership.get_neighborhood().is_known
-            && self.membership.wait_for_network_time().now_or_never().is_some();
-        let state = &mut self.lock_state().voter;
-        if limit.saturating_add(BOUND_MARGIN / 2) > state.ledger().timestamp_bound()
-            && (has_network_time || remote_limit.is_some())
-            && !state.ledger().is_founding()
-        {
-            state.raise_timestamp_bound(limit.saturating_add(BOUND_MARGIN));
-            self.changes.send_replace(());
-        }
-        state.ledger().timestamp_bound().max(limit)
+    /// The timestamp after which work under `timestamp_limit` leaves out own pending writes.
+    pub fn get_omission_time(&self, timestamp_limit: Timestamp) -> Timestamp {
+        timestamp_limit.max(self.read_state(|state| state.ledger().timestamp_bound()))
     }
 
-    /// Whether work can have included an own record that the next process would leave out.
-    pub(super) fn has_record_beyond_stored_bound(&self) -> bool {
-        let omission_time = self.get_omission_time(None);
-        let (stored_bound, is_founding) =
-            self.read_state(|it| (it.stored_ledger().timestamp_bound(), it.ledger().is_founding()));
-        // A founder that is the sole voter saves nothing.
-        stored_bound < omission_time
-            && !is_founding
-            && (self.store.get_index().iter_later_entries(AddressRange::FULL, stored_bound))
-                .any(|it| Store::get_origin(it) == Origin::Own && { it.timestamp } <= omission_time)
+    /// Call this before a vote for the records up to `timestamp`. Returns whether the ledger has changed.
+    pub fn raise_timestamp_bound(&self, timestamp: Timestamp) -> bool {
+        let state = &mut self.lock_state().voter;
+        let is_raised = timestamp > state.ledger().timestamp_bound();
+        if is_raised {
+            state.raise_timestamp_bound(timestamp.saturating_add(BOUND_MARGIN));
+            self.changes.send_replace(());
+        }
+        is_raised
+    }
+
+    /// Raises the bound over the own records among `ids`, for which another peer's write gets this store's vote.
+    pub async fn cover_own_records(self: &Arc<Self>, ids: impl Iterator<Item = IdPrefix>) {
+        let latest_timestamp = (ids.filter_map(|id| self.store.get_index_entry(&id)))
+            .filter(|entry| Store::get_origin(entry) == Origin::Own)
+            .map(|entry| entry.timestamp)
+            .max();
+        if latest_timestamp.is_some_and(|timestamp| self.raise_timestamp_bound(timestamp)) {
+            // The persistence loop retries, and a failed disk gives no vote.
+            let _ = self.persist_state().await;
+        }
     }
 }

@@ -120,11 +120,9 @@ impl Voting {
 
     /// Call this after the work is durable.
     pub fn close_ballot(&self, open: OpenBallot, known: &KnownHistories) -> Ballot {
-        
-        let mut ballot = self.read_state(|state| state.close_ballot(&open, known));
-if self.has_record_beyond_stored_bound() { ballot.withhold_votes([AddressRange::FULL]); }
         // A failed disk may have lost any record that the index lists. Its stamps go too: it cannot store a
         // recovery, so its old lineage would block every requester that learns of it.
+        let ballot = self.read_state(|state| state.close_ballot(&open, known));
         match self.store.has_disk_failed() {
             true => Ballot::default(),
             false => ballot,

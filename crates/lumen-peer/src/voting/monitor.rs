@@ -188,9 +188,8 @@ pub(super) async fn run_monitor_loop(voting: Arc<Voting>) {
     let mut retry_at = Instant::now();
     loop {
         sleep(UPDATE_INTERVAL + compute_saturation_margin(&voting.network)).await;
-        // This keeps the stored bound ahead of the timestamp limit, so that no vote waits for it.
-voting.get_omission_time(None);
-changes.mark_unchanged(); neighborhood_changes.mark_unchanged();
+        changes.mark_unchanged();
+        neighborhood_changes.mark_unchanged();
         let view = voting.get_view();
         let doubts = view.map_or_else(Doubts::default, |view| find_doubts(&voting, &view));
         if doubts == Doubts::default() {

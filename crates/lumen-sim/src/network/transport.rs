@@ -57,7 +57,7 @@ impl Transport for SimulatedTransport {
         self.0
             .router
             .lock()
-            .get_incompatible_version(Instant::now())
+            .get_incompatible_version()
     }
 
     async fn connect(&self, address: &PeerAddress) -> Result<Arc<dyn Connection>, NetError> {

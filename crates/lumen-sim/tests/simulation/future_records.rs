@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use lumen_core::{AddressRange, ChunkState, VerifiedRecord};
+use lumen_core::{AddressRange, Timestamp, VerifiedRecord};
 use lumen_store::Origin;
 use lumen_sim::{
     Direction, SimulatedPeer, Simulation, UNFILTERED_QUERY, list_all_pages, run_simulation,
 };
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::own_records::write_pending_records;
 use crate::reads::{add_voters, get_sorted_ids};
 use crate::writes::{HEAL_TIMEOUT, wait_until_outbox_is_empty};
 
@@ -93,37 +94,38 @@ fn side_with_most_clocks_ahead_saves_its_writes_after_the_heal() {
     });
 }
 
-/// Peers 0 to 3 have a record that was saved through peer 3 while all clocks were a day ahead, and that
-/// is a pending write of peer 0. The quorum of the listing shares only that peer with them.
+/// A record is saved through peer 3 while all clocks are a day ahead. It is also a write
+/// of peer 0, since before or after that. Then the clocks are corrected, and peer 0 must not hide it.
 #[test]
-fn voter_leaves_out_no_pending_write_that_can_have_had_its_vote() {
-    run_simulation(3, async |simulation| {
-        let peers = add_voters(&simulation, 7).await;
-        let set_clocks = async |offset_us| {
-            for peer in &peers {
-                peer.kill();
-                simulation.get_clock(peer.machine()).set_offset_us(offset_us);
+fn voter_leaves_out_no_pending_write_that_has_had_its_vote() {
+    for is_submitted_first in [true, false] {
+        run_simulation(3, async |simulation| {
+            let peers = add_voters(&simulation, 4).await;
+            let set_clocks = |offset_us| {
+                (peers.iter()).for_each(|it| simulation.get_clock(it.machine()).set_offset_us(offset_us));
+                sleep(2 * HEAL_TIMEOUT)
+            };
+            set_clocks(DAY_US).await;
+            let timestamp = Timestamp(simulation.get_true_time().0 + DAY_US);
+            let records = [VerifiedRecord::sign(&simulation.create_key(), timestamp, b"x").unwrap()];
+            let id = records[0].id().prefix();
+            if is_submitted_first {
+                (peers[0].peer().store().append_records(&records, Origin::Own)).unwrap();
             }
-            futures::future::join_all(peers.iter().map(SimulatedPeer::start)).await;
+            peers[3].save_records(&records).await;
+            write_pending_records(&peers[0], &records[..usize::from(!is_submitted_first)]).await;
+            set_clocks(0).await;
+            // Peers 1 and 2 stand for voters that the write has missed.
+            for peer in &peers[1..3] {
+                peer.peer().store().delete_records(&[id]).unwrap();
+            }
+            peers[3].kill();
+            peers[0].peer().set_paused(false);
             sleep(HEAL_TIMEOUT).await;
-        };
-        set_clocks(DAY_US).await;
-        let timestamp = lumen_core::Timestamp(simulation.get_true_time().0 + DAY_US);
-        let records = [simulation.create_record_at(timestamp, 100)];
-        set_clocks(0).await;
-        for (index, peer) in peers[..4].iter().enumerate() {
-            let origin = if index == 0 { Origin::Own } else { Origin::Replica };
-            peer.peer().store().append_records(&records, origin).unwrap();
-        }
-        peers[1..4].iter().for_each(SimulatedPeer::kill);
-        let (_, uncovered_ranges) = list_all_pages(&peers[4], UNFILTERED_QUERY).await;
-        assert_eq!(uncovered_ranges, [AddressRange::new(records[0].address(), 1)]);
-
-        peers[6].shut_down().await;
-        peers[6].start().await;
-        sleep(HEAL_TIMEOUT).await;
-        let chunks = peers[6].peer().get_status().chunks;
-        let chunk = chunks.iter().find(|it| it.range.contains(records[0].address()));
-        assert_eq!(chunk.unwrap().state, ChunkState::Partial);
-    });
+            assert!(peers[0].peer().store().is_write_pending(&id));
+            let (_, uncovered_ranges) = list_all_pages(&peers[1], UNFILTERED_QUERY).await;
+            assert_eq!(uncovered_ranges, [AddressRange::new(id.address(), 1)]);
+            
+        });
+    }
 }

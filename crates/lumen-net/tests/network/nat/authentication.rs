@@ -106,7 +106,7 @@ async fn other_wire_version_is_reported_only_with_the_secret_and_a_fresh_token()
             .list_packets()
             .get(answer_index)
             .cloned();
-        let report = (peer.host).with_router(|router, now| router.get_incompatible_version(now));
+        let report = (peer.host).with_router(|router, _| router.get_incompatible_version());
         (
             report,
             answer.map(|sent| sent.transmit.packet[53..].to_vec()),
@@ -123,6 +123,16 @@ async fn other_wire_version_is_reported_only_with_the_secret_and_a_fresh_token()
         send_packet(SECRET, &token, &[1; 8]).await,
         (Some(version), Some(Vec::new()))
     );
-    sleep(Duration::from_secs(600)).await;
+    // The report lasts while the member echoes the tokens that it is sent, and ends within 30 s.
+    let get_report = || (peer.host).with_router(|router, _| router.get_incompatible_version());
+    for _ in 0..40 {
+        sleep(Duration::from_secs(20)).await;
+        assert_eq!(get_report(), Some(version));
+        let packets = fixture.switch.packets.list_packets();
+        let challenge = packets.iter().rfind(|it| it.transmit.packet.len() == 61).unwrap();
+        send_packet(SECRET, &challenge.transmit.packet[53..], &[]).await;
+    }
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(get_report(), None);
     assert_eq!(send_packet(SECRET, &token, &[]).await, (None, None));
 }
