@@ -182,11 +182,14 @@ impl Ingest {
         };
         let results = Vec::from_iter(results.into_iter().map(|result| result.map(&mut add_flag)));
         if source == IngestSource::Client {
-// A replica that has become an own write may have had this store's vote.
-let known = results.iter().flatten().filter(|it| !it.is_new);
-(self.voting.cover_own_records(known.map(|it| it.record.id().prefix()))).await;
-}
-let author = self.identity.author_key.public_key();
+            // A replica that has become an own write may have had this store's vote.
+            let known = results.iter().flatten().filter(|it| !it.is_new);
+            (self
+                .voting
+                .cover_own_records(known.map(|it| it.record.id().prefix())))
+            .await;
+        }
+        let author = self.identity.author_key.public_key();
         let is_new_author_record =
             |ingested: &IngestedRecord| ingested.is_new && ingested.record.author() == author;
         if source != IngestSource::Client && results.iter().flatten().any(is_new_author_record) {

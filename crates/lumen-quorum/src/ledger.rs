@@ -49,7 +49,7 @@ pub struct Ledger {
     pub(crate) lost_records: BTreeMap<IdPrefix, Epoch>,
     /// The greatest epoch that a proposer has announced.
     pub(crate) reserved_epochs: EpochMap,
-pub(crate) timestamp_bound: Timestamp,
+    pub(crate) timestamp_bound: Timestamp,
 }
 
 impl Ledger {
@@ -64,7 +64,7 @@ impl Ledger {
             vote_floors: EpochMap::default(),
             lost_records: BTreeMap::new(),
             reserved_epochs: EpochMap::default(),
-timestamp_bound: Timestamp::MIN,
+            timestamp_bound: Timestamp::MIN,
         }
     }
 
@@ -132,11 +132,14 @@ timestamp_bound: Timestamp::MIN,
         (self.lost_records.iter()).map(|(id, epoch)| (AddressRange::new(id.address(), 1), *epoch))
     }
 
-    /// Whether `history` names this store, but a loss has ended its vote somewhere in `range`.
-    pub fn has_lost_vote(&self, range: AddressRange, history: &History) -> bool {
+    /// The greatest vote floor in `range`, those of lost records included.
+    pub(crate) fn get_max_vote_floor(&self, range: AddressRange) -> Epoch {
         let lost_records = self.iter_lost_records().filter(|it| it.0.overlaps(range));
-        let vote_floor =
-            (lost_records.map(|it| it.1)).fold(self.vote_floors.get_max_epoch(range), Epoch::max);
+        (lost_records.map(|it| it.1)).fold(self.vote_floors.get_max_epoch(range), Epoch::max)
+    }
+
+    /// Whether `history` names this store, but a loss has ended its vote somewhere in `range`.
+    pub fn has_lost_vote(&self, range: AddressRange, history: &History) -> bool { let vote_floor = self.get_max_vote_floor(range);
         history.iter_installed().any(|installed| {
             let admits_floor = |floor| installed.admits_store(self.peer_id, self.store_id, floor);
             admits_floor(0) && !admits_floor(vote_floor)

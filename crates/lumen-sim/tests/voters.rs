@@ -7,7 +7,7 @@ use lumen_core::{Address, AddressRange, PeerId, VerifiedRecord};
 use lumen_peer::reads::ReadError;
 use lumen_quorum::HistoryMap;
 use lumen_sim::disk::CrashKind;
-use lumen_sim::{Direction, SimulatedPeer, Simulation, run_simulation};
+use lumen_sim::{Direction, LinkProfile, SimulatedPeer, Simulation, run_simulation};
 use tokio::time::sleep;
 
 const SETTLING_DURATION: Duration = Duration::from_secs(60);
@@ -130,6 +130,46 @@ fn clean_shutdown_hands_its_votes_over() {
     });
 }
 
+/// Other holders withdraw once they know an install, so it must not be lost with the proposer.
+#[test]
+fn install_reaches_a_majority_of_the_new_voters_before_other_holders() {
+    run_simulation(15, async |simulation| {
+        start_ring(&simulation, 13).await;
+        let voters = list_voters(&simulation, 0);
+        for voter in &voters {
+            let link = LinkProfile {
+                latency: Duration::from_millis(100),
+                ..LinkProfile::default()
+            };
+            (simulation.network()).set_link_profile(voter.machine(), link);
+        }
+        voters[0].kill();
+        let peers = simulation.get_online_peers();
+        let mut informed_count = 0;
+        while informed_count < peers.len() {
+            sleep(Duration::from_millis(10)).await;
+            let next_voters = list_voters(&simulation, 0);
+            let next_ids = BTreeSet::from_iter(next_voters.iter().map(SimulatedPeer::peer_id));
+            let is_informed = |peer: &&SimulatedPeer| {
+                let histories = peer.peer().get_voter_histories();
+                let mut named = histories.get(0).iter_installed().flat_map(|it| it.voters());
+                named.all(|it| it.peer_id != voters[0].peer_id())
+            };
+            let informed = Vec::from_iter(peers.iter().filter(is_informed));
+            let voter_count = (informed
+                .iter()
+                .filter(|it| next_ids.contains(&it.peer_id())))
+            .count();
+            informed_count = informed.len();
+            // The proposer need not be a voter.
+            assert!(
+                voter_count >= 5 || informed_count - voter_count <= 1,
+                "{voter_count} of {informed_count}"
+            );
+        }
+    });
+}
+
 #[test]
 fn clean_shutdown_does_not_shrink_a_configuration() {
     run_simulation(5, async |simulation| {
@@ -168,18 +208,21 @@ fn restarted_voters_are_named_anew() {
 
 #[test]
 fn fast_churn_keeps_every_quorum_and_few_ranges() {
-    run_simulation(7, async |simulation| {
-        let records = start_ring(&simulation, 24).await;
-        for _ in 0..60 {
-            simulation.get_online_peers()[0].kill();
-            simulation.add_peer(simulation.allocate_machine()).await;
-            sleep(Duration::from_secs(6)).await;
-        }
-        sleep(SETTLING_DURATION).await;
-        assert_settled(&simulation, 9);
-        assert!(get_histories(&simulation).iter().count() < 4 * 24);
-        assert_exact_reads(&simulation, &simulation.get_online_peers()[0], &records).await;
-    });
+    run_simulation(
+        7,
+        async |simulation| {
+            let records = start_ring(&simulation, 24).await;
+            for _ in 0..60 {
+                simulation.get_online_peers()[0].kill();
+                simulation.add_peer(simulation.allocate_machine()).await;
+                sleep(Duration::from_secs(6)).await;
+            }
+            sleep(SETTLING_DURATION).await;
+            assert_settled(&simulation, 9);
+            assert!(get_histories(&simulation).iter().count() < 4 * 24);
+            assert_exact_reads(&simulation, &simulation.get_online_peers()[0], &records).await;
+        },
+    );
 }
 
 fn flip_record_byte(peer: &SimulatedPeer, record: &VerifiedRecord) {
@@ -243,7 +286,6 @@ fn killed_voters_with_a_flipped_byte_after_their_snapshots_need_no_recovery() {
     }
 }
 
-
 #[test]
 fn voter_with_a_lost_or_damaged_state_file_votes_only_once_it_is_named_anew() {
     let remove_file: fn(&SimulatedPeer) = |peer| {
@@ -252,9 +294,10 @@ fn voter_with_a_lost_or_damaged_state_file_votes_only_once_it_is_named_anew() {
         file_system.sync_directory().unwrap();
     };
     let damage_both_copies: fn(&SimulatedPeer) = |peer| {
-        let length = peer.disk().read_files()["voters.state"].len() as u64;
-        for offset in [20, length / 2 + 20] {
-            peer.disk().flip_bits("voters.state", offset, 1);
+        let content = &peer.disk().read_files()["voters.state"];
+        for offset in (0..content.len()).filter(|it| content[*it..].starts_with(&peer.peer_id().0))
+        {
+            peer.disk().flip_bits("voters.state", offset as u64, 1);
         }
     };
     for apply_fault in [remove_file, damage_both_copies] {

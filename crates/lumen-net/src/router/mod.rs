@@ -252,7 +252,7 @@ impl Router {
             self.measurement.next_request_at,
             self.introducers.next_maintenance_at,
             self.relays.get_next_timeout(),
-self.incompatible_members.next_check_at,
+            self.incompatible_members.next_check_at,
         ];
         times.into_iter().flatten().min()
     }
@@ -270,8 +270,11 @@ self.incompatible_members.next_check_at,
         if is_due(self.introducers.next_maintenance_at) {
             self.maintain_introducers(now);
         }
-        if is_due(self.incompatible_members.next_check_at) { self.check_incompatible_members(now); }
-self.query_relays(now); }
+        if is_due(self.incompatible_members.next_check_at) {
+            self.check_incompatible_members(now);
+        }
+        self.query_relays(now);
+    }
 
     /// Whether this endpoint and `peer_id` belong to one network, which a relay does not.
     fn is_member(&self, peer_id: PeerId) -> bool {

@@ -4,9 +4,7 @@ use lumen_core::PeerId;
 use tokio::time::Instant;
 
 use super::packet::{Frame, HEADER_BYTES, Packet, are_tokens_equal, decode_frames};
-use super::{
-    CipherContext, Link, MAX_PACKET_BYTES, Received, Route, Router, Trust, WIRE_VERSION,
-};
+use super::{CipherContext, Link, MAX_PACKET_BYTES, Received, Route, Router, Trust, WIRE_VERSION};
 use crate::Datagram;
 
 impl Router {

@@ -46,9 +46,19 @@ impl Router {
         let peer_id = header.sender_id;
         let is_fresh = self.is_recent_token(now, peer_id, route, header.nonce.as_chunks().0[0]);
         if is_fresh && self.is_member(peer_id) {
-            let IncompatibleMembers { members, next_check_at } = &mut self.incompatible_members;
+            let IncompatibleMembers {
+                members,
+                next_check_at,
+            } = &mut self.incompatible_members;
             if members.len() < MAX_MEMBER_COUNT || members.contains_key(&peer_id) {
-                members.insert(peer_id, Member { version: header.version, route, answered_at: now });
+                members.insert(
+                    peer_id,
+                    Member {
+                        version: header.version,
+                        route,
+                        answered_at: now,
+                    },
+                );
                 next_check_at.get_or_insert(now + CHECK_INTERVAL);
             }
         }
@@ -64,7 +74,10 @@ impl Router {
 
     /// Forgets the silent members, and sends each other one a token to echo.
     pub(super) fn check_incompatible_members(&mut self, now: Instant) {
-        let IncompatibleMembers { members, next_check_at } = &mut self.incompatible_members;
+        let IncompatibleMembers {
+            members,
+            next_check_at,
+        } = &mut self.incompatible_members;
         members.retain(|_, member| now < member.answered_at + REPORT_LIFETIME);
         *next_check_at = (!members.is_empty()).then_some(now + CHECK_INTERVAL);
         for (peer_id, route) in Vec::from_iter(members.iter().map(|(id, it)| (*id, it.route))) {

@@ -42,7 +42,9 @@ pub(super) async fn scan_local_records(
     let known_histories = request.known_histories.clone();
     let selector = CandidateSelector {
         store: reads.store.clone(),
-        omission_time: reads.voting.get_omission_time(reads.membership.get_timestamp_limit()),
+        omission_time: reads
+            .voting
+            .get_omission_time(reads.membership.get_timestamp_limit()),
     };
     let result = run_scan(reads, request, selector).await;
     let mut ballot = close_ballot(reads, open_ballot, &known_histories);

@@ -257,8 +257,8 @@ impl Reconfiguration {
         };
         let range = find_hull(origin, ranges);
         // A record that the collect finds among the own pending writes must be in the spread.
-voting.raise_timestamp_bound(self.services.membership.get_timestamp_limit());
-let result = match phase {
+        voting.raise_timestamp_bound(self.services.membership.get_timestamp_limit());
+        let result = match phase {
             Phase::Collect => {
                 Box::pin(run_collect_round(&self.replication, peer, range, known)).await
             }

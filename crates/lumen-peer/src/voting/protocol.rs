@@ -126,11 +126,12 @@ impl Voting {
     }
 
     pub(crate) async fn answer_merge(self: &Arc<Self>, histories: &HistoryMap) -> bool {
-if (histories.iter()).any(|(_, history)| history.find_greatest_proposal().is_some()) {
-// A spread follows, which then finds the bound stored.
-self.raise_timestamp_bound(self.membership.get_timestamp_limit());
-}
-self.merge_histories(histories); self.persist_state().await.is_ok()
+        if (histories.iter()).any(|(_, history)| history.find_greatest_proposal().is_some()) {
+            // A spread follows, which then finds the bound stored.
+            self.raise_timestamp_bound(self.membership.get_timestamp_limit());
+        }
+        self.merge_histories(histories);
+        self.persist_state().await.is_ok()
     }
 
     pub(crate) async fn accept_recovery(self: &Arc<Self>, proposals: &HistoryMap) -> bool {

@@ -143,7 +143,10 @@ async fn acknowledge_work(
     });
     let open_ballot = (writes.voting).open_ballot(&merge_ranges([ranges, extents].concat()));
     let indices = work.await;
-(writes.voting.cover_own_records(indices.iter().map(|index| ids[*index]))).await;
+    (writes
+        .voting
+        .cover_own_records(indices.iter().map(|index| ids[*index])))
+    .await;
     let ballot = writes.voting.close_ballot(open_ballot, &header.known);
     let (key, machine_id) = (&writes.identity.peer_key, writes.config.machine_id.clone());
     Acknowledgement::sign(key, machine_id, ballot, &header.nonce, ids, &indices)

@@ -54,10 +54,7 @@ impl Transport for SimulatedTransport {
     }
 
     fn get_incompatible_version(&self) -> Option<u8> {
-        self.0
-            .router
-            .lock()
-            .get_incompatible_version()
+        self.0.router.lock().get_incompatible_version()
     }
 
     async fn connect(&self, address: &PeerAddress) -> Result<Arc<dyn Connection>, NetError> {

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use lumen_core::{AddressRange, Timestamp, VerifiedRecord};
-use lumen_store::Origin;
 use lumen_sim::{
     Direction, SimulatedPeer, Simulation, UNFILTERED_QUERY, list_all_pages, run_simulation,
 };
+use lumen_store::Origin;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::own_records::write_pending_records;
@@ -102,15 +102,21 @@ fn voter_leaves_out_no_pending_write_that_has_had_its_vote() {
         run_simulation(3, async |simulation| {
             let peers = add_voters(&simulation, 4).await;
             let set_clocks = |offset_us| {
-                (peers.iter()).for_each(|it| simulation.get_clock(it.machine()).set_offset_us(offset_us));
+                (peers.iter())
+                    .for_each(|it| simulation.get_clock(it.machine()).set_offset_us(offset_us));
                 sleep(2 * HEAL_TIMEOUT)
             };
             set_clocks(DAY_US).await;
             let timestamp = Timestamp(simulation.get_true_time().0 + DAY_US);
-            let records = [VerifiedRecord::sign(&simulation.create_key(), timestamp, b"x").unwrap()];
+            let records =
+                [VerifiedRecord::sign(&simulation.create_key(), timestamp, b"x").unwrap()];
             let id = records[0].id().prefix();
             if is_submitted_first {
-                (peers[0].peer().store().append_records(&records, Origin::Own)).unwrap();
+                (peers[0]
+                    .peer()
+                    .store()
+                    .append_records(&records, Origin::Own))
+                .unwrap();
             }
             peers[3].save_records(&records).await;
             write_pending_records(&peers[0], &records[..usize::from(!is_submitted_first)]).await;
@@ -125,7 +131,6 @@ fn voter_leaves_out_no_pending_write_that_has_had_its_vote() {
             assert!(peers[0].peer().store().is_write_pending(&id));
             let (_, uncovered_ranges) = list_all_pages(&peers[1], UNFILTERED_QUERY).await;
             assert_eq!(uncovered_ranges, [AddressRange::new(id.address(), 1)]);
-            
         });
     }
 }

@@ -1,5 +1,6 @@
 //! `lumen recover`: one peer restores the whole ring after a loss for good.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lumen_core::ranges::RangeSet;
@@ -9,7 +10,9 @@ use lumen_peer::ring_recovery::{RecoveryOptions, RecoveryReport};
 use lumen_sim::{
     Direction, SimulatedPeer, Simulation, UNFILTERED_QUERY, list_all_pages, run_simulation,
 };
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
+
+use crate::catch_up::append_records;
 
 use crate::reads::pending_writes::write_to_four_machines;
 use crate::reads::{UNKNOWN_ID, add_voters, get_sorted_ids};
@@ -216,4 +219,95 @@ fn recovery_includes_the_records_that_only_their_online_author_has() {
         let listing = list_all_pages(&survivors[0], UNFILTERED_QUERY).await;
         assert_eq!(listing, (get_sorted_ids(&records), Vec::new()));
     });
+}
+
+/// Runs `recovery`, and returns the lineages of recoveries that `peers` have had meanwhile at address 0,
+/// each with whether it was installed.
+async fn trace_recoveries(peers: &[SimulatedPeer], recovery: impl Future) -> BTreeMap<u64, bool> {
+    let mut lineages = BTreeMap::new();
+    let trace = async {
+        loop {
+            for histories in peers.iter().map(|it| it.peer().get_voter_histories()) {
+                for (lineage, branch) in
+                    (histories.get(0).branches().iter()).filter(|it| it.0.is_recovery())
+                {
+                    *lineages.entry(lineage.id).or_default() |= branch.installed.is_some();
+                }
+            }
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = recovery => {}
+        () = trace => {}
+    }
+    lineages
+}
+
+/// Recovers while the records that only one holder has are unreadable for `error_duration`. After 30 s,
+/// their holders take them for damaged.
+fn recover_with_read_errors(error_duration: Duration) -> BTreeMap<u64, bool> {
+    run_simulation(6, async |simulation| {
+        let peers = add_voters(&simulation, 8).await;
+        let (survivors, lost_peers) = peers.split_at(4);
+        lost_peers.iter().for_each(SimulatedPeer::kill);
+        sleep(Duration::from_secs(60)).await;
+        let set_unreadable_range = |range: std::ops::Range<u64>| {
+            (survivors.iter()).for_each(|it| it.disk().set_unreadable_range("records-0000000.log", range.clone()))
+        };
+        for holder in survivors {
+            append_records(std::slice::from_ref(holder), &simulation.create_records(300, 100));
+        }
+        set_unreadable_range(4096..60_000);
+        let end_errors = async {
+            sleep(error_duration).await;
+            set_unreadable_range(0..0);
+            std::future::pending().await
+        };
+        let started_at = Instant::now();
+        let lineages = tokio::select! {
+            biased;
+            lineages = trace_recoveries(survivors, survivors[0].force_recovery()) => lineages,
+            never = end_errors => never,
+        };
+        assert!(started_at.elapsed() > Duration::from_secs(15));
+        lineages
+    })
+}
+
+#[test]
+fn failing_recovery_retries_with_the_same_lineage() {
+    let lineages = recover_with_read_errors(Duration::from_secs(15));
+    assert_eq!(Vec::from_iter(lineages.into_values()), [true]);
+}
+
+#[test]
+fn recovery_proposes_anew_once_its_voters_have_lost_their_votes() {
+    let lineages = recover_with_read_errors(Duration::from_hours(1));
+    assert!(lineages.into_values().any(|is_installed| is_installed));
+}
+
+/// The second run starts while the holders still have the abandoned lineage in their stamps.
+#[test]
+fn concurrent_recoveries_install_one_lineage() {
+    for delay_ms in (0..3000).step_by(250) {
+        run_simulation(7, async |simulation| {
+            let peers = add_voters(&simulation, 8).await;
+            let (survivors, lost_peers) = peers.split_at(4);
+            lost_peers.iter().for_each(SimulatedPeer::kill);
+            sleep(Duration::from_secs(60)).await;
+            let second_recovery = async {
+                sleep(Duration::from_millis(delay_ms)).await;
+                survivors[1].force_recovery().await
+            };
+            let recoveries = futures::future::join(survivors[0].force_recovery(), second_recovery);
+            let lineages = trace_recoveries(survivors, recoveries).await;
+            assert_eq!(
+                lineages.values().filter(|it| **it).count(),
+                1,
+                "delay_ms = {delay_ms}"
+            );
+        });
+    }
 }

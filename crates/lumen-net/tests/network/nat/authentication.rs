@@ -129,7 +129,10 @@ async fn other_wire_version_is_reported_only_with_the_secret_and_a_fresh_token()
         sleep(Duration::from_secs(20)).await;
         assert_eq!(get_report(), Some(version));
         let packets = fixture.switch.packets.list_packets();
-        let challenge = packets.iter().rfind(|it| it.transmit.packet.len() == 61).unwrap();
+        let challenge = packets
+            .iter()
+            .rfind(|it| it.transmit.packet.len() == 61)
+            .unwrap();
         send_packet(SECRET, &challenge.transmit.packet[53..], &[]).await;
     }
     sleep(Duration::from_secs(30)).await;

@@ -91,8 +91,10 @@ pub(super) fn create_round_input(
     };
     if let Some(request) = ballot_request {
         let limit = input.timestamp_limit.max(request.timestamp_limit);
-if purpose == Purpose::Spread { replication.voting.raise_timestamp_bound(limit); }
-let limit = replication.voting.get_omission_time(limit);
+        if purpose == Purpose::Spread {
+            replication.voting.raise_timestamp_bound(limit);
+        }
+        let limit = replication.voting.get_omission_time(limit);
         let future_ids = input
             .index
             .iter_later_entries(range, limit)

@@ -2,13 +2,11 @@
 
 use std::time::Duration;
 
-
 use lumen_peer::writes::WriteStatus;
 use lumen_sim::run_simulation;
 use tokio::time::sleep;
 
-use crate::own_records::{ get_write_status, write_pending_records};
-
+use crate::own_records::{get_write_status, write_pending_records};
 
 #[test]
 fn unreadable_pending_record_delays_no_other_of_its_batch() {
