@@ -139,7 +139,8 @@ impl Ledger {
     }
 
     /// Whether `history` names this store, but a loss has ended its vote somewhere in `range`.
-    pub fn has_lost_vote(&self, range: AddressRange, history: &History) -> bool { let vote_floor = self.get_max_vote_floor(range);
+    pub fn has_lost_vote(&self, range: AddressRange, history: &History) -> bool {
+        let vote_floor = self.get_max_vote_floor(range);
         history.iter_installed().any(|installed| {
             let admits_floor = |floor| installed.admits_store(self.peer_id, self.store_id, floor);
             admits_floor(0) && !admits_floor(vote_floor)

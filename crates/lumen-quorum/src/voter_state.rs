@@ -221,11 +221,13 @@ impl VoterState {
 
     /// Merges the proposals of a recovery, unless a greater epoch shows that the voters may have moved
     /// to holders that the recovery does not ask. A withdrawal leaves that epoch only as a vote floor.
-/// A store that has lost its vote since an earlier try refuses too, so that the next one gets a new epoch.
+    /// A store that has lost its vote since an earlier try refuses too, so that the next one gets a new epoch.
     pub fn accept_recovery(&mut self, proposals: &HistoryMap) -> bool {
         let is_accepted = proposals.iter().all(|(range, history)| {
             let mut parts = self.ledger.list_parts(range).into_iter();
-            self.ledger.get_used_epoch(range) <= history.get_max_epoch() && self.ledger.get_max_vote_floor(range) < history.get_max_epoch() && parts.all(|(_, active, dormant)| {
+            self.ledger.get_used_epoch(range) <= history.get_max_epoch()
+                && self.ledger.get_max_vote_floor(range) < history.get_max_epoch()
+                && parts.all(|(_, active, dormant)| {
                     active.branches().len() + dormant.branches().len() < MAX_LINEAGE_COUNT
                 })
         });

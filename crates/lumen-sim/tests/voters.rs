@@ -208,21 +208,18 @@ fn restarted_voters_are_named_anew() {
 
 #[test]
 fn fast_churn_keeps_every_quorum_and_few_ranges() {
-    run_simulation(
-        7,
-        async |simulation| {
-            let records = start_ring(&simulation, 24).await;
-            for _ in 0..60 {
-                simulation.get_online_peers()[0].kill();
-                simulation.add_peer(simulation.allocate_machine()).await;
-                sleep(Duration::from_secs(6)).await;
-            }
-            sleep(SETTLING_DURATION).await;
-            assert_settled(&simulation, 9);
-            assert!(get_histories(&simulation).iter().count() < 4 * 24);
-            assert_exact_reads(&simulation, &simulation.get_online_peers()[0], &records).await;
-        },
-    );
+    run_simulation(7, async |simulation| {
+        let records = start_ring(&simulation, 24).await;
+        for _ in 0..60 {
+            simulation.get_online_peers()[0].kill();
+            simulation.add_peer(simulation.allocate_machine()).await;
+            sleep(Duration::from_secs(6)).await;
+        }
+        sleep(SETTLING_DURATION).await;
+        assert_settled(&simulation, 9);
+        assert!(get_histories(&simulation).iter().count() < 4 * 24);
+        assert_exact_reads(&simulation, &simulation.get_online_peers()[0], &records).await;
+    });
 }
 
 fn flip_record_byte(peer: &SimulatedPeer, record: &VerifiedRecord) {

@@ -253,11 +253,17 @@ fn recover_with_read_errors(error_duration: Duration) -> BTreeMap<u64, bool> {
         let (survivors, lost_peers) = peers.split_at(4);
         lost_peers.iter().for_each(SimulatedPeer::kill);
         sleep(Duration::from_secs(60)).await;
-        let set_unreadable_range = |range: std::ops::Range<u64>| {
-            (survivors.iter()).for_each(|it| it.disk().set_unreadable_range("records-0000000.log", range.clone()))
+        let set_unreadable_range = |range: std::ops::Range<usize>| {
+            (survivors.iter()).for_each(|it| {
+                it.disk()
+                    .set_unreadable_range("records-0000000.log", range.clone())
+            })
         };
         for holder in survivors {
-            append_records(std::slice::from_ref(holder), &simulation.create_records(300, 100));
+            append_records(
+                std::slice::from_ref(holder),
+                &simulation.create_records(300, 100),
+            );
         }
         set_unreadable_range(4096..60_000);
         let end_errors = async {
