@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use lumen_core::ranges::{RangeSet, subtract_ranges};
-use lumen_core::{AddressRange, IdPrefix, RingMap};
+use lumen_core::{AddressRange, IdPrefix, RingMap, Timestamp};
 
 use crate::ballot::Vote;
 use crate::encoding::{HistoryList, MAX_EPOCH};
@@ -55,6 +55,11 @@ impl VoterState {
     /// The current ledger, which may not be stored yet.
     pub fn ledger(&self) -> &Ledger {
         &self.ledger
+    }
+
+    /// Raises [`Ledger::timestamp_bound`] to `timestamp`.
+    pub fn raise_timestamp_bound(&mut self, timestamp: Timestamp) {
+        self.ledger.timestamp_bound = self.ledger.timestamp_bound.max(timestamp);
     }
 
     /// The incarnation of this process.
@@ -216,10 +221,12 @@ impl VoterState {
 
     /// Merges the proposals of a recovery, unless a greater epoch shows that the voters may have moved
     /// to holders that the recovery does not ask. A withdrawal leaves that epoch only as a vote floor.
+    /// A store that has lost its vote since an earlier try refuses too, so that the next one gets a new epoch.
     pub fn accept_recovery(&mut self, proposals: &HistoryMap) -> bool {
         let is_accepted = proposals.iter().all(|(range, history)| {
             let mut parts = self.ledger.list_parts(range).into_iter();
             self.ledger.get_used_epoch(range) <= history.get_max_epoch()
+                && self.ledger.get_max_vote_floor(range) < history.get_max_epoch()
                 && parts.all(|(_, active, dormant)| {
                     active.branches().len() + dormant.branches().len() < MAX_LINEAGE_COUNT
                 })

@@ -7,7 +7,7 @@ use lumen_core::{Address, AddressRange, PeerId, VerifiedRecord};
 use lumen_peer::reads::ReadError;
 use lumen_quorum::HistoryMap;
 use lumen_sim::disk::CrashKind;
-use lumen_sim::{Direction, SimulatedPeer, Simulation, run_simulation};
+use lumen_sim::{Direction, LinkProfile, SimulatedPeer, Simulation, run_simulation};
 use tokio::time::sleep;
 
 const SETTLING_DURATION: Duration = Duration::from_secs(60);
@@ -130,6 +130,46 @@ fn clean_shutdown_hands_its_votes_over() {
     });
 }
 
+/// Other holders withdraw once they know an install, so it must not be lost with the proposer.
+#[test]
+fn install_reaches_a_majority_of_the_new_voters_before_other_holders() {
+    run_simulation(15, async |simulation| {
+        start_ring(&simulation, 13).await;
+        let voters = list_voters(&simulation, 0);
+        for voter in &voters {
+            let link = LinkProfile {
+                latency: Duration::from_millis(100),
+                ..LinkProfile::default()
+            };
+            (simulation.network()).set_link_profile(voter.machine(), link);
+        }
+        voters[0].kill();
+        let peers = simulation.get_online_peers();
+        let mut informed_count = 0;
+        while informed_count < peers.len() {
+            sleep(Duration::from_millis(10)).await;
+            let next_voters = list_voters(&simulation, 0);
+            let next_ids = BTreeSet::from_iter(next_voters.iter().map(SimulatedPeer::peer_id));
+            let is_informed = |peer: &&SimulatedPeer| {
+                let histories = peer.peer().get_voter_histories();
+                let mut named = histories.get(0).iter_installed().flat_map(|it| it.voters());
+                named.all(|it| it.peer_id != voters[0].peer_id())
+            };
+            let informed = Vec::from_iter(peers.iter().filter(is_informed));
+            let voter_count = (informed
+                .iter()
+                .filter(|it| next_ids.contains(&it.peer_id())))
+            .count();
+            informed_count = informed.len();
+            // The proposer need not be a voter.
+            assert!(
+                voter_count >= 5 || informed_count - voter_count <= 1,
+                "{voter_count} of {informed_count}"
+            );
+        }
+    });
+}
+
 #[test]
 fn clean_shutdown_does_not_shrink_a_configuration() {
     run_simulation(5, async |simulation| {
@@ -182,6 +222,14 @@ fn fast_churn_keeps_every_quorum_and_few_ranges() {
     });
 }
 
+fn flip_record_byte(peer: &SimulatedPeer, record: &VerifiedRecord) {
+    let files = peer.disk().read_files();
+    let (name, content) = files.iter().find(|it| it.0.ends_with(".log")).unwrap();
+    let suffix = record.bytes().last_chunk::<32>().unwrap();
+    let offset = content.windows(32).position(|it| it == suffix);
+    peer.disk().flip_bits(name, offset.unwrap() as u64, 1);
+}
+
 /// Damages one record at each of the first 8 of 9 voters, and expects all votes and records back.
 fn assert_damage_is_repaired(seed: u64, get_record_index: fn(usize) -> usize) {
     run_simulation(seed, async |simulation| {
@@ -189,13 +237,7 @@ fn assert_damage_is_repaired(seed: u64, get_record_index: fn(usize) -> usize) {
         sleep(SETTLING_DURATION).await;
         let peers = simulation.get_peers();
         for (peer_index, peer) in peers[1..].iter().enumerate() {
-            let files = peer.disk().read_files();
-            let (name, content) = files.iter().find(|it| it.0.ends_with(".log")).unwrap();
-            let bytes = &records[get_record_index(peer_index)].bytes()[..];
-            let offset = content
-                .windows(32)
-                .position(|it| it == &bytes[bytes.len() - 32..]);
-            peer.disk().flip_bits(name, offset.unwrap() as u64, 1);
+            flip_record_byte(peer, &records[get_record_index(peer_index)]);
         }
         let scrubs = peers[1..].iter().map(|peer| {
             peer.call_peer(async |peer| peer.scrub_store().await.unwrap().damaged_record_count)
@@ -218,6 +260,71 @@ fn damage_to_different_records_at_most_voters_ends_no_quorum() {
 #[test]
 fn voters_that_refetch_one_damaged_record_have_their_votes_back() {
     assert_damage_is_repaired(8, |_| 0);
+}
+
+#[test]
+fn killed_voters_with_a_flipped_byte_after_their_snapshots_need_no_recovery() {
+    for (damaged_count, record_count) in [(4, 4), (7, 1)] {
+        run_simulation(13, async |simulation| {
+            let records = start_ring(&simulation, 8).await;
+            sleep(SETTLING_DURATION / 2).await;
+            let peers = simulation.get_peers();
+            for (index, peer) in peers[..damaged_count].iter().enumerate() {
+                peer.kill();
+                peer.disk().mount().remove_file("index.snapshot").ok();
+                flip_record_byte(peer, &records[index % record_count]);
+            }
+            futures::future::join_all(peers[..damaged_count].iter().map(SimulatedPeer::start))
+                .await;
+            sleep(SETTLING_DURATION).await;
+            assert_settled(&simulation, 8);
+            assert_exact_reads(&simulation, &peers[0], &records).await;
+        });
+    }
+}
+
+#[test]
+fn voter_with_a_lost_or_damaged_state_file_votes_only_once_it_is_named_anew() {
+    let remove_file: fn(&SimulatedPeer) = |peer| {
+        let file_system = peer.disk().mount();
+        file_system.remove_file("voters.state").unwrap();
+        file_system.sync_directory().unwrap();
+    };
+    let damage_both_copies: fn(&SimulatedPeer) = |peer| {
+        let content = &peer.disk().read_files()["voters.state"];
+        for offset in (0..content.len()).filter(|it| content[*it..].starts_with(&peer.peer_id().0))
+        {
+            peer.disk().flip_bits("voters.state", offset as u64, 1);
+        }
+    };
+    for apply_fault in [remove_file, damage_both_copies] {
+        run_simulation(14, async |simulation| {
+            let mut records = start_ring(&simulation, 7).await;
+            let peers = simulation.get_peers();
+            let (writers, others) = peers.split_at(4);
+            others.iter().for_each(SimulatedPeer::kill);
+            sleep(SETTLING_DURATION).await;
+            let new_records = simulation.create_records(20, 100);
+            writers[3].save_records(&new_records).await;
+            writers.iter().for_each(SimulatedPeer::kill);
+            apply_fault(&writers[0]);
+            for peer in others.iter().chain(&writers[..3]) {
+                peer.start().await;
+            }
+            sleep(SETTLING_DURATION).await;
+            // Two restarted voters of 4 are no quorum, and the third has lost its vote.
+            let result = read_record(&others[0], &simulation.create_records(1, 100)[0]).await;
+            assert_eq!(result, Err(ReadError::Unavailable));
+
+            writers[3].start().await;
+            sleep(SETTLING_DURATION).await;
+            assert_settled(&simulation, 7);
+            records.extend(new_records);
+            for peer in [&writers[0], &others[0]] {
+                assert_exact_reads(&simulation, peer, &records).await;
+            }
+        });
+    }
 }
 
 /// Kills `peer`, and removes all files but its state files.

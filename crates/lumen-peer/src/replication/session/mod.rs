@@ -90,8 +90,11 @@ pub(super) fn create_round_input(
         recent_arrivals: Vec::new(),
     };
     if let Some(request) = ballot_request {
-        // An own pending write beyond both limits was signed under a wrong clock, and cannot be saved yet.
         let limit = input.timestamp_limit.max(request.timestamp_limit);
+        if purpose == Purpose::Spread {
+            replication.voting.raise_timestamp_bound(limit);
+        }
+        let limit = replication.voting.get_omission_time(limit);
         let future_ids = input
             .index
             .iter_later_entries(range, limit)
