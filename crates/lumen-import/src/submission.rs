@@ -19,7 +19,9 @@ use lumen_client::record_file::read_entry;
 use lumen_client::types::{WriteSession, WriteStatus};
 use lumen_client::{Client, ClientError, retry_while_overloaded};
 
-const BATCH_BYTES: usize = 2 << 20;
+pub(super) const BATCH_BYTES: usize = 2 << 20;
+/// Batches double from this size, so that the peer saves one while the next is signed.
+const FIRST_BATCH_BYTES: usize = 256 << 10;
 const CONCURRENT_BATCH_COUNT: usize = 4;
 const SAVE_TIMEOUT: Duration = Duration::from_secs(120);
 /// Outlasts a change of the voters. Once a record is pending, no later batch waits for a quorum.
@@ -37,9 +39,13 @@ const COMPACTION_TIMEOUT: Duration = Duration::from_secs(15);
 const DISK_SPACE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Appends the entries for one request to `batch`, which stays empty at the end of the file.
-pub(super) fn read_batch(reader: &mut impl BufRead, batch: &mut Vec<Bytes>) -> io::Result<()> {
+pub(super) fn read_batch(
+    reader: &mut impl BufRead,
+    batch: &mut Vec<Bytes>,
+    max_bytes: usize,
+) -> io::Result<()> {
     let mut batch_bytes = 0;
-    while batch_bytes < BATCH_BYTES
+    while batch_bytes < max_bytes
         && let Some(entry) = read_entry(reader)?
     {
         batch_bytes += entry.len() + MIN_RECORD_BYTES;
@@ -66,9 +72,11 @@ impl Submitter<'_> {
     ) -> anyhow::Result<()> {
         let (sender, mut receiver) = mpsc::channel(1);
         let producer = tokio::task::spawn_blocking(move || {
+            let mut max_bytes = FIRST_BATCH_BYTES;
             loop {
                 let mut batch = Vec::new();
-                read_batch(&mut entries, &mut batch)?;
+                read_batch(&mut entries, &mut batch, max_bytes)?;
+                max_bytes = BATCH_BYTES.min(2 * max_bytes);
                 if batch.is_empty() || sender.blocking_send(create_records(batch)?).is_err() {
                     return anyhow::Ok(());
                 }

@@ -17,7 +17,7 @@ use super::comparison::DroppedRow;
 use super::datasets::NamedLines;
 use super::formats::InputFile;
 use super::locations::RowLocations;
-use super::submission::read_batch;
+use super::submission::{BATCH_BYTES, read_batch};
 use super::{
     FileSummary, ImportFormat, ImportOptions, MIN_ROWS_PER_JOB, TableSummary, format_count,
 };
@@ -61,7 +61,7 @@ impl ValidatedFile {
         let mut reader = BufReader::new(&self.entries);
         loop {
             let mut batch = Vec::new();
-            read_batch(&mut reader, &mut batch)?;
+            read_batch(&mut reader, &mut batch, BATCH_BYTES)?;
             if batch.is_empty() {
                 return reader.rewind();
             }

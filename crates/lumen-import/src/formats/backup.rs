@@ -8,7 +8,7 @@ use rayon::prelude::*;
 
 use super::InputFile;
 use crate::rows::RowCollector;
-use crate::submission::read_batch;
+use crate::submission::{BATCH_BYTES, read_batch};
 use lumen_client::backup_marker::{BACKUP_VERSION, BackupMarker};
 
 const RECORDS_PER_VERIFICATION_JOB: usize = 512;
@@ -99,7 +99,7 @@ pub fn read_backup(input: &InputFile, collector: &mut RowCollector) -> anyhow::R
     let mut markers = MarkerValidator::default();
     loop {
         let mut batch = Vec::new();
-        let read_result = read_batch(&mut reader, &mut batch);
+        let read_result = read_batch(&mut reader, &mut batch, BATCH_BYTES);
         let jobs = batch.par_chunks(RECORDS_PER_VERIFICATION_JOB);
         let results: Vec<_> = jobs
             .flat_map_iter(|records| verify_batch(records.to_vec()))
