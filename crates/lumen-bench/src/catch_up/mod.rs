@@ -91,7 +91,7 @@ pub struct Arguments {
     #[arg(long = "sources", default_value_t = 18, value_parser = clap::value_parser!(u8).range(4..=60))]
     source_count: u8,
     /// The online peers that stand for the rest of the ring: they hold almost none of the slice
-    #[arg(long = "bystanders", default_value_t = 24, default_value_if("is_unshaped", "true", "1"),
+    #[arg(long = "bystanders", default_value_t = 32, default_value_if("is_unshaped", "true", "1"),
         value_parser = clap::value_parser!(u8).range(1..=60))]
     bystander_count: u8,
     /// The cores of the returning peer

@@ -2,8 +2,8 @@
 //!
 //! The replication parameter exceeds the number of peers, so each source covers the whole ring, which
 //! stands for one slice of a large network. Bystanders stand for the rest of that network. Their disk
-//! quota is the minimum, so they hold almost nothing, but the public ones can forward. Their ticket has
-//! the lowest replication parameter, so each knows only a part of the ring.
+//! quota is the minimum, so they hold almost nothing, but the public ones can forward. The ticket of a few
+//! survivors has the lowest replication parameter, so they know only their part of the ring.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -36,10 +36,8 @@ const ALL_KINDS: [HostKind; 4] = [
 /// The returning peers take turns, because each has to stay offline until its NAT mappings expire.
 const RETURNING_PEER_COUNT: usize = 14;
 const CONCURRENT_JOIN_COUNT: usize = 16;
-const CONCURRENT_DEPARTURE_COUNT: usize = 8;
-/// The returning peers' positions start here. Those of the surviving bystanders are opposite.
-const RETURNING_POSITION: Address = 0;
-const OPPOSITE_POSITION: Address = 1 << 31;
+/// Positions are chosen within one of this many equal segments of the ring.
+const SEGMENT_COUNT: u64 = 32;
 const CLOCK_OPTION: &str = "--clock-offset-ms=";
 
 /// A peer process and its host, which it lacks on loopback.
@@ -164,8 +162,8 @@ impl Population {
             let mut departing = members.split_off(surviving_count);
             let roles = builder.draw_roles(role, departing.len());
             members.extend(builder.start_members(roles).await?);
-            for departing in departing.chunks_mut(CONCURRENT_DEPARTURE_COUNT) {
-                try_join_all(departing.iter_mut().map(Member::remove_peer)).await?;
+            for member in &mut departing {
+                member.remove_peer().await?;
             }
         }
         wait_for_neighbors(sources.iter(), &bystanders).await?;
@@ -229,9 +227,10 @@ async fn wait_for_neighbors(
     Ok(())
 }
 
-/// Gives a new peer a position in the 32nd of the ring that starts at `start`.
-fn write_peer_key(data_directory: &Path, start: Address) -> anyhow::Result<()> {
-    let range = AddressRange::new(start, RING_LENGTH / 32);
+/// Gives a new peer a position in the segment `segment_index` of the ring.
+fn write_peer_key(data_directory: &Path, segment_index: u64) -> anyhow::Result<()> {
+    let length = RING_LENGTH / SEGMENT_COUNT;
+    let range = AddressRange::new((segment_index * length) as Address, length);
     let seed = std::iter::repeat_with(rand::random::<[u8; 32]>)
         .find(|seed| range.contains(SecretKey::from_bytes(*seed).peer_id().position()));
     let files = StateFiles::new(OsFileSystem::open(data_directory)?);
@@ -331,9 +330,10 @@ impl<'a> Builder<'a> {
         let clock_offset_ms =
             clock_offset_ms - WEEK.as_millis() as i64 * i64::from(self.is_week_ago);
         let is_holder = matches!(role, Role::Source | Role::Returning);
-        let (disk_quota, replication) = match is_holder {
-            true => ("1TB", self.spec.replication),
-            false => ("1MB", NetworkChoice::MIN_REPLICATION),
+        let disk_quota = if is_holder { "1TB" } else { "1MB" };
+        let replication = match role {
+            Role::Survivor => NetworkChoice::MIN_REPLICATION,
+            _ => self.spec.replication,
         };
         let ticket = self.ticket.clone().map(|ticket| Ticket {
             replication,
@@ -351,11 +351,16 @@ impl<'a> Builder<'a> {
         if is_holder {
             replace_store(self.store_template, &spec.data_directory)?;
         }
-        match role {
-            Role::Returning => write_peer_key(&spec.data_directory, RETURNING_POSITION)?,
-            Role::Survivor => write_peer_key(&spec.data_directory, OPPOSITE_POSITION)?,
-            Role::Source | Role::Bystander => {}
-        }
+        // The others alternate between the two arcs that separate the survivors from the returning
+        // peers, so that a survivor's view ends before it reaches them.
+        let offset = index as u64 / 2 % 7;
+        let segment_index = match role {
+            Role::Returning => 0,
+            Role::Source => [1 + offset, 31 - offset][index % 2],
+            Role::Bystander => [8 + offset, 24 - offset][index % 2],
+            Role::Survivor => 16,
+        };
+        write_peer_key(&spec.data_directory, segment_index)?;
         let cores = match role {
             Role::Returning => &self.returning_cores,
             _ => &self.other_cores,
