@@ -130,6 +130,7 @@ fn recover_log(
         mut catalog,
         file_length: snapshot_bytes,
         version: snapshot_version,
+        ..
     } = snapshot;
     let has_loss_state = snapshot_version < SNAPSHOT_VERSION
         && migrate_loss_state(log_files.file_system.clone(), &mut catalog.lost_writes)?;

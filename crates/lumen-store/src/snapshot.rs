@@ -40,6 +40,8 @@ pub(crate) struct Snapshot {
     pub catalog: Catalog,
     pub file_length: u64,
     pub version: u16,
+    /// By file number, the indexed record with the highest offset.
+    pub last_records: Vec<Option<(IdPrefix, Location)>>,
 }
 
 /// Durably replaces the snapshot. Calls `handle_release` once `catalog` is freed, before the
@@ -173,11 +175,23 @@ pub(crate) fn read_snapshot(file_system: &dyn FileSystem) -> io::Result<Snapshot
     if version >= LOST_WRITES_VERSION {
         (catalog.revocations.total_count, catalog.revocations.ids) = read_counted_ids(&mut reader)?;
     }
-    catalog.index = Arc::new(RegionIndex::read_from(&mut reader)?.into());
+    let mut last_records = vec![None; catalog.files.next_file_number() as usize];
+    let index = RegionIndex::read_with_visitor(&mut reader, &mut |entries| {
+        for entry in entries {
+            let location = Location::from_entry(entry);
+            if let Some(last) = last_records.get_mut(location.file_number() as usize)
+                && last.is_none_or(|(_, Location(last))| location.0 > last)
+            {
+                *last = Some((entry.id, location));
+            }
+        }
+    })?;
+    catalog.index = Arc::new(index.into());
     Ok(Snapshot {
         catalog,
         file_length,
         version,
+        last_records,
     })
 }
 

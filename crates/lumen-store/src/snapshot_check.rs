@@ -1,9 +1,8 @@
 //! Detects a snapshot of another log, as a backup that is copied over a data directory can leave.
 
-use std::collections::BTreeMap;
 use std::io;
 
-use lumen_core::{AddressRange, IdPrefix};
+use lumen_core::IdPrefix;
 
 use crate::Origin;
 use crate::catalog::Catalog;
@@ -51,7 +50,8 @@ pub(crate) fn load_snapshot(
             };
             if let Some(number) = file_numbers.iter().find(is_unknown) {
                 format!("the snapshot does not list {}", format_log_name(*number))
-            } else if let Some(number) = find_contradicting_file(log_files, catalog, file_numbers) {
+            } else if let Some(number) = find_contradicting_file(log_files, &snapshot, file_numbers)
+            {
                 format!("the snapshot contradicts {}", format_log_name(number))
             } else if is_newer_than_log(&snapshot) {
                 newer_snapshot = Some(snapshot);
@@ -69,29 +69,22 @@ pub(crate) fn load_snapshot(
     Ok((Snapshot::default(), newer_snapshot))
 }
 
-/// The first of `file_numbers` with a valid frame that contradicts `catalog`, which damage cannot
+/// The first of `file_numbers` with a valid frame that contradicts `snapshot`, which damage cannot
 /// cause. A file is scanned only if its last indexed record is not at its location.
 fn find_contradicting_file(
     log_files: &LogFiles,
-    catalog: &Catalog,
+    snapshot: &Snapshot,
     file_numbers: &[u32],
 ) -> Option<u32> {
-    let mut last_records = BTreeMap::new();
-    for entry in catalog.index.get_snapshot().iter_range(AddressRange::FULL) {
-        let location = Location::from_entry(&entry);
-        let last = (last_records.entry(location.file_number())).or_insert((entry.id, location));
-        if location.0 > last.1.0 {
-            *last = (entry.id, location);
-        }
-    }
     let is_stored = |&(id, location): &(IdPrefix, Location)| {
         let buffer = read_frame_bytes(log_files, location, CacheMode::Cached).unwrap_or_default();
         decode_frame(&buffer, 0, location.file_number(), location.offset())
             .is_some_and(|frame| is_frame_of_record(&frame, id, location))
     };
     file_numbers.iter().copied().find(|&file_number| {
-        !last_records.get(&file_number).is_some_and(is_stored)
-            && has_contradicting_frame(log_files, catalog, file_number)
+        let last_record = snapshot.last_records.get(file_number as usize);
+        !last_record.and_then(Option::as_ref).is_some_and(is_stored)
+            && has_contradicting_frame(log_files, &snapshot.catalog, file_number)
     })
 }
 

@@ -24,10 +24,11 @@ pub(crate) struct Leaf {
 impl Leaf {
     pub(super) fn new(entries: &[IndexEntry]) -> Self {
         let length = entries.len();
-        let spare_slots =
-            std::iter::repeat_n(entries[0], length.next_multiple_of(CAPACITY_STEP) - length);
+        // Two copies of a slice are several times faster than collecting its items.
+        let mut slots = [entries[0]; MAX_LEAF_ENTRIES];
+        slots[..length].copy_from_slice(entries);
         Self {
-            slots: entries.iter().copied().chain(spare_slots).collect(),
+            slots: slots[..length.next_multiple_of(CAPACITY_STEP)].into(),
             length,
         }
     }

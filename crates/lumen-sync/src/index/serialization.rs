@@ -34,14 +34,23 @@ impl RegionIndex {
     /// Reads exactly the bytes that [`write_to`](Self::write_to) wrote. The structure is
     /// validated; the fingerprints are not recomputed. Entries of version 2 get the author tag 0.
     pub fn read_from(reader: &mut dyn Read) -> io::Result<Self> {
+        Self::read_with_visitor(reader, &mut |_| {})
+    }
+
+    /// Like [`read_from`](Self::read_from). Passes the entries to `visit_entries` while they are in the
+    /// CPU's cache, which saves a scan.
+    pub fn read_with_visitor(
+        reader: &mut dyn Read,
+        visit_entries: &mut dyn FnMut(&[IndexEntry]),
+    ) -> io::Result<Self> {
         let root = match read_array(reader)? {
             [FORMAT_VERSION | UNTAGGED_VERSION, 0] => None,
             [FORMAT_VERSION, height @ ..=MAX_HEIGHT] => {
-                Some(NodeReader::<ENTRY_BYTES>::new(reader).read_node(height)?)
+                Some(NodeReader::<ENTRY_BYTES>::new(reader, visit_entries).read_node(height)?)
             }
-            [UNTAGGED_VERSION, height @ ..=MAX_HEIGHT] => {
-                Some(NodeReader::<UNTAGGED_ENTRY_BYTES>::new(reader).read_node(height)?)
-            }
+            [UNTAGGED_VERSION, height @ ..=MAX_HEIGHT] => Some(
+                NodeReader::<UNTAGGED_ENTRY_BYTES>::new(reader, visit_entries).read_node(height)?,
+            ),
             [version, height] => {
                 return Err(create_error(format!(
                     "unsupported version {version} or height {height}"
@@ -86,6 +95,7 @@ fn write_node(node: Node, writer: &mut dyn Write) -> io::Result<()> {
 /// Reads a tree whose entries have `LENGTH` bytes.
 struct NodeReader<'a, const LENGTH: usize> {
     reader: &'a mut dyn Read,
+    visit_entries: &'a mut dyn FnMut(&[IndexEntry]),
     last_key: Option<u128>,
     /// These two buffers serve every leaf.
     encoded_entries: [[u8; LENGTH]; MAX_LEAF_ENTRIES],
@@ -93,9 +103,10 @@ struct NodeReader<'a, const LENGTH: usize> {
 }
 
 impl<'a, const LENGTH: usize> NodeReader<'a, LENGTH> {
-    fn new(reader: &'a mut dyn Read) -> Self {
+    fn new(reader: &'a mut dyn Read, visit_entries: &'a mut dyn FnMut(&[IndexEntry])) -> Self {
         Self {
             reader,
+            visit_entries,
             last_key: None,
             encoded_entries: [[0; LENGTH]; MAX_LEAF_ENTRIES],
             entries: Vec::new(),
@@ -109,9 +120,9 @@ impl<'a, const LENGTH: usize> NodeReader<'a, LENGTH> {
         let child_count = self.read_length(MAX_BRANCH_CHILDREN)?;
         let mut fingerprints = Fingerprints::EMPTY;
         fingerprints.hash = LtHash::from_bytes(&read_array(self.reader)?);
-        for sum in &mut fingerprints.sketch {
-            *sum = u32::from_le_bytes(read_array(self.reader)?);
-        }
+        let mut sums = fingerprints.sketch.map(u32::to_le_bytes);
+        self.reader.read_exact(sums.as_flattened_mut())?;
+        fingerprints.sketch = sums.map(u32::from_le_bytes);
         let mut children = Vec::with_capacity(child_count);
         for _ in 0..child_count {
             children.push(self.read_node(height - 1)?);
@@ -135,6 +146,7 @@ impl<'a, const LENGTH: usize> NodeReader<'a, LENGTH> {
                 return Err(create_error(format!("ID {id} is out of order")));
             }
         }
+        (self.visit_entries)(&self.entries);
         Ok(Node::from_entries(&self.entries))
     }
 
@@ -149,19 +161,17 @@ impl<'a, const LENGTH: usize> NodeReader<'a, LENGTH> {
     }
 }
 
+#[inline]
 fn decode_entry<const LENGTH: usize>(encoded: &[u8; LENGTH]) -> IndexEntry {
     let mut padded = [0; ENTRY_BYTES];
     padded[..LENGTH].copy_from_slice(encoded);
-    let mut bytes = &padded[..];
-    let mut read_fields = || {
-        io::Result::Ok(IndexEntry {
-            id: IdPrefix(read_array(&mut bytes)?),
-            timestamp: Timestamp(i64::from_le_bytes(read_array(&mut bytes)?)),
-            location: u64::from_le_bytes(read_array(&mut bytes)?),
-            author_tag: u16::from_le_bytes(read_array(&mut bytes)?),
-        })
-    };
-    read_fields().expect("the fields have ENTRY_BYTES bytes")
+    let (words, tag) = padded.as_chunks();
+    IndexEntry {
+        id: IdPrefix(padded.as_chunks().0[0]),
+        timestamp: Timestamp(i64::from_le_bytes(words[2])),
+        location: u64::from_le_bytes(words[3]),
+        author_tag: u16::from_le_bytes([tag[0], tag[1]]),
+    }
 }
 
 fn read_array<const LENGTH: usize>(reader: &mut (impl Read + ?Sized)) -> io::Result<[u8; LENGTH]> {
