@@ -13,10 +13,9 @@ use crate::author_tag::add_author_tags;
 use crate::catalog::Catalog;
 use crate::frame::{ControlEntry, LOG_VERSION, LogEntry, RECORD_OVERHEAD_BYTES};
 use crate::log_end::{LogEnd, LogEndWriter};
-use crate::log_files::{CacheMode, LogFiles, format_log_name, read_existing_bytes};
-use crate::log_reader::LogReader;
+use crate::log_files::{LogFiles, format_log_name, read_existing_bytes};
 use crate::reads::{MAX_MERGED_GAP_BYTES, read_indexed_records};
-use crate::scanner::LogItem;
+use crate::replay_items::{ReadAhead, ReplayItem, read_items};
 use crate::snapshot::{LOST_WRITES_VERSION, SNAPSHOT_VERSION, Snapshot, UNTAGGED_VERSION};
 use crate::snapshot_check::load_snapshot;
 use crate::write_ids::recover_write_ids;
@@ -58,6 +57,17 @@ struct Tail {
     has_ignored_tombstones: bool,
 }
 
+impl Tail {
+    /// Adds valid frames other than a commit, which end at `end_offset`.
+    fn extend_uncommitted_range(&mut self, end_offset: u64) {
+        self.uncommitted_range.end = end_offset;
+        self.commit = match self.gap_bytes {
+            0 => ControlEntry::Commit,
+            _ => ControlEntry::CommitAfterTornWrite,
+        };
+    }
+}
+
 /// Returns the records that a store would hold after a replay of all its log files, in log order.
 /// Changes nothing and ignores the snapshot, so that a checker can inspect a disk.
 pub fn read_stored_records(file_system: Arc<dyn FileSystem>) -> Result<Vec<Record>, StoreError> {
@@ -67,7 +77,8 @@ pub fn read_stored_records(file_system: Arc<dyn FileSystem>) -> Result<Vec<Recor
         LogEnd::read_file(&*log_files.file_system).min_tombstone_position;
     for file_number in log_files.list_file_numbers()? {
         let file_length = log_files.open_file(file_number)?.get_length()?;
-        replay_file(&log_files, &mut catalog, file_number, file_length, false)?;
+        let items = read_items(&log_files, file_number, 0..file_length);
+        replay_file(&log_files, &mut catalog, file_number, items, false)?;
     }
     catalog.index_staged_records();
     let ids = catalog
@@ -157,6 +168,7 @@ fn recover_log(
 
     let mut truncated_files = Vec::new();
     let mut active_file = None;
+    let mut read_ahead = ReadAhead::default();
     let mut has_gap = false;
     let mut has_ignored_tombstones = false;
     // What remains of the bytes that `stored_end.total_length` counts.
@@ -174,11 +186,17 @@ fn recover_log(
             truncated_files.push((file_number, file_length));
         } else if file_number >= replay_start {
             let ignores_tombstones = file_number > last_file_number;
+            let items = read_ahead.take_items(
+                log_files,
+                &catalog.files,
+                &file_numbers,
+                (file_number, file_length),
+            );
             let tail = replay_file(
                 log_files,
                 &mut catalog,
                 file_number,
-                file_length,
+                items,
                 ignores_tombstones,
             )?;
             has_ignored_tombstones |= tail.has_ignored_tombstones;
@@ -285,12 +303,12 @@ fn recover_log(
     })
 }
 
-/// Applies every valid frame after the length that `catalog` has for the file.
+/// Applies `items`, which start at the length that `catalog` has for the file.
 fn replay_file(
     log_files: &LogFiles,
     catalog: &mut Catalog,
     file_number: u32,
-    file_length: u64,
+    items: Vec<ReplayItem>,
     ignores_tombstones: bool,
 ) -> Result<Tail, StoreError> {
     let start_offset = catalog.files.get_length(file_number);
@@ -304,16 +322,20 @@ fn replay_file(
         has_committed_gap: false,
         has_ignored_tombstones: false,
     };
-    let reader = LogReader::open(log_files, file_number, CacheMode::Cached);
-    for item in reader.scan_range(start_offset..file_length) {
+    for item in items {
         let frame = match item {
-            LogItem::Frame(frame) => frame,
-            LogItem::Gap(range) if reader.is_unreadable(&range) => {
+            ReplayItem::Control(frame) => frame,
+            ReplayItem::Records(entries, range) => {
+                catalog.stage_records(&entries, range.end - range.start);
+                tail.extend_uncommitted_range(range.end);
+                continue;
+            }
+            ReplayItem::UnreadableGap(range) => {
                 tail.uncommitted_range.end = range.end;
                 tail.unreadable_gaps.push(range);
                 continue;
             }
-            LogItem::Gap(range) => {
+            ReplayItem::Gap(range) => {
                 tail.first_gap_offset.get_or_insert(range.start);
                 tail.gap_bytes += range.end - range.start;
                 continue;
@@ -374,13 +396,7 @@ fn replay_file(
                     ..tail
                 };
             }
-            _ => {
-                tail.uncommitted_range.end = frame.offset + frame.length;
-                tail.commit = match tail.gap_bytes {
-                    0 => ControlEntry::Commit,
-                    _ => ControlEntry::CommitAfterTornWrite,
-                };
-            }
+            _ => tail.extend_uncommitted_range(frame.offset + frame.length),
         }
     }
     catalog
@@ -397,7 +413,8 @@ fn replay_file(
 /// leaves no trace in a store of 0.2.0 that it is copied over. Returns whether there are any.
 fn restore_first_file(log_files: &LogFiles, catalog: &mut Catalog) -> Result<bool, StoreError> {
     let (mut backup, file_length) = (Catalog::default(), catalog.files.get_length(0));
-    replay_file(log_files, &mut backup, 0, file_length, false)?;
+    let items = read_items(log_files, 0, 0..file_length);
+    replay_file(log_files, &mut backup, 0, items, false)?;
     backup.index_staged_records();
     let mut entries = Vec::from_iter(backup.index.get_snapshot().iter_range(AddressRange::FULL));
     entries.retain(|entry| {

@@ -7,6 +7,8 @@ use lumen_core::IdPrefix;
 use lumen_sync::{IndexEntry, RegionIndex};
 use parking_lot::{Mutex, RwLock};
 
+use crate::parallel::{MIN_PARALLEL_ENTRY_COUNT, get_thread_count, map_in_parallel};
+
 struct Shard {
     /// The lowest ID that belongs here. Lower IDs than any shard's belong to the first.
     start: IdPrefix,
@@ -78,7 +80,27 @@ impl ShardedIndex {
 
     /// Like [`RegionIndex::insert_batch`], for `entries` in ID order.
     pub fn insert_batch(&self, entries: &[IndexEntry]) -> Vec<IndexEntry> {
-        self.update_shards(entries, |entry| &entry.id, RegionIndex::insert_batch)
+        let insert = |part: &[IndexEntry]| {
+            self.update_shards(part, |entry| &entry.id, RegionIndex::insert_batch)
+        };
+        match entries.len() {
+            ..MIN_PARALLEL_ENTRY_COUNT => insert(entries),
+            _ => map_in_parallel(self.split_by_thread(entries), insert).concat(),
+        }
+    }
+
+    /// Splits `entries` only between shards, so that the threads' order does not change the tree.
+    fn split_by_thread<'a>(&self, mut entries: &'a [IndexEntry]) -> Vec<&'a [IndexEntry]> {
+        let (shards, mut parts) = (self.shards.read(), Vec::new());
+        let part_length = entries.len().div_ceil(get_thread_count());
+        while let Some(last) = entries.get(part_length - 1)
+            && let Some(next) = shards.get(find_shard(&shards, &last.id) + 1)
+        {
+            let length = entries.partition_point(|entry| entry.id < next.start);
+            parts.extend(entries.split_off(..length));
+        }
+        parts.push(entries);
+        parts
     }
 
     /// Like [`RegionIndex::remove_batch`].

@@ -26,6 +26,8 @@ use crate::network::{Host, HostKind, Network};
 pub const MAX_HOST_COUNT: usize = 256;
 /// One in this many of the peers that a returning peer remembers is still online.
 const SURVIVOR_PERIOD: usize = 5;
+/// A real peer also remembers many public peers beyond its neighbors.
+const PUBLIC_SURVIVOR_COUNT: usize = 3;
 /// The first returning peers, which return together in a mass return.
 const ALL_KINDS: [HostKind; 4] = [
     HostKind::Public,
@@ -101,7 +103,9 @@ impl Population {
         let mut sources = builder.start_members(roles).await?;
         sources.extend(founder);
         let mut roles = builder.draw_roles(Role::Survivor, survivor_count);
-        roles[0].1 = HostKind::Public;
+        for (_, kind) in roles.iter_mut().take(PUBLIC_SURVIVOR_COUNT) {
+            *kind = HostKind::Public;
+        }
         roles.extend(builder.draw_roles(Role::Bystander, bystander_count - survivor_count));
         let mut bystanders = builder.start_members(roles).await?;
         let further_kinds = (1..).map(|index| match &arguments.kinds[..] {
@@ -155,16 +159,22 @@ impl Population {
                 .await?
                 .parse()?,
         );
-        for (role, members, surviving_count) in [
-            (Role::Source, &mut sources, surviving_source_count),
-            (Role::Bystander, &mut bystanders, survivor_count),
+        // Each source is a voter of most ranges, and has to hand its votes over before the next one stops.
+        for (role, members, surviving_count, concurrent_count) in [
+            (Role::Source, &mut sources, surviving_source_count, 1),
+            (Role::Bystander, &mut bystanders, survivor_count, 8),
         ] {
             let mut departing = members.split_off(surviving_count);
             let roles = builder.draw_roles(role, departing.len());
             members.extend(builder.start_members(roles).await?);
-            for member in &mut departing {
-                member.remove_peer().await?;
+            for departing in departing.chunks_mut(concurrent_count) {
+                try_join_all(departing.iter_mut().map(Member::remove_peer)).await?;
             }
+        }
+        // A week's departures took a minute, so nearly all routes of the survivors are outdated.
+        for Member { process, .. } in bystanders.iter_mut().take(PUBLIC_SURVIVOR_COUNT) {
+            process.terminate().await?;
+            process.restart().await?;
         }
         wait_for_neighbors(sources.iter(), &bystanders).await?;
         print_members("sources", &sources).await?;
@@ -353,11 +363,10 @@ impl<'a> Builder<'a> {
         }
         // The others alternate between the two arcs that separate the survivors from the returning
         // peers, so that a survivor's view ends before it reaches them.
-        let offset = index as u64 / 2 % 7;
+        let offset = index as u64 / 2 * 4 % 15;
         let segment_index = match role {
             Role::Returning => 0,
-            Role::Source => [1 + offset, 31 - offset][index % 2],
-            Role::Bystander => [8 + offset, 24 - offset][index % 2],
+            Role::Source | Role::Bystander => [1 + offset, 31 - offset][index % 2],
             Role::Survivor => 16,
         };
         write_peer_key(&spec.data_directory, segment_index)?;

@@ -19,10 +19,13 @@ use crate::frame::{ControlEntry, Frame, LogEntry};
 use crate::id_map::IdMap;
 use crate::location::Location;
 use crate::own_writes::{LostWrites, REVOCATION_TIME, Revocations};
+use crate::parallel::{MIN_PARALLEL_ENTRY_COUNT, get_thread_count, map_in_parallel};
 use crate::sharded_index::ShardedIndex;
 
-/// Bounds the memory of replay. Larger batches insert faster.
-const MAX_STAGED_ENTRY_COUNT: usize = 1 << 17;
+/// Replay inserts records in batches of this size, or of a fraction of the index if that is larger.
+/// Larger batches insert faster, and take more memory.
+const MIN_STAGED_ENTRY_COUNT: usize = 1 << 17;
+const STAGED_ENTRY_DIVISOR: usize = 16;
 
 /// The newest receipt of a saved own record.
 #[derive(Clone, Copy)]
@@ -116,7 +119,16 @@ pub(crate) fn create_index_entry(file_number: u32, frame: &Frame) -> Option<Inde
 
 /// Sorts by ID, and the entries of one ID in log order.
 pub(crate) fn sort_entries(entries: &mut [IndexEntry]) {
-    entries.sort_unstable_by_key(|entry| (entry.id.to_u128(), entry.location));
+    let get_key = |entry: &IndexEntry| (entry.id.to_u128(), entry.location);
+    if entries.len() < MIN_PARALLEL_ENTRY_COUNT {
+        return entries.sort_unstable_by_key(get_key);
+    }
+    let part_length = entries.len().div_ceil(get_thread_count());
+    for start in (part_length..entries.len()).step_by(part_length) {
+        entries[start - part_length..].select_nth_unstable_by_key(part_length, get_key);
+    }
+    let parts = entries.chunks_mut(part_length);
+    map_in_parallel(parts, |part| part.sort_unstable_by_key(get_key));
 }
 
 impl Catalog {
@@ -155,18 +167,11 @@ impl Catalog {
 
     /// Applies one frame. Records take effect at the next [`Catalog::index_staged_records`].
     pub fn apply_frame(&mut self, file_number: u32, frame: &Frame) {
-        self.applied_bytes += frame.length;
-        let control = match &frame.entry {
-            LogEntry::Control(control) => control,
-            LogEntry::Record { .. } => {
-                self.staged_entries
-                    .extend(create_index_entry(file_number, frame));
-                if self.staged_entries.len() == MAX_STAGED_ENTRY_COUNT {
-                    self.index_staged_records();
-                }
-                return;
-            }
+        let LogEntry::Control(control) = &frame.entry else {
+            let entry = create_index_entry(file_number, frame);
+            return self.stage_records(entry.as_slice(), frame.length);
         };
+        self.applied_bytes += frame.length;
         match control {
             ControlEntry::Tombstones {
                 file_number: target_file_number,
@@ -201,6 +206,16 @@ impl Catalog {
             | ControlEntry::CommitAfterTornWrite => {
                 self.files.add_garbage(file_number, frame.length);
             }
+        }
+    }
+
+    /// Like [`Catalog::apply_frame`], for record frames of `frame_bytes` in all.
+    pub fn stage_records(&mut self, entries: &[IndexEntry], frame_bytes: u64) {
+        self.applied_bytes += frame_bytes;
+        self.staged_entries.extend_from_slice(entries);
+        let batch_length = MIN_STAGED_ENTRY_COUNT.max(self.index.len() / STAGED_ENTRY_DIVISOR);
+        if self.staged_entries.len() >= batch_length {
+            self.index_staged_records();
         }
     }
 

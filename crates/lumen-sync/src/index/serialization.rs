@@ -163,14 +163,12 @@ impl<'a, const LENGTH: usize> NodeReader<'a, LENGTH> {
 
 #[inline]
 fn decode_entry<const LENGTH: usize>(encoded: &[u8; LENGTH]) -> IndexEntry {
-    let mut padded = [0; ENTRY_BYTES];
-    padded[..LENGTH].copy_from_slice(encoded);
-    let (words, tag) = padded.as_chunks();
+    let (words, tag) = encoded.as_chunks();
     IndexEntry {
-        id: IdPrefix(padded.as_chunks().0[0]),
+        id: IdPrefix(encoded.as_chunks().0[0]),
         timestamp: Timestamp(i64::from_le_bytes(words[2])),
         location: u64::from_le_bytes(words[3]),
-        author_tag: u16::from_le_bytes([tag[0], tag[1]]),
+        author_tag: tag.try_into().map_or(0, u16::from_le_bytes),
     }
 }
 
