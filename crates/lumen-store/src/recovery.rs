@@ -24,7 +24,7 @@ use crate::writer::{ActiveFile, MAX_TRAILER_BYTES, WRITE_BUFFER_BYTES};
 use crate::{File, FileSystem, Origin, Store, StoreError};
 
 /// A shorter gap holds no record.
-const MIN_RECORD_FRAME_BYTES: u64 = MIN_RECORD_BYTES as u64 + RECORD_OVERHEAD_BYTES;
+pub(crate) const MIN_RECORD_FRAME_BYTES: u64 = MIN_RECORD_BYTES as u64 + RECORD_OVERHEAD_BYTES;
 
 pub(crate) struct Recovery {
     pub catalog: Catalog,
@@ -333,6 +333,22 @@ fn replay_file(
             ReplayItem::UnreadableGap(range) => {
                 tail.uncommitted_range.end = range.end;
                 tail.unreadable_gaps.push(range);
+                continue;
+            }
+            // The loss of a known record costs a voter one address, and not its whole slice.
+            ReplayItem::DamagedFrame(range, frame) => {
+                tracing::warn!(
+                    file_number,
+                    offset = range.start,
+                    "replay skipped a damaged frame"
+                );
+                catalog.files.mark_stale(file_number);
+                match frame.entry {
+                    LogEntry::Record { id, .. } => catalog.damage.add_known_record(id),
+                    LogEntry::Control(_) => catalog.damage.event_count += 1,
+                }
+                tail.has_committed_gap = true;
+                tail.uncommitted_range.end = range.end;
                 continue;
             }
             ReplayItem::Gap(range) => {

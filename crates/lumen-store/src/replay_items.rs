@@ -11,6 +11,7 @@ use crate::frame::{Frame, LogEntry};
 use crate::log_files::{CacheMode, LogFiles};
 use crate::log_reader::LogReader;
 use crate::parallel::{get_thread_count, map_in_parallel};
+use crate::recovery::MIN_RECORD_FRAME_BYTES;
 use crate::scanner::LogItem;
 
 /// Files with at least this much to replay are read ahead, on other threads.
@@ -21,7 +22,9 @@ pub(crate) enum ReplayItem {
     /// Consecutive record frames, and their offsets.
     Records(Vec<IndexEntry>, Range<u64>),
     Control(Frame),
-    /// Damage or a torn write.
+    /// A gap, and the frame that it held.
+    DamagedFrame(Range<u64>, Frame),
+    /// Other damage, or a torn write.
     Gap(Range<u64>),
     /// A gap in which a read failed.
     UnreadableGap(Range<u64>),
@@ -39,6 +42,12 @@ pub(crate) fn read_items(
         match item {
             LogItem::Gap(_) if reader.is_unreadable(&range) => {
                 items.push(ReplayItem::UnreadableGap(range))
+            }
+            LogItem::Gap(_)
+                if range.end - range.start >= MIN_RECORD_FRAME_BYTES
+                    && let Some(frame) = reader.identify_gap(&range) =>
+            {
+                items.push(ReplayItem::DamagedFrame(range, frame))
             }
             LogItem::Gap(_) => items.push(ReplayItem::Gap(range)),
             LogItem::Frame(frame) if matches!(frame.entry, LogEntry::Control(_)) => {
