@@ -145,19 +145,20 @@ fn scrub_finds_damage_at_the_end_of_a_large_log_within_nine_minutes() {
 #[test]
 fn idle_scrub_reads_under_50_kb_per_second_until_it_finds_damage() {
     run_simulation(1, async |simulation| {
-        let peer = simulation.add_peers(1).await.remove(0);
-        let records = simulation.create_records(1000, 60_000);
+        let peer = simulation.create_peer(simulation.allocate_machine());
+        peer.configure(|config| config.store.log_file_bytes = 20 << 20);
+        let records = simulation.create_records(1500, 60_000);
         (peer
-            .peer()
+            .start()
+            .await
             .store()
             .append_records(&records, Origin::Replica))
         .unwrap();
         peer.shut_down().await;
         let store = peer.start().await.store().clone();
-        // The cycle reaches the first byte after about 10 minutes, and the second after over 20.
-        for offset in [30_000_000, get_record_offset(&peer) as u64] {
-            peer.disk().flip_bits(LOG_NAME, offset, 1);
-        }
+        // These bytes are 30 MB and 85 MB into the log.
+        peer.disk().flip_bits("records-0000001.log", 9_000_000, 1);
+        peer.disk().flip_bits("records-0000004.log", 1_000_000, 1);
         for (seconds, expected_count) in [(120 + 30_000_000 / 50_000, 0), (80, 1), (540, 2)] {
             sleep(Duration::from_secs(seconds)).await;
             assert_eq!(store.get_statistics().damaged_record_count, expected_count);
