@@ -8,10 +8,9 @@ use std::time::Duration;
 use lumen_core::PeerId;
 use noq::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use noq::{
-    AckFrequencyConfig, ClientConfig, Connection, Endpoint, EndpointConfig, ServerConfig,
-    TokioRuntime, TransportConfig, ValidationTokenConfig, VarInt,
+    ClientConfig, Connection, Endpoint, EndpointConfig, ServerConfig, TokioRuntime,
+    TransportConfig, ValidationTokenConfig, VarInt,
 };
-use noq_proto::RandomConnectionIdGenerator;
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 
@@ -38,12 +37,6 @@ const STREAM_WINDOWS_PER_SECOND: u64 = 8;
 /// so the greater of these two bounds keeps its burst within half a second's allowance.
 const BURST_WINDOW_BYTES: u64 = 50_000;
 const BURST_WINDOWS_PER_SECOND: u64 = 64;
-/// The usual 2 cost 1% more bytes and 30% more packets.
-const PACKETS_PER_ACKNOWLEDGEMENT: u32 = 8;
-/// Half of the queuing delay at which a sender slows down.
-const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(10);
-/// It is in every packet, and only has to be unique within the endpoint.
-const CONNECTION_ID_BYTES: usize = 4;
 const MAX_STREAMS_PER_CONNECTION: u32 = 128;
 const IDLE_TIMEOUT_MS: u32 = 15_000;
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
@@ -74,9 +67,6 @@ pub(super) fn create_endpoint(
     let mut config = EndpointConfig::default();
     // That bit tells QUIC packets from the router's.
     config.grease_quic_bit(false);
-    config.cid_generator(Arc::new(|| {
-        Box::new(RandomConnectionIdGenerator::new(CONNECTION_ID_BYTES))
-    }));
     let (socket, runtime) = (Box::new(socket), Arc::new(TokioRuntime));
     let endpoint = Endpoint::new_with_abstract_socket(config, Some(server), socket, runtime)?;
     endpoint.set_default_client_config(client);
@@ -125,13 +115,8 @@ fn configure_transport(options: &SocketOptions) -> TransportConfig {
         .min(BURST_WINDOW_BYTES.max(limit / BURST_WINDOWS_PER_SECOND))
         .clamp(MIN_STREAM_WINDOW_BYTES.into(), STREAM_WINDOW_BYTES.into())
         as u32;
-    let mut acknowledgements = AckFrequencyConfig::default();
-    acknowledgements
-        .ack_eliciting_threshold((PACKETS_PER_ACKNOWLEDGEMENT - 1).into())
-        .max_ack_delay(Some(MAX_ACKNOWLEDGEMENT_DELAY));
     let mut config = TransportConfig::default();
     config
-        .ack_frequency_config(Some(acknowledgements))
         // MTU discovery costs 11.6 kB per connection.
         .mtu_discovery_config(None)
         .max_idle_timeout(Some(VarInt::from_u32(IDLE_TIMEOUT_MS).into()))
