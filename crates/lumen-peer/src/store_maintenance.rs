@@ -13,11 +13,11 @@ use crate::writes::get_allowance_bytes;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
 /// Keeps the background scrub out of the catch-up that follows a start.
 const SCRUB_START_DELAY: Duration = Duration::from_secs(120);
-/// A background scrub pass reads at this rate, within the two limits of its duration.
-const SCRUB_BYTES_PER_SECOND: u64 = 100_000;
-const MIN_SCRUB_PASS_DURATION: Duration = Duration::from_secs(120);
+/// The cycle over the whole log reads at this rate, or slower if the log is short.
+const SCRUB_BYTES_PER_SECOND: u64 = 45_000;
+const MIN_SCRUB_CYCLE_DURATION: Duration = Duration::from_secs(120);
 /// With [`SCRUB_START_DELAY`], this leaves one of the 10 minutes of convergence for the repair.
-const MAX_SCRUB_PASS_DURATION: Duration = Duration::from_secs(420);
+const FAST_PASS_DURATION: Duration = Duration::from_secs(420);
 /// The position of the scrub is stored at most once in this time.
 const SCRUB_POSITION_INTERVAL: Duration = Duration::from_secs(30);
 /// The background scrub pauses on battery, and checks for that at this interval.
@@ -41,36 +41,35 @@ pub(crate) async fn run_maintenance_loop(services: Arc<Services>) {
     }
 }
 
-/// Reads the log in a cycle. A pass can take longer than a process runs, so the number of its
-/// current log file is stored.
+/// Reads the log in a slow cycle. It can take longer than a process runs, so the number of its current
+/// log file is stored. Damage is likeliest in new bytes and near other damage, so fast passes read those.
 pub(crate) async fn run_scrub_loop(slice: Arc<SliceManager>) {
+    let store = &slice.store;
+    let (mut unverified_cursor, mut damaged_count) = (store.get_end_cursor(), 0);
     sleep(SCRUB_START_DELAY).await;
     let read_number = |files: StateFiles| files.read_value(SCRUB_FILE, FORMAT_VERSION);
     let stored = slice.environment.run_state_file_job(read_number).await;
     let mut stored_number = stored.ok().flatten().unwrap_or(0);
     let mut cursor = LogCursor::from_file_number(stored_number);
-    let (mut next_step_at, mut next_position_write_at) = (Instant::now(), Instant::now());
-    // The greatest length of the log during the pass, so that compaction does not slow the pass.
-    let mut pass_bytes = 0;
-    let mut next_power_check_at = Instant::now();
+    let mut scrub = BackgroundScrub {
+        slice: &slice,
+        next_step_at: Instant::now(),
+        next_power_check_at: Instant::now(),
+    };
+    let mut next_position_write_at = Instant::now();
     loop {
-        if Instant::now() >= next_power_check_at {
-            while slice.environment.executor.is_on_battery().await {
-                sleep(POWER_CHECK_INTERVAL).await;
-                next_step_at = Instant::now();
-            }
-            next_power_check_at = Instant::now() + POWER_CHECK_INTERVAL;
+        let log_bytes = store.get_log_bytes();
+        let cycle_duration =
+            Duration::from_secs(log_bytes / SCRUB_BYTES_PER_SECOND).max(MIN_SCRUB_CYCLE_DURATION);
+        let current_count = store.get_statistics().damaged_record_count;
+        if std::mem::replace(&mut damaged_count, current_count) < current_count {
+            unverified_cursor = LogCursor::default();
         }
-        pass_bytes = slice.store.get_log_bytes().max(pass_bytes);
-        let (report, next_cursor) = (run_scrub_step(&slice, cursor, true).await)
-            .inspect_err(|error| tracing::warn!(%error, "scrub failed"))
-            .unwrap_or_default();
-        next_step_at += compute_step_interval(report.checked_bytes, pass_bytes);
-        // A disk that was slow makes up for at most one pass.
-        next_step_at += (next_step_at.elapsed()).saturating_sub(MAX_SCRUB_PASS_DURATION);
-        if next_cursor.is_none() {
-            pass_bytes = 0;
+        if cycle_duration > FAST_PASS_DURATION {
+            let start = std::mem::replace(&mut unverified_cursor, store.get_end_cursor());
+            scrub.run_fast_pass(start).await;
         }
+        let next_cursor = scrub.run_step(cursor, log_bytes, cycle_duration).await;
         cursor = next_cursor.unwrap_or_default();
         if cursor.file_number() != stored_number && Instant::now() >= next_position_write_at {
             stored_number = cursor.file_number();
@@ -82,18 +81,56 @@ pub(crate) async fn run_scrub_loop(slice: Arc<SliceManager>) {
                 tracing::warn!(%error, "the scrub position was not stored");
             }
         }
-        sleep_until(next_step_at).await;
+        sleep_until(scrub.next_step_at).await;
     }
 }
 
-/// The share of the duration of a pass over `pass_bytes` that belongs to a step of `step_bytes`.
-fn compute_step_interval(step_bytes: u64, pass_bytes: u64) -> Duration {
-    if step_bytes == 0 {
-        return MAINTENANCE_INTERVAL;
+struct BackgroundScrub<'a> {
+    slice: &'a SliceManager,
+    next_step_at: Instant,
+    next_power_check_at: Instant,
+}
+
+impl BackgroundScrub<'_> {
+    /// Reads from `start` to the end of the log, within [`FAST_PASS_DURATION`].
+    async fn run_fast_pass(&mut self, start: LogCursor) {
+        let pass_bytes = self.slice.store.count_bytes_after(start);
+        let duration =
+            FAST_PASS_DURATION.min(Duration::from_secs(pass_bytes / SCRUB_BYTES_PER_SECOND));
+        // Appends can outrun the pass, and the next one reads them.
+        let (end, mut cursor) = (self.slice.store.get_end_cursor(), Some(start));
+        while let Some(current) = cursor.filter(|cursor| *cursor < end) {
+            cursor = self.run_step(current, pass_bytes, duration).await;
+        }
     }
-    Duration::from_secs(pass_bytes / SCRUB_BYTES_PER_SECOND)
-        .clamp(MIN_SCRUB_PASS_DURATION, MAX_SCRUB_PASS_DURATION)
-        .mul_f64(step_bytes as f64 / pass_bytes.max(step_bytes) as f64)
+
+    /// Reads the step at `cursor` once it is due, as a part of `pass_bytes` that take `pass_duration`.
+    /// Returns the next cursor, or `None` at the end of the log.
+    async fn run_step(
+        &mut self,
+        cursor: LogCursor,
+        pass_bytes: u64,
+        pass_duration: Duration,
+    ) -> Option<LogCursor> {
+        sleep_until(self.next_step_at).await;
+        if Instant::now() >= self.next_power_check_at {
+            while self.slice.environment.executor.is_on_battery().await {
+                sleep(POWER_CHECK_INTERVAL).await;
+                self.next_step_at = Instant::now();
+            }
+            self.next_power_check_at = Instant::now() + POWER_CHECK_INTERVAL;
+        }
+        let (report, next_cursor) = (run_scrub_step(self.slice, cursor, true).await)
+            .inspect_err(|error| tracing::warn!(%error, "scrub failed"))
+            .unwrap_or_default();
+        self.next_step_at += match report.checked_bytes {
+            0 => MAINTENANCE_INTERVAL,
+            bytes => pass_duration.mul_f64(bytes as f64 / pass_bytes.max(bytes) as f64),
+        };
+        // A disk that was slow makes up for at most one fast pass.
+        self.next_step_at += (self.next_step_at.elapsed()).saturating_sub(FAST_PASS_DURATION);
+        next_cursor
+    }
 }
 
 /// Verifies every log file without pausing.
@@ -128,14 +165,4 @@ async fn run_scrub_step(
         .await;
     slice.apply_store_damage();
     result
-}
-
-#[test]
-fn first_scrub_pass_ends_within_nine_minutes_at_any_log_size() {
-    for step_count in [1, 2, 10, 100, 2400, 24_000] {
-        let interval =
-            compute_step_interval(SCRUB_STEP_BYTES, u64::from(step_count) * SCRUB_STEP_BYTES);
-        let pass_seconds = (interval * step_count).as_secs_f64().round() as u64;
-        assert!((120..=540 - SCRUB_START_DELAY.as_secs()).contains(&pass_seconds));
-    }
 }
