@@ -34,6 +34,42 @@ numbers. And `--add-columns` or `--key` changed the digests of dropped rows, whi
 The 4 variants that were published again under a new name change one of 45 columns in every row. Tolerating one differing cell had been rejected, because the next
 day's list differs in just that way. But there the differing cell is the date. So the hint now accepts one if the dates are equal and 8 other cells are too.
 
+## Variants
+
+Real processes. A script wrote 258 variants of the first 60 rows of four public files. 18 are refused with their line or cause: empty files, code fences, and rows
+of totals or units. The other 240 were published and exported. Each has 60 rows, with the values of its reference or the edited text as typed.
+
+| The 240, after their original | A question | No new row | Offered as new |
+|---|--:|--:|--:|
+| In the same dataset | 138 | 102 | 0 |
+| Under a new name, before | 236 | 0 | 4 |
+| Under a new name, now | 240 | 0 | 0 |
+
+The 20 reproduction scripts of earlier testers pass. Four of them used `--similar-rows skip`, and ran with its upgrade step, `--key COLUMN --append`.
+
+## Time
+
+Real processes, release builds, 4 peers on an otherwise idle 32-core machine, ab73845 and the new build alternately 3 times. The files were imported twice each, in this
+order, into one peer, from 2 s after the ring was complete. The 115,817 exported payloads were equal in all runs. Median and worst, in ms:
+
+| File | Command, ab73845 | Now | Repeated | Now | HTTP API, ab73845 | Now | Repeated | Now |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Butterflies | 256; 257 | 240; 241 | 65; 79 | 51; 62 | 261; 264 | 233; 259 | 71; 84 | 62; 63 |
+| Bioblitz | 388; 394 | 190; 209 | 174; 198 | 84; 85 | 450; 472 | 219; 254 | 206; 216 | 95; 103 |
+| Darwin Core Archive | 427; 454 | 176; 184 | 153; 168 | 80; 83 | 462; 462 | 183; 194 | 182; 195 | 87; 98 |
+| GBIF download | 1,249; 1,346 | 491; 501 | 506; 510 | 261; 272 | 1,488; 1,539 | 679; 722 | 690; 693 | 322; 344 |
+| Snails | 157; 192 | 78; 88 | 76; 102 | 42; 45 | 181; 212 | 85; 97 | 88; 90 | 46; 46 |
+| 3 invented rows | 810; 919 | 45; 53 | 206; 248 | 31; 37 | 859; 1,006 | 43; 50 | 218; 279 | 24; 27 |
+| 100,000 random rows | 5,163; 5,226 | 1,961; 1,997 | 765; 773 | 606; 669 | 6,281; 6,636 | 3,253; 3,555 | 1,227; 1,437 | 996; 1,052 |
+
+The Python client has no call that imports a file, so it has no column.
+
+The worst gap was the first file, for which the similarity rules had nothing to compare. It was one batch, signed in full before its save began.
+Batches now double from 256 KiB. On a busy machine and a tmpfs, 7 runs each, that took the median from 261 to 243 ms, against 223 for ab73845; the ranges overlap.
+
+Without the pause of 2 s, that file took 946 ms against 237, on the busy machine. The import is not the cause: a single write to a ring that had just become complete
+took 0.3 to 1.1 s against 35 to 40 ms, in 3 runs. I did not look for the cause, or fix it.
+
 ## Size
 
 Lines of Rust in the crate, with its tests, formatted by `rustfmt` with its defaults:
@@ -43,7 +79,7 @@ Lines of Rust in the crate, with its tests, formatted by `rustfmt` with its defa
 | Start | 13,812 | 3,794 | 17,606 |
 | The fixes above | 14,259 | 3,852 | 18,111 |
 | Tests as tables of cases, one per line | 14,297 | 2,242 | 16,539 |
-| One builder for questions, one resolver of ZIP paths, helpers for rows and word lists, `itertools` | 13,007 | 2,242 | 15,249 |
+| One builder for questions, one resolver of ZIP paths, helpers for rows and word lists, `itertools` | 13,014 | 2,242 | 15,256 |
 
 The aim of 14,000 is missed. The duplicate finder reported 9 pairs, 7 of them in tests, and none with shared logic. Formatting is not the cause either:
 the densest layout that `rustfmt` has would save 370 more lines.

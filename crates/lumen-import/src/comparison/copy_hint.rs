@@ -20,8 +20,7 @@ const MIN_MATCH_COUNT: usize = 3;
 /// With fewer cells, two observations of one day often differ in only one.
 const MIN_SHARED_CELL_COUNT: usize = 8;
 
-/// The tag of a dataset, which is `None` for the records without one; a new row; and the values of the
-/// record that it resembles.
+/// The tag of the dataset if the records have one, a new row, and the values that it resembles.
 pub struct SimilarDataset(pub Option<u32>, pub usize, pub String);
 
 #[derive(Default)]
