@@ -40,6 +40,9 @@ const RETURNING_PEER_COUNT: usize = 14;
 const CONCURRENT_JOIN_COUNT: usize = 16;
 /// Positions are chosen within one of this many equal segments of the ring.
 const SEGMENT_COUNT: u64 = 32;
+/// Those of the public returning peers and of the others. A stopped public one remains a route of the
+/// survivors, which must not be the nearest route in every run.
+const RETURNING_SEGMENT_INDEXES: [u64; 2] = [30, 1];
 const CLOCK_OPTION: &str = "--clock-offset-ms=";
 
 /// A peer process and its host, which it lacks on loopback.
@@ -71,6 +74,8 @@ enum Role {
     Bystander,
     /// A bystander that the returning peers remember, and that does not know their part of the ring.
     Survivor,
+    /// A public bystander in this segment, which a survivor names in its referrals.
+    Neighbor(u64),
     Returning,
 }
 
@@ -165,7 +170,11 @@ impl Population {
             (Role::Bystander, &mut bystanders, survivor_count, 8),
         ] {
             let mut departing = members.split_off(surviving_count);
-            let roles = builder.draw_roles(role, departing.len());
+            let mut roles = builder.draw_roles(role, departing.len());
+            let bystander_roles = roles.iter_mut().filter(|it| it.0 == Role::Bystander);
+            for (role, segment_index) in bystander_roles.zip(RETURNING_SEGMENT_INDEXES) {
+                *role = (Role::Neighbor(segment_index), HostKind::Public);
+            }
             members.extend(builder.start_members(roles).await?);
             for departing in departing.chunks_mut(concurrent_count) {
                 try_join_all(departing.iter_mut().map(Member::remove_peer)).await?;
@@ -365,7 +374,8 @@ impl<'a> Builder<'a> {
         // peers, so that a survivor's view ends before it reaches them.
         let offset = index as u64 / 2 * 4 % 15;
         let segment_index = match role {
-            Role::Returning => 0,
+            Role::Returning => RETURNING_SEGMENT_INDEXES[usize::from(kind != HostKind::Public)],
+            Role::Neighbor(segment_index) => segment_index,
             Role::Source | Role::Bystander => [1 + offset, 31 - offset][index % 2],
             Role::Survivor => 16,
         };
