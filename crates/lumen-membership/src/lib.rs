@@ -81,6 +81,8 @@ pub struct Neighborhood {
     pub neighbors: Vec<Arc<PeerRecord>>,
     /// The `neighbors` that failed a probe and have not yet refuted that.
     pub suspected_ids: BTreeSet<PeerId>,
+    /// The former neighbors that have recently announced their departure.
+    pub departed_ids: BTreeSet<PeerId>,
 }
 
 /// The settings of [`Membership`].

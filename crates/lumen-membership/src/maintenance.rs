@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use lumen_core::{AddressRange, PeerId};
 use lumen_net::{NetError, PeerAddress, Service, encode_message};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::Membership;
 use super::client::is_remote_failure;
@@ -25,7 +25,7 @@ const MAX_PUSH_BYTES: usize = 8800;
 /// Applies timeouts, follows the own address, and starts the heartbeats, pushes and probes that are due.
 pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
     let executor = &membership.environment.executor;
-    let mut pacer = Pacer::new();
+    let (load, mut pacer) = (membership.network.load(), Pacer::new());
     loop {
         let transport = membership.network.transport();
         let local_address = transport.get_local_address();
@@ -101,10 +101,11 @@ pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
             biased;
             () = membership.maintenance_signal.notified() => {}
             () = transport.wait_for_address_change(&local_address) => {}
-            () = sleep(TICK_INTERVAL) => continue,
+            () = load.sleep_until(Instant::now() + TICK_INTERVAL) => continue,
         }
         // The delay lets one run send several changes.
-        sleep_until(resume_at.max(Instant::now() + TYPICAL_ROUND_TRIP / 4)).await;
+        load.sleep_until(resume_at.max(Instant::now() + TYPICAL_ROUND_TRIP / 4))
+            .await;
     }
 }
 

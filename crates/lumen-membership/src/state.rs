@@ -523,6 +523,10 @@ impl State {
                 .filter(|member| member.has_failed())
                 .map(Member::peer_id)
                 .collect(),
+            departed_ids: (self.view.iter())
+                .filter(|member| member.signed.has_departed)
+                .map(Member::peer_id)
+                .collect(),
         }
     }
 

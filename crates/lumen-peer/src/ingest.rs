@@ -38,6 +38,14 @@ pub(crate) enum IngestSource {
     PushWithinAllowance,
     /// A sync round or a handoff.
     Sync,
+    /// A round that counts as a vote. It may take half of the store's headroom.
+    VotingRound,
+}
+
+impl IngestSource {
+    fn is_round(self) -> bool {
+        matches!(self, Self::Sync | Self::VotingRound)
+    }
 }
 
 /// A record that is durable and indexed.
@@ -155,7 +163,7 @@ impl Ingest {
         source: IngestSource,
     ) -> Result<Vec<Result<IngestedRecord, RecordError>>, StoreError> {
         // A round is already bounded by the initiator's or both timestamp limits, and catch-up must not wait.
-        if source != IngestSource::Sync {
+        if !source.is_round() {
             self.wait_for_first_neighborhood().await;
         }
         // A holder's refusal is retried, but a client's is final.
@@ -198,7 +206,7 @@ impl Ingest {
         if records.is_empty() {
             return Ok(Vec::new());
         }
-        if source != IngestSource::Sync {
+        if !source.is_round() {
             let ids = records.iter().map(|record| record.id().prefix());
             let new_ids = ids.filter(|id| !self.store.contains_record(id));
             self.arrivals
@@ -208,6 +216,7 @@ impl Ingest {
             IngestSource::Client => store.append_records(records, Origin::Own),
             IngestSource::PushWithinAllowance => store.append_records(records, Origin::Replica),
             IngestSource::Push | IngestSource::Sync => store.append_bulk_replicas(records),
+            IngestSource::VotingRound => store.append_voting_replicas(records),
         };
         let addresses = Vec::from_iter(records.iter().map(|record| record.address()));
         let received_count = self.received_record_count.clone();

@@ -19,4 +19,15 @@ impl Store {
     pub fn get_bulk_room_bytes(&self) -> u64 {
         (self.get_room_bytes()).saturating_sub(self.get_headroom_bytes())
     }
+
+    /// The part of the headroom that voting rounds leave unused too.
+    pub(crate) fn get_write_reserve_bytes(&self) -> u64 {
+        self.get_headroom_bytes() / 2
+    }
+
+    /// The room with half of the headroom. A full voter can shorten its slice only after a change of
+    /// the voters, for which its successors must store what they lack.
+    pub fn get_voting_room_bytes(&self) -> u64 {
+        (self.get_room_bytes()).saturating_sub(self.get_write_reserve_bytes())
+    }
 }

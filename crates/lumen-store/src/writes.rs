@@ -79,6 +79,11 @@ impl Store {
         self.append_with_min_room(records, Origin::Replica, min_room_bytes)
     }
 
+    /// Like [`Self::append_records`] for replicas, within [`Self::get_voting_room_bytes`].
+    pub fn append_voting_replicas(&self, records: &[VerifiedRecord]) -> AppendResult {
+        self.append_with_min_room(records, Origin::Replica, self.get_write_reserve_bytes())
+    }
+
     fn append_with_min_room(
         &self,
         records: &[VerifiedRecord],

@@ -49,6 +49,13 @@ const SHEDDING_DURATION: Duration = Duration::from_secs(15);
 /// Any other author admits this many records more, because jitter and slow disks also cause delays.
 const EXEMPT_RECORD_COUNT: usize = 50;
 
+/// The median of this many delays of a timer counts, so that a suspend does not.
+const TIMER_DELAY_COUNT: usize = 5;
+/// A shorter delay of a timer can come from one long job.
+const MIN_TIMER_DELAY: Duration = Duration::from_millis(100);
+/// A round trip waits for the processor at both ends, and for several turns of a process with a backlog.
+const TIMER_DELAY_FACTOR: u32 = 10;
+
 /// The kinds of work that the controller paces, highest first. Heartbeats, reads and the requests of
 /// other peers rank above all of them, and never wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -108,6 +115,9 @@ pub(super) struct LoadController {
     /// Round trips miss an overload of batches, because the scheduler favors a thread that only
     /// answers a datagram. Every holder, however, stores its share of all writes.
     service_times: QueuingDelayEstimator,
+    /// How late the latest timers have fired. The fastest responses hide a shortage of processor time,
+    /// because they come from the processes without a backlog.
+    timer_delays: [Duration; TIMER_DELAY_COUNT],
     /// The peak of both estimates. It and the following sums decay with [`DECAY_SECONDS`].
     peak_seconds: f64,
     /// The same without the constant part of the round trips, which fewer writes would not reduce.
@@ -130,6 +140,7 @@ impl LoadController {
             }),
             round_trips: QueuingDelayEstimator::new(now),
             service_times: QueuingDelayEstimator::new(now),
+            timer_delays: Default::default(),
             peak_seconds: 0.0,
             variable_peak_seconds: 0.0,
             write_bytes: 0.0,
@@ -188,6 +199,11 @@ impl LoadController {
         self.service_times.add_sample(self.now, None, sample);
     }
 
+    pub fn add_timer_delay(&mut self, delay: Duration) {
+        self.timer_delays.rotate_right(1);
+        self.timer_delays[0] = delay;
+    }
+
     pub fn add_traffic(&mut self, service: Service, byte_count: usize) {
         self.total_bytes += byte_count as f64;
         if service == Service::Write {
@@ -200,8 +216,15 @@ impl LoadController {
     }
 
     pub fn get_queuing_delay(&self) -> Duration {
-        self.round_trips
-            .get_queuing_delay(self.now, ESTIMATE_LIFETIME)
+        let mut timer_delays = self.timer_delays;
+        let timer_delay = *timer_delays.select_nth_unstable(TIMER_DELAY_COUNT / 2).1;
+        let delay = self
+            .round_trips
+            .get_queuing_delay(self.now, ESTIMATE_LIFETIME);
+        match timer_delay >= MIN_TIMER_DELAY {
+            true => delay.max(TIMER_DELAY_FACTOR * timer_delay),
+            false => delay,
+        }
     }
 
     pub fn get_last_queuing_delay(&self) -> Duration {

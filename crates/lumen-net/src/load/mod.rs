@@ -130,6 +130,13 @@ impl Load {
         self.lock_controller().reset_round_trips();
     }
 
+    /// Sleeps until `deadline`, and counts a late end as a shortage of processor time. One task must
+    /// call this every few seconds.
+    pub async fn sleep_until(&self, deadline: Instant) {
+        tokio::time::sleep_until(deadline).await;
+        self.lock_controller().add_timer_delay(deadline.elapsed());
+    }
+
     pub(crate) fn add_traffic(&self, service: Service, byte_count: usize) {
         self.lock_controller().add_traffic(service, byte_count);
     }

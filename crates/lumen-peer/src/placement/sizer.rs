@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::compute_chunk_length;
 use super::lengths::SHORT_GRACE_PERIOD;
+use crate::membership::Neighborhood;
 
 /// Each step costs a catch-up pass and two advertisements, whatever its length.
 const GROWTH_STEP_CHUNK_COUNT: u64 = 4;
@@ -169,16 +170,19 @@ impl Sizer {
         repair_length.min(length + GROWTH_STEP_CHUNK_COUNT * chunk_length)
     }
 
-    /// Records the online neighbors, and returns those that have departed within [`DEPARTURE_LIFETIME`].
+    /// Records the online neighbors, and returns those that have gone offline within [`DEPARTURE_LIFETIME`]
+    /// without an announcement. Only those can be beyond a partition.
     pub(super) fn record_neighbors(
         &mut self,
         elapsed: Duration,
-        peer_ids: impl Iterator<Item = PeerId>,
+        neighborhood: &Neighborhood,
     ) -> Vec<PeerId> {
         let age = self.age + elapsed;
-        let online_ids = BTreeSet::from_iter(peer_ids);
+        let online_ids = BTreeSet::from_iter(neighborhood.neighbors.iter().map(|it| it.peer_id()));
         (self.last_seen_ages).extend(online_ids.iter().map(|peer_id| (*peer_id, age)));
-        (self.last_seen_ages).retain(|_, seen_age| age < *seen_age + DEPARTURE_LIFETIME);
+        (self.last_seen_ages).retain(|peer_id, seen_age| {
+            age < *seen_age + DEPARTURE_LIFETIME && !neighborhood.departed_ids.contains(peer_id)
+        });
         (self
             .last_seen_ages
             .keys()

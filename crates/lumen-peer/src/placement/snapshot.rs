@@ -170,12 +170,7 @@ impl Snapshot<'_> {
         let scarce_ranges = (missing_ranges.iter().copied().flat_map(count_sources))
             .filter_map(|(part, count)| (count < MIN_WRITABLE_MACHINE_COUNT).then_some(part));
         let scarce_ranges = Vec::from_iter(scarce_ranges);
-        let neighbor_ids = self
-            .neighborhood
-            .neighbors
-            .iter()
-            .map(|peer| peer.peer_id());
-        let departed_ids = sizer.record_neighbors(elapsed, neighbor_ids);
+        let failed_ids = sizer.record_neighbors(elapsed, self.neighborhood);
         let ranges_without_quorum = match missing_ranges.is_empty() {
             true => Vec::new(),
             false => self.list_ranges_without_quorum(),
@@ -214,7 +209,7 @@ impl Snapshot<'_> {
         let sufficient_count = match ranges_without_quorum.is_empty() {
             false => Some(MIN_WRITABLE_MACHINE_COUNT),
             true => self
-                .has_lost_many_neighbors(&departed_ids)
+                .has_lost_many_neighbors(&failed_ids)
                 .then_some(SUFFICIENT_COUNT_AFTER_MASS_LOSS),
         };
         let urgent_length = sufficient_count.map_or(0, |count| {
@@ -235,10 +230,10 @@ impl Snapshot<'_> {
         shortfall
     }
 
-    /// Whether `departed_ids` were over a quarter of the peers in the known range.
-    fn has_lost_many_neighbors(&self, departed_ids: &[PeerId]) -> bool {
+    /// Whether `failed_ids` were over a quarter of the peers in the known range.
+    fn has_lost_many_neighbors(&self, failed_ids: &[PeerId]) -> bool {
         let known_range = self.neighborhood.known_range;
-        let lost_ids = departed_ids
+        let lost_ids = failed_ids
             .iter()
             .filter(|it| known_range.contains(it.position()));
         3 * lost_ids.count() > self.neighborhood.neighbors.len()

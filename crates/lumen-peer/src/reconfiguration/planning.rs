@@ -22,6 +22,8 @@ use crate::voting::VoterView;
 const OFFLINE_GRACE_PERIOD: Duration = Duration::from_secs(5);
 /// Lets a burst of joins or restarts end before a change that is not urgent.
 const ROUTINE_DELAY: Duration = Duration::from_secs(2);
+/// The same under saturation, for a change that only names the new processes of restarted voters.
+const SATURATED_RENAMING_DELAY: Duration = Duration::from_mins(3);
 /// How long the proposer of an unfinished proposal has before the nearest holder takes over.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(5);
 /// The further delay per nearer holder that can propose, of which at most [`MAX_RANK`] count.
@@ -140,6 +142,8 @@ impl Planner {
             }
         }
         self.needs = needs;
+        // The end of a saturation changes no watched value.
+        replan_times.extend(view.is_saturated.then(|| now + 5 * ROUTINE_DELAY));
         let is_selected = select_maximal_runs(&changes, &due_indices);
         let mut is_selected = is_selected.into_iter();
         changes.retain(|_| is_selected.next() == Some(true));
@@ -406,8 +410,12 @@ fn names_voters(
         candidate.is_complete && record.is_some_and(|it| it.incarnation != voter.incarnation)
     };
     // A sole voter has no discount.
-    (voters.iter().map(|it| it.0)).eq(current.voters().iter().map(|it| it.peer_id))
+    has_same_peers(current, voters)
         && (voters.len() == 1 || !current.voters().iter().zip(candidates).any(has_restarted))
+}
+
+fn has_same_peers(current: &Configuration, voters: &[(PeerId, Arc<str>)]) -> bool {
+    (voters.iter().map(|it| it.0)).eq(current.voters().iter().map(|it| it.peer_id))
 }
 
 /// How long the first proposer waits before it replaces `current` by `voters`; `None` if it need not.
@@ -427,6 +435,8 @@ fn find_delay(
         Some(ROUTINE_DELAY)
     } else if names_voters(view, current, candidates, voters) {
         None
+    } else if view.is_saturated && has_same_peers(current, voters) {
+        Some(SATURATED_RENAMING_DELAY)
     } else {
         let is_urgent =
             current.voters().len() <= MAX_VOTER_COUNT / 2 || candidates.iter().any(is_lost);

@@ -54,6 +54,8 @@ pub(crate) struct Voting {
     changes: watch::Sender<()>,
     persistence_lock: Arc<tokio::sync::Mutex<()>>,
     missing_quorums: Mutex<Vec<MissingQuorum>>,
+    /// When a view last found the network saturated.
+    saturated_at: Mutex<Option<Instant>>,
     ranges_without_quorum: watch::Sender<Vec<AddressRange>>,
 }
 

@@ -10,7 +10,7 @@ use lumen_quorum::{Branch, HistoryMap, Rule, Tally};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::{VoterView, Voting};
+use super::Voting;
 use crate::holder_selection::compute_saturation_margin;
 use crate::membership::PeerRecord;
 
@@ -135,14 +135,17 @@ impl MissingQuorum {
 /// What a probe should settle.
 #[derive(Default, PartialEq)]
 struct Doubts {
-    /// Where the view suggests no quorum, or a catch-up has found none.
+    /// Where the view suggests no quorum, or a catch-up has found none without saturation.
     ranges: RangeSet,
     /// All active and reachable dormant lineages, where those disagree.
     competing_histories: HistoryMap,
 }
 
-fn find_doubts(voting: &Voting, view: &VoterView) -> Doubts {
+fn find_doubts(voting: &Voting) -> Doubts {
     let mut doubts = Doubts::default();
+    let Some(view) = voting.get_view() else {
+        return doubts;
+    };
     let (parts, held_range) =
         voting.read_state(|it| (it.ledger().list_parts(it.held_range()), it.held_range()));
     for (range, active, dormant) in parts {
@@ -165,11 +168,10 @@ fn find_doubts(voting: &Voting, view: &VoterView) -> Doubts {
             (doubts.competing_histories).insert(range, active.merge_with(&returned));
         }
     }
-    add_partial_ranges(
-        &mut doubts.ranges,
-        &view.records[&voting.own_id],
-        held_range,
-    );
+    if !view.is_saturated {
+        let own_record = &view.records[&voting.own_id];
+        add_partial_ranges(&mut doubts.ranges, own_record, held_range);
+    }
     doubts
 }
 
@@ -190,17 +192,22 @@ pub(super) async fn run_monitor_loop(voting: Arc<Voting>) {
         sleep(UPDATE_INTERVAL + compute_saturation_margin(&voting.network)).await;
         changes.mark_unchanged();
         neighborhood_changes.mark_unchanged();
-        let view = voting.get_view();
-        let doubts = view.map_or_else(Doubts::default, |view| find_doubts(&voting, &view));
+        let doubts = find_doubts(&voting);
         if doubts == Doubts::default() {
             voting.publish_missing_quorums(Vec::new());
             // The own chunk states change without a change of the neighborhood.
             (retry_delay, retry_at) = (MIN_RETRY_DELAY, Instant::now() + 2 * MIN_RETRY_DELAY);
-        } else if doubts != probed_doubts || Instant::now() >= retry_at {
+        } else if doubts != probed_doubts && !voting.was_saturated() || Instant::now() >= retry_at {
             settle_lineages(&voting, &doubts.competing_histories).await;
             let mut tally = voting.create_tally(Rule::Probe, &doubts.ranges.list_ranges());
             voting.probe_voters(&mut tally, PROBE_TIMEOUT).await;
-            voting.publish_missing_quorums(MissingQuorum::list_from_tally(&tally));
+            let mut missing_quorums = MissingQuorum::list_from_tally(&tally);
+            // A lost quorum resets the catch-ups of all holders, so slow voters must not count as missing.
+            if voting.was_saturated() {
+                let doubted_ranges = find_doubts(&voting).ranges;
+                missing_quorums.retain(|it| doubted_ranges.iter_overlaps(it.range).count() > 0);
+            }
+            voting.publish_missing_quorums(missing_quorums);
             retry_at = Instant::now() + retry_delay;
             retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
         }

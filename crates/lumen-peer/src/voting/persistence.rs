@@ -66,6 +66,7 @@ impl Voting {
             changes: Default::default(),
             persistence_lock: Arc::default(),
             missing_quorums: Mutex::default(),
+            saturated_at: Mutex::default(),
             ranges_without_quorum: Default::default(),
         })
     }

@@ -2,12 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use lumen_core::PeerId;
 use lumen_quorum::{Branch, History};
+use tokio::time::Instant;
 
 use super::Voting;
 use crate::membership::{Neighborhood, PeerRecord};
+
+/// How long a saturation counts. Work that waits for its end would otherwise start in every pause of it.
+const SATURATION_LIFETIME: Duration = Duration::from_secs(20);
 
 /// The online neighbors and this peer.
 pub(crate) struct VoterView {
@@ -27,8 +32,17 @@ impl Voting {
         (neighborhood.is_known).then_some(VoterView {
             neighborhood,
             records,
-            is_saturated: self.network.is_saturated(),
+            is_saturated: self.was_saturated(),
         })
+    }
+
+    /// Whether the network has been saturated within [`SATURATION_LIFETIME`].
+    pub fn was_saturated(&self) -> bool {
+        let mut saturated_at = self.saturated_at.lock();
+        if self.network.is_saturated() {
+            *saturated_at = Some(Instant::now());
+        }
+        saturated_at.is_some_and(|time| time.elapsed() < SATURATION_LIFETIME)
     }
 }
 

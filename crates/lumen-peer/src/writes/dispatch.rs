@@ -14,6 +14,7 @@ use super::attempt::Attempt;
 use super::eligibility::{can_replicate, find_obstacle, list_temporary_holders};
 use super::grouping::{Group, OutgoingRecord, group_by_holders, read_batch};
 use super::message::MAX_SHORT_BATCH_BYTES;
+use super::obstacles::Obstacle;
 use super::tally::Receipt;
 use super::timing::{HEDGE_DELAY, MAX_RETRY_INTERVAL, ROUND_TRIP_TIME, TARGET_SAVE_LATENCY};
 use super::{MAX_ATTEMPT_COUNT, REPLICA_COUNT, Writes};
@@ -166,7 +167,10 @@ async fn try_run_attempt(
     }
     for (ids, replicas) in publish_replicas(&attempt) {
         if replicas.len() == REPLICA_COUNT {
-            (writes.obstacles.lock()).set_obstacle(&writes.store, None, &ids);
+            // Full voters keep a replicated record from its quorum.
+            let obstacle = Some(find_obstacle(writes, holders, ids[0].address()));
+            let obstacle = obstacle.filter(|it| *it == Obstacle::FullHolders);
+            (writes.obstacles.lock()).set_obstacle(&writes.store, obstacle, &ids);
             writes.update_queue(|queue| {
                 for id in &ids {
                     queue.copies.park_record(id);

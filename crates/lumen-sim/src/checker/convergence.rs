@@ -25,7 +25,7 @@ pub(super) fn check_convergence(timeline: &Timeline, report: &mut Report) {
     let deadline = load_ended_at.saturating_add(CONVERGENCE_DEADLINE);
     let obtainable_records: Vec<_> = timeline
         .get_saved_records()
-        .filter(|(id, _, save)| is_copy_online(timeline, id, &save.author_id))
+        .filter(|(id, ..)| is_copy_online(timeline, id))
         .map(|(id, _, save)| (*id, save.time))
         .collect();
     for (peer_id, peer) in &timeline.peers {
@@ -145,14 +145,10 @@ fn find_missing_records(
         .collect()
 }
 
-/// Whether the record ends online in a slice or pending handoff. Outside its slice, an author sends
-/// no record that is saved.
-fn is_copy_online(timeline: &Timeline, id: &RecordId, author_id: &PeerId) -> bool {
-    timeline.get_final_copies(id).iter().any(|peer_id| {
-        let peer = timeline.get_peer(peer_id);
-        peer.is_online_at_end()
-            && (peer_id != author_id || get_final_state(peer, id.address()).is_some())
-    })
+/// Whether the record ends online: in a slice, pending handoff, or at its author.
+fn is_copy_online(timeline: &Timeline, id: &RecordId) -> bool {
+    (timeline.get_final_copies(id).iter())
+        .any(|peer_id| timeline.get_peer(peer_id).is_online_at_end())
 }
 
 fn get_final_state(peer: &PeerTimeline, address: Address) -> Option<ChunkState> {

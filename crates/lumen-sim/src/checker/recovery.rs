@@ -238,11 +238,13 @@ pub(super) fn check_recoveries(timeline: &Timeline, report: &mut Report) {
     }
 }
 
-/// Whether two machines that have held a common address are offline at `time`, or have lost data.
+/// Whether two machines that have held a common address are offline at `time`, or have lost their
+/// disks. Damage to a disk is no loss for good.
 fn has_lost_two_holders(timeline: &Timeline, time: Timestamp) -> bool {
     let past = Interval::new(Timestamp::MIN, time);
     let lost_peers = timeline.peers.values().filter(|peer| {
-        !peer.is_online_during(Interval::from_instant(time)) || peer.has_lost_data_during(past)
+        !peer.is_online_during(Interval::from_instant(time))
+            || peer.disk_lost_at.is_some_and(|it| it <= time)
     });
     let lost_ranges = BTreeSet::from_iter(lost_peers.flat_map(|peer| {
         (peer.slices.get_values(past)).map(|slice| (peer.machine, slice.range()))

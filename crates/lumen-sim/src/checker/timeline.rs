@@ -107,6 +107,8 @@ pub(super) struct PeerTimeline<'a> {
     pub ticket_contacts: Series<&'a [PeerId]>,
     /// When the disk was lost or damaged.
     data_loss_times: Vec<Timestamp>,
+    /// When the disk was first destroyed, erased or replaced by an old image.
+    pub disk_lost_at: Option<Timestamp>,
     /// When no surviving address led to a ring.
     pub isolation_times: Vec<Timestamp>,
     /// See [`Observation::NeighborsKept`].
@@ -516,7 +518,12 @@ impl<'a> Timeline<'a> {
                 .get_peer_mut(peer_id)
                 .slices
                 .set_value(time, slice.clone()),
-            Observation::DiskLost { peer_id } | Observation::DiskDamaged { peer_id } => {
+            Observation::DiskLost { peer_id } => {
+                let peer = self.get_peer_mut(peer_id);
+                peer.disk_lost_at.get_or_insert(time);
+                peer.data_loss_times.push(time)
+            }
+            Observation::DiskDamaged { peer_id } => {
                 self.get_peer_mut(peer_id).data_loss_times.push(time)
             }
             Observation::DiskImpaired {

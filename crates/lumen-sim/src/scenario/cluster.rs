@@ -41,6 +41,7 @@ pub(super) struct Cluster<'a> {
     pub founder_image: RefCell<Option<(SimulatedPeer, DiskImage)>>,
     /// The peer at which `lumen recover` runs. Churn does not stop it.
     pub recovering_peer_index: Cell<Option<usize>>,
+    pub is_partitioned: Cell<bool>,
     /// Whether the machines have too little capacity for the load.
     pub is_saturated: bool,
     /// The indexes of the peers with a slow link or a rate limit, with their normal link.
@@ -62,6 +63,7 @@ impl<'a> Cluster<'a> {
             stale_machines: RefCell::default(),
             founder_image: RefCell::default(),
             recovering_peer_index: Cell::default(),
+            is_partitioned: Cell::default(),
             is_saturated: false,
             slow_links: RefCell::default(),
             retired_peers: RefCell::default(),
@@ -320,6 +322,7 @@ impl<'a> Cluster<'a> {
     }
 
     pub fn partition_machines(&self, machines: &[MachineIndex], direction: Direction) {
+        self.is_partitioned.set(true);
         let names = machines.iter().copied().map(format_machine_name).collect();
         self.simulation
             .record_observation(Observation::Partitioned { machines: names });
@@ -329,6 +332,7 @@ impl<'a> Cluster<'a> {
     }
 
     pub fn heal_partitions(&self) {
+        self.is_partitioned.set(false);
         self.simulation.network().heal_partitions();
         self.simulation.record_observation(Observation::Healed);
     }

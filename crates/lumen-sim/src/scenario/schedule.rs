@@ -83,6 +83,32 @@ pub enum Step {
     Concurrently(Vec<Vec<Step>>),
 }
 
+impl Step {
+    /// Whether the step can begin or end a fault.
+    fn is_fault(&self) -> bool {
+        use Step::*;
+        !matches!(
+            self,
+            Join(_)
+                | WaitUntilComplete
+                | Sleep(_)
+                | TakeImage(_)
+                | Save(_)
+                | Write(..)
+                | Submit(_)
+                | Probe(_)
+                | ExpectQuorum(_)
+        )
+    }
+
+    fn changes_links(&self) -> bool {
+        match self {
+            Self::Concurrently(sequences) => sequences.iter().flatten().any(Self::changes_links),
+            step => matches!(step, Self::LimitUpload(..) | Self::Delay(..)),
+        }
+    }
+}
+
 /// A network and the faults that it suffers.
 #[derive(Clone, Debug)]
 pub struct Schedule {
@@ -124,7 +150,7 @@ impl Schedule {
             simulation.set_replication(self.replication);
             let cluster = &Cluster::new(&simulation, &scenario);
             let run_phases = async {
-                run_steps(cluster, &self.steps).await;
+                run_judged_steps(cluster, &self.steps).await;
                 for machine in cluster.get_machines() {
                     (simulation.network()).set_link_profile(machine, LinkProfile::HOME);
                 }
@@ -135,6 +161,27 @@ impl Schedule {
         });
         let violations = check_history(&history).violations;
         assert!(violations.is_empty(), "{self:?}\n{violations:#?}");
+    }
+}
+
+/// Runs `steps`, and starts the deadline of A3 after each heal or return that leaves no fault.
+async fn run_judged_steps(cluster: &Cluster<'_>, steps: &[Step]) {
+    let (mut images, mut has_changed_links) = (BTreeMap::new(), false);
+    for step in steps {
+        tracing::info!(?step);
+        let is_fault = step.is_fault();
+        if is_fault {
+            (cluster.simulation).record_observation(Observation::FaultsResumed);
+        }
+        has_changed_links |= step.changes_links();
+        Box::pin(run_step(cluster, step.clone(), &mut images)).await;
+        if is_fault
+            && !has_changed_links
+            && !cluster.is_partitioned.get()
+            && cluster.have_all_machines_returned()
+        {
+            cluster.record_end_of_faults();
+        }
     }
 }
 
@@ -256,7 +303,7 @@ async fn write_records(
 
 /// A sample of the saved records, from the oldest to the newest.
 async fn sample_saved_ids(cluster: &Cluster<'_>) -> Vec<RecordId> {
-    workload::query_unresolved_writes(cluster, false).await;
+    workload::query_unresolved_writes(cluster, true).await;
     let saved_writes = &cluster.client_state.borrow().saved_writes;
     let step = saved_writes.len().div_ceil(RECORD_COUNT).max(1);
     Vec::from_iter(saved_writes.iter().rev().step_by(step).map(|(id, _)| *id))

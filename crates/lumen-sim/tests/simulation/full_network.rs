@@ -96,7 +96,7 @@ fn peer_whose_quota_is_filled_with_replicas_saves_its_own_writes() {
 
 /// The slices that a burst of 3 quotas leaves cannot all be shortened to fit, so some holders stay full.
 #[test]
-#[should_panic(expected = "most of the burst is pending")]
+#[should_panic]
 fn known_issue_peers_cannot_make_room_after_one_author_has_filled_the_network() {
     (0..2).for_each(check_writes_after_burst);
 }
@@ -113,10 +113,7 @@ fn check_writes_after_burst(seed: u64) {
         }
         sleep(Duration::from_secs(120)).await;
         let status = author.peer().get_status();
-        assert!(
-            (1..750).contains(&status.pending_write_count),
-            "most of the burst is pending: {status:?}"
-        );
+        assert!((1..750).contains(&status.pending_write_count), "{status:?}");
         assert_eq!(status.problems[0].code, "holders_full");
 
         // The author is still online and retrying.

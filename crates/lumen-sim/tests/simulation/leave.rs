@@ -17,9 +17,13 @@ use crate::recheck::create_records_outside_slice;
 
 const TIMEOUT: Duration = Duration::from_secs(600);
 
-/// Gives the leaving `peer` a replica to hand off, and waits until it has withdrawn. Until then, the
-/// other peers need working disks to take over its votes.
-async fn wait_for_handover(simulation: &Simulation, peer: &SimulatedPeer) {
+/// Gives the leaving `peer` a replica to hand off, waits until it has withdrawn, and adds `record` as its
+/// save. Until then, the other peers need working disks to take over its votes.
+async fn add_save_after_handover(
+    simulation: &Simulation,
+    peer: &SimulatedPeer,
+    record: &VerifiedRecord,
+) {
     let get_slice = |peer: &SimulatedPeer| peer.peer().get_status().slice;
     let mut records = simulation.create_records(100, 100);
     records.retain(|record| get_slice(peer).contains(record.address()));
@@ -29,6 +33,12 @@ async fn wait_for_handover(simulation: &Simulation, peer: &SimulatedPeer) {
     while !get_slice(peer).is_empty() {
         sleep(Duration::from_millis(1)).await;
     }
+    add_saves(
+        simulation,
+        peer,
+        std::slice::from_ref(record),
+        Duration::from_hours(100_000),
+    );
 }
 
 fn count_copies(peers: &[SimulatedPeer], record: &VerifiedRecord) -> usize {
@@ -102,13 +112,7 @@ fn check_wait_for_fourth_copy(has_further_record: bool) {
         // These would replace the failing holders.
         let substitutes = Vec::from_iter(others.iter().filter(|peer| !is_holder(peer)));
         let fail_disks = async {
-            wait_for_handover(&simulation, &author).await;
-            add_saves(
-                &simulation,
-                &author,
-                &records[..1],
-                Duration::from_hours(100_000),
-            );
+            add_save_after_handover(&simulation, &author, &records[0]).await;
             for peer in holders[3..].iter().chain(&substitutes) {
                 peer.disk().fail_syncs(0, u64::MAX);
             }
@@ -147,13 +151,7 @@ fn damage_to_a_handed_off_record_does_not_excuse_another_one() {
         let (author, others, _) = save_record_outside_slice(&simulation).await;
         let records = create_records_outside_slice(&simulation, &author, 100);
         let damage_first_record = async {
-            wait_for_handover(&simulation, &author).await;
-            add_saves(
-                &simulation,
-                &author,
-                &records[..1],
-                Duration::from_hours(100_000),
-            );
+            add_save_after_handover(&simulation, &author, &records[0]).await;
             // The holders still confirm the first record, which they have.
             (others.iter()).for_each(|peer| peer.disk().set_capacity(Some(0)));
             sleep(Duration::from_secs(90)).await;

@@ -165,8 +165,7 @@ fn partition_of_ten_minutes_moves_no_slice_while_each_address_keeps_six_holders(
 
 /// Joins and departures leave slices below their required length, which growth then stays within.
 #[test]
-#[should_panic(expected = "the remaining growth is")]
-fn known_issue_growth_is_abandoned_if_the_holders_return_before_it_is_fetched() {
+fn growth_is_abandoned_if_the_holders_return_before_it_is_fetched() {
     run_simulation(6, async |simulation| {
         let mut peers = simulation.add_peers(60).await;
         sleep(Duration::from_secs(40)).await;

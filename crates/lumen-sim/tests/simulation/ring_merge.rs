@@ -132,6 +132,23 @@ fn merge_completes_every_chunk_in_few_rounds() {
     });
 }
 
+/// The checker judges each heal by the deadline of A3, although another partition follows it.
+#[test]
+fn every_heal_restores_answers_and_saves_pending_writes() {
+    let steps = [0..3, 0..8, 5..14].into_iter().flat_map(|side| {
+        let partition = [
+            Partition(side.clone()),
+            Sleep(40),
+            Submit(side.start),
+            Submit(15),
+        ];
+        partition
+            .into_iter()
+            .chain([Heal, Sleep(61), Probe(0..16), ExpectQuorum(0..16)])
+    });
+    Schedule::new(16, steps).assert_passes();
+}
+
 /// Starts 50 peers and partitions the last `group_count` groups of 5 from all others, until
 /// their slices have grown.
 async fn isolate_small_groups(simulation: &Simulation, group_count: usize) -> Vec<SimulatedPeer> {

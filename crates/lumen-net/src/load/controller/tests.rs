@@ -175,3 +175,19 @@ fn slow_service_is_overload_unless_the_bodies_are_large() {
         );
     }
 }
+
+#[test]
+fn late_timers_are_a_queuing_delay_unless_they_are_few() {
+    let mut controller = LoadController::new(Instant::now());
+    for (delay_ms, expected_ms) in [
+        (60_000, 0),
+        (5, 0),
+        (300, 0),
+        (200, 2000),
+        (5, 2000),
+        (5, 0),
+    ] {
+        controller.add_timer_delay(Duration::from_millis(delay_ms));
+        assert_eq!(controller.get_queuing_delay().as_millis(), expected_ms);
+    }
+}

@@ -34,6 +34,7 @@ use self::unconfirmed::UnconfirmedAddresses;
 use super::SyncError;
 use super::frame::{BallotRequest, MIN_PROGRESS_BYTES, Offer, Purpose, Request, Summary};
 use super::monitor::RoundMonitor;
+use crate::ingest::IngestSource;
 use crate::replication::Replication;
 
 /// The uncompressed size of the batches that all rounds together verify and append at once.
@@ -386,6 +387,13 @@ impl Session {
                 .executor()
                 .run_compute_job(move || round.handle_received_records(&records))
                 .await;
+        }
+    }
+
+    fn get_ingest_source(&self) -> IngestSource {
+        match self.purpose {
+            Purpose::Collect | Purpose::Spread => IngestSource::VotingRound,
+            _ => IngestSource::Sync,
         }
     }
 

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Session;
 use super::send_queue::MAX_UNANSWERED_OFFERS;
-use crate::ingest::MAX_ARRIVAL_AGE;
+use crate::ingest::{IngestSource, MAX_ARRIVAL_AGE};
 use crate::replication::frame::{Bitmap, Offer, Purpose, Selection};
 use crate::replication::{Replication, SyncError};
 
@@ -129,10 +129,15 @@ fn decline_records(
     replication: &Replication,
     offer: &Offer,
     accepted_range: AddressRange,
+    source: IngestSource,
     missing_ids: &mut BTreeSet<IdPrefix>,
 ) -> Bitmap {
     let reserved_bytes = replication.resources.reserved_bytes.load(Ordering::Relaxed);
-    let mut room_bytes = (replication.store.get_bulk_room_bytes()).saturating_sub(reserved_bytes);
+    let free_bytes = match source {
+        IngestSource::VotingRound => replication.store.get_voting_room_bytes(),
+        _ => replication.store.get_bulk_room_bytes(),
+    };
+    let mut room_bytes = free_bytes.saturating_sub(reserved_bytes);
     if replication.store.has_disk_failed() {
         room_bytes = 0;
     }
@@ -235,6 +240,7 @@ pub(in crate::replication) async fn answer_probe(
         replication,
         offer,
         replication.slice.get_slice().range(),
+        IngestSource::Sync,
         &mut missing_ids,
     );
     create_selection(offer, &missing_ids, declined)
@@ -275,7 +281,14 @@ pub(super) async fn answer_offers(
             Purpose::Collect | Purpose::Spread => AddressRange::FULL,
             _ => replication.slice.get_slice().range(),
         };
-        let declined = decline_records(replication, &offer, accepted_range, &mut missing_ids);
+        let source = session.get_ingest_source();
+        let declined = decline_records(
+            replication,
+            &offer,
+            accepted_range,
+            source,
+            &mut missing_ids,
+        );
         for (id, _) in declined.select_items(&offer) {
             decline_cause = Some(if accepted_range.contains(id.address()) {
                 StoreError::Full.into()

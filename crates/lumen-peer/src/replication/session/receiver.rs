@@ -12,7 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use super::Session;
 use super::offers::compute_cost;
 use super::send_queue::MAX_OFFER_ID_COUNT;
-use crate::ingest::{IngestSource, IngestedRecord};
+use crate::ingest::IngestedRecord;
 use crate::replication::SyncError;
 use crate::replication::frame::{Batch, Frame, Offer, Purpose, Summary};
 use crate::replication::timing::Activity;
@@ -163,7 +163,7 @@ async fn ingest_batch(
     let forgery = verified
         .iter()
         .find_map(|result| result.as_ref().err().cloned());
-    let append = (replication.ingest).accept_records(verified, IngestSource::Sync);
+    let append = (replication.ingest).accept_records(verified, session.get_ingest_source());
     let result = times.run_activity(Activity::Fsync, append).await;
     session.resources().claims.release_ids(&ids);
     let (results, store_error) = match result {

@@ -104,7 +104,7 @@ fn only_a_lone_first_image_may_withdraw_as_the_last_holder() {
 }
 
 #[test]
-fn record_is_not_due_if_only_its_author_has_it_outside_its_slice() {
+fn record_is_due_if_only_its_author_has_it_outside_its_slice() {
     let is_absence_wrong = |copy_index: u8| {
         let history = History::new();
         let range = AddressRange::new(history.record.id().address(), 1).complement();
@@ -116,6 +116,6 @@ fn record_is_not_due_if_only_its_author_has_it_outside_its_slice() {
             .add_slice(2000, copy_index, range, ChunkState::Complete)
             .has_violation(Property::Convergence)
     };
-    assert!(!is_absence_wrong(0));
+    assert!(is_absence_wrong(0));
     assert!(is_absence_wrong(1));
 }

@@ -145,3 +145,13 @@ fn recovery_follows_a_loss_succeeds_and_is_not_repeated() {
         .add_recovery(2100, None))
     .assert_violations(&expected);
 }
+
+#[test]
+fn damaged_disks_permit_no_recovery() {
+    let damage_disk = |history: History, index| {
+        let peer_id = get_peer_id(index);
+        history.add_event(1500, Observation::DiskDamaged { peer_id })
+    };
+    let history = [4, 5].into_iter().fold(History::new(), damage_disk);
+    (history.add_recovery(2000, None)).assert_violations(&[Property::Availability]);
+}
