@@ -4,6 +4,7 @@
 
 mod collection;
 mod exchange;
+mod future_writes;
 mod monitor;
 mod persistence;
 pub mod protocol;
