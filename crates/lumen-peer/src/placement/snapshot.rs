@@ -25,6 +25,9 @@ const MIN_SHORTAGE_WITH_QUORUM: Duration = Duration::from_secs(20);
 /// With this many holders and a quorum, a range waits out the partition that a mass loss suggests.
 const SUFFICIENT_COUNT_AFTER_MASS_LOSS: usize = 6;
 
+/// A slice that has never been complete is at most this multiple of the neighbors' median length.
+const MAX_FIRST_LENGTH_FACTOR: u64 = 4;
+
 static NO_PEERS: BTreeSet<PeerId> = BTreeSet::new();
 
 /// A peer and its neighborhood at one instant.
@@ -122,6 +125,12 @@ impl Snapshot<'_> {
                 false => required_length,
             };
             target_length = target_length.min(needed_length.max(self.stored_length));
+        }
+        // A view that has a gap, as after slow look-ups, must not give a new peer much of the ring.
+        if self.stored_length == 0
+            && let Some(median_length) = self.find_median_slice_length()
+        {
+            target_length = target_length.min(MAX_FIRST_LENGTH_FACTOR * median_length);
         }
         // With its hysteresis and rounding, the slice must fit in a view of the maximum size.
         if let Some(max_length) = max_required_length {
@@ -376,6 +385,19 @@ impl Snapshot<'_> {
             is_relief.then_some(length)
         });
         lengths.max().unwrap_or(0)
+    }
+
+    /// `None` unless most neighbors have a slice that is far from the limit of their quota.
+    fn find_median_slice_length(&self) -> Option<u64> {
+        let neighbors = &self.neighborhood.neighbors;
+        let mut lengths = Vec::from_iter(neighbors.iter().filter_map(|peer| {
+            let length = peer.slice.range().length();
+            (1..peer.max_slice_length / 2)
+                .contains(&length)
+                .then_some(length)
+        }));
+        let index = lengths.len() / 2;
+        (2 * lengths.len() > neighbors.len()).then(|| *lengths.select_nth_unstable(index).1)
     }
 
     /// The neighbors on other machines.

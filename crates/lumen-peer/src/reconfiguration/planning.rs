@@ -116,6 +116,7 @@ impl Planner {
         let mut replan_times = self.update_timers(view, ledger);
         let complete_ranges = Vec::from_iter(iter_complete_ranges(slice.chunks()));
         let mut changes = self.list_changes(view, ledger, &complete_ranges);
+        changes.retain(|it| !view.excludes_quorum(&it.history, &view.neighborhood.suspected_ids));
         let (mut needs, mut due_indices) = (RingMap::default(), Vec::new());
         for (index, change) in changes.iter().enumerate() {
             let Some(delay) = change.delay else { continue };

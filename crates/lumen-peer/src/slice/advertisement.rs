@@ -5,28 +5,29 @@
 
 use std::sync::Arc;
 
-use lumen_core::{AddressRange, Slice};
+use lumen_core::{AddressRange, ChunkState, Slice};
 use tokio::time::sleep;
 
 use super::SliceManager;
 use super::manager::SliceState;
 use super::resizing::UPDATE_INTERVAL;
 
-/// Whether `current` only promotes some ranges of `advertised`. Neighbors that learn of it late rely
-/// on this peer less than they could, which is safe.
-fn is_partial_promotion(advertised: &Slice, current: &Slice) -> bool {
+/// Whether `current` keeps the range and the lowest state of `advertised`, and returns nothing to `Syncing`.
+/// Neighbors can learn of that late, because every round and handoff reports the current states.
+fn is_partial_change(advertised: &Slice, current: &Slice) -> bool {
     let range = current.range();
     advertised.range() == range
         && advertised.get_lowest_state(range) == current.get_lowest_state(range)
-        && (advertised.chunks().iter())
-            .all(|chunk| current.get_lowest_state(chunk.range) >= Some(chunk.state))
+        && (advertised.chunks().iter()).all(|chunk| {
+            current.get_lowest_state(chunk.range) >= Some(chunk.state.min(ChunkState::Partial))
+        })
 }
 
 impl SliceManager {
-    /// Advertises `slice`, unless it is a partial promotion, and the limits of `state`.
+    /// Advertises `slice`, unless it is a partial change, and the limits of `state`.
     pub(super) fn advertise_urgent_changes(&self, state: &SliceState, slice: &Slice) {
         let advertised = &self.membership.get_own_record().slice;
-        match is_partial_promotion(advertised, slice) {
+        match is_partial_change(advertised, slice) {
             true => self.advertise_slice(state, advertised.clone()),
             false => self.advertise_slice(state, slice.clone()),
         }
@@ -42,7 +43,7 @@ impl SliceManager {
     }
 }
 
-/// Advertises the partial promotions together. The delay lets a usual catch-up finish first.
+/// Advertises the partial changes together. The delay lets a usual catch-up finish first.
 pub(super) async fn run_advertisement_loop(slice: Arc<SliceManager>) {
     let mut changes = slice.watch_slice();
     while changes.changed().await.is_ok() {
@@ -55,8 +56,8 @@ pub(super) async fn run_advertisement_loop(slice: Arc<SliceManager>) {
 
 #[cfg(test)]
 mod tests {
+    use lumen_core::Chunk;
     use lumen_core::ChunkState::{Complete, Partial, Syncing};
-    use lumen_core::{Chunk, ChunkState};
 
     use super::*;
 
@@ -68,12 +69,13 @@ mod tests {
     }
 
     #[test]
-    fn only_a_promotion_that_keeps_the_range_and_the_lowest_state_is_partial() {
+    fn only_a_change_that_keeps_the_range_and_the_lowest_state_is_partial() {
         let advertised = create_slice(&[Syncing, Syncing, Complete]);
-        let is_partial = |states: &[_]| is_partial_promotion(&advertised, &create_slice(states));
+        let is_partial = |states: &[_]| is_partial_change(&advertised, &create_slice(states));
         assert!(is_partial(&[Syncing, Complete, Complete]));
         assert!(!is_partial(&[Partial, Complete, Complete]));
-        assert!(!is_partial(&[Syncing, Complete, Partial]));
+        assert!(is_partial(&[Syncing, Complete, Partial]));
+        assert!(!is_partial(&[Syncing, Complete, Syncing]));
         assert!(!is_partial(&[Syncing, Complete]));
     }
 }

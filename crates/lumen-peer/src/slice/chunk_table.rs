@@ -183,6 +183,17 @@ impl ChunkTable {
         merge_ranges(entries.map(|(range, _)| range))
     }
 
+    /// The ranges that need a catch-up, unless one has been tried and the quorum is still missing.
+    pub fn list_due_ranges(&self) -> Vec<AddressRange> {
+        let is_due = |entry: &Entry| match entry.get_reported_state() {
+            ChunkState::Syncing => true,
+            ChunkState::Partial => !entry.is_quorum_missing,
+            ChunkState::Complete => false,
+        };
+        let entries = self.entries.iter_range(self.range);
+        merge_ranges(entries.filter_map(|(range, entry)| is_due(entry).then_some(range)))
+    }
+
     pub fn is_any_quorum_missing(&self) -> bool {
         (self.entries.iter_range(self.range)).any(|(_, entry)| entry.is_quorum_missing)
     }
@@ -259,6 +270,7 @@ mod tests {
         let mut table = create_table(BOTH, Complete);
         table.record_quorum_loss(BOTH);
         assert_eq!(table.build_slice(), Slice::with_state(BOTH, Partial));
+        assert_eq!(table.list_due_ranges(), []);
         table.record_quorum_return(BOTH);
         assert_eq!(table.build_slice(), Slice::with_state(BOTH, Complete));
         assert_eq!(table.list_ranges(Partial), [BOTH]);

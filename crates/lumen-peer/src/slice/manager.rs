@@ -277,14 +277,9 @@ impl SliceManager {
         for (sender, slice) in [(&self.slice, slice), (&self.reported_slice, reported_slice)] {
             sender.send_if_modified(|published| std::mem::replace(published, slice) != *published);
         }
-        let incomplete_ranges = [ChunkState::Syncing, ChunkState::Partial]
-            .into_iter()
-            .filter(|_| state.is_sized)
-            .flat_map(|chunk_state| state.table.list_ranges(chunk_state));
-        let ranges = subtract_ranges(
-            merge_ranges(incomplete_ranges),
-            state.postponed_ranges.iter().copied(),
-        );
+        let mut ranges = state.table.list_due_ranges();
+        ranges.retain(|_| state.is_sized);
+        let ranges = subtract_ranges(ranges, state.postponed_ranges.iter().copied());
         if ranges != state.catch_up_ranges {
             state.catch_up_ranges = ranges;
             self.duty_changes.send_replace(());

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::ranges::RangeSet;
+use lumen_core::ranges::{RangeSet, merge_ranges, subtract_ranges};
 use lumen_core::{AddressRange, ChunkState, Problem};
 use lumen_quorum::{Branch, HistoryMap, Rule, Tally};
 use serde::{Deserialize, Serialize};
@@ -135,10 +135,20 @@ impl MissingQuorum {
 /// What a probe should settle.
 #[derive(Default, PartialEq)]
 struct Doubts {
-    /// Where the view suggests no quorum, or a catch-up has found none without saturation.
+    /// Where too many voters are offline. No probe is needed there.
+    unattainable_quorums: Vec<MissingQuorum>,
+    /// Where else the view suggests no quorum, or a catch-up has found none without saturation.
     ranges: RangeSet,
+    /// The histories of `ranges`. A change is a reason to probe again.
+    histories: HistoryMap,
     /// All active and reachable dormant lineages, where those disagree.
     competing_histories: HistoryMap,
+}
+
+impl Doubts {
+    fn list_unattainable_ranges(&self) -> Vec<AddressRange> {
+        merge_ranges(self.unattainable_quorums.iter().map(|it| it.range))
+    }
 }
 
 fn find_doubts(voting: &Voting) -> Doubts {
@@ -149,7 +159,16 @@ fn find_doubts(voting: &Voting) -> Doubts {
     let (parts, held_range) =
         voting.read_state(|it| (it.ledger().list_parts(it.held_range()), it.held_range()));
     for (range, active, dormant) in parts {
-        if !view.suggests_quorum(&active) {
+        if view.excludes_quorum(&active, &BTreeSet::new()) {
+            let voters = active.iter_configurations().flat_map(|it| it.voters());
+            let offline_voters = voters.filter(|it| view.is_offline(it.peer_id));
+            let machines = BTreeSet::from_iter(offline_voters.map(|it| it.machine_id.to_string()));
+            doubts.unattainable_quorums.push(MissingQuorum {
+                range,
+                missing_machines: Vec::from_iter(machines),
+                damaged_machines: Vec::new(),
+            });
+        } else if !view.suggests_quorum(&active) {
             doubts.ranges.insert(range);
         }
         // A restarted voter may have lost its store, which only its catch-up shows.
@@ -172,6 +191,11 @@ fn find_doubts(voting: &Voting) -> Doubts {
         let own_record = &view.records[&voting.own_id];
         add_partial_ranges(&mut doubts.ranges, own_record, held_range);
     }
+    for range in doubts.list_unattainable_ranges() {
+        doubts.ranges.remove(range);
+    }
+    let ranges = doubts.ranges.list_ranges();
+    doubts.histories = voting.read_state(|it| it.ledger().histories().clip_to_ranges(&ranges));
     doubts
 }
 
@@ -183,10 +207,12 @@ fn add_partial_ranges(ranges: &mut RangeSet, record: &PeerRecord, range: Address
     }
 }
 
+/// Settles the doubts with a backoff. While a range has no quorum, this is the only task of a holder that
+/// asks for one: catch-up and the proposer wait.
 pub(super) async fn run_monitor_loop(voting: Arc<Voting>) {
     let mut changes = voting.watch_changes();
     let mut neighborhood_changes = voting.membership.watch_neighborhood();
-    let (mut probed_doubts, mut retry_delay) = (Doubts::default(), MIN_RETRY_DELAY);
+    let (mut settled_doubts, mut retry_delay) = (Doubts::default(), MIN_RETRY_DELAY);
     let mut retry_at = Instant::now();
     loop {
         sleep(UPDATE_INTERVAL + compute_saturation_margin(&voting.network)).await;
@@ -197,21 +223,20 @@ pub(super) async fn run_monitor_loop(voting: Arc<Voting>) {
             voting.publish_missing_quorums(Vec::new());
             // The own chunk states change without a change of the neighborhood.
             (retry_delay, retry_at) = (MIN_RETRY_DELAY, Instant::now() + 2 * MIN_RETRY_DELAY);
-        } else if doubts != probed_doubts && !voting.was_saturated() || Instant::now() >= retry_at {
-            settle_lineages(&voting, &doubts.competing_histories).await;
-            let mut tally = voting.create_tally(Rule::Probe, &doubts.ranges.list_ranges());
-            voting.probe_voters(&mut tally, PROBE_TIMEOUT).await;
-            let mut missing_quorums = MissingQuorum::list_from_tally(&tally);
-            // A lost quorum resets the catch-ups of all holders, so slow voters must not count as missing.
-            if voting.was_saturated() {
-                let doubted_ranges = find_doubts(&voting).ranges;
-                missing_quorums.retain(|it| doubted_ranges.iter_overlaps(it.range).count() > 0);
+            settled_doubts = doubts;
+        } else if doubts != settled_doubts || Instant::now() >= retry_at {
+            // Other holders may know the successors of the offline voters.
+            let mut stale_ranges = doubts.list_unattainable_ranges();
+            if Instant::now() < retry_at {
+                stale_ranges =
+                    subtract_ranges(stale_ranges, settled_doubts.list_unattainable_ranges());
             }
-            voting.publish_missing_quorums(missing_quorums);
+            let _ = timeout(PROBE_TIMEOUT, voting.refresh_histories(&stale_ranges)).await;
+            settled_doubts = find_doubts(&voting);
+            voting.publish_missing_quorums(settle_doubts(&voting, &settled_doubts).await);
             retry_at = Instant::now() + retry_delay;
             retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
         }
-        probed_doubts = doubts;
         tokio::select! {
             biased;
             _ = changes.changed() => {}
@@ -219,6 +244,28 @@ pub(super) async fn run_monitor_loop(voting: Arc<Voting>) {
             () = sleep_until(retry_at.min(Instant::now() + 2 * MIN_RETRY_DELAY)) => {}
         }
     }
+}
+
+/// Probes the voters where the view leaves a quorum possible, and returns all missing quorums.
+async fn settle_doubts(voting: &Arc<Voting>, doubts: &Doubts) -> Vec<MissingQuorum> {
+    settle_lineages(voting, &doubts.competing_histories).await;
+    let mut tally = voting.create_tally(Rule::Probe, &doubts.ranges.list_ranges());
+    voting.probe_voters(&mut tally, PROBE_TIMEOUT).await;
+    let mut missing_quorums = MissingQuorum::list_from_tally(&tally);
+    let current_doubts = find_doubts(voting);
+    // A lost quorum resets the catch-ups of all holders, so slow voters must not count as missing.
+    if voting.was_saturated() {
+        missing_quorums.retain(|it| current_doubts.ranges.iter_overlaps(it.range).count() > 0);
+    }
+    let probed_ranges = RangeSet::from_iter(missing_quorums.iter().map(|it| it.range));
+    for missing in current_doubts.unattainable_quorums {
+        let ranges = subtract_ranges(vec![missing.range], probed_ranges.iter());
+        missing_quorums.extend(ranges.into_iter().map(|range| MissingQuorum {
+            range,
+            ..missing.clone()
+        }));
+    }
+    missing_quorums
 }
 
 /// Probes each lineage of `histories`, and makes it active or dormant.

@@ -1,11 +1,11 @@
 //! What membership suggests about voters. It decides when to act, and never an answer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::PeerId;
-use lumen_quorum::{Branch, History};
+use lumen_quorum::{Branch, History, Voter};
 use tokio::time::Instant;
 
 use super::Voting;
@@ -54,6 +54,21 @@ impl VoterView {
                 configuration
                     .has_quorum(|it| self.records.get(&it.peer_id).map(|it| it.incarnation))
             })
+    }
+
+    /// Whether so many voters of `history` are offline, or among `silent_ids`, that no request can find a
+    /// quorum. Voters beyond the known range count as online.
+    pub fn excludes_quorum(&self, history: &History, silent_ids: &BTreeSet<PeerId>) -> bool {
+        let find_incarnation = |voter: &Voter| match self.records.get(&voter.peer_id) {
+            Some(record) => (!silent_ids.contains(&voter.peer_id)).then_some(record.incarnation),
+            None => (!self.is_offline(voter.peer_id)).then_some(voter.incarnation),
+        };
+        (history.iter_configurations()).any(|it| !it.has_quorum(find_incarnation))
+    }
+
+    pub fn is_offline(&self, peer_id: PeerId) -> bool {
+        !self.records.contains_key(&peer_id)
+            && self.neighborhood.known_range.contains(peer_id.position())
     }
 
     /// Like [`Self::suggests_branch_quorum`], for all lineages.
