@@ -58,6 +58,8 @@ pub struct Snapshot<'a> {
 pub struct Target {
     /// The length that the slice should have now.
     pub length: u64,
+    /// The length within which it is one of the nearest machines, without which no other can withdraw.
+    pub essential_length: u64,
     /// Whether it grows further once a short delay or the grace period has passed.
     pub is_growth_pending: bool,
 }
@@ -143,6 +145,7 @@ impl Snapshot<'_> {
         }
         Target {
             length: target_length,
+            essential_length: writable_length,
             is_growth_pending: shortfall.is_undecided || repair_length > target_length,
         }
     }

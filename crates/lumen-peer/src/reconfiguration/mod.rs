@@ -39,7 +39,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
 const MAX_IDLE_DURATION: Duration = Duration::from_secs(60);
 /// How long a clean shutdown waits for its votes to be handed over, and the limit of that under saturation.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
-const MAX_HANDOVER_TIMEOUT: Duration = Duration::from_secs(15);
+const MAX_HANDOVER_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The state of the proposer and of the recoveries.
 pub(crate) struct Reconfiguration {
@@ -91,7 +91,7 @@ impl Reconfiguration {
             }
         };
         let _ = timeout(
-            MAX_HANDOVER_TIMEOUT.min(HANDOVER_TIMEOUT + 4 * margin),
+            MAX_HANDOVER_TIMEOUT.min(HANDOVER_TIMEOUT + 8 * margin),
             handover,
         )
         .await;

@@ -25,6 +25,8 @@ pub(super) struct SliceState {
     pub is_sized: bool,
     /// What placement would keep if no withdrawal had to wait.
     pub target_range: AddressRange,
+    /// See [`SliceManager::get_essential_range`].
+    pub essential_range: AddressRange,
     /// The addresses that catch-up omits for now.
     pub postponed_ranges: Vec<AddressRange>,
     /// Since when only a delay or the voter histories have prevented a withdrawal.
@@ -69,6 +71,7 @@ impl SliceManager {
             is_sized: false,
             target_range: persisted.get_range(services.identity.peer_key.peer_id()),
             persisted,
+            essential_range: AddressRange::EMPTY,
             postponed_ranges: Vec::new(),
             withdrawal_due_at: None,
             quorum_missed_at: None,
@@ -119,6 +122,11 @@ impl SliceManager {
     pub fn get_slice(&self) -> Slice {
         let _state = self.lock_state();
         self.slice.borrow().clone()
+    }
+
+    /// The addresses that farther holders can withdraw only once this peer is complete there.
+    pub fn get_essential_range(&self) -> AddressRange {
+        self.lock_state().essential_range
     }
 
     /// Reports changes. Call no other method while holding a borrow of the receiver.

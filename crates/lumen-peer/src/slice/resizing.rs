@@ -295,6 +295,10 @@ fn resize_slice(slice: &SliceManager, neighborhood: &Neighborhood, elapsed: Dura
     let relief_length = snapshot.compute_relief_length(room_length as u64);
     target.length = target.length.max(relief_length);
     state.target_range = round_outward(snapshot.position, target.length);
+    state.essential_range = round_outward(
+        snapshot.position,
+        target.essential_length.max(relief_length),
+    );
     let snapshot = Snapshot {
         max_slice_length: snapshot.max_slice_length.max(relief_length),
         ..snapshot

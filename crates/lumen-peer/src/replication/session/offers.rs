@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Session;
 use super::send_queue::MAX_UNANSWERED_OFFERS;
-use crate::ingest::{IngestSource, MAX_ARRIVAL_AGE};
+use crate::ingest::MAX_ARRIVAL_AGE;
 use crate::replication::frame::{Bitmap, Offer, Purpose, Selection};
 use crate::replication::{Replication, SyncError};
 
@@ -129,34 +129,38 @@ fn decline_records(
     replication: &Replication,
     offer: &Offer,
     accepted_range: AddressRange,
-    source: IngestSource,
+    purpose: Purpose,
     missing_ids: &mut BTreeSet<IdPrefix>,
 ) -> Bitmap {
     let reserved_bytes = replication.resources.reserved_bytes.load(Ordering::Relaxed);
-    let free_bytes = match source {
-        IngestSource::VotingRound => replication.store.get_voting_room_bytes(),
-        _ => replication.store.get_bulk_room_bytes(),
+    let store = &replication.store;
+    let [bulk_room_bytes, voting_room_bytes] =
+        [store.get_bulk_room_bytes(), store.get_voting_room_bytes()]
+            .map(|it| it.saturating_sub(reserved_bytes) * u64::from(!store.has_disk_failed()));
+    // The headroom goes only to the records that others wait for before they can make room.
+    let urgent_range = match purpose {
+        Purpose::Spread => AddressRange::FULL,
+        Purpose::Collect => replication.slice.get_essential_range(),
+        _ => AddressRange::EMPTY,
     };
-    let mut room_bytes = free_bytes.saturating_sub(reserved_bytes);
-    if replication.store.has_disk_failed() {
-        room_bytes = 0;
-    }
-    let initial_room_bytes = room_bytes;
+    let mut selected_bytes = 0;
     let mut declined = Bitmap::default();
     let mut addresses = Vec::new();
     for (index, (id, byte_count)) in offer.iter().enumerate() {
         if !missing_ids.contains(id) {
             continue;
         }
-        match room_bytes.checked_sub(compute_cost(1, *byte_count)) {
-            Some(remaining_bytes) if accepted_range.contains(id.address()) => {
-                room_bytes = remaining_bytes
-            }
-            _ => {
-                declined.insert(index);
-                addresses.push(id.address());
-                missing_ids.remove(id);
-            }
+        let room_bytes = match urgent_range.contains(id.address()) {
+            true => voting_room_bytes,
+            false => bulk_room_bytes,
+        };
+        let cost = compute_cost(1, *byte_count);
+        if selected_bytes + cost <= room_bytes && accepted_range.contains(id.address()) {
+            selected_bytes += cost;
+        } else {
+            declined.insert(index);
+            addresses.push(id.address());
+            missing_ids.remove(id);
         }
     }
     if !addresses.is_empty() {
@@ -164,7 +168,7 @@ fn decline_records(
         addresses.retain(|address| accepted_range.contains(*address));
         replication
             .slice
-            .report_room_shortage(&addresses, initial_room_bytes);
+            .report_room_shortage(&addresses, bulk_room_bytes);
     }
     declined
 }
@@ -240,7 +244,7 @@ pub(in crate::replication) async fn answer_probe(
         replication,
         offer,
         replication.slice.get_slice().range(),
-        IngestSource::Sync,
+        Purpose::Handoff,
         &mut missing_ids,
     );
     create_selection(offer, &missing_ids, declined)
@@ -281,12 +285,11 @@ pub(super) async fn answer_offers(
             Purpose::Collect | Purpose::Spread => AddressRange::FULL,
             _ => replication.slice.get_slice().range(),
         };
-        let source = session.get_ingest_source();
         let declined = decline_records(
             replication,
             &offer,
             accepted_range,
-            source,
+            session.purpose,
             &mut missing_ids,
         );
         for (id, _) in declined.select_items(&offer) {
