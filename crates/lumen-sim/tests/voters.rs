@@ -222,6 +222,48 @@ fn fast_churn_keeps_every_quorum_and_few_ranges() {
     });
 }
 
+/// Asserts that the online peers are a majority of every configuration.
+fn assert_majorities_online(simulation: &Simulation) {
+    let online_ids = Vec::from_iter(simulation.get_online_peers().iter().map(SimulatedPeer::peer_id));
+    for (range, history) in get_histories(simulation).iter() {
+        for voters in history.iter_configurations().map(|it| it.voters()) {
+            let online_count = voters.iter().filter(|it| online_ids.contains(&it.peer_id)).count();
+            assert!(2 * online_count > voters.len(), "{range:?}: {voters:?}");
+        }
+    }
+}
+
+/// Five voters die within the time that membership needs to confirm one failure.
+#[test]
+fn one_dead_voter_in_each_4500_ms_ends_no_quorum() {
+    for seed in 0..2 {
+        run_simulation(seed, async |simulation| {
+            start_ring(&simulation, 24).await;
+            for _ in 0..12 {
+                simulation.get_online_peers()[0].kill();
+                simulation.add_peer(simulation.allocate_machine()).await;
+                assert_majorities_online(&simulation);
+                sleep(Duration::from_millis(4500)).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn most_voters_with_slow_disks_can_shut_down_at_once() {
+    for seed in [1, 2, 4] {
+        run_simulation(seed, async |simulation| {
+            start_ring(&simulation, 26).await;
+            for peer in simulation.get_peers() {
+                peer.process().set_disk_latency(Duration::from_millis(1200));
+            }
+            let voters = list_voters(&simulation, 0);
+            futures::future::join_all(voters[..8].iter().map(SimulatedPeer::shut_down)).await;
+            assert_majorities_online(&simulation);
+        });
+    }
+}
+
 fn flip_record_byte(peer: &SimulatedPeer, record: &VerifiedRecord) {
     let files = peer.disk().read_files();
     let (name, content) = files.iter().find(|it| it.0.ends_with(".log")).unwrap();

@@ -10,6 +10,7 @@ mod recovery_requests;
 mod redelivery;
 mod server;
 mod upgrade;
+mod voter_checks;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use std::time::Duration;
 
 use lumen_core::AddressRange;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::planning::Planner;
@@ -37,7 +39,8 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
 /// The longest time without a plan.
 const MAX_IDLE_DURATION: Duration = Duration::from_secs(60);
-/// How long a clean shutdown waits for its votes to be handed over, and the limit of that under saturation.
+/// How long a clean shutdown waits for its votes to be handed over, and the limit of that under
+/// saturation, or while a quorum depends on peers that are stopping.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_HANDOVER_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -47,6 +50,8 @@ pub(crate) struct Reconfiguration {
     slice: Arc<SliceManager>,
     replication: Arc<Replication>,
     planner: Mutex<Planner>,
+    /// Wakes the proposer after a peer has been found silent.
+    peer_excluded: Notify,
     recovery_steps: Mutex<BTreeMap<RecoveryStep, RecoveryProgress>>,
     /// The proposals of the recoveries that have failed.
     unfinished_recoveries: Mutex<BTreeMap<AddressRange, RecoveryPlan>>,
@@ -60,6 +65,7 @@ impl Reconfiguration {
     ) -> Arc<Self> {
         let reconfiguration = Arc::new(Self {
             planner: Mutex::new(Planner::new(&services.environment)),
+            peer_excluded: Notify::new(),
             services,
             slice,
             replication,
@@ -69,6 +75,7 @@ impl Reconfiguration {
         let executor = reconfiguration.services.executor();
         executor.spawn_detached(run_proposer_loop(reconfiguration.clone()));
         executor.spawn_detached(upgrade::run_upgrade_loop(reconfiguration.clone()));
+        executor.spawn_detached(voter_checks::run_check_loop(reconfiguration.clone()));
         reconfiguration
     }
 
@@ -81,20 +88,23 @@ impl Reconfiguration {
             view.is_some_and(|view| self.planner.lock().has_successor(&view, &ledger))
         };
         let margin = get_saturation_margin(&self.services);
+        let deadline = Instant::now() + HANDOVER_TIMEOUT + 4 * margin;
+        let is_quorum_at_risk = || {
+            let view = self.services.voting.get_view();
+            view.is_some_and(|view| {
+                planning::is_quorum_at_risk(&view, &self.services.voting.get_ledger())
+            })
+        };
         let handover = async {
             // Voters that stop at the same time learn of each other meanwhile.
             if !(self.services.membership.get_neighborhood().neighbors).is_empty() {
                 sleep(PLANNING_INTERVAL + margin / 4).await;
             }
-            while has_successor() {
+            while has_successor() && (Instant::now() < deadline || is_quorum_at_risk()) {
                 sleep(PLANNING_INTERVAL / 4).await;
             }
         };
-        let _ = timeout(
-            MAX_HANDOVER_TIMEOUT.min(HANDOVER_TIMEOUT + 4 * margin),
-            handover,
-        )
-        .await;
+        let _ = timeout(MAX_HANDOVER_TIMEOUT, handover).await;
     }
 }
 
@@ -126,6 +136,7 @@ async fn run_proposer_loop(reconfiguration: Arc<Reconfiguration>) {
                 _ = ledger_changes.changed() => {}
                 _ = neighborhood_changes.changed() => {}
                 _ = slice_changes.changed() => {}
+                () = reconfiguration.peer_excluded.notified() => {}
                 () = sleep_until(replan_at) => {}
             }
         } else if Box::pin(reconfiguration.change_voters(&plan.changes, failure_count)).await {

@@ -101,6 +101,11 @@ impl Planner {
         self.exclusion_times.insert(peer_id, Instant::now());
     }
 
+    /// Reports that `peer_id` answers again.
+    pub fn include_peer(&mut self, peer_id: PeerId) {
+        self.exclusion_times.remove(&peer_id);
+    }
+
     /// Plans the complete ranges of `slice`. `margin` lengthens the delays under saturation.
     pub fn plan_changes(
         &mut self,
@@ -249,6 +254,7 @@ impl Planner {
                 let delay = find_delay(view, history, current, &candidates, &voters)
                     .or(has_lost_vote.then_some(Duration::ZERO));
                 let holders = peers.iter().copied().zip(positions.iter().copied());
+                let holders = holders.filter(|it| !self.is_silent(view, it.0.peer_id()));
                 changes.push(Change {
                     range: part,
                     history: history.clone(),
@@ -308,10 +314,7 @@ impl Planner {
         let others = others.map(|record| self.assess_peer(view, record, address, false));
         let mut candidates = Vec::from_iter(voters.chain(others));
         // Membership takes about 20 s to confirm a failure, in which further voters can fail.
-        let is_doubtful = |it: &Candidate| {
-            it.is_voter
-                && (!view.records.contains_key(&it.peer_id) || self.is_silent(view, it.peer_id))
-        };
+        let is_doubtful = |it: &Candidate| it.is_voter && self.has_failed(view, it.peer_id);
         if !view.is_saturated && candidates.iter().filter(|it| is_doubtful(it)).count() > 1 {
             for candidate in candidates.iter_mut().filter(|it| is_doubtful(it)) {
                 candidate.fitness = candidate.fitness.max(Fitness::Stopping);
@@ -322,12 +325,15 @@ impl Planner {
 
     /// Whether several voters of a configuration of `history` are offline or silent.
     fn is_endangered(&self, view: &VoterView, history: &History) -> bool {
-        let has_failed = |it: &&Voter| {
-            !view.records.contains_key(&it.peer_id) || self.is_silent(view, it.peer_id)
-        };
+        let has_failed = |it: &&Voter| self.has_failed(view, it.peer_id);
         !view.is_saturated
             && (history.iter_configurations())
                 .any(|it| it.voters().iter().filter(has_failed).count() > 1)
+    }
+
+    /// Whether the peer is offline or silent.
+    pub fn has_failed(&self, view: &VoterView, peer_id: PeerId) -> bool {
+        !view.records.contains_key(&peer_id) || self.is_silent(view, peer_id)
     }
 
     /// Whether an online peer has failed a recent probe of membership or of this proposer.
@@ -372,6 +378,21 @@ impl Planner {
             holder_rank: compute_holder_rank(record.position(), record.max_slice_length, address),
         }
     }
+}
+
+/// Whether a configuration that names this peer has no quorum without the voters that are stopping.
+pub(super) fn is_quorum_at_risk(view: &VoterView, ledger: &Ledger) -> bool {
+    let find_incarnation = |voter: &Voter| {
+        let record = view.records.get(&voter.peer_id);
+        record
+            .filter(|it| !it.target_range.is_empty())
+            .map(|it| it.incarnation)
+    };
+    let histories = ledger
+        .histories()
+        .clip_to_ranges(&ledger.list_named_ranges());
+    let mut configurations = histories.iter().flat_map(|it| it.1.iter_configurations());
+    configurations.any(|it| !it.has_quorum(find_incarnation))
 }
 
 /// The part of `range` from `address` on; all of it if `address` lies outside.
@@ -453,7 +474,6 @@ fn compute_rank<'a>(
     let precedes_self = |(record, position): &(&Arc<PeerRecord>, Address)| {
         get_order(record, *position) < own_order
             && record.slice.get_state_at(address) == Some(ChunkState::Complete)
-            && !view.neighborhood.suspected_ids.contains(&record.peer_id())
     };
     holders.filter(precedes_self).count()
 }
