@@ -224,10 +224,18 @@ fn fast_churn_keeps_every_quorum_and_few_ranges() {
 
 /// Asserts that the online peers are a majority of every configuration.
 fn assert_majorities_online(simulation: &Simulation) {
-    let online_ids = Vec::from_iter(simulation.get_online_peers().iter().map(SimulatedPeer::peer_id));
+    let online_ids = Vec::from_iter(
+        simulation
+            .get_online_peers()
+            .iter()
+            .map(SimulatedPeer::peer_id),
+    );
     for (range, history) in get_histories(simulation).iter() {
         for voters in history.iter_configurations().map(|it| it.voters()) {
-            let online_count = voters.iter().filter(|it| online_ids.contains(&it.peer_id)).count();
+            let online_count = voters
+                .iter()
+                .filter(|it| online_ids.contains(&it.peer_id))
+                .count();
             assert!(2 * online_count > voters.len(), "{range:?}: {voters:?}");
         }
     }

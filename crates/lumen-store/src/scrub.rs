@@ -1,5 +1,6 @@
 //! Finds damage in parts of the log that nothing reads.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
 use lumen_core::IdPrefix;
@@ -25,7 +26,7 @@ pub struct ScrubReport {
 }
 
 /// A position in a pass over the log files. The default is the start.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LogCursor {
     file_number: u32,
     offset: u64,
@@ -68,9 +69,30 @@ fn check_item(item: LogItem) -> (Range<u64>, Verdict) {
 }
 
 impl Store {
-    /// The bytes that a scrub pass reads.
+    /// The length of all log files.
     pub fn get_log_bytes(&self) -> u64 {
         self.catalog.read().files.get_total_length()
+    }
+
+    /// The position after the latest commit.
+    pub fn get_end_cursor(&self) -> LogCursor {
+        let (file_number, offset) = self.catalog.read().files.get_end_position();
+        LogCursor {
+            file_number,
+            offset,
+        }
+    }
+
+    /// The bytes that a scrub pass from `cursor` reads.
+    pub fn count_bytes_after(&self, cursor: LogCursor) -> u64 {
+        let catalog = self.catalog.read();
+        let lengths =
+            (catalog.files.iter()).map(|(number, file)| match number.cmp(&cursor.file_number) {
+                Ordering::Less => 0,
+                Ordering::Equal => file.length.saturating_sub(cursor.offset),
+                Ordering::Greater => file.length,
+            });
+        lengths.sum()
     }
 
     /// Blocks. Verifies about `max_bytes` from `cursor`; returns the next cursor, or `None` at the end.

@@ -23,16 +23,21 @@ pub(super) async fn run_check_loop(reconfiguration: Arc<Reconfiguration>) {
     let services = &reconfiguration.services;
     let mut neighborhood_changes = services.membership.watch_neighborhood();
     let (mut failed_ids, mut silent_ids) = (BTreeSet::<PeerId>::new(), BTreeSet::new());
-let mut check_until = Instant::now();
+    let mut check_until = Instant::now();
     loop {
         if Instant::now() >= check_until {
             let _ = neighborhood_changes.changed().await;
         }
         let next_check_at = Instant::now() + CHECK_INTERVAL;
         if let Some(view) = services.voting.get_view().filter(|it| !it.is_saturated) {
-            let mut peer_ids = (services.voting).read_state(|it| list_checked_peers(&view, it.ledger()));
+            let mut peer_ids =
+                (services.voting).read_state(|it| list_checked_peers(&view, it.ledger()));
             let previous_ids = std::mem::take(&mut failed_ids);
-            failed_ids.extend(peer_ids.iter().filter(|id| reconfiguration.planner.lock().has_failed(&view, **id)));
+            failed_ids.extend(
+                peer_ids
+                    .iter()
+                    .filter(|id| reconfiguration.planner.lock().has_failed(&view, **id)),
+            );
             if !failed_ids.is_subset(&previous_ids) {
                 check_until = Instant::now() + CHECK_DURATION;
             }
@@ -40,7 +45,12 @@ let mut check_until = Instant::now();
             peer_ids.retain(|id| !failed_ids.contains(id) && Instant::now() < check_until);
             silent_ids.retain(|id| view.records.contains_key(id));
             peer_ids.extend(&silent_ids);
-            let pings = peer_ids.iter().map(|id| timeout(CHECK_INTERVAL, services.membership.ping_peer(&view.records[id])));
+            let pings = peer_ids.iter().map(|id| {
+                timeout(
+                    CHECK_INTERVAL,
+                    services.membership.ping_peer(&view.records[id]),
+                )
+            });
             for (peer_id, result) in peer_ids.iter().zip(join_all(pings).await) {
                 if result != Ok(true) && silent_ids.insert(*peer_id) {
                     reconfiguration.planner.lock().exclude_peer(*peer_id);
