@@ -42,7 +42,7 @@ const MAX_IDLE_DURATION: Duration = Duration::from_secs(60);
 /// How long a clean shutdown waits for its votes to be handed over, and the limit of that under
 /// saturation, or while a quorum depends on peers that are stopping.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
-const MAX_HANDOVER_TIMEOUT: Duration = Duration::from_secs(15);
+const MAX_HANDOVER_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The state of the proposer and of the recoveries.
 pub(crate) struct Reconfiguration {
@@ -88,7 +88,7 @@ impl Reconfiguration {
             view.is_some_and(|view| self.planner.lock().has_successor(&view, &ledger))
         };
         let margin = get_saturation_margin(&self.services);
-        let deadline = Instant::now() + HANDOVER_TIMEOUT + 4 * margin;
+        let deadline = Instant::now() + HANDOVER_TIMEOUT + 8 * margin;
         let is_quorum_at_risk = || {
             let view = self.services.voting.get_view();
             view.is_some_and(|view| {
