@@ -79,7 +79,7 @@ Lines of Rust in the crate, with its tests, formatted by `rustfmt` with its defa
 | Start | 13,812 | 3,794 | 17,606 |
 | The fixes above | 14,259 | 3,852 | 18,111 |
 | Tests as tables of cases, one per line | 14,297 | 2,242 | 16,539 |
-| One builder for questions, one resolver of ZIP paths, helpers for rows and word lists, `itertools` | 13,014 | 2,242 | 15,256 |
+| One builder for questions, one resolver of ZIP paths, helpers for rows and word lists, `itertools` | 13,016 | 2,242 | 15,258 |
 
 The aim of 14,000 is missed. The duplicate finder reported 9 pairs, 7 of them in tests, and none with shared logic. Formatting is not the cause either:
 the densest layout that `rustfmt` has would save 370 more lines.

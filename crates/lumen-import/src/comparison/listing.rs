@@ -120,8 +120,10 @@ impl RecordLister<'_> {
             let (source, Some(earlier)) = (&entry.source, &entry.progress.plan) else {
                 return false;
             };
+            // Only an earlier release logs no tag. Its file may have moved since.
             let is_same_file = self.comparison.file_rows.file.path == Path::new(&source.file_name)
-                || earlier.new_count + earlier.duplicate_count == row_count;
+                || earlier.record_tag.is_none()
+                    && earlier.new_count + earlier.duplicate_count == row_count;
             let has_option = |name| source.options.contains_key(name);
             is_same_file && (has_option("skip_lines") || has_option("last_line"))
         }))
