@@ -1,0 +1,124 @@
+# Where the time of a catch-up goes
+
+`lumen-bench catch-up` prints the tables of this page. All figures are of real processes with the full slice of 1,000,000 records, on one virtual machine with 32 AMD EPYC cores.
+[The method](../docs/performance.md#method) has the network.
+
+## How it is counted
+
+| Figure | Source |
+|---|---|
+| The limit | Arithmetic: 4 round trips of 80 ms, and the time that the received packets take at 100 Mbit/s. The round trips are the referral, the view, the fingerprints, and the records with the votes. Opening the store can overlap them. |
+| The end of a phase | The peer's status, polled every 5 ms, counted from the start of the process |
+| Link, computing, disk, waiting | A sample every 2 ms. The first that applies counts: the peer's link carries a packet; a thread runs or waits for a core; a thread is in uninterruptible sleep; none of these. |
+
+A sample counts as computing if any one thread does, so the share says little about the 4 cores' use. It includes the wait for a core on a shared machine, and the answers to the polls.
+Waiting is for round trips, unless a run's note says otherwise.
+
+## The start of this work: e0351611
+
+The load average was 70 to 230 from other jobs, and the benchmark had a higher priority.
+
+
+### `overnight`
+
+40 runs. The limit is 0.34 s: 4 round trips, and 0.02 s of downlink. The median is 2.61 times that, and the last run 4.94 times. Durations and shares are of the fastest 90%.
+
+| Phase | Ends when | 50% ms | 90% ms | Last ms | Mean duration ms | link % | computing % | disk % | waiting % |
+|---|---|---|---|---|---|---|---|---|---|
+| start and open | the API answers | 159 | 181 | 207 | 162 | 7 | 83 | 9 | 2 |
+| join | a neighbor is known | 314 | 334 | 567 | 151 | 2 | 11 | 0 | 86 |
+| dial | the first sync message | 407 | 480 | 741 | 97 | 16 | 17 | 0 | 67 |
+| discovery | the first batch arrives | 577 | 691 | 943 | 177 | 16 | 26 | 1 | 57 |
+| transfer | the last batch arrives | 620 | 785 | 1158 | 53 | 12 | 56 | 2 | 30 |
+| verify and fsync | every record is durable | 633 | 793 | 1184 | 11 | 17 | 66 | 5 | 12 |
+| checks | `complete` | 888 | 1127 | 1680 | 239 | 6 | 27 | 0 | 67 |
+| all | | | | | 891 | 9 | 36 | 2 | 53 |
+
+- 1.68 s, `no_udp`: +274 ms waiting in checks, +178 ms waiting in join
+- 1.53 s, `no_udp`: +177 ms waiting in join, +119 ms computing in transfer
+- 1.47 s, `port_restricted`: +291 ms waiting in checks, +234 ms computing in checks
+- 1.37 s, `no_udp`: +220 ms waiting in join, +87 ms waiting in transfer
+
+### `ordinary_week`
+
+40 runs. The limit is 0.46 s: 4 round trips, and 0.14 s of downlink. The median is 2.87 times that, and the last run 5.25 times. Durations and shares are of the fastest 90%.
+
+| Phase | Ends when | 50% ms | 90% ms | Last ms | Mean duration ms | link % | computing % | disk % | waiting % |
+|---|---|---|---|---|---|---|---|---|---|
+| start and open | the API answers | 150 | 180 | 222 | 156 | 7 | 82 | 9 | 2 |
+| join | a neighbor is known | 320 | 362 | 530 | 166 | 3 | 11 | 0 | 86 |
+| dial | the first sync message | 415 | 513 | 702 | 106 | 15 | 21 | 1 | 63 |
+| discovery | the first batch arrives | 659 | 854 | 1303 | 254 | 25 | 25 | 1 | 50 |
+| transfer | the last batch arrives | 1011 | 1258 | 1871 | 349 | 28 | 42 | 1 | 29 |
+| verify and fsync | every record is durable | 1018 | 1265 | 1878 | 12 | 9 | 81 | 3 | 7 |
+| checks | `complete` | 1316 | 1605 | 2412 | 278 | 4 | 33 | 0 | 62 |
+| all | | | | | 1322 | 15 | 36 | 2 | 47 |
+
+- 2.41 s, `no_udp`: +205 ms waiting in join, +190 ms waiting in checks
+- 2.38 s, `no_udp`: +234 ms waiting in checks, +208 ms waiting in discovery
+- 2.22 s, `no_udp`: +225 ms waiting in checks, +224 ms waiting in discovery
+- 1.70 s, `symmetric`: +221 ms waiting in checks, +83 ms waiting in transfer
+
+### `peak_week`
+
+10 runs. The limit is 5.75 s: 4 round trips, and 5.43 s of downlink. The median is 1.16 times that, and the last run 1.57 times. Durations and shares are of the fastest 90%.
+
+| Phase | Ends when | 50% ms | 90% ms | Last ms | Mean duration ms | link % | computing % | disk % | waiting % |
+|---|---|---|---|---|---|---|---|---|---|
+| start and open | the API answers | 105 | 173 | 195 | 125 | 12 | 59 | 24 | 5 |
+| join | a neighbor is known | 328 | 546 | 682 | 239 | 3 | 6 | 0 | 90 |
+| dial | the first sync message | 420 | 712 | 779 | 100 | 16 | 13 | 1 | 70 |
+| discovery | the first batch arrives | 712 | 1109 | 1268 | 314 | 46 | 18 | 0 | 36 |
+| transfer | the last batch arrives | 6335 | 8238 | 8509 | 5797 | 89 | 9 | 0 | 2 |
+| verify and fsync | every record is durable | 6357 | 8273 | 8522 | 28 | 4 | 89 | 7 | 0 |
+| checks | `complete` | 6651 | 8803 | 9048 | 284 | 3 | 31 | 0 | 66 |
+| all | | | | | 6887 | 77 | 12 | 1 | 10 |
+
+- 9.05 s, `no_udp`: +1649 ms computing in transfer, +483 ms waiting in transfer
+
+### `empty_disk`
+
+10 runs. The limit is 10.99 s: 4 round trips, and 10.67 s of downlink. The median is 1.10 times that, and the last run 1.48 times. Durations and shares are of the fastest 90%.
+
+| Phase | Ends when | 50% ms | 90% ms | Last ms | Mean duration ms | link % | computing % | disk % | waiting % |
+|---|---|---|---|---|---|---|---|---|---|
+| start and open | the API answers | 69 | 121 | 132 | 79 | 17 | 45 | 20 | 19 |
+| join | a neighbor is known | 314 | 340 | 523 | 236 | 2 | 9 | 0 | 89 |
+| dial | the first sync message | 400 | 468 | 718 | 96 | 11 | 18 | 1 | 70 |
+| discovery | the first batch arrives | 652 | 807 | 1215 | 268 | 16 | 25 | 1 | 58 |
+| transfer | the last batch arrives | 11764 | 13076 | 15709 | 11229 | 93 | 5 | 0 | 2 |
+| verify and fsync | every record is durable | 11771 | 13097 | 15716 | 11 | 13 | 61 | 8 | 18 |
+| checks | `complete` | 12107 | 13315 | 16248 | 273 | 3 | 31 | 0 | 66 |
+| all | | | | | 12192 | 86 | 7 | 0 | 7 |
+
+- 16.25 s, `no_udp`: +3139 ms computing in transfer, +605 ms waiting in transfer
+
+### What that shows
+
+- **The small cases wait.** They take 2.6 and 2.9 times the limit, and the link is busy for a tenth of that. `overnight` has about 10 round trips instead of 4: 3 to join, 1 to dial, 2 for discovery and the records, and 1 to 4 for the checks.
+- **The large cases are near the limit**, at 1.16 and 1.10 times. What remains is the same round trips, and the bytes.
+- **The last runs were last because of their path.** All 8 runs without UDP are among the slowest of their case: each round trip passes a forwarder. The slow `symmetric` runs of the large cases also had a killed holder, so the two causes are not separated there.
+- **The disk is not a step.** It has at most 2% of any case, and the last verification and fsync take 11 to 28 ms. This virtual disk took 1.6 ms for a small append and its fsync (p90: 4 ms).
+- **Opening the store is off the critical path** at this size. It ends at 150 ms, and the join, which runs beside it, at 320 ms.
+
+## Making the benchmark as hard as a real return
+
+| Condition | How | Rejected |
+|---|---|---|
+| Week-old state | The whole network first runs with its clocks a week behind, on the week-old half of the records. The returning peers' state files are copied then. The others restart with the current time and records. | Setting only the returning peer's clock: its files hold network time. |
+| A join of several hops | The remembered public peers have the lowest replication parameter and positions opposite the returning peers, so their views do not reach them. | A ring of several hundred peers. The corpus covers the whole ring, so its holders would need a view of all of them, which no real peer has. |
+| A cold cache | `posix_fadvise` on the peer's files and on its own copy of the binary | Dropping the machine's cache |
+| 18 holders | Sealed log files and the snapshot are hard links, on a tmpfs | The returning peer's disk, whose journal they would share |
+
+The join took four layouts:
+
+| Layout | End of the join at e0351611 | Why |
+|---|---|---|
+| Every bystander has a small view | 0.3 s, later 0.6 s | Not traced. Probably the survivor's view first spanned the ring, and the returning peer later had to piece its own together. |
+| Sources in one half of the ring, bystanders in the other | The set-up lost its quorum for good, twice | One proposer was nearest for half of the ring, in 60 ranges. It replaced none of 8 voters that stopped cleanly within 30 s. |
+| Both spread over the ring; 1 or 3 public survivors | 0.9 to 1.5 s | A week's departures take a minute here, and stopped public returning peers remain routes. The referrals probably named 2 to 4 offline peers, which the search asks in turn, 0.3 s each. |
+| The same, with a live public peer beside the returning ones | 0.3 s, and 0.6 s in some runs | Kept |
+
+The third layout is a hard case worth keeping in mind. Its medians and maxima were 1.76 and 3.30 s (`overnight`), 2.17 and 2.96 s (`ordinary_week`), and 7.89 and 10.18 s (`peak_week`), in 20 runs each.
+
+Still easier than reality: the sources read from memory, the virtual disk is fast, and all links have the same round trip.
