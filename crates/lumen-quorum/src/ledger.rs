@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use lumen_core::ranges::{RangeSet, split_at_boundaries};
-use lumen_core::{AddressRange, IdPrefix, PeerId, RingMap};
+use lumen_core::{AddressRange, IdPrefix, PeerId, RingMap, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, History, HistoryMap, Lineage, StoreId};
@@ -49,6 +49,7 @@ pub struct Ledger {
     pub(crate) lost_records: BTreeMap<IdPrefix, Epoch>,
     /// The greatest epoch that a proposer has announced.
     pub(crate) reserved_epochs: EpochMap,
+    pub(crate) timestamp_bound: Timestamp,
 }
 
 impl Ledger {
@@ -63,6 +64,7 @@ impl Ledger {
             vote_floors: EpochMap::default(),
             lost_records: BTreeMap::new(),
             reserved_epochs: EpochMap::default(),
+            timestamp_bound: Timestamp::MIN,
         }
     }
 
@@ -84,6 +86,11 @@ impl Ledger {
     /// The dormant lineages.
     pub fn dormant_histories(&self) -> &HistoryMap {
         &self.dormant_histories
+    }
+
+    /// No own record with a later timestamp has had the store's vote.
+    pub fn timestamp_bound(&self) -> Timestamp {
+        self.timestamp_bound
     }
 
     /// Whether this peer is the only voter of the whole ring.
@@ -125,11 +132,15 @@ impl Ledger {
         (self.lost_records.iter()).map(|(id, epoch)| (AddressRange::new(id.address(), 1), *epoch))
     }
 
+    /// The greatest vote floor in `range`, those of lost records included.
+    pub(crate) fn get_max_vote_floor(&self, range: AddressRange) -> Epoch {
+        let lost_records = self.iter_lost_records().filter(|it| it.0.overlaps(range));
+        (lost_records.map(|it| it.1)).fold(self.vote_floors.get_max_epoch(range), Epoch::max)
+    }
+
     /// Whether `history` names this store, but a loss has ended its vote somewhere in `range`.
     pub fn has_lost_vote(&self, range: AddressRange, history: &History) -> bool {
-        let lost_records = self.iter_lost_records().filter(|it| it.0.overlaps(range));
-        let vote_floor =
-            (lost_records.map(|it| it.1)).fold(self.vote_floors.get_max_epoch(range), Epoch::max);
+        let vote_floor = self.get_max_vote_floor(range);
         history.iter_installed().any(|installed| {
             let admits_floor = |floor| installed.admits_store(self.peer_id, self.store_id, floor);
             admits_floor(0) && !admits_floor(vote_floor)

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use super::Comparison;
 use super::copy_hint::{SimilarDataset, find_similar_dataset};
 use super::published_rows::{MAX_EXAMPLE_COUNT, PublishedRow, PublishedRows};
-use crate::datasets::{IdSet, Owners};
+use crate::datasets::{IdSet, NO_TAG, Owners};
 
 /// What to do with each row of a file.
 #[derive(Default)]
@@ -17,10 +17,14 @@ pub struct ImportPlan {
     /// its record differs from those of identical rows.
     pub timestamp_offsets: Vec<Option<u32>>,
     /// The published rows of the file that are not yet saved.
-    pub pending_count: usize,
+    pub pending_ids: Vec<IdPrefix>,
     /// The ascending indexes of the rows that equal a record outside the dataset, each with the tag
     /// of that record's dataset.
     pub equal_rows: Vec<(usize, Option<u32>)>,
+    /// The index and the timestamp of those that were imported by an earlier release or another peer.
+    pub unlogged_rows: Vec<(usize, Timestamp)>,
+    /// Whether the import log shows that the import of those rows omitted lines.
+    pub has_logged_omission: bool,
     /// The ascending indexes of the rows whose key is published with other values.
     pub changed_indexes: Vec<usize>,
     /// The ascending indexes of the dropped private rows that are published.
@@ -52,11 +56,10 @@ impl Comparison<'_> {
     ) -> anyhow::Result<ImportPlan> {
         let file_rows = &self.file_rows;
         let other_rows = published.rows.iter().filter(|row| !row.is_member);
-        let sample_ids = published
-            .sample
-            .keys()
-            .chain(published.dataset_sample.keys());
-        let ids = other_rows.map(|row| &row.id).chain(sample_ids).copied();
+        let samples = published.sample.iter().chain(&published.dataset_sample);
+        let ids = other_rows
+            .map(|row| row.id)
+            .chain(samples.map(|entry| *entry.0));
         let owners = self.datasets.find_owners(&ids.collect())?;
         let mut plan = ImportPlan {
             missing_examples: std::mem::take(&mut published.missing_examples),
@@ -72,12 +75,12 @@ impl Comparison<'_> {
         // Keys such as 1, 2 and 3 recur in unrelated files. So those of records without a dataset
         // count only if other such records are rows of this file, or if an option says so.
         let (dataset, options) = (&file_rows.settings.dataset, &file_rows.settings.options);
-        let is_copy = (plan.similar_dataset.as_ref()).is_some_and(|similar| similar.tag.is_none());
+        let is_copy = (plan.similar_dataset.as_ref()).is_some_and(|similar| similar.0.is_none());
         let is_related = plan.equal_rows.iter().any(|(_, owner)| owner.is_none())
             || options.append && is_copy
             || dataset.is_none() && (options.append || !options.key.is_empty());
-        plan.needs_all_records =
-            is_related && !(file_rows.keys.is_empty() && file_rows.file.dropped_rows.is_empty());
+        plan.needs_all_records = is_related
+            && !(file_rows.keys.is_empty() && file_rows.file.details.dropped_rows.is_empty());
         for row in rows {
             let is_claimed = is_related && self.get_owner(&owners, &row).is_none();
             if !row.is_member && !is_claimed {
@@ -87,7 +90,7 @@ impl Comparison<'_> {
             if let Some(index) = key_index {
                 if plan.timestamp_offsets[index].take().is_some() {
                     plan.changed_indexes.push(index);
-                    plan.pending_count += usize::from(pending_ids.contains(&row.id));
+                    plan.pending_ids.extend(pending_ids.get(&row.id));
                 }
             } else if let Some(index) = row.dropped_index {
                 plan.exposed_indexes.push(index as usize);
@@ -108,7 +111,8 @@ impl Comparison<'_> {
     /// An import without a dataset is compared with all records alike.
     fn get_owner(&self, owners: &Owners, row: &PublishedRow) -> Option<u32> {
         let dataset = self.file_rows.settings.dataset.as_ref();
-        dataset.and(owners.get(&row.id).copied())
+        let tag = owners.get(&row.id).copied();
+        dataset.and(tag.filter(|&tag| tag != NO_TAG))
     }
 
     /// Removes from `rows` the records that equal a row of the file, and makes the other rows new.
@@ -138,17 +142,18 @@ impl Comparison<'_> {
             let start = rows.partition_point(|row| row.digest < digest);
             let matches =
                 &rows[start..][..rows[start..].partition_point(|row| row.digest == digest)];
-            let usable_rows = matches
-                .iter()
-                .filter(|row| row.is_member || !keeps_equal_rows);
+            let is_usable = |row: &&PublishedRow| row.is_member || !keeps_equal_rows;
             let mut paired_count = 0;
-            for (&index, row) in indexes.iter().zip(usable_rows) {
+            for (&index, row) in indexes.iter().zip(matches.iter().filter(is_usable)) {
                 is_paired[start + paired_count] = true;
                 paired_count += 1;
-                plan.pending_count += usize::from(pending_ids.contains(&row.id));
+                plan.pending_ids.extend(pending_ids.get(&row.id));
                 if !row.is_member {
                     plan.equal_rows.push((index, self.get_owner(owners, row)));
                     plan.adopted_ids.push(row.id);
+                    if !owners.contains_key(&row.id) {
+                        plan.unlogged_rows.push((index, row.timestamp));
+                    }
                 }
             }
             if paired_count == indexes.len() {

@@ -34,6 +34,7 @@ use self::unconfirmed::UnconfirmedAddresses;
 use super::SyncError;
 use super::frame::{BallotRequest, MIN_PROGRESS_BYTES, Offer, Purpose, Request, Summary};
 use super::monitor::RoundMonitor;
+use crate::ingest::IngestSource;
 use crate::replication::Replication;
 
 /// The uncompressed size of the batches that all rounds together verify and append at once.
@@ -90,8 +91,11 @@ pub(super) fn create_round_input(
         recent_arrivals: Vec::new(),
     };
     if let Some(request) = ballot_request {
-        // An own pending write beyond both limits was signed under a wrong clock, and cannot be saved yet.
         let limit = input.timestamp_limit.max(request.timestamp_limit);
+        if purpose == Purpose::Spread {
+            replication.voting.raise_timestamp_bound(limit);
+        }
+        let limit = replication.voting.get_omission_time(limit);
         let future_ids = input
             .index
             .iter_later_entries(range, limit)
@@ -386,6 +390,13 @@ impl Session {
                 .executor()
                 .run_compute_job(move || round.handle_received_records(&records))
                 .await;
+        }
+    }
+
+    fn get_ingest_source(&self) -> IngestSource {
+        match self.purpose {
+            Purpose::Collect | Purpose::Spread => IngestSource::VotingRound,
+            _ => IngestSource::Sync,
         }
     }
 
