@@ -119,8 +119,15 @@ mod hardware {
         #[inline(always)]
         fn multiply_unreduced(self, left: u32, right: u32) -> u64 {
             // SAFETY: only `run_computation`, which requires PMULL, creates this type.
-            unsafe { std::arch::aarch64::vmull_p64(left.into(), right.into()) as u64 }
+            unsafe { multiply_carryless(left, right) }
         }
+    }
+
+    /// The intrinsic is inlined only into a function that has its feature.
+    #[inline]
+    #[target_feature(enable = "aes")]
+    fn multiply_carryless(left: u32, right: u32) -> u64 {
+        std::arch::aarch64::vmull_p64(left.into(), right.into()) as u64
     }
 
     /// Rust's `aes` feature includes PMULL.
