@@ -7,6 +7,7 @@
 mod action;
 mod bits;
 mod comparison;
+mod containment;
 mod discovery;
 mod error;
 mod estimation;
@@ -21,6 +22,7 @@ mod sketch;
 mod snapshot;
 mod tag;
 
+pub use containment::{Containment, SetSketch, compute_tag, find_tagged_entries};
 pub use error::RoundError;
 pub use index::{IndexEntry, RegionIndex};
 pub use lumen_core::{AddressRange, IdPrefix, Timestamp};

@@ -82,8 +82,6 @@ pub struct Round {
     /// Under the final bounds and exclusions.
     own_record_count: usize,
     is_probe: bool,
-    /// Records of the snapshot that the root digest leaves out.
-    omitted_ids: Vec<IdPrefix>,
     /// The hash of the snapshot and of the received records.
     hash: Box<LtHash>,
 }
@@ -91,22 +89,18 @@ pub struct Round {
 impl Round {
     /// Creates the initiator and its first message.
     pub fn initiate(input: RoundInput, options: RoundOptions) -> (Self, Vec<u8>) {
-        Self::create_initiator(input, options, false, None)
+        Self::create_initiator(input, options, false, false)
     }
 
     /// Like `initiate`, with salted fingerprints only, so crafted records cannot hide a difference.
     pub fn initiate_fallback(input: RoundInput, options: RoundOptions) -> (Self, Vec<u8>) {
-        Self::create_initiator(input, options, true, None)
+        Self::create_initiator(input, options, true, false)
     }
 
     /// Like `initiate`, but the round ends with the response, without discovery. `is_agreed` then
-    /// tells whether the other side has exactly the own records without the distinct `omitted_ids`.
-    pub fn initiate_probe(
-        input: RoundInput,
-        options: RoundOptions,
-        omitted_ids: Vec<IdPrefix>,
-    ) -> (Self, Vec<u8>) {
-        Self::create_initiator(input, options, false, Some(omitted_ids))
+    /// tells whether the other side has exactly the own records.
+    pub fn initiate_probe(input: RoundInput, options: RoundOptions) -> (Self, Vec<u8>) {
+        Self::create_initiator(input, options, false, true)
     }
 
     /// Creates the responder, whose first `handle_message` takes the initiator's first message.
@@ -222,17 +216,15 @@ impl Round {
             remote_record_count: 0,
             own_record_count: 0,
             is_probe: false,
-            omitted_ids: Vec::new(),
             hash: Box::new(LtHash::EMPTY),
         }
     }
 
-    /// `omitted_ids` is `Some` for a probe.
     fn create_initiator(
         mut input: RoundInput,
         options: RoundOptions,
         is_fallback: bool,
-        omitted_ids: Option<Vec<IdPrefix>>,
+        is_probe: bool,
     ) -> (Self, Vec<u8>) {
         let proposed = std::mem::take(&mut input.recent_arrivals);
         let mut round = Self::new(input, Phase::AwaitingResponse);
@@ -241,8 +233,7 @@ impl Round {
         round
             .snapshot
             .restrict_ranges(round.own_range, AddressRange::FULL);
-        round.is_probe = omitted_ids.is_some();
-        round.omitted_ids = omitted_ids.unwrap_or_default();
+        round.is_probe = is_probe;
         round.update_hash();
         let max_count = if options.excludes_recent_arrivals {
             MAX_EXCLUDED_COUNT
@@ -390,11 +381,6 @@ impl Round {
 
     fn update_hash(&mut self) {
         *self.hash = self.snapshot.compute_hash();
-        for id in &self.omitted_ids {
-            if self.snapshot.contains_record(id) {
-                self.hash.subtract(&LtHash::from_id(id));
-            }
-        }
     }
 
     /// Excludes the snapshot's records in `proposed` if they are at most `max_count`, and returns
@@ -410,9 +396,7 @@ impl Round {
             return Vec::new();
         }
         for entry in self.snapshot.exclude_records(&short_ids) {
-            if !self.omitted_ids.contains(&entry.id) {
-                self.hash.subtract(&LtHash::from_id(&entry.id));
-            }
+            self.hash.subtract(&LtHash::from_id(&entry.id));
         }
         short_ids
     }

@@ -56,6 +56,26 @@ pub enum Purpose {
     Gossip,
     /// Offers records without reconciliation.
     Handoff,
+    /// A probe whose message is a [`FetchRequest`], and whose response has an optional [`Batch`].
+    Fetch,
+}
+
+/// The message of a [`Purpose::Collect`] probe. The response has a `lumen_sync::SetSketch`.
+#[derive(Serialize, Deserialize)]
+pub struct SketchRequest {
+    /// The salt of both digests.
+    pub salt: u64,
+    /// The initiator's root digest. A responder with an equal one omits its sums.
+    pub digest: [u8; 16],
+}
+
+/// Requests the records that a sketch has shown to be missing.
+#[derive(Serialize, Deserialize)]
+pub struct FetchRequest {
+    /// The `lumen_sync::compute_tag` of each record.
+    pub tags: Vec<u32>,
+    /// The initiator's timestamp limit. A later record is not sent.
+    pub timestamp_limit: Timestamp,
 }
 
 impl Request {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lumen_core::{AddressRange, IdPrefix};
+use lumen_core::AddressRange;
 use lumen_net::{
     MAX_FRAME_BYTES, NetError, Service, Stream, Traffic, TrafficMeter, TransferProgress,
     decode_message, encode_message,
@@ -37,11 +37,7 @@ pub(crate) const MAX_PROBE_RECORD_COUNT: usize = 768;
 /// What a probe has shown.
 pub(super) enum Comparison {
     Equal(Box<RoundOutcome>),
-    Different {
-        count_difference: usize,
-        /// A lower bound of the records that this side lacks.
-        missing_count: usize,
-    },
+    Different { count_difference: usize },
 }
 
 /// The parameters of a round that this peer starts.
@@ -75,9 +71,7 @@ impl Initiator<'_> {
                     let report = self.create_report(&meter, 1);
                     return Ok(RoundOutcome { report, ..*outcome });
                 }
-                Comparison::Different {
-                    count_difference, ..
-                } => count_difference,
+                Comparison::Different { count_difference } => count_difference,
             };
             if count_difference <= MAX_SHORT_ROUND_COUNT_DIFFERENCE
                 && let Some(outcome) = self.run_in_datagrams(&meter).await?
@@ -109,13 +103,10 @@ impl Initiator<'_> {
         }
     }
 
-    /// Compares the root digests in one short request, the own without `omitted_ids`.
-    pub async fn probe_agreement(
-        &self,
-        omitted_ids: Vec<IdPrefix>,
-    ) -> Result<Comparison, SyncError> {
+    /// Compares the root digests in one short request.
+    pub async fn probe_agreement(&self) -> Result<Comparison, SyncError> {
         let probe = async {
-            let (round, request) = self.create_probe(omitted_ids).await;
+            let (round, request) = self.create_probe().await;
             let response = self.send_short_request(&request).await?;
             self.evaluate_probe(round, &request, response).await
         };
@@ -148,9 +139,8 @@ impl Initiator<'_> {
         result.map(|result| self.record_result(result)).transpose()
     }
 
-    async fn create_probe(&self, omitted_ids: Vec<IdPrefix>) -> (Round, Request) {
-        let initiate = |input, options| Round::initiate_probe(input, options, omitted_ids);
-        let (round, message) = self.initiate_round(initiate).await;
+    async fn create_probe(&self) -> (Round, Request) {
+        let (round, message) = self.initiate_round(Round::initiate_probe).await;
         let request = Request {
             is_probe: true,
             ..self.create_request(false, message)
@@ -159,7 +149,7 @@ impl Initiator<'_> {
     }
 
     async fn send_datagram_probe(&self, meter: &TrafficMeter) -> Result<Comparison, SyncError> {
-        let (round, request) = self.create_probe(Vec::new()).await;
+        let (round, request) = self.create_probe().await;
         self.monitor.start_waiting();
         let response = (self.replication.network)
             .send_datagram_request(
@@ -177,14 +167,13 @@ impl Initiator<'_> {
             // The responder has stopped repeating its response.
             Err(NetError::Unreachable(_)) => Ok(Comparison::Different {
                 count_difference: 0,
-                missing_count: 0,
             }),
             response => self.evaluate_probe(round, &request, response?).await,
         }
     }
 
     /// Sends `request` in datagrams if it fits there. The offers of concurrent jobs can fill a slow uplink.
-    async fn send_short_request(&self, request: &Request) -> Result<Response, NetError> {
+    pub async fn send_short_request(&self, request: &Request) -> Result<Response, NetError> {
         let (network, address) = (&self.replication.network, &self.peer.address);
         let progress = self.monitor.create_request_progress();
         let exchange = async {
@@ -235,7 +224,6 @@ impl Initiator<'_> {
             ),
             false => Comparison::Different {
                 count_difference: round.count_difference(),
-                missing_count: round.min_missing_count(),
             },
         };
         session.with_round(compare_sets).await
@@ -247,18 +235,19 @@ impl Initiator<'_> {
         acceptance: Acceptance,
         covered_ranges: &[AddressRange],
     ) -> RoundOutcome {
-        let restrict_votes = |mut ballot: Ballot| {
-            let all_ranges = vec![AddressRange::FULL];
-            ballot.withhold_votes(subtract_ranges(all_ranges, covered_ranges.iter().copied()));
-            ballot
-        };
         RoundOutcome {
             report: self.create_report(&TrafficMeter::default(), 1),
             remote_chunks: clip_chunks(&acceptance.chunks, covered_ranges),
             declined_ids: Vec::new(),
             remote_machine_id: acceptance.machine_id,
-            ballot: acceptance.ballot.map(restrict_votes),
+            ballot: (acceptance.ballot).map(|ballot| self.restrict_votes(ballot, covered_ranges)),
         }
+    }
+
+    pub fn restrict_votes(&self, mut ballot: Ballot, covered_ranges: &[AddressRange]) -> Ballot {
+        let all_ranges = vec![AddressRange::FULL];
+        ballot.withhold_votes(subtract_ranges(all_ranges, covered_ranges.iter().copied()));
+        ballot
     }
 
     pub fn record_result<T>(&self, result: Result<T, SyncError>) -> Result<T, SyncError> {
@@ -368,7 +357,7 @@ impl Initiator<'_> {
         (round, message.into())
     }
 
-    fn create_request(&self, is_fallback: bool, message: Bytes) -> Request {
+    pub fn create_request(&self, is_fallback: bool, message: Bytes) -> Request {
         self.replication.status.lock().discovery_bytes += message.len() as u64;
         Request {
             purpose: self.purpose,

@@ -12,6 +12,7 @@ mod responder;
 mod rounds;
 mod running_rounds;
 mod session;
+mod sketch_probe;
 mod statistics;
 mod timing;
 mod voting_rounds;
@@ -139,6 +140,7 @@ pub(crate) struct Replication {
     running_rounds: running_rounds::RunningRounds,
     /// The remote peers of the background rounds that have outlasted their callers.
     detached_rounds: Mutex<BTreeSet<PeerId>>,
+    fetches: sketch_probe::SharedFetches,
     large_collect_permits: Semaphore,
     is_catching_up: AtomicBool,
     repair_signal: Notify,
@@ -159,6 +161,7 @@ impl Replication {
             served_rounds: Default::default(),
             running_rounds: Default::default(),
             detached_rounds: Mutex::default(),
+            fetches: Default::default(),
             large_collect_permits: Semaphore::new(voting_rounds::MAX_LARGE_COLLECT_COUNT),
             is_catching_up: AtomicBool::default(),
             repair_signal: Notify::new(),

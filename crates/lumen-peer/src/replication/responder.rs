@@ -15,6 +15,7 @@ use super::frame::{
 use super::monitor::RoundMonitor;
 use super::running_rounds::RoundRegistration;
 use super::session::{Role, Session, answer_probe, create_round_input, is_low_on_space};
+use super::sketch_probe::{answer_fetch_request, answer_sketch_request};
 use crate::replication::Replication;
 use crate::services::REQUEST_TIMEOUT;
 
@@ -80,6 +81,7 @@ fn check_request(
     let slice = replication.slice.get_slice();
     let is_ready = match request.purpose {
         Purpose::Full | Purpose::Handoff | Purpose::Collect | Purpose::Spread => true,
+        Purpose::Fetch => request.is_probe,
         Purpose::CatchUp => slice.get_lowest_state(request.range) == Some(ChunkState::Complete),
         Purpose::Gossip => slice
             .chunks()
@@ -110,7 +112,11 @@ async fn serve_round(
     let spread_ballot = (request.purpose == Purpose::Spread)
         .then(open_ballot)
         .flatten();
-    let round = (!is_handoff).then(|| {
+    let is_fetch = request.purpose == Purpose::Fetch;
+    let sketch = (request.purpose == Purpose::Collect && request.is_probe)
+        .then(|| answer_sketch_request(replication, &request))
+        .transpose()?;
+    let round = (!is_handoff && !is_fetch && sketch.is_none()).then(|| {
         Round::respond(create_round_input(
             replication,
             slice_range,
@@ -130,7 +136,11 @@ async fn serve_round(
         monitor,
     );
     let mut message = None;
-    if !is_handoff {
+    if let Some(sketch) = sketch {
+        message = Some(sketch.await);
+    } else if is_fetch {
+        message = Some(answer_fetch_request(replication, &request).await?);
+    } else if !is_handoff {
         let mut step = session.handle_message(request.message.clone()).await?;
         message = step.message.take();
         if !request.is_probe {

@@ -4,6 +4,7 @@
 //! in every chunk state, and also with this peer's own record.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use lumen_core::{AddressRange, IdPrefix};
@@ -14,12 +15,15 @@ use super::frame::{BallotRequest, Purpose};
 use super::initiator::{Comparison, Initiator, MAX_SHORT_ROUND_COUNT_DIFFERENCE};
 use super::monitor::RoundMonitor;
 use super::rounds::compute_silence_timeout;
+use super::sketch_probe::{Verdict, VoterSketch};
 use super::{Replication, RoundOutcome, SyncError};
 use crate::membership::PeerRecord;
 
 /// The concurrent collects that do not fit a short stream. Every voter would otherwise offer the same
 /// missing records at once.
 pub(super) const MAX_LARGE_COLLECT_COUNT: usize = 4;
+/// An older sketch that is too small is requested again, because the later writes count as differences.
+const MAX_SKETCH_AGE: Duration = Duration::from_secs(1);
 
 /// Where the ballot has a vote, this store durably has every record that `peer` had when it opened
 /// the ballot.
@@ -53,8 +57,8 @@ pub(super) struct VotingRound<'a> {
     pub omitted_ids: Vec<IdPrefix>,
     /// For the load permit of the work after the probe. A dead voter thus holds none.
     pub priority: Option<Priority>,
-    /// Whether to start on a short stream, which saves the probe's round trip unless the sides agree.
-    pub is_small_difference_likely: bool,
+    /// Replaces the first probe of a collect.
+    pub early_sketch: Option<VoterSketch>,
 }
 
 impl<'a> VotingRound<'a> {
@@ -71,59 +75,101 @@ impl<'a> VotingRound<'a> {
             purpose,
             omitted_ids: Vec::new(),
             priority: None,
-            is_small_difference_likely: false,
+            early_sketch: None,
         }
     }
 
     pub async fn request_ballot(
-        &self,
+        mut self,
         known_histories: KnownHistories,
     ) -> Result<Ballot, SyncError> {
-        let (voting, membership) = (&self.replication.voting, &self.replication.membership);
-        if self.peer.peer_id() == self.replication.identity.peer_key.peer_id() {
+        let voting = &self.replication.voting;
+        if self.is_local() {
             return Ok(voting.close_ballot(voting.open_ballot(&[self.range]), &known_histories));
         }
+        let (request, sketch) = (
+            self.create_request(known_histories).await,
+            self.early_sketch.take(),
+        );
+        Box::pin(self.probe_and_reconcile(&request, sketch)).await
+    }
+
+    pub fn is_local(&self) -> bool {
+        self.peer.peer_id() == self.replication.identity.peer_key.peer_id()
+    }
+
+    /// Sends the probe of a collect, for [`Self::early_sketch`].
+    pub async fn request_sketch(
+        &self,
+        known_histories: KnownHistories,
+    ) -> Result<VoterSketch, SyncError> {
+        let (request, monitor) = (
+            self.create_request(known_histories).await,
+            RoundMonitor::new(),
+        );
+        (self.create_initiator(&request, &monitor).request_sketch()).await
+    }
+
+    async fn create_request(&self, known_histories: KnownHistories) -> BallotRequest {
+        let membership = &self.replication.membership;
         membership.wait_for_network_time().await;
-        let request = BallotRequest {
+        BallotRequest {
             known_histories,
             timestamp_limit: membership.get_timestamp_limit(),
-        };
-        let outcome = Box::pin(self.probe_and_reconcile(&request)).await?;
-        (outcome.ballot).ok_or_else(|| SyncError::from_violation("the round has no ballot"))
+        }
+    }
+
+    fn create_initiator<'b>(
+        &'b self,
+        request: &'b BallotRequest,
+        monitor: &'b Arc<RoundMonitor>,
+    ) -> Initiator<'b> {
+        Initiator {
+            replication: self.replication,
+            peer: self.peer,
+            range: self.range,
+            purpose: self.purpose,
+            ballot_request: Some(request),
+            monitor,
+        }
     }
 
     /// `peer` is dialed only for a large difference.
     async fn probe_and_reconcile(
         &self,
         request: &BallotRequest,
-    ) -> Result<RoundOutcome, SyncError> {
+        mut early_sketch: Option<VoterSketch>,
+    ) -> Result<Ballot, SyncError> {
         let permits = &self.replication.large_collect_permits;
         let (mut load_permit, mut permit) = (None, None);
         let network = &self.replication.network;
         let has_path = || network.has_datagram_path(&self.peer.address);
-        let mut skips_probe =
-            self.is_small_difference_likely && has_path() && !network.is_saturated();
         loop {
             // Each wait for a permit starts anew, because the rounds that run meanwhile usually fetch the
             // difference, and a deadline counts from the creation of the monitor.
             let monitor = RoundMonitor::new();
-            let initiator = Initiator {
-                replication: self.replication,
-                peer: self.peer,
-                range: self.range,
-                purpose: self.purpose,
-                ballot_request: Some(request),
-                monitor: &monitor,
-            };
-            let (count_difference, missing_count) = if std::mem::take(&mut skips_probe) {
-                (0, 0)
+            let initiator = self.create_initiator(request, &monitor);
+            let (count_difference, missing_count) = if self.purpose == Purpose::Collect {
+                let sketch = match early_sketch.take() {
+                    Some(sketch) => sketch,
+                    None => initiator.request_sketch().await?,
+                };
+                let is_outdated = sketch.received_at.elapsed() > MAX_SKETCH_AGE;
+                match (initiator.compare_sketch(&sketch, self.omitted_ids.clone())).await? {
+                    Verdict::Contained => return Ok(sketch.ballot),
+                    Verdict::Overflow if is_outdated => continue,
+                    Verdict::Overflow | Verdict::Unproven => {}
+                }
+                let own_count = self.replication.store.get_index().count_range(self.range);
+                let remote_count = sketch.record_count();
+                (
+                    remote_count.abs_diff(own_count),
+                    remote_count.saturating_sub(own_count),
+                )
             } else {
-                match initiator.probe_agreement(self.omitted_ids.clone()).await? {
-                    Comparison::Equal(outcome) => return Ok(*outcome),
-                    Comparison::Different {
-                        count_difference,
-                        missing_count,
-                    } => (count_difference, missing_count),
+                match initiator.probe_agreement().await? {
+                    Comparison::Equal(outcome) => return take_ballot(*outcome),
+                    Comparison::Different { count_difference } => (count_difference, 0),
                 }
             };
             if let Some(priority) = self.priority.filter(|_| load_permit.is_none()) {
@@ -137,7 +183,7 @@ impl<'a> VotingRound<'a> {
             let mut is_large_download = missing_count > MAX_SHORT_ROUND_COUNT_DIFFERENCE;
             if count_difference <= MAX_SHORT_ROUND_COUNT_DIFFERENCE && has_path() {
                 match run_until_silence(&initiator, initiator.run_short_round()).await? {
-                    Some(outcome) => return Ok(outcome),
+                    Some(outcome) => return take_ballot(outcome),
                     None => is_large_download = true,
                 }
             }
@@ -148,9 +194,13 @@ impl<'a> VotingRound<'a> {
                     continue;
                 }
             }
-            return run_until_silence(&initiator, initiator.run_round(None)).await;
+            return take_ballot(run_until_silence(&initiator, initiator.run_round(None)).await?);
         }
     }
+}
+
+fn take_ballot(outcome: RoundOutcome) -> Result<Ballot, SyncError> {
+    (outcome.ballot).ok_or_else(|| SyncError::from_violation("the round has no ballot"))
 }
 
 async fn run_until_silence<T>(

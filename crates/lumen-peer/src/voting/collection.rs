@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::stream::{FusedStream, FuturesUnordered};
+use futures::{FutureExt, Stream, StreamExt};
 use lumen_core::{Address, AddressRange, PeerId};
 use lumen_quorum::{Ballot, KnownHistories, Tally};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Voting;
 use crate::holder_selection::compute_saturation_margin;
@@ -47,14 +47,16 @@ impl Voting {
         tally: &mut Tally,
         ask: impl Fn(Arc<PeerRecord>, Vec<AddressRange>, KnownHistories) -> Work + Sync,
     ) -> bool {
-        self.collect_votes_with_progress(tally, ask, |_| {}).await
+        (self.collect_deferred_votes(tally, ask, futures::stream::empty(), |_| {})).await
     }
 
-    /// Like [`Self::collect_votes`], and calls `report_progress` whenever further addresses are decided.
-    pub async fn collect_votes_with_progress<Work: Future<Output = Option<Ballot>> + Send>(
+    /// Like [`Self::collect_votes`], for work that has to wait until `early_stamps` ends. Those show the
+    /// current voters meanwhile. Calls `report_progress` whenever further addresses are decided.
+    pub async fn collect_deferred_votes<Work: Future<Output = Option<Ballot>> + Send>(
         self: &Arc<Self>,
         tally: &mut Tally,
         ask: impl Fn(Arc<PeerRecord>, Vec<AddressRange>, KnownHistories) -> Work + Sync,
+        early_stamps: impl Stream<Item = (PeerId, Ballot)>,
         report_progress: impl Fn(&Tally),
     ) -> bool {
         let mut running = FuturesUnordered::<BoxFuture<Event>>::new();
@@ -66,6 +68,7 @@ impl Voting {
         let mut has_fallback_started = false;
         let fallback_delay = FALLBACK_DELAY + compute_saturation_margin(&self.network);
         let mut fallback_timer = pin!(sleep(fallback_delay));
+        let mut early_stamps = pin!(early_stamps.fuse());
         if tally.lacks_voters() {
             let search = self.find_history_sources(tally.list_undecided_ranges());
             running.push(search.map(|it| Event::HoldersFound(it, false)).boxed());
@@ -82,8 +85,16 @@ impl Voting {
             }
             let event = tokio::select! {
                 biased;
+                stamps = early_stamps.next(), if !early_stamps.is_terminated() => {
+                    let Some((peer_id, mut ballot)) = stamps else {
+                        fallback_timer.as_mut().reset(Instant::now() + fallback_delay);
+                        continue;
+                    };
+                    ballot.withhold_votes([AddressRange::FULL]);
+                    Some(Event::StampsReceived(peer_id, Some(ballot)))
+                }
                 event = running.next() => event,
-                () = &mut fallback_timer, if !has_fallback_started => None,
+                () = &mut fallback_timer, if !has_fallback_started && early_stamps.is_terminated() => None,
             };
             let undecided_ranges = tally.list_undecided_ranges();
             match event {

@@ -1,45 +1,89 @@
-//! The second phase of catch-up: a collect round with each voter, until the fastest quorum has voted.
+//! The check of a catch-up: a collect with each voter, until the fastest quorum has voted.
 //!
-//! The rounds usually agree in one round trip. Otherwise IDs are offered first, so that each record
-//! is fetched from only one voter.
+//! The voters send their ballots and sketches during the transfer. After it, the check needs no round
+//! trip, or one for the few records that the sources lacked.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures::StreamExt;
-use lumen_core::ranges::{clip_chunks, merge_ranges, subtract_ranges};
-use lumen_core::{AddressRange, ChunkState};
+use futures::channel::{mpsc, oneshot};
+use futures::future::Shared;
+use futures::{FutureExt, StreamExt};
+use lumen_core::ranges::{clip_chunks, iter_complete_ranges, merge_ranges, subtract_ranges};
+use lumen_core::{AddressRange, ChunkState, PeerId};
 use lumen_net::Priority;
 use lumen_quorum::{Ballot, KnownHistories, Rule, Tally};
 use parking_lot::Mutex;
+use tokio::time::sleep;
 
 use super::sources::MAX_SOURCE_COUNT;
 use super::transfer::FinishedUnit;
 use crate::membership::PeerRecord;
 use crate::replication::Replication;
 use crate::replication::frame::Purpose;
+use crate::replication::timing::Activity;
 use crate::replication::voting_rounds::VotingRound;
 use crate::slice::SliceVersion;
 
+/// The longest wait for the histories of other holders, before the stored voters are asked.
+const HISTORY_TIMEOUT: Duration = Duration::from_secs(1);
+
 pub(super) struct Check {
     pub replication: Arc<Replication>,
-    /// Of the preceding transfer.
-    pub units: Vec<FinishedUnit>,
-    /// From before the first round of the check.
+    /// Yields the units of the transfer when that has ended.
+    pub transfer: Shared<oneshot::Receiver<Arc<[FinishedUnit]>>>,
+    /// From before the first request of the check.
     pub version: SliceVersion,
     pub ranges: Vec<AddressRange>,
 }
 
+type StampSender = mpsc::UnboundedSender<(PeerId, Ballot)>;
+
 impl Check {
     /// Reports each range as `Complete` once it has a quorum, and the others as `Partial` in the end.
     pub async fn run_check(&self) {
-        let (voting, slice) = (&self.replication.voting, &self.replication.slice);
-        let mut tally = voting.create_tally(Rule::Read, &self.ranges);
-        let asked_ids = Mutex::new(BTreeSet::new());
-        let ask = |peer: Arc<PeerRecord>, ranges, known_histories| {
-            asked_ids.lock().insert(peer.peer_id());
-            self.collect_ranges(peer, ranges, known_histories)
+        let measure_time = async {
+            self.wait_for_transfer().await;
+            let times = &self.replication.activity_times;
+            (times.run_activity(Activity::Checks, std::future::pending())).await
         };
+        tokio::select! {
+            biased;
+            () = measure_time => {}
+            () = self.collect_votes() => {}
+        }
+    }
+
+    async fn wait_for_transfer(&self) -> Arc<[FinishedUnit]> {
+        self.transfer.clone().await.unwrap_or_default()
+    }
+
+    fn has_transfer_ended(&self) -> bool {
+        self.transfer.clone().now_or_never().is_some()
+    }
+
+    /// Asks a few holders for their histories, until the known voters that are online would be a quorum.
+    async fn find_voters(&self) {
+        let voting = &self.replication.voting;
+        let mut changes = voting.watch_changes();
+        let suggests_quorums = || {
+            let (view, ledger) = (voting.get_view(), voting.get_ledger());
+            let mut parts = (self.ranges.iter()).flat_map(|it| ledger.histories().iter_parts(*it));
+            view.is_some_and(|view| parts.all(|(_, history)| view.suggests_quorum(history)))
+        };
+        tokio::select! {
+            biased;
+            () = async { while !suggests_quorums() && changes.changed().await.is_ok() {} } => {}
+            _ = voting.refresh_histories(&self.ranges) => {}
+            () = sleep(HISTORY_TIMEOUT) => {}
+        }
+    }
+
+    async fn collect_votes(&self) {
+        let (voting, slice) = (&self.replication.voting, &self.replication.slice);
+        self.find_voters().await;
+        let asked_ids = Mutex::new(BTreeSet::new());
         let report_progress = |tally: &Tally| {
             slice.report_catch_up(
                 tally.list_decided_ranges(),
@@ -47,12 +91,23 @@ impl Check {
                 ChunkState::Complete,
             );
         };
-        if voting
-            .collect_votes_with_progress(&mut tally, ask, report_progress)
-            .await
-        {
-            return;
-        }
+        let tally = loop {
+            let mut tally = voting.create_tally(Rule::Read, &self.ranges);
+            let (stamp_sender, stamps) = mpsc::unbounded();
+            let stamps = stamps.take_until(self.transfer.clone());
+            let ask = |peer: Arc<PeerRecord>, ranges, known_histories| {
+                asked_ids.lock().insert(peer.peer_id());
+                self.collect_ranges(peer, ranges, known_histories, Some(&stamp_sender))
+            };
+            if (voting.collect_deferred_votes(&mut tally, ask, stamps, report_progress)).await {
+                return;
+            }
+            if self.has_transfer_ended() {
+                break tally;
+            }
+            // The voters may return during the transfer.
+            self.wait_for_transfer().await;
+        };
         let undecided_ranges = tally.list_undecided_ranges();
         // Gossip serves the ranges that are `Partial` already.
         let chunks = clip_chunks(slice.get_slice().chunks(), &undecided_ranges);
@@ -64,7 +119,7 @@ impl Check {
         let fetch_records = async |peer: Arc<PeerRecord>| {
             let held_range = peer.slice.range();
             let ranges = Vec::from_iter(new_ranges.iter().flat_map(|it| it.intersect(held_range)));
-            self.collect_ranges(peer, ranges, tally.get_known_histories())
+            self.collect_ranges(peer, ranges, tally.get_known_histories(), None)
                 .await;
         };
         futures::stream::iter(holders)
@@ -77,23 +132,35 @@ impl Check {
     async fn collect_ranges(
         &self,
         peer: Arc<PeerRecord>,
-        ranges: Vec<AddressRange>,
+        mut ranges: Vec<AddressRange>,
         known_histories: KnownHistories,
+        stamp_sender: Option<&StampSender>,
     ) -> Option<Ballot> {
         let replication = &self.replication;
+        if !self.has_transfer_ended() {
+            // Its stamps can show that it votes in further ranges.
+            let chunks = clip_chunks(peer.slice.chunks(), &self.ranges);
+            ranges = merge_ranges(iter_complete_ranges(&chunks).chain(ranges));
+        }
         let range = find_covering_range(ranges, replication.slice.get_slice().range())?;
-        // A probe without these records avoids discovering them again with every voter.
-        let other_units =
-            (self.units.iter()).filter(|unit| unit.source.peer_id() != peer.peer_id());
-        let uploaded_ids = other_units.flat_map(|unit| unit.uploaded_ids.iter().copied());
-        let omitted_ids = Vec::from_iter(uploaded_ids.filter(|id| range.contains(id.address())));
-        let round = VotingRound {
-            priority: Some(Priority::CatchUp),
-            // Only the writes since the transfer's snapshots are missing then.
-            is_small_difference_likely: !self.units.is_empty() && omitted_ids.is_empty(),
-            omitted_ids,
-            ..VotingRound::new(replication, &peer, range, Purpose::Collect)
-        };
+        let mut round = VotingRound::new(replication, &peer, range, Purpose::Collect);
+        round.priority = Some(Priority::CatchUp);
+        if let Some(stamp_sender) = stamp_sender
+            && !self.has_transfer_ended()
+            && !round.is_local()
+        {
+            match round.request_sketch(known_histories.clone()).await {
+                Ok(sketch) => {
+                    drop(stamp_sender.unbounded_send((peer.peer_id(), sketch.ballot.clone())));
+                    round.early_sketch = Some(sketch);
+                }
+                Err(_) if self.has_transfer_ended() => return None,
+                Err(_) => {}
+            }
+        }
+        let units = self.wait_for_transfer().await;
+        let uploaded_ids = (units.iter()).flat_map(|unit| unit.uploaded_ids.iter().copied());
+        round.omitted_ids = Vec::from_iter(uploaded_ids.filter(|id| range.contains(id.address())));
         round.request_ballot(known_histories).await.ok()
     }
 }

@@ -1,7 +1,7 @@
 //! Catch-up: makes the ranges of the slice `complete`.
 //!
-//! An attempt has two phases. `transfer` fetches each address from one complete source. That source can
-//! lack a saved record, and after an outage there is none, so a `check` then collects from a quorum of
+//! An attempt has two parts. `transfer` fetches each address from one complete source. That source can
+//! lack a saved record, and after an outage there is none, so a `check` collects from a quorum of
 //! the voters. Checks run as separate tasks, so that a range without a quorum delays no other.
 
 mod check;
@@ -14,9 +14,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::channel::oneshot;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use lumen_core::ranges::{get_incomplete_ranges, subtract_ranges};
 use lumen_core::{AddressRange, MAX_RECORD_BYTES};
 use lumen_net::Task;
@@ -25,8 +26,10 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use self::check::Check;
 use self::sources::{Backoff, Sources};
+use self::transfer::FinishedUnit;
 use crate::replication::Replication;
 use crate::replication::timing::Activity;
+use crate::slice::SliceVersion;
 
 /// How often running rounds are checked for slow and stalled sources.
 const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(25);
@@ -131,33 +134,48 @@ impl CatchUp {
         {
             return Err(StoreError::Full);
         }
-        let refresh = async {
-            replication.voting.refresh_histories(&ranges).await;
-            std::future::pending().await
-        };
+        let version = replication.slice.get_version();
+        let (mut check, mut unit_sender) = self.start_check(ranges.clone(), version);
         let transfer = transfer::transfer_ranges(replication, &mut self.sources, &excluded_ranges);
-        let result = tokio::select! {
-            biased;
-            result = replication.activity_times.run_activity(Activity::Dialing, transfer) => result,
-            never = refresh => never,
-        };
+        let result = (replication
+            .activity_times
+            .run_activity(Activity::Dialing, transfer))
+        .await;
         replication.is_catching_up.store(false, Ordering::Relaxed);
-        let check = Check {
-            replication: replication.clone(),
-            units: result?,
-            version: replication.slice.get_version(),
-            ranges: list_due_ranges(replication, &excluded_ranges),
-        };
-        self.checked_ranges.extend(&check.ranges);
-        self.checks
-            .push(replication.executor().spawn_task(async move {
-                let times = &check.replication.activity_times;
-                times
-                    .run_activity(Activity::Checks, check.run_check())
-                    .await;
-                check.ranges
-            }));
+        let units = result?;
+        let current_version = replication.slice.get_version();
+        let current_ranges = list_due_ranges(replication, &excluded_ranges);
+        // Ballots from before a reset or a growth would not count there.
+        if (current_version, &current_ranges) != (version, &ranges) {
+            (check, unit_sender) = self.start_check(current_ranges.clone(), current_version);
+        }
+        drop(unit_sender.send(units.into()));
+        self.checked_ranges.extend(current_ranges);
+        self.checks.push(check);
         Ok(())
+    }
+
+    /// The check gives no result before it has received the units of the transfer.
+    fn start_check(
+        &self,
+        ranges: Vec<AddressRange>,
+        version: SliceVersion,
+    ) -> (
+        Task<Vec<AddressRange>>,
+        oneshot::Sender<Arc<[FinishedUnit]>>,
+    ) {
+        let (unit_sender, transfer) = oneshot::channel();
+        let check = Check {
+            replication: self.replication.clone(),
+            transfer: transfer.shared(),
+            version,
+            ranges,
+        };
+        let task = self.replication.executor().spawn_task(async move {
+            check.run_check().await;
+            check.ranges
+        });
+        (task, unit_sender)
     }
 
     /// Delays the next attempt for what remains of `ranges`. A quorum does not suffice after a reset.

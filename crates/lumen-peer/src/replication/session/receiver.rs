@@ -108,12 +108,24 @@ pub(super) async fn receive_frames(
     }
 }
 
-/// Waits for memory, then ingests `batch` in a task that outlives a canceled round.
-async fn start_ingest(
-    session: &Arc<Session>,
-    mut batch: Batch,
+impl Session {
+    /// Ingests the only batch of a response, and returns the IDs of its records.
+    pub async fn ingest_batch(
+        self: &Arc<Self>,
+        mut batch: Batch,
+    ) -> Result<Vec<IdPrefix>, SyncError> {
+        let (authors, permit) =
+            admit_batch(self, &mut batch, &mut AuthorDecoder::default()).await?;
+        ingest_batch(self, authors, batch, permit).await
+    }
+}
+
+/// Removes the authors from `batch`, and waits for the memory that its ingest needs.
+async fn admit_batch(
+    session: &Session,
+    batch: &mut Batch,
     author_decoder: &mut AuthorDecoder,
-) -> Result<(), SyncError> {
+) -> Result<(Vec<PublicKey>, OwnedSemaphorePermit), SyncError> {
     if batch.record_bytes as usize > MAX_BATCH_BYTES {
         return Err(SyncError::from_violation("a batch exceeds the size limit"));
     }
@@ -132,6 +144,16 @@ async fn start_ingest(
         .acquire_many_owned(reserved_bytes)
         .await
         .expect("the semaphore is never closed");
+    Ok((authors, permit))
+}
+
+/// Waits for memory, then ingests `batch` in a task that outlives a canceled round.
+async fn start_ingest(
+    session: &Arc<Session>,
+    mut batch: Batch,
+    author_decoder: &mut AuthorDecoder,
+) -> Result<(), SyncError> {
+    let (authors, permit) = admit_batch(session, &mut batch, author_decoder).await?;
     let ingest_guard = session.monitor.start_ingest().await;
     let task_session = session.clone();
     session.replication.executor().spawn_detached(async move {
@@ -150,7 +172,7 @@ async fn ingest_batch(
     authors: Vec<PublicKey>,
     batch: Batch,
     mut permit: OwnedSemaphorePermit,
-) -> Result<(), SyncError> {
+) -> Result<Vec<IdPrefix>, SyncError> {
     let replication = &session.replication;
     let job_session = session.clone();
     let times = &replication.activity_times;
@@ -177,7 +199,7 @@ async fn ingest_batch(
     let refusal = results.into_iter().find_map(Result::err);
     if let Some(error) = store_error.or(refusal.map(SyncError::from)) {
         let stored_ids = BTreeSet::from_iter(stored.iter().map(|(id, _)| id));
-        let unstored_ids = ids.into_iter().filter(|id| !stored_ids.contains(id));
+        let unstored_ids = ids.iter().copied().filter(|id| !stored_ids.contains(id));
         session
             .skip_unstored_records(unstored_ids.collect(), error)
             .await?;
@@ -185,7 +207,7 @@ async fn ingest_batch(
     // The records are freed, and the digest queues behind the verification of other batches.
     drop(permit.split(permit.num_permits() - MIN_RESERVED_BYTES as usize));
     session.add_stored_records(stored).await;
-    Ok(())
+    Ok(ids)
 }
 
 /// Concurrent batches occupy the cores, so each is verified whole, which costs less than in parts.

@@ -47,14 +47,11 @@ pub(super) async fn send_frames(
                 biased;
                 () = session.send_queue_changed.notified() => continue,
                 Some(prepared) = batches.next() => {
-                    let (authors, mut batch) = prepared?;
+                    let (authors, batch) = prepared?;
                     if batch.record_count == 0 {
                         continue;
                     }
-                    let mut encoded_records = author_encoder.encode_authors(&authors);
-                    encoded_records.extend_from_slice(&batch.encoded_records);
-                    batch.encoded_records = encoded_records.into();
-                    Frame::Batch(batch)
+                    Frame::Batch(prepend_authors(&mut author_encoder, &authors, batch))
                 }
             },
         };
@@ -69,6 +66,26 @@ pub(super) async fn send_frames(
             _ => {}
         }
     }
+}
+
+impl Session {
+    /// Reads and encodes the only batch of a response.
+    pub async fn encode_batch(
+        self: &Arc<Self>,
+        entries: Vec<IndexEntry>,
+    ) -> Result<Batch, SyncError> {
+        let (authors, batch) = prepare_batch(self.clone(), entries, 0).await?;
+        let batch = prepend_authors(&mut AuthorEncoder::default(), &authors, batch);
+        count_batch(self, &batch);
+        Ok(batch)
+    }
+}
+
+fn prepend_authors(encoder: &mut AuthorEncoder, authors: &[PublicKey], mut batch: Batch) -> Batch {
+    let mut encoded_records = encoder.encode_authors(authors);
+    encoded_records.extend_from_slice(&batch.encoded_records);
+    batch.encoded_records = encoded_records.into();
+    batch
 }
 
 /// Returns the authors, and a batch whose `encoded_records` lack their column.

@@ -1,4 +1,4 @@
-//! The first phase of catch-up: one round per work unit, all at once, spread over the sources.
+//! The transfer of a catch-up: one round per work unit, all at once, spread over the sources.
 
 mod assignment;
 mod preemption;

@@ -1,0 +1,302 @@
+//! The probe of a collect: the voter sends a ballot and a sketch of its snapshot, and the initiator
+//! fetches the few records that it lacks.
+//!
+//! The sketch can be compared at any later time, so a catch-up requests it during its transfer.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use lumen_core::{IdPrefix, Timestamp};
+use lumen_net::{decode_message, encode_message};
+use lumen_quorum::Ballot;
+use lumen_store::Store;
+use lumen_sync::{SetSketch, compute_tag, find_tagged_entries};
+use parking_lot::Mutex;
+use rand::RngExt;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::frame::{Batch, FetchRequest, Purpose, Request, SketchRequest};
+use super::initiator::Initiator;
+use super::monitor::RoundMonitor;
+use super::session::{Role, Session, create_round_input, is_low_on_space};
+use super::{Replication, SyncError};
+use crate::holder_selection::get_saturation_margin;
+
+/// The records of one fetch. They fit the response of an exchange.
+const MAX_FETCH_BYTES: usize = 32 << 10;
+/// A voter claims records after this fraction of its response time, so the nearest one gets them.
+const CLAIM_DELAY_DIVISOR: u32 = 8;
+/// With 1.5 times its voter's response time, the age at which another voter repeats a fetch.
+const HEDGE_MARGIN: Duration = Duration::from_millis(50);
+
+/// A voter's ballot, and the sketch of the snapshot for which it was closed.
+pub(super) struct VoterSketch {
+    pub ballot: Ballot,
+    pub received_at: Instant,
+    sketch: SetSketch,
+    /// Whether the own store had exactly those records at the request.
+    was_equal: bool,
+    response_time: Duration,
+}
+
+impl VoterSketch {
+    pub fn record_count(&self) -> usize {
+        self.sketch.record_count()
+    }
+}
+
+#[derive(PartialEq)]
+pub(super) enum Verdict {
+    /// The store durably has every record of the voter's snapshot.
+    Contained,
+    /// The sketch is too small for the difference.
+    Overflow,
+    /// A record could not be fetched, or tags have collided.
+    Unproven,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum FetchState {
+    /// Another voter is asked at `hedge_time`, and is then allowed twice as long.
+    Requested {
+        hedge_time: Instant,
+        hedge_count: u32,
+    },
+    Storing,
+    Stored(IdPrefix),
+    /// Only a round can transfer the record, or else withhold its vote.
+    Refused,
+}
+
+/// By tag.
+type Fetches = watch::Sender<BTreeMap<u32, FetchState>>;
+
+/// The fetches of the concurrent collects, so that each record comes from one voter.
+#[derive(Default)]
+pub(super) struct SharedFetches(Mutex<Weak<Fetches>>);
+
+impl SharedFetches {
+    fn get_fetches(&self) -> Arc<Fetches> {
+        let mut shared = self.0.lock();
+        let fetches = shared.upgrade().unwrap_or_default();
+        *shared = Arc::downgrade(&fetches);
+        fetches
+    }
+}
+
+/// Lets other voters fetch the unfinished `tags` when it is dropped.
+struct Claim<'a> {
+    fetches: &'a Fetches,
+    tags: Vec<u32>,
+}
+
+impl Claim<'_> {
+    fn set_states(&self, get_state: impl Fn(u32) -> Option<FetchState>) {
+        self.fetches.send_modify(|states| {
+            for &tag in &self.tags {
+                if !matches!(states.get(&tag), Some(FetchState::Stored(_))) {
+                    states.remove(&tag);
+                    states.extend(get_state(tag).map(|state| (tag, state)));
+                }
+            }
+        });
+    }
+}
+
+impl Drop for Claim<'_> {
+    fn drop(&mut self) {
+        self.set_states(|_| None);
+    }
+}
+
+impl Initiator<'_> {
+    pub async fn request_sketch(&self) -> Result<VoterSketch, SyncError> {
+        let probe = async {
+            let (replication, range) = (self.replication, self.range);
+            let salt = replication.environment.with_rng(|rng| rng.random());
+            let input = create_round_input(replication, range, self.purpose, self.ballot_request);
+            let compute_digest = move || input.index.compute_digest(range, Timestamp::MAX, salt);
+            let digest = replication.executor().run_compute_job(compute_digest).await;
+            let message = encode_message(&SketchRequest { salt, digest })?;
+            let request = Request {
+                is_probe: true,
+                ..self.create_request(false, message.into())
+            };
+            let sent_at = Instant::now();
+            let acceptance = self.send_short_request(&request).await??;
+            replication.status.lock().discovery_bytes += acceptance.message.len() as u64;
+            let sketch = SetSketch::decode(&acceptance.message, range, salt)?;
+            let no_ballot = || SyncError::from_violation("the probe has no ballot");
+            Ok(VoterSketch {
+                ballot: self.restrict_votes(acceptance.ballot.ok_or_else(no_ballot)?, &[range]),
+                received_at: Instant::now(),
+                was_equal: sketch.digest() == digest,
+                sketch,
+                response_time: sent_at.elapsed(),
+            })
+        };
+        self.record_result(Box::pin(probe).await)
+    }
+
+    /// Compares the store with `voter`, and fetches what it lacks. `omitted_ids` are own records that
+    /// the voter probably lacks.
+    pub async fn compare_sketch(
+        &self,
+        voter: &VoterSketch,
+        omitted_ids: Vec<IdPrefix>,
+    ) -> Result<Verdict, SyncError> {
+        if voter.was_equal {
+            return Ok(Verdict::Contained);
+        }
+        let replication = self.replication;
+        let fetches = replication.fetches.get_fetches();
+        let is_forwarded = !replication.network.has_direct_path(&self.peer.address);
+        let claim_delay =
+            sleep(voter.response_time * (1 + u32::from(is_forwarded)) / CLAIM_DELAY_DIVISOR);
+        let (sketch, index) = (voter.sketch.clone(), replication.store.get_index());
+        let compare = move || sketch.compare(index, &omitted_ids);
+        let Some(containment) = replication.executor().run_compute_job(compare).await else {
+            return Ok(Verdict::Overflow);
+        };
+        if !containment.missing_tags.is_empty() {
+            if is_low_on_space(replication) {
+                return Ok(Verdict::Unproven);
+            }
+            claim_delay.await;
+        }
+        let fetched_ids = self
+            .fetch_records(&fetches, &containment.missing_tags, voter.response_time)
+            .await?;
+        let is_stored = |id| replication.store.contains_record(id);
+        let is_proven = fetched_ids.iter().all(is_stored) && containment.is_proven_by(&fetched_ids);
+        Ok(match is_proven {
+            true => Verdict::Contained,
+            false => Verdict::Unproven,
+        })
+    }
+
+    /// Returns the IDs of the records with `tags` that this or another voter has sent.
+    async fn fetch_records(
+        &self,
+        fetches: &Fetches,
+        tags: &[u32],
+        response_time: Duration,
+    ) -> Result<Vec<IdPrefix>, SyncError> {
+        let mut changes = fetches.subscribe();
+        loop {
+            let hedge_delay =
+                response_time * 3 / 2 + HEDGE_MARGIN + get_saturation_margin(self.replication);
+            let (mut stored_ids, mut claimed_tags) = (Vec::new(), Vec::new());
+            let (mut hedge_times, mut is_refused) = (Vec::new(), false);
+            changes.mark_unchanged();
+            fetches.send_if_modified(|states| {
+                let now = Instant::now();
+                is_refused = (tags.iter()).any(|tag| states.get(tag) == Some(&FetchState::Refused));
+                for &tag in tags.iter().filter(|_| !is_refused) {
+                    let hedge_count = match states.get(&tag) {
+                        None => 0,
+                        Some(&FetchState::Requested {
+                            hedge_time,
+                            hedge_count,
+                        }) if hedge_time <= now => hedge_count + 1,
+                        Some(FetchState::Requested { hedge_time, .. }) => {
+                            hedge_times.push(*hedge_time);
+                            continue;
+                        }
+                        Some(FetchState::Stored(id)) => {
+                            stored_ids.push(*id);
+                            continue;
+                        }
+                        Some(FetchState::Storing | FetchState::Refused) => continue,
+                    };
+                    let state = FetchState::Requested {
+                        hedge_time: now + hedge_delay * (1 << hedge_count.min(8)),
+                        hedge_count,
+                    };
+                    states.insert(tag, state);
+                    claimed_tags.push(tag);
+                }
+                false
+            });
+            if is_refused || stored_ids.len() == tags.len() {
+                return Ok(stored_ids);
+            }
+            if !claimed_tags.is_empty() {
+                let tags = claimed_tags;
+                Box::pin(self.fetch_claimed_records(Claim { fetches, tags })).await?;
+            } else if let Some(hedge_time) = hedge_times.into_iter().min() {
+                drop(timeout_at(hedge_time, changes.changed()).await);
+            } else {
+                drop(changes.changed().await);
+            }
+        }
+    }
+
+    async fn fetch_claimed_records(&self, mut claim: Claim<'_>) -> Result<(), SyncError> {
+        let message = encode_message(&FetchRequest {
+            tags: claim.tags.clone(),
+            timestamp_limit: self.replication.membership.get_timestamp_limit(),
+        })?;
+        let request = Request {
+            purpose: Purpose::Fetch,
+            is_probe: true,
+            ballot_request: None,
+            ..self.create_request(false, message.into())
+        };
+        let response = self.send_short_request(&request).await;
+        let acceptance = response.or_else(|error| self.record_result(Err(error.into())))??;
+        claim.set_states(|_| Some(FetchState::Storing));
+        let session = create_fetch_session(self.replication, Role::Initiator, &request);
+        let ids = match decode_message::<Option<Batch>>(&acceptance.message)? {
+            // A round reports the cause of a failure.
+            Some(batch) => session.ingest_batch(batch).await.unwrap_or_default(),
+            None => Vec::new(),
+        };
+        let find_id = |tag| ids.iter().copied().find(|id| compute_tag(id) == tag);
+        claim.set_states(|tag| Some(find_id(tag).map_or(FetchState::Refused, FetchState::Stored)));
+        claim.tags.clear();
+        Ok(())
+    }
+}
+
+fn create_fetch_session(
+    replication: &Arc<Replication>,
+    role: Role,
+    request: &Request,
+) -> Arc<Session> {
+    let (ranges, monitor) = (vec![request.range], RoundMonitor::new());
+    Session::new(replication, role, request, ranges, None, &monitor)
+}
+
+/// Takes the snapshot at once, and returns the computation of the response's message.
+pub(super) fn answer_sketch_request(
+    replication: &Replication,
+    request: &Request,
+) -> Result<impl Future<Output = Vec<u8>> + use<>, SyncError> {
+    let (SketchRequest { salt, digest }, range) =
+        (decode_message(&request.message)?, request.range);
+    let ballot_request = request.ballot_request.as_ref();
+    let index = create_round_input(replication, range, request.purpose, ballot_request).index;
+    let encode = move || SetSketch::encode(index, range, salt, digest);
+    Ok(replication.executor().run_compute_job(encode))
+}
+
+/// The message of the response: a batch, or none if the records are too large or unreadable.
+pub(super) async fn answer_fetch_request(
+    replication: &Arc<Replication>,
+    request: &Request,
+) -> Result<Vec<u8>, SyncError> {
+    let fetch: FetchRequest = decode_message(&request.message)?;
+    let (index, range) = (replication.store.get_index(), request.range);
+    let find_entries = move || find_tagged_entries(index, range, &fetch.tags);
+    let mut entries = replication.executor().run_compute_job(find_entries).await;
+    entries.retain(|entry| fetch.timestamp_limit >= { entry.timestamp });
+    let session = create_fetch_session(replication, Role::Responder, request);
+    let batch = match entries.iter().map(Store::get_size_bound).sum() {
+        1..=MAX_FETCH_BYTES => session.encode_batch(entries).await.ok(),
+        _ => None,
+    };
+    Ok(encode_message(&batch)?)
+}
