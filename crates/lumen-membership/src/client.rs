@@ -35,6 +35,7 @@ impl Membership {
             self.update_state(|state| state.table.remove_route(address.peer_id.position()));
         }
         let response: Response = result?;
+        tracing::trace!(peer_id = ?address.peer_id, address.is_public, duration = ?sent_at.elapsed(), expected_bytes, "received a membership response");
         self.update_state(|state| {
             state.add_clock_sample(address.peer_id, response.machine, response.clock, sent_at);
             if address.has_route() {

@@ -38,6 +38,7 @@ const MAX_NEIGHBORS_OF_SOLE_SURVIVOR: usize = 7;
 
 pub(super) async fn run_discovery_loop(membership: Arc<Membership>) {
     let mut changes = membership.watch_neighborhood();
+    tracing::trace!("discovery starts");
     loop {
         let generation = membership.update_state(|state| state.view_generation);
         let wait_for_restart = async {
@@ -138,6 +139,7 @@ async fn finish_discovery(membership: &Arc<Membership>, generation: u64) {
                 copy_lost_contacts(membership.clone(), state.contacts.from_tickets.clone());
             membership.environment.executor.spawn_detached(copying);
         }
+        tracing::trace!("the neighborhood is known");
         state.finish_discovery();
     });
 }

@@ -414,6 +414,7 @@ impl Initiator<'_> {
         let (round, message) = self.initiate_round(initiate).await;
         let (request, mut acceptance) = self.send_request(stream, is_fallback, message).await?;
         *round_trips += 1;
+        tracing::trace!(peer_id = ?self.peer.peer_id(), range = ?self.range, purpose = ?self.purpose, "the round is accepted");
         let session = self.create_session(&request, Some(round));
         let mut step = session.handle_message(acceptance.message.clone()).await?;
         let (is_agreed, covered_ranges) = session

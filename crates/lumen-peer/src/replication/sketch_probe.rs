@@ -128,6 +128,7 @@ impl Initiator<'_> {
             let acceptance = self.send_short_request(&request).await??;
             replication.status.lock().discovery_bytes += acceptance.message.len() as u64;
             let sketch = SetSketch::decode(&acceptance.message, range, salt)?;
+            tracing::trace!(peer_id = ?self.peer.peer_id(), duration = ?sent_at.elapsed(), "received a sketch");
             let no_ballot = || SyncError::from_violation("the probe has no ballot");
             Ok(VoterSketch {
                 ballot: self.restrict_votes(acceptance.ballot.ok_or_else(no_ballot)?, &[range]),
@@ -160,6 +161,7 @@ impl Initiator<'_> {
         let Some(containment) = replication.executor().run_compute_job(compare).await else {
             return Ok(Verdict::Overflow);
         };
+        tracing::trace!(peer_id = ?self.peer.peer_id(), missing = containment.missing_tags.len(), "compared a sketch");
         if !containment.missing_tags.is_empty() {
             if is_low_on_space(replication) {
                 return Ok(Verdict::Unproven);
@@ -247,6 +249,7 @@ impl Initiator<'_> {
         };
         let response = self.send_short_request(&request).await;
         let acceptance = response.or_else(|error| self.record_result(Err(error.into())))??;
+        tracing::trace!(peer_id = ?self.peer.peer_id(), count = claim.tags.len(), "fetched records by tag");
         claim.set_states(|_| Some(FetchState::Storing));
         let session = create_fetch_session(self.replication, Role::Initiator, &request);
         let ids = match decode_message::<Option<Batch>>(&acceptance.message)? {

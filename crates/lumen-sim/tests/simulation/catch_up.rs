@@ -278,6 +278,28 @@ fn complete_includes_records_that_only_a_quorum_has() {
 }
 
 #[test]
+fn check_takes_no_round_trip_after_the_transfer_or_one_for_missing_records() {
+    let round_trip_time = 4 * LinkProfile::HOME.latency;
+    for (hidden_count, max_round_trips) in [(0, 0.25), (6, 1.5)] {
+        run_simulation(27, async |simulation| {
+            let mut fixture = Fixture::create(simulation, 200).await;
+            let transferred = fixture.missing.clone();
+            for first_index in 0..QUORUM_SIZE {
+                fixture.save_on_quorum(first_index, hidden_count);
+            }
+            fixture.returning.start().await;
+            while fixture.returning.count_missing_records(&transferred) > 0 {
+                sleep(Duration::from_millis(1)).await;
+            }
+            sleep(round_trip_time.mul_f64(max_round_trips)).await;
+            let status = fixture.returning.peer().get_status();
+            assert_eq!(status.state, ChunkState::Complete);
+            fixture.wait_for_catch_up().await;
+        });
+    }
+}
+
+#[test]
 fn full_disk_reports_only_complete_chunks_as_complete() {
     run_simulation(6, async |simulation| {
         let fixture = Fixture::create(simulation, 1000).await;

@@ -117,6 +117,8 @@ fn complete_includes_records_of_holders_that_appear_after_many_listings() {
 fn stalling_holder_whose_slice_keeps_growing_does_not_delay_completion() {
     run_simulation(2, async |simulation| {
         let returning = simulation.add_peers(5).await.remove(4);
+        // The founder's sole vote would need a ballot from every holder, which the mock never sends.
+        wait_for_voters(&simulation, 5).await;
         let growing = StallingHolder::start_group(&simulation, 1, returning.peer_id())
             .await
             .remove(0);

@@ -83,6 +83,7 @@ impl Check {
     async fn collect_votes(&self) {
         let (voting, slice) = (&self.replication.voting, &self.replication.slice);
         self.find_voters().await;
+        tracing::trace!("asking the voters");
         let asked_ids = Mutex::new(BTreeSet::new());
         let report_progress = |tally: &Tally| {
             slice.report_catch_up(

@@ -143,10 +143,12 @@ impl CatchUp {
         .await;
         replication.is_catching_up.store(false, Ordering::Relaxed);
         let units = result?;
+        tracing::trace!("the transfer ended");
         let current_version = replication.slice.get_version();
         let current_ranges = list_due_ranges(replication, &excluded_ranges);
         // Ballots from before a reset or a growth would not count there.
         if (current_version, &current_ranges) != (version, &ranges) {
+            tracing::trace!("restarting the check");
             (check, unit_sender) = self.start_check(current_ranges.clone(), current_version);
         }
         drop(unit_sender.send(units.into()));

@@ -284,6 +284,7 @@ impl Sources {
             biased;
             Some((peer_id, result)) = self.dials.next() => {
                 self.source_states.entry(peer_id).or_default().dial_started_at = None;
+                tracing::trace!(?peer_id, ?result, "dialed a source");
                 if result.is_err() {
                     self.record_failure(peer_id);
                 }

@@ -77,6 +77,7 @@ pub(super) async fn receive_frames(
                     transfer.get_or_insert_with(|| times.start_activity(Activity::Transfer));
                 }
                 let record_count = batch.record_count as usize;
+                tracing::trace!(range = ?session.ranges[0], record_count, batch.remaining_count, "received a batch");
                 if needs_selection {
                     session
                         .send_queue
