@@ -5,8 +5,8 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
-use futures::stream::{FusedStream, FuturesUnordered};
+use futures::future::{AbortHandle, BoxFuture, FusedFuture, abortable, ready};
+use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt};
 use lumen_core::{Address, AddressRange, PeerId};
 use lumen_quorum::{Ballot, KnownHistories, Tally};
@@ -28,6 +28,8 @@ const VOTER_SEARCH_DELAY: Duration = Duration::from_millis(300);
 enum Event {
     /// The result of the work, or `None` if the voter is offline or has failed.
     Voted(PeerId, Option<Ballot>),
+    /// The work was canceled, because the voter's stamp is behind.
+    Canceled(PeerId),
     /// The holders to ask for their histories, and whether those are all holders.
     HoldersFound(Vec<Arc<PeerRecord>>, bool),
     /// A holder's stamps without votes.
@@ -47,20 +49,21 @@ impl Voting {
         tally: &mut Tally,
         ask: impl Fn(Arc<PeerRecord>, Vec<AddressRange>, KnownHistories) -> Work + Sync,
     ) -> bool {
-        (self.collect_deferred_votes(tally, ask, futures::stream::empty(), |_| {})).await
+        (self.collect_deferred_votes(tally, ask, futures::stream::empty(), ready(()), |_| {})).await
     }
 
-    /// Like [`Self::collect_votes`], for work that has to wait until `early_stamps` ends. Those show the
-    /// current voters meanwhile. Calls `report_progress` whenever further addresses are decided.
+    /// Like [`Self::collect_votes`], for long work that cannot end before `start`. The `early_stamps` of
+    /// the voters show meanwhile who else has to be asked. Calls `report_progress` whenever further addresses are decided.
     pub async fn collect_deferred_votes<Work: Future<Output = Option<Ballot>> + Send>(
         self: &Arc<Self>,
         tally: &mut Tally,
         ask: impl Fn(Arc<PeerRecord>, Vec<AddressRange>, KnownHistories) -> Work + Sync,
         early_stamps: impl Stream<Item = (PeerId, Ballot)>,
+        start: impl Future<Output = ()>,
         report_progress: impl Fn(&Tally),
     ) -> bool {
         let mut running = FuturesUnordered::<BoxFuture<Event>>::new();
-        let mut running_ids = BTreeSet::new();
+        let mut running_ids = BTreeMap::<PeerId, AbortHandle>::new();
         let mut request_counts = BTreeMap::<PeerId, u32>::new();
         // The holders that have been asked for their stamps.
         let mut stamp_source_ids = BTreeSet::new();
@@ -68,7 +71,7 @@ impl Voting {
         let mut has_fallback_started = false;
         let fallback_delay = FALLBACK_DELAY + compute_saturation_margin(&self.network);
         let mut fallback_timer = pin!(sleep(fallback_delay));
-        let mut early_stamps = pin!(early_stamps.fuse());
+        let (mut early_stamps, mut start) = (pin!(early_stamps.fuse()), pin!(start.fuse()));
         if tally.lacks_voters() {
             let search = self.find_history_sources(tally.list_undecided_ranges());
             running.push(search.map(|it| Event::HoldersFound(it, false)).boxed());
@@ -76,25 +79,31 @@ impl Voting {
         while !tally.is_decided() {
             for (peer_id, ranges) in tally.list_voters_to_ask() {
                 let request_count = request_counts.entry(peer_id).or_default();
-                if *request_count < MAX_REQUEST_COUNT && running_ids.insert(peer_id) {
+                if *request_count < MAX_REQUEST_COUNT && !running_ids.contains_key(&peer_id) {
                     let delay = RETRY_DELAY * request_count.saturating_sub(1);
                     let work = self.ask_voter(tally, peer_id, ranges, delay, &ask);
-                    running.push(work.map(move |it| Event::Voted(peer_id, it)).boxed());
+                    let (work, abort_handle) = abortable(work);
+                    running_ids.insert(peer_id, abort_handle);
+                    let to_event = move |it| match it {
+                        Ok(ballot) => Event::Voted(peer_id, ballot),
+                        Err(_) => Event::Canceled(peer_id),
+                    };
+                    running.push(work.map(to_event).boxed());
                     *request_count += 1;
                 }
             }
             let event = tokio::select! {
                 biased;
-                stamps = early_stamps.next(), if !early_stamps.is_terminated() => {
-                    let Some((peer_id, mut ballot)) = stamps else {
-                        fallback_timer.as_mut().reset(Instant::now() + fallback_delay);
-                        continue;
-                    };
+                () = &mut start, if !start.is_terminated() => {
+                    fallback_timer.as_mut().reset(Instant::now() + fallback_delay);
+                    continue;
+                }
+                Some((peer_id, mut ballot)) = early_stamps.next() => {
                     ballot.withhold_votes([AddressRange::FULL]);
                     Some(Event::StampsReceived(peer_id, Some(ballot)))
                 }
                 event = running.next() => event,
-                () = &mut fallback_timer, if !has_fallback_started && early_stamps.is_terminated() => None,
+                () = &mut fallback_timer, if !has_fallback_started && start.is_terminated() => None,
             };
             let undecided_ranges = tally.list_undecided_ranges();
             match event {
@@ -131,9 +140,18 @@ impl Voting {
                     tally.add_ballot(peer_id, &ballot);
                     self.learn_histories(tally);
                 }
+                Some(Event::Canceled(peer_id)) => drop(running_ids.remove(&peer_id)),
                 Some(Event::StampsReceived(peer_id, Some(ballot))) => {
                     tally.add_ballot(peer_id, &ballot);
                     self.learn_histories(tally);
+                    // Such a vote would not count, and before `start` its repetition takes no time.
+                    for (peer_id, abort_handle) in
+                        running_ids.iter().filter(|_| !start.is_terminated())
+                    {
+                        if request_counts[peer_id] == 1 && tally.is_stamp_behind(*peer_id) {
+                            abort_handle.abort();
+                        }
+                    }
                 }
                 Some(Event::StampsReceived(_, None)) => {}
             }

@@ -288,7 +288,7 @@ fn check_takes_no_round_trip_after_the_transfer_or_one_for_missing_records() {
                 fixture.save_on_quorum(first_index, hidden_count);
             }
             fixture.returning.start().await;
-            while fixture.returning.count_missing_records(&transferred) > 0 {
+            while !(transferred.iter()).all(|record| fixture.returning.has_record(record.id())) {
                 sleep(Duration::from_millis(1)).await;
             }
             sleep(round_trip_time.mul_f64(max_round_trips)).await;

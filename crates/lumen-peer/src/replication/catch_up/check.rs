@@ -95,12 +95,14 @@ impl Check {
         let tally = loop {
             let mut tally = voting.create_tally(Rule::Read, &self.ranges);
             let (stamp_sender, stamps) = mpsc::unbounded();
-            let stamps = stamps.take_until(self.transfer.clone());
+            let start = self.wait_for_transfer().map(drop);
             let ask = |peer: Arc<PeerRecord>, ranges, known_histories| {
                 asked_ids.lock().insert(peer.peer_id());
-                self.collect_ranges(peer, ranges, known_histories, Some(&stamp_sender))
+                self.collect_ranges(peer, ranges, known_histories, &stamp_sender)
             };
-            if (voting.collect_deferred_votes(&mut tally, ask, stamps, report_progress)).await {
+            if (voting.collect_deferred_votes(&mut tally, ask, stamps, start, report_progress))
+                .await
+            {
                 return;
             }
             if self.has_transfer_ended() {
@@ -120,8 +122,13 @@ impl Check {
         let fetch_records = async |peer: Arc<PeerRecord>| {
             let held_range = peer.slice.range();
             let ranges = Vec::from_iter(new_ranges.iter().flat_map(|it| it.intersect(held_range)));
-            self.collect_ranges(peer, ranges, tally.get_known_histories(), None)
-                .await;
+            self.collect_ranges(
+                peer,
+                ranges,
+                tally.get_known_histories(),
+                &mpsc::unbounded().0,
+            )
+            .await;
         };
         futures::stream::iter(holders)
             .for_each_concurrent(MAX_SOURCE_COUNT, fetch_records)
@@ -135,7 +142,7 @@ impl Check {
         peer: Arc<PeerRecord>,
         mut ranges: Vec<AddressRange>,
         known_histories: KnownHistories,
-        stamp_sender: Option<&StampSender>,
+        stamp_sender: &StampSender,
     ) -> Option<Ballot> {
         let replication = &self.replication;
         if !self.has_transfer_ended() {
@@ -146,10 +153,7 @@ impl Check {
         let range = find_covering_range(ranges, replication.slice.get_slice().range())?;
         let mut round = VotingRound::new(replication, &peer, range, Purpose::Collect);
         round.priority = Some(Priority::CatchUp);
-        if let Some(stamp_sender) = stamp_sender
-            && !self.has_transfer_ended()
-            && !round.is_local()
-        {
+        if !round.is_local() {
             match round.request_sketch(known_histories.clone()).await {
                 Ok(sketch) => {
                     drop(stamp_sender.unbounded_send((peer.peer_id(), sketch.ballot.clone())));
