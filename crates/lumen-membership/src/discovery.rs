@@ -2,27 +2,23 @@
 //! few machines.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::stream::FuturesUnordered;
-use futures::{Stream, StreamExt};
 use lumen_core::{Address, AddressRange, PeerId, RING_LENGTH};
-use lumen_net::{PeerAddress, Priority, Service};
+use lumen_net::Priority;
 use rand::RngExt;
-use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use super::Membership;
-use super::contacts::SEED_BATCH_SIZE;
 use super::extent::find_missing_address;
-use super::message::{Entry, Query, Request, Response, Scope};
+use super::message::{Entry, Query, Scope};
 use super::persistence::repair_contacts;
 use super::probes::copy_lost_contacts;
 use super::public_contacts::FIRST_PUBLIC_SEEDS;
-use super::search::{Search, iter_nearest_peers};
+use super::search::Search;
+use super::seeds::contact_seeds;
 use super::state::{Source, State};
-use super::timing::{REQUEST_TIMEOUT, SLOW_ROUND_TRIP};
+use super::timing::SLOW_ROUND_TRIP;
 use super::view::JOINING_PERIOD;
 
 const MAX_QUERY_COUNT: usize = 64;
@@ -229,101 +225,4 @@ fn find_unclaimed_range(
     (claimed_ranges.iter()).try_fold(known_range.complement(), |gap, range| {
         gap.subtract(*range).find(|part| part.contains(target))
     })
-}
-
-/// Contacts `seeds` in batches and yields each response, so that no query waits for an offline
-/// peer. Dropping the stream cancels the batches that have not started.
-///
-/// With `is_first_attempt`, each seed also names the peers nearest to `target`. The likely sources of
-/// the catch-up are dialed, so that their handshakes overlap the transfer of the view. Once a seed with
-/// a ring has responded, further batches would only add to the delay that holds up the search.
-fn contact_seeds(
-    membership: &Arc<Membership>,
-    seeds: Vec<PeerAddress>,
-    target: Address,
-    is_first_attempt: bool,
-) -> impl Stream<Item = (PeerAddress, Response)> {
-    let contacts = FuturesUnordered::new();
-    let is_ring_found = Arc::new(AtomicBool::new(false));
-    let is_target_known = Arc::new(AtomicBool::new(false));
-    for (index, address) in seeds.into_iter().enumerate() {
-        let (is_ring_found, is_target_known) = (is_ring_found.clone(), is_target_known.clone());
-        contacts.push(async move {
-            if index >= SEED_BATCH_SIZE {
-                sleep(SLOW_ROUND_TRIP * (index / SEED_BATCH_SIZE) as u32).await;
-                (!is_first_attempt || !is_ring_found.load(Ordering::Relaxed)).then_some(())?;
-            }
-            let (sender, receiver) = oneshot::channel();
-            let contact = contact_seed(
-                membership.clone(),
-                address,
-                target,
-                is_first_attempt,
-                sender,
-            );
-            membership.environment.executor.spawn_detached(contact);
-            let (address, response) = receiver.await.ok()?;
-            is_ring_found.fetch_or(!response.known_range.is_empty(), Ordering::Relaxed);
-            if response.known_range.contains(target)
-                && !is_target_known.swap(true, Ordering::Relaxed)
-            {
-                iter_nearest_peers(&response).for_each(|named| sample_clock(membership, named));
-            }
-            Some((address, response))
-        });
-    }
-    contacts.filter_map(std::future::ready)
-}
-
-/// The catch-up waits until the own samples support the median of the view.
-fn sample_clock(membership: &Arc<Membership>, address: &PeerAddress) {
-    let executor = &membership.environment.executor;
-    let (membership, address) = (membership.clone(), address.clone());
-    executor.spawn_detached(async move {
-        drop((membership.send_request(&address, &Request::Ping, SLOW_ROUND_TRIP)).await)
-    });
-}
-
-async fn contact_seed(
-    membership: Arc<Membership>,
-    address: PeerAddress,
-    target: Address,
-    is_first_attempt: bool,
-    mut sender: oneshot::Sender<(PeerAddress, Response)>,
-) {
-    let dial_peer = |address: &PeerAddress| {
-        let (network, address) = (membership.network.clone(), address.clone());
-        membership.environment.executor.spawn_detached(async move {
-            drop(network.open_stream(&address, Service::Membership).await)
-        });
-    };
-    let is_likely_source = membership.update_state(|state| {
-        !state.is_discovered && state.contacts.is_likely_source(address.peer_id)
-    });
-    // The stored address of a peer behind NAT is usually outdated, so it must respond first.
-    if is_likely_source && address.is_public {
-        dial_peer(&address);
-    }
-    let request = if is_first_attempt {
-        Request::Nearest(target)
-    } else {
-        Request::Ping
-    };
-    // After the search, a response still gives a clock sample, but is worth no retransmission.
-    let cancellation = async {
-        sender.closed().await;
-        sleep(MIN_RETRY_DELAY).await
-    };
-    let response = tokio::select! {
-        biased;
-        Ok(response) = membership.send_request(&address, &request, REQUEST_TIMEOUT) => response,
-        _ = timeout(REQUEST_TIMEOUT, cancellation) => return,
-    };
-    if is_likely_source && !response.known_range.is_empty() {
-        dial_peer(&address);
-    }
-    if response.known_range.contains(target) {
-        iter_nearest_peers(&response).for_each(dial_peer);
-    }
-    let _ = sender.send((address, response));
 }

@@ -28,6 +28,7 @@ mod reachability;
 mod record;
 pub mod routing;
 mod search;
+mod seeds;
 mod server;
 mod state;
 #[cfg(test)]

@@ -86,7 +86,7 @@ pub(super) enum Request {
     Unsubscribe,
     /// Answered by [`Reply::LostContacts`].
     LostContacts,
-    /// Asks for the public peers nearest to an address. Answered by [`Reply::Contacts`], or without a
+    /// Asks for the public peers nearest to an address, if possible its holders. Answered by [`Reply::Contacts`], or without a
     /// known range by [`Reply::Referral`].
     Nearest(Address),
     /// Asks for a [`Request::ProbeReply`]. Unlike a ping, it is never retransmitted.

@@ -238,7 +238,11 @@ impl<'a> Search<'a> {
                     } else {
                         self.claimed_ranges.push(response.known_range);
                         iter_nearest_peers(&response).for_each(|named| self.add_candidate(named.clone()));
-                        self.add_candidate(address);
+                        self.add_candidate(address.clone());
+                        // Unlike a named peer, it is certainly online.
+                        if knows_target && self.candidates.extract_if(.., |key, _| key.1 == address.peer_id).count() > 0 {
+                            self.candidates.insert((BEST_RANK, address.peer_id), address);
+                        }
                     }
                     // A running query to a distant seed would only yield a referral.
                     if knows_target && !std::mem::replace(&mut has_informed_seed, true) {

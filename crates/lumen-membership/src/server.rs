@@ -14,9 +14,12 @@ use super::routing::{
 };
 use super::state::{Source, State};
 use super::timing::{SLOW_ROUND_TRIP, TYPICAL_ROUND_TRIP};
+use super::view::Member;
 
 /// Few, because a returning peer asks all its seeds at once.
-pub(super) const MAX_NEAREST_CONTACTS: usize = 4;
+const NEAREST_CONTACT_COUNT: usize = 4;
+/// The same for the holders that a peer near the target names.
+pub(super) const MAX_NEAREST_CONTACTS: usize = 6;
 /// The range of a holders reply extends this fraction of the known range to each side of the
 /// target. The reply then has about 35 records.
 const HOLDERS_RADIUS_DIVISOR: u64 = 8;
@@ -79,10 +82,14 @@ pub(super) fn handle_request(
             Reply::Contacts(contacts)
         }
         Request::Nearest(target) => {
+            let holders = list_public_holders(state, target, remote_id);
+            if !holders.is_empty() {
+                return Ok(Some(Reply::Contacts(holders)));
+            }
             let routes = state.iter_routes().filter(|route| {
                 route.public_uptime_seconds.is_some() && route.address.peer_id != remote_id
             });
-            let routes = select_nearest(routes, target, MAX_NEAREST_CONTACTS);
+            let routes = select_nearest(routes, target, NEAREST_CONTACT_COUNT);
             match state.view.known_range() {
                 // It saves the sender a query, with each of its contacts after a mass restart.
                 AddressRange::EMPTY => create_referral(state, routes),
@@ -97,6 +104,27 @@ pub(super) fn handle_request(
             return Ok(None);
         }
     }))
+}
+
+/// The public peers, this one included, that hold most of a slice that starts at `target` and is as long
+/// as the own. None outside the known range.
+fn list_public_holders(state: &State, target: Address, remote_id: PeerId) -> Vec<Contact> {
+    let slice = AddressRange::new(target, state.own.slice_range.length().max(1));
+    let measure_overlap =
+        |member: &Member| (slice.intersect(member.slice_range).map(|it| it.length())).sum::<u64>();
+    let mut holders = Vec::from_iter(state.iter_online().filter(|member| {
+        state.view.known_range().contains(target)
+            && member.signed.record.address.is_public
+            && member.peer_id() != remote_id
+            && 4 * measure_overlap(member) >= slice.length()
+    }));
+    holders.sort_by_key(|member| get_ring_distance(member.position, target));
+    let create_contact = |member: &Member| Contact {
+        address: member.signed.record.address.clone(),
+        age_seconds: 0,
+        uptime_seconds: member.uptime.get_seconds(state.now),
+    };
+    Vec::from_iter((holders.into_iter().take(MAX_NEAREST_CONTACTS)).map(create_contact))
 }
 
 fn compute_difference(

@@ -179,6 +179,13 @@ impl Reconfiguration {
         self.unfinished_recoveries.lock().remove(&range);
         if scope == RecoveryScope::WithoutQuorum && !ranges.is_empty() {
             tracing::warn!(?ranges, "the voters were restarted from the online holders");
+            // Requests need the former lineage too, until the holders have made it dormant.
+            let settle = async {
+                while !self.probe_range(range).await.is_decided() {
+                    tokio::time::sleep(REQUEST_TIMEOUT / 100).await;
+                }
+            };
+            let _ = timeout(REQUEST_TIMEOUT / 4, settle).await;
         }
         Ok(())
     }

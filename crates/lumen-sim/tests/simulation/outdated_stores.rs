@@ -168,11 +168,12 @@ fn list_partitioned_write_steps(peer_count: usize, writer_count: usize) -> [Step
 
 #[test]
 fn recent_images_hide_no_record_from_beyond_a_partition() {
-    for writer_count in [4, 5] {
+    // Only 5 writers save, and the 8 voters of their return tolerate one image.
+    for (writer_count, images) in [(4, 4..6), (5, 4..5)] {
         let writers = 8 - writer_count..8;
         #[rustfmt::skip]
         let return_steps = [
-            Start(writers.clone()), Sleep(5), ShutDown(writers), Sleep(30), Restore(4..6), Start(4..6),
+            Start(writers.clone()), Sleep(5), ShutDown(writers), Sleep(30), Restore(images.clone()), Start(images),
             Sleep(660), Probe(0..3),
         ];
         let write_steps = list_partitioned_write_steps(8, writer_count);

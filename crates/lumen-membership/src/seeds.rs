@@ -1,0 +1,177 @@
+//! The first contacts of a join: asks many remembered peers at once, and follows their answers to a
+//! peer near the own position.
+//!
+//! Most stored contacts and some named ones are offline, so only a peer that has responded is asked
+//! for the view. It has then also validated this peer's address, so the view takes one round trip.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::Stream;
+use lumen_core::{Address, AddressRange, PeerId};
+use lumen_net::{PeerAddress, Service};
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Membership;
+use super::contacts::SEED_BATCH_SIZE;
+use super::message::{Request, Response};
+use super::routing::get_ring_distance;
+use super::search::iter_nearest_peers;
+use super::timing::{REQUEST_TIMEOUT, SLOW_ROUND_TRIP};
+
+/// A named peer is contacted if fewer than this many contacted ones are nearer to the target.
+const NAMED_PEER_COUNT: usize = 4;
+/// Bounds the named peers that one join contacts.
+const MAX_NAMED_PEER_COUNT: usize = 24;
+/// A distant responder is asked for the view after this many times its response time, by when the
+/// peers that it has named have usually led to a near one.
+const DISTANT_RESPONDER_DELAY_FACTOR: u32 = 3;
+
+struct Seeds {
+    membership: Arc<Membership>,
+    target: Address,
+    is_first_attempt: bool,
+    responses: mpsc::UnboundedSender<(PeerAddress, Response)>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    is_ring_found: bool,
+    is_near_peer_found: bool,
+    contacted_ids: BTreeSet<PeerId>,
+    /// From the target, of the named peers that were contacted.
+    named_distances: Vec<u32>,
+}
+
+/// Contacts `seeds` in batches and yields each response. Dropping the stream cancels the batches that
+/// have not started.
+///
+/// With `is_first_attempt`, each responder names the public peers nearest to `target`, which are
+/// contacted too. The likely sources of the catch-up are dialed, so that their handshakes overlap the
+/// transfer of the view.
+pub(super) fn contact_seeds(
+    membership: &Arc<Membership>,
+    addresses: Vec<PeerAddress>,
+    target: Address,
+    is_first_attempt: bool,
+) -> impl Stream<Item = (PeerAddress, Response)> {
+    let (responses, mut receiver) = mpsc::unbounded_channel();
+    let seeds = Arc::new(Seeds {
+        membership: membership.clone(),
+        target,
+        is_first_attempt,
+        responses,
+        state: Mutex::default(),
+    });
+    if !addresses.is_empty() {
+        (membership.environment.executor).spawn_detached(seeds.contact_batches(addresses));
+    }
+    futures::stream::poll_fn(move |context| receiver.poll_recv(context))
+}
+
+/// Whether the view of `known_range` has most of the neighbors on both sides of `target`.
+fn is_near_target(known_range: AddressRange, target: Address) -> bool {
+    let radius = known_range.length() / 4;
+    known_range.contains(target)
+        && known_range.contains_range(AddressRange::new(
+            target.wrapping_sub(radius as u32),
+            2 * radius,
+        ))
+}
+
+impl Seeds {
+    async fn contact_batches(self: Arc<Self>, addresses: Vec<PeerAddress>) {
+        for (index, batch) in addresses.chunks(SEED_BATCH_SIZE).enumerate() {
+            // Once a seed with a ring has responded, further batches would only delay the search.
+            if index > 0
+                && (timeout(SLOW_ROUND_TRIP, self.responses.closed())
+                    .await
+                    .is_ok()
+                    || self.is_first_attempt && self.state.lock().is_ring_found)
+            {
+                return;
+            }
+            (batch.iter()).for_each(|address| self.start_contact(address));
+        }
+    }
+
+    fn start_contact(self: &Arc<Self>, address: &PeerAddress) {
+        if self.state.lock().contacted_ids.insert(address.peer_id) {
+            let contact = self.clone().contact_peer(address.clone());
+            self.membership.environment.executor.spawn_detached(contact);
+        }
+    }
+
+    fn dial_peer(&self, address: &PeerAddress) {
+        let (network, address) = (self.membership.network.clone(), address.clone());
+        (self.membership.environment.executor).spawn_detached(async move {
+            drop(network.open_stream(&address, Service::Membership).await)
+        });
+    }
+
+    async fn contact_peer(self: Arc<Self>, address: PeerAddress) {
+        let membership = &self.membership;
+        let is_likely_source = membership.update_state(|state| {
+            !state.is_discovered && state.contacts.is_likely_source(address.peer_id)
+        });
+        // The stored address of a peer behind NAT is usually outdated, so it must respond first.
+        if is_likely_source && address.is_public {
+            self.dial_peer(&address);
+        }
+        // The catch-up waits until the own clock samples support the median of the view.
+        let request = match self.is_first_attempt && !self.state.lock().is_near_peer_found {
+            true => Request::Nearest(self.target),
+            false => Request::Ping,
+        };
+        // After the search, a response still gives a clock sample, but is worth no retransmission.
+        let cancellation = async {
+            self.responses.closed().await;
+            sleep(SLOW_ROUND_TRIP / 4).await
+        };
+        let sent_at = Instant::now();
+        let response = tokio::select! {
+            biased;
+            Ok(response) = membership.send_request(&address, &request, REQUEST_TIMEOUT) => response,
+            _ = timeout(REQUEST_TIMEOUT, cancellation) => return,
+        };
+        if is_likely_source && !response.known_range.is_empty() {
+            self.dial_peer(&address);
+        }
+        if self.follow_response(&response) {
+            sleep(SLOW_ROUND_TRIP.min(DISTANT_RESPONDER_DELAY_FACTOR * sent_at.elapsed())).await;
+        }
+        drop(self.responses.send((address, response)));
+    }
+
+    /// Contacts the peers that `response` names. Returns whether those may have a better view.
+    fn follow_response(self: &Arc<Self>, response: &Response) -> bool {
+        let knows_target = response.known_range.contains(self.target);
+        let is_near = is_near_target(response.known_range, self.target);
+        let mut named_peers = Vec::new();
+        let mut state = self.state.lock();
+        state.is_ring_found |= !response.known_range.is_empty();
+        for named in iter_nearest_peers(response) {
+            let distance = get_ring_distance(named.peer_id.position(), self.target);
+            let nearer_count = (state.named_distances.iter()).filter(|it| **it < distance);
+            if !state.is_near_peer_found
+                && !state.contacted_ids.contains(&named.peer_id)
+                && (knows_target || nearer_count.count() < NAMED_PEER_COUNT)
+                && state.named_distances.len() < MAX_NAMED_PEER_COUNT
+            {
+                state.named_distances.push(distance);
+                named_peers.push(named);
+            }
+        }
+        state.is_near_peer_found |= is_near;
+        let has_named_peers = !state.named_distances.is_empty();
+        drop(state);
+        (named_peers.into_iter()).for_each(|named| self.start_contact(named));
+        if knows_target {
+            iter_nearest_peers(response).for_each(|named| self.dial_peer(named));
+        }
+        has_named_peers && !is_near && !response.known_range.is_empty()
+    }
+}
