@@ -138,7 +138,7 @@ impl Initiator<'_> {
                 response_time: sent_at.elapsed(),
             })
         };
-        self.record_result(Box::pin(probe).await)
+        (Box::pin(probe).await).or_else(|error| self.record_result(Err(error)))
     }
 
     /// Compares the store with `voter`, and fetches what it lacks. `omitted_ids` are own records that

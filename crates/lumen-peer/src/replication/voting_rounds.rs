@@ -156,7 +156,7 @@ impl<'a> VotingRound<'a> {
                 };
                 let is_outdated = sketch.received_at.elapsed() > MAX_SKETCH_AGE;
                 match (initiator.compare_sketch(&sketch, self.omitted_ids.clone())).await? {
-                    Verdict::Contained => return Ok(sketch.ballot),
+                    Verdict::Contained => return initiator.record_result(Ok(sketch.ballot)),
                     Verdict::Overflow if is_outdated => continue,
                     Verdict::Overflow | Verdict::Unproven => {}
                 }

@@ -15,7 +15,7 @@ use crate::replication::monitor::RoundProgress;
 /// From the start of a round until its first records arrive.
 const DISCOVERY_ROUND_TRIPS: u32 = 2;
 /// An uplink's time for the initial congestion window, which doubles in each round trip.
-const INITIAL_WINDOW_TIME: Duration = Duration::from_millis(32);
+const INITIAL_WINDOW_TIME: Duration = Duration::from_millis(64);
 const MAX_SLOW_START_ROUND_TRIPS: f64 = 2.0;
 /// A home uplink of 20 Mbit/s.
 const UPLINK_BYTES_PER_SECOND: f64 = 2.4e6;
