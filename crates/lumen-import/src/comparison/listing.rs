@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
 use lumen_client::data_directory::is_author_key_imported;
@@ -18,7 +18,7 @@ use super::published_rows::{PublishedRows, SAMPLE_RECORD_COUNT};
 use super::stamp::{commit_stamp, invalidate_stamp, is_stamp_valid, prepare_stamp};
 use super::{Comparison, ImportPlan};
 use crate::datasets::IdSet;
-use crate::{DuplicateCheck, Question, QuestionKind, start_phase};
+use crate::{DuplicateCheck, QuestionKind, start_phase};
 
 /// With fewer own records per row of the file, reading them all costs about as much as selecting some.
 const MIN_RECORDS_PER_ROW_FOR_SELECTION: u64 = 2;
@@ -76,15 +76,12 @@ impl RecordLister<'_> {
                 scope = Scope::Network;
                 continue;
             }
-            let parameters = WriteListParameters {
-                pending: true,
-                ..Default::default()
-            };
             let pending_ids = match published_rows.rows.is_empty() {
                 true => IdSet::default(),
-                false => list_write_ids(self.client, parameters).await?,
+                false => list_pending_ids(self.client).await?,
             };
-            let plan = block_in_place(|| self.comparison.pair_rows(published_rows, &pending_ids))?;
+            let mut plan =
+                block_in_place(|| self.comparison.pair_rows(published_rows, &pending_ids))?;
             if scope == Scope::Selection && plan.needs_all_records {
                 scope = Scope::Local;
                 continue;
@@ -94,6 +91,7 @@ impl RecordLister<'_> {
             } else if !options.dry_run && (scope == Scope::Network || is_stamp_valid(directory)) {
                 commit_stamp(directory).context(STAMP_ERROR)?;
             }
+            plan.has_logged_omission = self.find_logged_omission(&plan).await?;
             block_in_place(|| self.comparison.check_plan(&plan))?;
             // No listing has a pending record while it is unreadable, but it is sent once the disk returns it.
             if store.unreadable_bytes > 0
@@ -104,13 +102,29 @@ impl RecordLister<'_> {
                 let message = "nothing was published: pending records cannot be read from the disk, and may be rows of this file. \
                                Repair the disk first, or else those rows are published twice if it becomes readable";
                 let label = "Compare only with the readable records";
-                let question = Question::new(QuestionKind::PublishedRows, message);
-                return Err(question
-                    .with_choice(label, "duplicate_check", "network")
-                    .into());
+                let question = QuestionKind::PublishedRows.ask(message);
+                bail!(question.with_choice(label, "duplicate_check", "network"));
             }
             return Ok(plan);
         }
+    }
+
+    /// The log of recent imports has their options, also those of an earlier release.
+    async fn find_logged_omission(&self, plan: &ImportPlan) -> anyhow::Result<bool> {
+        let row_count = plan.unlogged_rows.len() as u64;
+        if row_count == 0 {
+            return Ok(false);
+        }
+        let list = retry_while_overloaded(|| self.client.list_imports()).await?;
+        Ok(list.imports.iter().any(|entry| {
+            let (source, Some(earlier)) = (&entry.source, &entry.progress.plan) else {
+                return false;
+            };
+            let is_same_file = self.comparison.file_rows.file.path == Path::new(&source.file_name)
+                || earlier.new_count + earlier.duplicate_count == row_count;
+            let has_option = |name| source.options.contains_key(name);
+            is_same_file && (has_option("skip_lines") || has_option("last_line"))
+        }))
     }
 
     /// Also returns whether the network has records of the author that are not the peer's own records.
@@ -179,12 +193,8 @@ impl RecordLister<'_> {
             ids.extend(entries.iter().map(|(id, _)| *id));
             self.progress.inc(RING_LENGTH / PARTITION_COUNT);
         }
-        ids.extend(
-            comparison
-                .member_ids
-                .iter()
-                .chain(&comparison.dataset_sample_ids),
-        );
+        ids.extend(&comparison.member_ids);
+        ids.extend(&comparison.dataset_sample_ids);
         ids.sort_unstable();
         ids.dedup();
         Ok((ids, total_count))
@@ -211,6 +221,14 @@ impl RecordLister<'_> {
         }
         Ok(())
     }
+}
+
+pub async fn list_pending_ids(client: &Client) -> anyhow::Result<IdSet> {
+    let parameters = WriteListParameters {
+        pending: true,
+        ..Default::default()
+    };
+    list_write_ids(client, parameters).await
 }
 
 /// All pages from the cursor of `parameters` on.

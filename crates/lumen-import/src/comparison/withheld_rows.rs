@@ -4,21 +4,50 @@ use std::collections::BTreeSet;
 
 use super::identity::RowIdentity;
 use super::{Comparison, FileRows, ImportPlan};
-use crate::datasets::WITHHELD_ROWS;
-use crate::{ChoiceAction, Question, QuestionKind, SOURCE_COLUMN};
+use crate::datasets::{Dataset, MISSING_ROWS, WITHHELD_ROWS};
+use crate::{Question, QuestionKind, SOURCE_COLUMN, format_names};
 
 impl FileRows<'_> {
-    /// The keys of the dropped private rows, and the digests that they would have without their marks.
-    pub fn hash_private_rows(&self) -> BTreeSet<u64> {
-        let source_digest = self
-            .settings
-            .options
-            .source
-            .as_deref()
-            .map_or(0, |source| RowIdentity::hash_cell(SOURCE_COLUMN, source));
-        let identities = self.file.dropped_rows.iter().map(|row| row.identity);
-        let hashes = identities.map(|row| [Some(row.digest.wrapping_add(source_digest)), row.key]);
-        hashes.flatten().flatten().collect()
+    /// For each dropped private row: the hash of its cells, its digest without its mark, and its key.
+    fn iter_private_rows(&self) -> impl Iterator<Item = Vec<u64>> {
+        let source = self.settings.options.source.as_deref();
+        let source_digest = source.map_or(0, |name| RowIdentity::hash_cell(SOURCE_COLUMN, name));
+        self.file.details.dropped_rows.iter().map(move |row| {
+            let digest = row.identity.digest.wrapping_add(source_digest);
+            Vec::from_iter(
+                [row.content_hash, digest]
+                    .into_iter()
+                    .chain(row.identity.key),
+            )
+        })
+    }
+
+    fn hash_private_rows(&self) -> BTreeSet<u64> {
+        self.iter_private_rows().flatten().collect()
+    }
+
+    /// The rows that `dataset` has dropped as private, and that the file has neither with nor without a mark.
+    pub(super) fn find_missing_private_rows(&self, dataset: &Dataset) -> BTreeSet<Vec<u64>> {
+        if self.settings.is_forgotten(MISSING_ROWS) || self.settings.has_other_source() {
+            return BTreeSet::new();
+        }
+        let (mut rows, marked_hashes) = (dataset.marked_rows.clone(), self.hash_private_rows());
+        let is_present = |hash: &u64| {
+            marked_hashes.contains(hash)
+                || self.digests.contains(hash)
+                || self.keys.contains_key(hash)
+        };
+        rows.retain(|hashes| !hashes.iter().any(is_present));
+        rows
+    }
+
+    pub fn update_private_rows(&self, dataset: &mut Dataset) {
+        dataset.marked_rows = self.find_missing_private_rows(dataset);
+        dataset.marked_rows.extend(self.iter_private_rows());
+        if self.settings.is_forgotten(WITHHELD_ROWS) {
+            dataset.private_rows.clear();
+        }
+        dataset.private_rows.extend(self.hash_private_rows());
     }
 }
 
@@ -26,7 +55,8 @@ impl Comparison<'_> {
     /// A mark is lost with its column, or when a workbook is saved as CSV. A copy under another name,
     /// or on stdin, does not have the options of its dataset.
     pub(super) fn ask_about_withheld_rows(&self, plan: &ImportPlan) -> Option<Question> {
-        let (file, settings) = (self.file_rows.file, self.file_rows.settings);
+        let (details, settings) = (&self.file_rows.file.details, self.file_rows.settings);
+        let foreign_indexes = &details.named_lines.foreign_indexes;
         if settings.is_forgotten(WITHHELD_ROWS) {
             return None;
         }
@@ -46,36 +76,89 @@ impl Comparison<'_> {
             let row = self.file_rows.identities[*index];
             // A row that has a mark is new only with `--private-rows include`.
             (has_lost_mark(row.digest) || row.key.is_some_and(has_lost_mark))
-                && file.private_indexes.binary_search(index).is_err()
-                || is_copy && (file.named_lines.foreign_indexes.binary_search(index)).is_ok()
+                && details.private_indexes.binary_search(index).is_err()
+                || is_copy && foreign_indexes.binary_search(index).is_ok()
         }));
-        (!indexes.is_empty()).then(|| {
-            let message = format!(
-                "an earlier import withheld {} that this one would publish. A private mark may have been lost, or the file is a copy without the options of its dataset",
-                self.describe_rows(&indexes)
-            );
-            Question::new(QuestionKind::PrivateData, message)
-                .with_action("Omit them", "skip_lines", ChoiceAction::Enter("LINE,...".into()))
-                .with_choice("Publish them", "forget", settings.extend_forget_list(WITHHELD_ROWS))
-        })
+        let (cause, indexes) = match indexes.is_empty() {
+            false => ("withheld", indexes),
+            true => ("may have withheld", self.find_passed_rows(plan)),
+        };
+        let rows = self.describe_rows(&indexes);
+        let message = format!(
+            "an earlier import {cause} {rows} that this one would publish. A private mark may have been lost, or this import lacks the options of that one"
+        );
+        let names = settings.extend_forget_list(WITHHELD_ROWS);
+        let question = QuestionKind::PrivateData
+            .ask(message)
+            .with_input("Omit them", "skip_lines", "LINE,...")
+            .with_choice("Publish them", "forget", names);
+        (!indexes.is_empty()).then_some(question)
+    }
+
+    /// The new rows that an import with unknown options has seemingly read without publishing them:
+    /// those above its last row, or all if it omitted lines or the file is older than its records.
+    fn find_passed_rows(&self, plan: &ImportPlan) -> Vec<usize> {
+        let (file, options) = (self.file_rows.file, &self.file_rows.settings.options);
+        let is_answered = !options.skip_lines.is_empty() || options.last_line.is_some();
+        let Some(&(last_index, _)) = plan.unlogged_rows.iter().max().filter(|_| !is_answered)
+        else {
+            return Vec::new();
+        };
+        let first_time = plan.unlogged_rows.iter().map(|row| row.1).min();
+        let is_unchanged = file.modified_at.is_some() && file.modified_at < first_time;
+        let mut indexes = Vec::from_iter(plan.iter_new_indexes());
+        // Another file can have a few equal rows.
+        let is_version =
+            indexes.partition_point(|&index| index < last_index) <= plan.unlogged_rows.len();
+        let is_passed = |index| is_version && (is_unchanged || index < last_index);
+        indexes.retain(|&index| plan.has_logged_omission || is_passed(index));
+        indexes
+    }
+
+    /// An earlier `--private-columns include` was an answer about whole columns, and about the
+    /// other private values of that time.
+    pub(super) fn ask_about_included_values(&self, plan: &ImportPlan) -> Option<Question> {
+        let (file, settings) = (self.file_rows.file, self.file_rows.settings);
+        let is_reused = settings.is_reused("private_columns");
+        let dataset = settings.get_stored_dataset().filter(|_| is_reused)?;
+        let (mut names, mut indexes) = (Vec::new(), BTreeSet::new());
+        for ((name, is_whole), row_indexes) in &file.details.private_cells {
+            let is_new = |index: &&usize| plan.timestamp_offsets[**index].is_some();
+            let new_indexes = Vec::from_iter(row_indexes.iter().filter(is_new));
+            let is_covered = *is_whole && dataset.included_columns.contains(name);
+            if !is_covered && !new_indexes.is_empty() {
+                names.push(name);
+                indexes.extend(new_indexes);
+            }
+        }
+        let (columns, rows) = (
+            format_names(&names),
+            self.describe_rows(&Vec::from_iter(indexes)),
+        );
+        let message = format!(
+            "an earlier import included private values, but those in {columns} are new: {rows}"
+        );
+        let question = QuestionKind::PrivateData
+            .ask(message)
+            .with_choice("Omit all private values", "private_columns", "drop")
+            .with_choice("Publish them too", "private_columns", "include");
+        (!names.is_empty()).then_some(question)
     }
 
     /// An earlier `--private-rows include` was an answer about the rows of that time.
     pub(super) fn ask_about_included_rows(&self, plan: &ImportPlan) -> Option<Question> {
-        let mut indexes = self.file_rows.file.private_indexes.clone();
+        let mut indexes = self.file_rows.file.details.private_indexes.clone();
         indexes.retain(|&index| plan.timestamp_offsets[index].is_some());
         (self.file_rows.settings.is_reused("private_rows") && !indexes.is_empty()).then(|| {
             let message = format!(
                 "an earlier import included private rows, but these are new and marked private: {}",
                 self.describe_rows(&indexes)
             );
-            Question::new(QuestionKind::PrivateData, message)
+            let label = "Publish them too, with their locations";
+            QuestionKind::PrivateData
+                .ask(message)
                 .with_choice("Publish the file without them", "private_rows", "drop")
-                .with_choice(
-                    "Publish them too, with their locations",
-                    "private_rows",
-                    "include",
-                )
+                .with_choice(label, "private_rows", "include")
         })
     }
 }
