@@ -2,7 +2,7 @@
 //! peer near the own position.
 //!
 //! Most stored contacts and some named ones are offline, so only a peer that has responded is asked
-//! for the view. It has then also validated this peer's address, so the view takes one round trip.
+//! for the view. If it was dialed too, it has validated this peer's address, and that takes one round trip.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -168,7 +168,14 @@ impl Seeds {
         state.is_near_peer_found |= is_near;
         let has_named_peers = !state.named_distances.is_empty();
         drop(state);
-        (named_peers.into_iter()).for_each(|named| self.start_contact(named));
+        let slice_length = (self.membership).update_state(|state| state.own.slice_range.length());
+        for named in named_peers {
+            self.start_contact(named);
+            // It is a likely holder. Its handshake also validates this peer's address.
+            if u64::from(get_ring_distance(named.peer_id.position(), self.target)) < slice_length {
+                self.dial_peer(named);
+            }
+        }
         if knows_target {
             iter_nearest_peers(response).for_each(|named| self.dial_peer(named));
         }

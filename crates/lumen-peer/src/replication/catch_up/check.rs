@@ -15,7 +15,7 @@ use lumen_core::{AddressRange, ChunkState, PeerId};
 use lumen_net::Priority;
 use lumen_quorum::{Ballot, KnownHistories, Rule, Tally};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::sources::MAX_SOURCE_COUNT;
 use super::transfer::FinishedUnit;
@@ -26,7 +26,9 @@ use crate::replication::timing::Activity;
 use crate::replication::voting_rounds::VotingRound;
 use crate::slice::SliceVersion;
 
-/// The longest wait for the histories of other holders, before the stored voters are asked.
+/// The longest wait for the histories of other holders, if the stored voters seem to be a quorum, and
+/// if they do not.
+const FIRST_HISTORY_TIMEOUT: Duration = Duration::from_millis(200);
 const HISTORY_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) struct Check {
@@ -72,9 +74,14 @@ impl Check {
             let mut parts = (self.ranges.iter()).flat_map(|it| ledger.histories().iter_parts(*it));
             view.is_some_and(|view| parts.all(|(_, history)| view.suggests_quorum(history)))
         };
+        let wait_for_quorums = async {
+            // Outdated voters can be online too, so the first answer is awaited in any case.
+            let _ = timeout(FIRST_HISTORY_TIMEOUT, changes.changed()).await;
+            while !suggests_quorums() && changes.changed().await.is_ok() {}
+        };
         tokio::select! {
             biased;
-            () = async { while !suggests_quorums() && changes.changed().await.is_ok() {} } => {}
+            () = wait_for_quorums => {}
             _ = voting.refresh_histories(&self.ranges) => {}
             () = sleep(HISTORY_TIMEOUT) => {}
         }
