@@ -31,6 +31,40 @@ fn collect_ids(records: &[VerifiedRecord]) -> Vec<IdPrefix> {
 }
 
 #[test]
+fn long_log_replays_in_parallel_to_the_same_index() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_store = || {
+        let options = StoreOptions {
+            log_file_bytes: 9 << 20,
+            ..StoreOptions::default()
+        };
+        Store::open(OsFileSystem::open(directory.path()).unwrap(), options).unwrap()
+    };
+    let key = SecretKey::from_bytes([1; 32]);
+    let create_record = |index| VerifiedRecord::sign(&key, Timestamp(index), &[7; 1300]).unwrap();
+    let records = Vec::from_iter((0..20_000).map(create_record));
+    let store = open_store();
+    store.append_records(&records, Origin::Replica).unwrap();
+    let deleted_ids = Vec::from_iter(records.iter().step_by(9).map(|it| it.id().prefix()));
+    store.delete_records(&deleted_ids).unwrap();
+    store.append_records(&records[..90], Origin::Own).unwrap();
+    let read_state = |store: Store| {
+        let index = store.get_index();
+        let digest = index.compute_digest(AddressRange::FULL, Timestamp::MAX, 0);
+        let statistics = store.get_statistics();
+        let counts = [statistics.record_bytes, statistics.pending_write_count];
+        (
+            Vec::from_iter(index.iter_range(AddressRange::FULL)),
+            digest,
+            counts,
+        )
+    };
+    let expected = read_state(store);
+    assert!(!directory.path().join("index.snapshot").exists());
+    assert!(read_state(open_store()) == expected);
+}
+
+#[test]
 fn directory_is_private_and_locked_until_dropped() {
     let parent = tempfile::tempdir().unwrap();
     let directory = parent.path().join("nested/data");
