@@ -179,15 +179,34 @@ impl Reconfiguration {
         self.unfinished_recoveries.lock().remove(&range);
         if scope == RecoveryScope::WithoutQuorum && !ranges.is_empty() {
             tracing::warn!(?ranges, "the voters were restarted from the online holders");
-            // Requests need the former lineage too, until the holders have made it dormant.
-            let settle = async {
-                while !self.probe_range(range).await.is_decided() {
-                    tokio::time::sleep(REQUEST_TIMEOUT / 100).await;
-                }
-            };
-            let _ = timeout(REQUEST_TIMEOUT / 4, settle).await;
+            let _ = timeout(
+                REQUEST_TIMEOUT / 2,
+                self.wait_for_dormancy(&holders, &ranges),
+            )
+            .await;
         }
         Ok(())
+    }
+
+    /// Waits until no holder requires a former lineage whose voters are online without their stores.
+    /// Only a probe shows each holder that it has no quorum, and requests fail until then.
+    async fn wait_for_dormancy(&self, holders: &[Arc<PeerRecord>], ranges: &[AddressRange]) {
+        let voting = &self.services.voting;
+        while let Some(view) = voting.get_view() {
+            let mut tally = Tally::new(Rule::Probe, ranges, HistoryMap::default());
+            let probe = |holder| voting.probe_peer(holder, ranges.to_vec(), 0, Default::default());
+            let replies = futures::future::join_all(holders.iter().map(|it| probe(it))).await;
+            for (holder, reply) in holders.iter().zip(replies) {
+                if let Some(reply) = reply {
+                    tally.add_ballot(holder.peer_id(), &reply.ballot);
+                }
+            }
+            let mut histories = tally.histories().iter();
+            if !histories.any(|(_, it)| it.branches().len() > 1 && view.suggests_quorum(it)) {
+                return;
+            }
+            tokio::time::sleep(REQUEST_TIMEOUT / 40).await;
+        }
     }
 
     /// Probes `holders`, and chooses voters among them for the ranges that `scope` still selects then.
