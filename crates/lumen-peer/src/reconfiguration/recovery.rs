@@ -181,7 +181,7 @@ impl Reconfiguration {
             tracing::warn!(?ranges, "the voters were restarted from the online holders");
             let _ = timeout(
                 REQUEST_TIMEOUT / 2,
-                self.wait_for_dormancy(&holders, &ranges),
+                self.wait_for_dormancy(&holders, &proposals),
             )
             .await;
         }
@@ -190,8 +190,8 @@ impl Reconfiguration {
 
     /// Waits until no holder requires a former lineage whose voters are online without their stores.
     /// Only a probe shows each holder that it has no quorum, and requests fail until then.
-    async fn wait_for_dormancy(&self, holders: &[Arc<PeerRecord>], ranges: &[AddressRange]) {
-        let voting = &self.services.voting;
+    async fn wait_for_dormancy(&self, holders: &[Arc<PeerRecord>], proposals: &HistoryMap) {
+        let (voting, ranges) = (&self.services.voting, &proposals.list_ranges());
         while let Some(view) = voting.get_view() {
             let mut tally = Tally::new(Rule::Probe, ranges, HistoryMap::default());
             let probe = |holder| voting.probe_peer(holder, ranges.to_vec(), 0, Default::default());
@@ -201,8 +201,13 @@ impl Reconfiguration {
                     tally.add_ballot(holder.peer_id(), &reply.ballot);
                 }
             }
-            let mut histories = tally.histories().iter();
-            if !histories.any(|(_, it)| it.branches().len() > 1 && view.suggests_quorum(it)) {
+            let has_former_lineage = tally.histories().iter().any(|(range, history)| {
+                let proposed = proposals.get(range.start()).branches();
+                (history.branches().iter()).any(|(lineage, branch)| {
+                    !proposed.contains_key(lineage) && view.suggests_branch_quorum(branch)
+                })
+            });
+            if !has_former_lineage {
                 return;
             }
             tokio::time::sleep(REQUEST_TIMEOUT / 40).await;
