@@ -31,6 +31,16 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 const MAX_DOUBLING_COUNT: u32 = 10;
 
+/// How many records the transfer expects.
+#[derive(Clone, Copy)]
+pub(super) enum Demand {
+    /// Only [`MIN_SOURCES_PER_ADDRESS`] are dialed.
+    None,
+    /// An unknown number, or so few that round trips bound the time.
+    Small,
+    Large,
+}
+
 /// A holder that advertises part of the needed ranges as complete.
 pub(super) struct Source {
     pub peer: Arc<PeerRecord>,
@@ -73,7 +83,7 @@ fn is_source_needed(
     source: &Source,
     usable: &[&Source],
     ranges: &[AddressRange],
-    target_count: usize,
+    demand: Demand,
 ) -> bool {
     let covered = Vec::from_iter(
         usable
@@ -82,7 +92,18 @@ fn is_source_needed(
     );
     let count_sources = |part| covered.iter().filter(|range| range.overlaps(part)).count();
     let major_sources = usable.iter().filter(|other| is_major_source(other, ranges));
-    (is_major_source(source, ranges) && major_sources.count() < target_count)
+    let lacks_uplinks = match demand {
+        Demand::None => false,
+        Demand::Small => major_sources.count() < TARGET_SOURCE_COUNT,
+        // Forwarded sources share the uplinks of their forwarders.
+        Demand::Large => {
+            major_sources
+                .map(|it| 2 / it.hop_count as usize)
+                .sum::<usize>()
+                < 2 * TARGET_SOURCE_COUNT
+        }
+    };
+    (is_major_source(source, ranges) && lacks_uplinks)
         || iter_complete_ranges(&clip_chunks(source.peer.slice.chunks(), ranges))
             .flat_map(|range| split_at_boundaries(range, covered.iter().copied()))
             .any(|part| count_sources(part) < MIN_SOURCES_PER_ADDRESS)
@@ -149,9 +170,8 @@ impl Sources {
     }
 
     /// Lists the sources for `ranges`, and dials more if too few are usable. Work goes only to
-    /// connected sources, so a dead neighbor costs no more than its dial. Without `expects_records`,
-    /// only [`MIN_SOURCES_PER_ADDRESS`] are dialed.
-    pub fn find_sources(&mut self, ranges: &[AddressRange], expects_records: bool) -> Vec<Source> {
+    /// connected sources, so a dead neighbor costs no more than its dial.
+    pub fn find_sources(&mut self, ranges: &[AddressRange], demand: Demand) -> Vec<Source> {
         let neighborhood = self.replication.membership.get_neighborhood();
         if std::mem::replace(&mut self.epoch, neighborhood.epoch) != neighborhood.epoch
             || ranges.is_empty()
@@ -209,9 +229,14 @@ impl Sources {
         self.replication
             .environment
             .with_rng(|rng| undialed.shuffle(rng));
-        undialed.sort_by_cached_key(|source| (source.penalty, !is_major_source(source, ranges)));
+        undialed.sort_by_cached_key(|source| {
+            (
+                source.penalty,
+                !is_major_source(source, ranges),
+                !source.peer.address.is_public,
+            )
+        });
         let hedge_delay = self.get_hedge_delay();
-        let target_count = TARGET_SOURCE_COUNT * usize::from(expects_records);
         let is_overloaded = self.replication.network.get_overload_delay().is_some();
         for source in undialed {
             // The pool would refuse the dial, which would count as a failure of the source.
@@ -224,7 +249,7 @@ impl Sources {
             };
             let usable = Vec::from_iter(sources.iter().filter(is_usable));
             if sources.len() < MAX_SOURCE_COUNT
-                && is_source_needed(&source, &usable, ranges, target_count)
+                && is_source_needed(&source, &usable, ranges, demand)
             {
                 self.start_dial(source.peer.clone());
                 sources.push(source);

@@ -17,7 +17,7 @@ use lumen_store::StoreError;
 use tokio::time::{Instant, sleep};
 
 use super::forecast::DifferenceSample;
-use super::sources::{Source, Sources};
+use super::sources::{Demand, Source, Sources};
 use super::work_units::UnitBoundaries;
 use super::{PROGRESS_CHECK_INTERVAL, list_due_ranges};
 use crate::membership::PeerRecord;
@@ -28,6 +28,9 @@ use crate::replication::monitor::RoundMonitor;
 use crate::replication::statistics::estimate_remaining_records;
 use crate::replication::{RoundOutcome, SyncError};
 use lumen_core::ranges::{get_incomplete_ranges, iter_complete_ranges, subtract_ranges};
+
+/// At one uplink's rate. A shorter transfer would end before further sources deliver much.
+const MIN_LARGE_TRANSFER_TIME: Duration = Duration::from_secs(5);
 
 /// A unit whose round with a complete source succeeded.
 pub(super) struct FinishedUnit {
@@ -126,10 +129,8 @@ impl Transfer<'_> {
                     unit.abort_handle.abort();
                 }
             }
-            // The ranges of a new network are empty, and further handshakes would gain nothing there.
-            let expects_records = self.sample_difference().missing_count > 0
-                || !self.replication.store.get_index().is_empty();
-            let mut sources = self.sources.find_sources(&incomplete, expects_records);
+            let demand = self.estimate_demand(&incomplete);
+            let mut sources = self.sources.find_sources(&incomplete, demand);
             if !sources.is_empty() && !std::mem::replace(&mut has_network_time, true) {
                 // With a slow clock the rounds would omit the latest timestamps, and every check would
                 // find them. The dials proceed meanwhile.
@@ -155,6 +156,21 @@ impl Transfer<'_> {
                 () = self.sources.wait_for_change() => {}
                 () = sleep(overload_delay.unwrap_or(PROGRESS_CHECK_INTERVAL)) => {}
             }
+        }
+    }
+
+    fn estimate_demand(&self, ranges: &[AddressRange]) -> Demand {
+        let sample = self.sample_difference();
+        let transfer_times = ranges
+            .iter()
+            .map(|it| sample.estimate_transfer_time(*it, 0));
+        if transfer_times.sum::<Duration>() > MIN_LARGE_TRANSFER_TIME {
+            Demand::Large
+        } else if sample.missing_count > 0 || !self.replication.store.get_index().is_empty() {
+            Demand::Small
+        } else {
+            // The ranges of a new network are empty, and further handshakes would gain nothing there.
+            Demand::None
         }
     }
 
