@@ -23,8 +23,6 @@ const UPLINK_BYTES_PER_SECOND: f64 = 2.4e6;
 const DEFAULT_RECORD_BYTES: f64 = 170.0;
 /// Spreads units of unknown or negligible size over equal sources.
 const MIN_TRANSFER_TIME: Duration = Duration::from_millis(2);
-/// With three round trips, the time until a round of a large difference delivers records.
-const BUSY_MARGIN: Duration = Duration::from_millis(150);
 /// Before this, a source's rate reflects its round trips rather than its link.
 const MIN_RATE_DURATION: Duration = Duration::from_millis(2500);
 /// Smaller differences come from the sources' shares of the downlink, which change when one finishes.
@@ -184,13 +182,6 @@ impl Forecast {
         let delay = (times.ready_time + transfer_time) * times.penalty
             + times.estimate_slow_start_delay(transfer_time);
         Some(start_time + transfer_time.mul_f64(times.slowdown) + delay)
-    }
-
-    /// Whether the source's present rounds last so long that a further one could start later without
-    /// leaving its uplink idle.
-    pub fn is_busy(&self, peer_id: PeerId) -> bool {
-        (self.0.get(&peer_id))
-            .is_some_and(|times| times.backlog > BUSY_MARGIN + 3 * times.round_trip_time)
     }
 
     /// When the source's present rounds will have ended.

@@ -2,7 +2,6 @@
 //!
 //! Sources behind NAT connect later than public ones. A small difference is fetched before that
 //! matters. Once the first responses show a large one, the surplus units of the early sources move.
-//! A busy source gets its next unit only shortly before it needs one.
 
 use std::time::Duration;
 
@@ -28,19 +27,6 @@ const START_PERIOD: Duration = Duration::from_secs(1);
 /// A unit without any other source awaits a dial for this many hedge delays. The check then fetches
 /// its records, which costs an offer from each voter.
 const MAX_DIAL_WAIT_FACTOR: u32 = 10;
-
-/// At an uplink's rate. Shorter units would repeat too many authors and too much discovery.
-const MIN_UNIT_TIME: Duration = Duration::from_millis(350);
-
-/// The first of the equal parts of `unit` that have about `share_length`, or [`MIN_UNIT_TIME`] if that
-/// is more. Units thus shrink toward the end of a transfer, and the sources finish together.
-fn shorten_unit(unit: AddressRange, share_length: u64, transfer_time: Duration) -> AddressRange {
-    let max_part_count = transfer_time.div_duration_f64(MIN_UNIT_TIME) as u64;
-    let part_count = (unit.length() / share_length.max(1))
-        .min(max_part_count)
-        .max(1);
-    AddressRange::new(unit.start(), unit.length().div_ceil(part_count))
-}
 
 impl Transfer<'_> {
     /// Once a source has lost a round, others may be as bad. Trying them in turn would cost a
@@ -104,15 +90,8 @@ impl Transfer<'_> {
             && let Some(range) = unassigned.pop()
         {
             let mut unit = self.boundaries.get_first_unit(range, slice_length);
-            let unassigned_length = unassigned.iter().chain([&range]).map(|it| it.length());
-            let share_length = unassigned_length.sum::<u64>() / sources.len().max(1) as u64;
-            unit = shorten_unit(unit, share_length, sample.estimate_transfer_time(unit, 0));
             let transfer_time = sample.estimate_transfer_time(unit, 0);
-            let selected = self.select_source(sources, forecast, unit, transfer_time);
-            if selected.is_some_and(|(source, _)| forecast.is_busy(source.peer.peer_id())) {
-                // The rates show meanwhile which source is free first.
-                unit = self.boundaries.get_first_unit(range, slice_length);
-            } else if let Some((source, _)) = selected {
+            if let Some((source, _)) = self.select_source(sources, forecast, unit, transfer_time) {
                 unit = clip_unit(unit, source);
                 forecast.add_round(source.peer.peer_id(), Duration::ZERO, transfer_time);
                 match source.link {
