@@ -179,8 +179,39 @@ impl Reconfiguration {
         self.unfinished_recoveries.lock().remove(&range);
         if scope == RecoveryScope::WithoutQuorum && !ranges.is_empty() {
             tracing::warn!(?ranges, "the voters were restarted from the online holders");
+            let _ = timeout(
+                REQUEST_TIMEOUT / 2,
+                self.wait_for_dormancy(&holders, &proposals),
+            )
+            .await;
         }
         Ok(())
+    }
+
+    /// Waits until no holder requires a former lineage whose voters are online without their stores.
+    /// Only a probe shows each holder that it has no quorum, and requests fail until then.
+    async fn wait_for_dormancy(&self, holders: &[Arc<PeerRecord>], proposals: &HistoryMap) {
+        let (voting, ranges) = (&self.services.voting, &proposals.list_ranges());
+        while let Some(view) = voting.get_view() {
+            let mut tally = Tally::new(Rule::Probe, ranges, HistoryMap::default());
+            let probe = |holder| voting.probe_peer(holder, ranges.to_vec(), 0, Default::default());
+            let replies = futures::future::join_all(holders.iter().map(|it| probe(it))).await;
+            for (holder, reply) in holders.iter().zip(replies) {
+                if let Some(reply) = reply {
+                    tally.add_ballot(holder.peer_id(), &reply.ballot);
+                }
+            }
+            let has_former_lineage = tally.histories().iter().any(|(range, history)| {
+                let proposed = proposals.get(range.start()).branches();
+                (history.branches().iter()).any(|(lineage, branch)| {
+                    !proposed.contains_key(lineage) && view.suggests_branch_quorum(branch)
+                })
+            });
+            if !has_former_lineage {
+                return;
+            }
+            tokio::time::sleep(REQUEST_TIMEOUT / 40).await;
+        }
     }
 
     /// Probes `holders`, and chooses voters among them for the ranges that `scope` still selects then.
