@@ -81,6 +81,8 @@ pub struct Round {
     remote_record_count: usize,
     /// Under the final bounds and exclusions.
     own_record_count: usize,
+    /// The records that discovery has found the other side to lack.
+    surplus_count: usize,
     is_probe: bool,
     /// The hash of the snapshot and of the received records.
     hash: Box<LtHash>,
@@ -135,6 +137,7 @@ impl Round {
             self.discovery.write_actions(&mut writer);
         }
         self.phase = phase;
+        self.surplus_count += self.discovery.records_to_send.len();
         if self.is_discovery_finished() {
             self.snapshot.release_records();
         }
@@ -201,6 +204,12 @@ impl Round {
             .saturating_sub(self.own_record_count)
     }
 
+    /// Whether the counts show, after discovery, that the other side has no record to send.
+    pub fn is_superset(&self) -> bool {
+        self.is_discovery_finished()
+            && self.own_record_count == self.remote_record_count + self.surplus_count
+    }
+
     /// The salted root digest of the snapshot plus the received records.
     pub fn compute_final_digest(&self) -> [u8; 16] {
         self.hash.compute_digest(self.snapshot.salt)
@@ -215,6 +224,7 @@ impl Round {
             message_count: 0,
             remote_record_count: 0,
             own_record_count: 0,
+            surplus_count: 0,
             is_probe: false,
             hash: Box::new(LtHash::EMPTY),
         }

@@ -1,12 +1,14 @@
 //! The responder's side of a round.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::OptionFuture;
 use lumen_core::ranges::clip_chunks;
 use lumen_core::{ChunkState, PeerId};
 use lumen_net::{FairQuota, NetError, Stream, TransferProgress, decode_message, encode_message};
 use lumen_sync::Round;
+use tokio::time::timeout;
 
 use super::SyncError;
 use super::frame::{
@@ -19,6 +21,7 @@ use super::sketch_probe::{answer_fetch_request, answer_sketch_request};
 use crate::replication::Replication;
 use crate::services::REQUEST_TIMEOUT;
 
+const LEDGER_WRITE_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_SERVED_ROUNDS: usize = 64;
 /// Enough for one source to serve all work units of a catch-up at once.
 pub(super) const MAX_SERVED_ROUNDS_PER_PEER: usize = 24;
@@ -98,6 +101,11 @@ async fn serve_round(
     mut request: Request,
     monitor: &Arc<RoundMonitor>,
 ) -> Result<(), SyncError> {
+    let is_sketch_request = request.purpose == Purpose::Collect && request.is_probe;
+    if is_sketch_request {
+        // Stamps show only stored histories, and the initiator may have just sent newer ones.
+        let _ = timeout(LEDGER_WRITE_TIMEOUT, replication.voting.persist_state()).await;
+    }
     let version = replication.slice.get_version();
     let slice_range = replication.slice.get_slice().range();
     request.is_low_on_space |= is_low_on_space(replication);
@@ -113,7 +121,7 @@ async fn serve_round(
         .then(open_ballot)
         .flatten();
     let is_fetch = request.purpose == Purpose::Fetch;
-    let sketch = (request.purpose == Purpose::Collect && request.is_probe)
+    let sketch = is_sketch_request
         .then(|| answer_sketch_request(replication, &request))
         .transpose()?;
     let round = (!is_handoff && !is_fetch && sketch.is_none()).then(|| {

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{AbortHandle, BoxFuture, FusedFuture, abortable, ready};
+use futures::future::{BoxFuture, FusedFuture, ready};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt};
 use lumen_core::{Address, AddressRange, PeerId};
@@ -26,10 +26,8 @@ const FALLBACK_DELAY: Duration = Duration::from_secs(1);
 const VOTER_SEARCH_DELAY: Duration = Duration::from_millis(300);
 
 enum Event {
-    /// The result of the work, or `None` if the voter is offline or has failed.
-    Voted(PeerId, Option<Ballot>),
-    /// The work was canceled, because the voter's stamp is behind.
-    Canceled(PeerId),
+    /// The number of the request and its result, which is `None` if the voter is offline or has failed.
+    Voted(PeerId, u32, Option<Ballot>),
     /// The holders to ask for their histories, and whether those are all holders.
     HoldersFound(Vec<Arc<PeerRecord>>, bool),
     /// A holder's stamps without votes.
@@ -63,7 +61,9 @@ impl Voting {
         report_progress: impl Fn(&Tally),
     ) -> bool {
         let mut running = FuturesUnordered::<BoxFuture<Event>>::new();
-        let mut running_ids = BTreeMap::<PeerId, AbortHandle>::new();
+        let mut running_ids = BTreeSet::new();
+        // The voters whose early stamps have arrived since their latest request.
+        let mut stamped_ids = BTreeSet::new();
         let mut request_counts = BTreeMap::<PeerId, u32>::new();
         // The holders that have been asked for their stamps.
         let mut stamp_source_ids = BTreeSet::new();
@@ -79,17 +79,21 @@ impl Voting {
         while !tally.is_decided() {
             for (peer_id, ranges) in tally.list_voters_to_ask() {
                 let request_count = request_counts.entry(peer_id).or_default();
-                if *request_count < MAX_REQUEST_COUNT && !running_ids.contains_key(&peer_id) {
-                    let delay = RETRY_DELAY * request_count.saturating_sub(1);
+                // A change of voters is under way, and the running work will not count where it happens.
+                let is_outdated = !has_fallback_started
+                    && *request_count < MAX_REQUEST_COUNT - 1
+                    && stamped_ids.contains(&peer_id)
+                    && tally.is_stamp_behind(peer_id);
+                if is_outdated || *request_count < MAX_REQUEST_COUNT && running_ids.insert(peer_id)
+                {
+                    let delay =
+                        (!is_outdated).then(|| RETRY_DELAY * request_count.saturating_sub(1));
                     let work = self.ask_voter(tally, peer_id, ranges, delay, &ask);
-                    let (work, abort_handle) = abortable(work);
-                    running_ids.insert(peer_id, abort_handle);
-                    let to_event = move |it| match it {
-                        Ok(ballot) => Event::Voted(peer_id, ballot),
-                        Err(_) => Event::Canceled(peer_id),
-                    };
-                    running.push(work.map(to_event).boxed());
                     *request_count += 1;
+                    let count = *request_count;
+                    running.push(work.map(move |it| Event::Voted(peer_id, count, it)).boxed());
+                    stamped_ids.remove(&peer_id);
+                    running_ids.insert(peer_id);
                 }
             }
             let event = tokio::select! {
@@ -100,6 +104,7 @@ impl Voting {
                 }
                 Some((peer_id, mut ballot)) = early_stamps.next() => {
                     ballot.withhold_votes([AddressRange::FULL]);
+                    stamped_ids.insert(peer_id);
                     Some(Event::StampsReceived(peer_id, Some(ballot)))
                 }
                 event = running.next() => event,
@@ -132,26 +137,19 @@ impl Voting {
                         }
                     }
                 }
-                Some(Event::Voted(peer_id, None)) => {
+                Some(Event::Voted(peer_id, _, None)) => {
                     request_counts.insert(peer_id, MAX_REQUEST_COUNT);
                 }
-                Some(Event::Voted(peer_id, Some(ballot))) => {
-                    running_ids.remove(&peer_id);
+                Some(Event::Voted(peer_id, count, Some(ballot))) => {
+                    if count == request_counts[&peer_id] {
+                        running_ids.remove(&peer_id);
+                    }
                     tally.add_ballot(peer_id, &ballot);
                     self.learn_histories(tally);
                 }
-                Some(Event::Canceled(peer_id)) => drop(running_ids.remove(&peer_id)),
                 Some(Event::StampsReceived(peer_id, Some(ballot))) => {
                     tally.add_ballot(peer_id, &ballot);
                     self.learn_histories(tally);
-                    // Such a vote would not count, and before `start` its repetition takes no time.
-                    for (peer_id, abort_handle) in
-                        running_ids.iter().filter(|_| !start.is_terminated())
-                    {
-                        if request_counts[peer_id] == 1 && tally.is_stamp_behind(*peer_id) {
-                            abort_handle.abort();
-                        }
-                    }
                 }
                 Some(Event::StampsReceived(_, None)) => {}
             }
@@ -167,12 +165,13 @@ impl Voting {
     }
 
     /// Finds the voter, brings its histories up to date if they are behind, and calls `ask`.
+    /// Without a `delay`, it sends both requests at once.
     fn ask_voter<'a, Work, Ask>(
         self: &'a Arc<Self>,
         tally: &Tally,
         peer_id: PeerId,
         ranges: Vec<AddressRange>,
-        delay: Duration,
+        delay: Option<Duration>,
         ask: &'a Ask,
     ) -> impl Future<Output = Option<Ballot>> + Send + use<'a, Work, Ask>
     where
@@ -183,13 +182,18 @@ impl Voting {
         let histories = is_behind.then(|| tally.histories().clip_to_ranges(&ranges));
         let known = tally.get_known_histories_in(&ranges);
         async move {
-            if !delay.is_zero() {
+            if let Some(delay) = delay.filter(|delay| !delay.is_zero()) {
                 sleep(delay).await;
             }
             let voter = self.find_voter(peer_id, ranges[0].start()).await?;
-            if let Some(histories) = histories {
-                self.send_history_map(&voter, &histories).await.ok()?;
+            let Some(histories) = histories else {
+                return ask(voter, ranges, known).await;
+            };
+            let merge = self.send_history_map(&voter, &histories);
+            if delay.is_none() {
+                return tokio::join!(biased; Box::pin(merge), ask(voter.clone(), ranges, known)).1;
             }
+            merge.await.ok()?;
             ask(voter, ranges, known).await
         }
     }

@@ -300,6 +300,22 @@ fn check_takes_no_round_trip_after_the_transfer_or_one_for_missing_records() {
 }
 
 #[test]
+fn source_sends_its_summary_with_its_last_records() {
+    run_simulation(28, async |simulation| {
+        // So many differences need a second step, in which the source decodes.
+        let mut fixture = Fixture::create(simulation, 0).await;
+        fixture.missing = fixture.simulation.create_records(2000, 10);
+        append_records(&fixture.sources, &fixture.missing);
+        let peer = fixture.returning.start().await;
+        while peer.get_status().sync.records_received < 2000 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        sleep(LinkProfile::HOME.latency).await;
+        assert_eq!(peer.get_status().state, ChunkState::Complete);
+    });
+}
+
+#[test]
 fn full_disk_reports_only_complete_chunks_as_complete() {
     run_simulation(6, async |simulation| {
         let fixture = Fixture::create(simulation, 1000).await;

@@ -251,7 +251,11 @@ impl Session {
         offers: mpsc::Receiver<Offer>,
         start_summary: impl FnOnce() -> Summary,
     ) -> Result<OwnResult, SyncError> {
-        let decline_cause = offers::answer_offers(self, offers).await;
+        let decline_cause = tokio::select! {
+            biased;
+            decline_cause = offers::answer_offers(self, offers) => decline_cause,
+            () = self.wait_for_one_sided_end() => None,
+        };
         self.check_ingest()?;
         if self.send_queue.lock().uses_offers() || self.unconfirmed.is_some() {
             self.records_ended.notified().await;
@@ -273,6 +277,18 @@ impl Session {
             decline_cause,
             declined_ids,
         })
+    }
+
+    /// Returns once this side has sent its records, if it is a source that will receive none. Its
+    /// summary then follows them at once, and not one round trip later.
+    async fn wait_for_one_sided_end(&self) {
+        if self.purpose == Purpose::CatchUp && !self.send_queue.lock().uses_offers() {
+            self.records_ended.notified().await;
+            if self.with_round(Round::is_superset).await.unwrap_or(false) {
+                return;
+            }
+        }
+        std::future::pending().await
     }
 
     /// Runs the state machine on a compute thread.
