@@ -60,4 +60,4 @@ The median bytes on the link did not rise: 333 kB and 1.95 MB before, 304 kB and
 
 - The slowest checks, of 1.1 to 1.4 s, have about 16 more rounds. Probably the voters changed meanwhile and were asked twice; I did not trace one.
 - A voter that dies between its offer and its batch holds those records for 10 s, because the other rounds leave them to it.
-- The check could cost no round trip. A voter's ballot and a small sketch could be fetched during the transfer, and compared locally afterward. Not built.
+- The check could cost no round trip. A voter's ballot and a small sketch could be fetched during the transfer, and compared locally afterward. [That was built later](overlapped-check.md).
