@@ -1,6 +1,7 @@
 //! Records, identifiers and address ranges of the lumen store. This crate performs no I/O.
 
 mod address;
+mod batch_hashing;
 mod identifier;
 mod key;
 mod multiscalar;

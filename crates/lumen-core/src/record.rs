@@ -2,6 +2,7 @@
 
 use bytes::{Buf, Bytes};
 
+use crate::batch_hashing::compute_blake3_hashes;
 use crate::{Address, PublicKey, RecordId, SecretKey, Signature, Timestamp};
 
 /// The first byte of every record.
@@ -72,13 +73,27 @@ pub struct Record {
 impl Record {
     /// Checks the length and version of `bytes` and computes the ID.
     pub fn decode(bytes: Bytes) -> Result<Self, RecordError> {
+        let id = RecordId::from_record_bytes(&bytes);
+        Self::decode_with_id(bytes, id)
+    }
+
+    /// Gives the result of [`Self::decode`] for each input, in less time.
+    pub fn decode_batch(encoded_records: Vec<Bytes>) -> Vec<Result<Self, RecordError>> {
+        let hashes =
+            compute_blake3_hashes(&Vec::from_iter(encoded_records.iter().map(|it| &it[..])));
+        (encoded_records.into_iter().zip(hashes))
+            .map(|(bytes, hash)| Self::decode_with_id(bytes, RecordId(hash)))
+            .collect()
+    }
+
+    fn decode_with_id(bytes: Bytes, id: RecordId) -> Result<Self, RecordError> {
         let timestamp = Self::read_timestamp(&bytes).ok_or(RecordError::Truncated(bytes.len()))?;
         check_payload_length(bytes.len() - MIN_RECORD_BYTES)?;
         if bytes[0] != RECORD_VERSION {
             return Err(RecordError::UnknownVersion(bytes[0]));
         }
         Ok(Self {
-            id: RecordId::from_record_bytes(&bytes),
+            id,
             timestamp,
             bytes,
         })

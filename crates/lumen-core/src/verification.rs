@@ -8,11 +8,14 @@ use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
-use sha2::{Digest, Sha512};
 
+use crate::batch_hashing::compute_sha512_hashes;
 use crate::multiscalar::{Term, is_small_order_sum};
 use crate::record::SIGNATURE_CONTEXT;
 use crate::{Record, RecordError, SecretKey, Timestamp};
+
+/// The messages of this many typical records are copied for hashing, and stay in the cache.
+const HASHED_RECORD_COUNT: usize = 128;
 
 /// A record with a valid signature. Only verification and signing construct one.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,7 +55,7 @@ impl Deref for VerifiedRecord {
 pub fn verify_batch(
     encoded_records: impl IntoIterator<Item = Bytes>,
 ) -> Vec<Result<VerifiedRecord, RecordError>> {
-    let decoded: Vec<_> = encoded_records.into_iter().map(Record::decode).collect();
+    let decoded = Record::decode_batch(encoded_records.into_iter().collect());
     let is_batch_valid = decoded.len() > 1 && check_batch_equation(decoded.iter().flatten());
     let finish = |record| {
         if is_batch_valid {
@@ -97,37 +100,85 @@ fn compute_batch_terms(mut records: Vec<&Record>) -> Option<Vec<Term>> {
     }
     let mut rng = ChaCha12Rng::from_seed(transcript.finalize().into());
     let mut terms = Vec::with_capacity(2 * records.len() + 1);
-    let mut basepoint_scalar = Scalar::ZERO;
+    let mut challenges = records
+        .chunks(HASHED_RECORD_COUNT)
+        .flat_map(compute_challenges);
+    let mut response_sum = ProductSum::default();
     for author_records in records.chunk_by(|left, right| left.author() == right.author()) {
         let author = author_records[0].author();
         if author.has_small_order() {
             return None;
         }
-        let mut author_scalar = Scalar::ZERO;
-        for record in author_records {
+        let mut challenge_sum = ProductSum::default();
+        for (record, challenge) in author_records.iter().zip(&mut challenges) {
             let [r_bytes, s_bytes] = record.signature().0;
-            let hash = Sha512::new()
-                .chain_update(r_bytes)
-                .chain_update(author.0)
-                .chain_update(SIGNATURE_CONTEXT)
-                .chain_update(record.signed_bytes());
-            let coefficient = Scalar::from(rng.random::<u128>());
-            author_scalar +=
-                coefficient * Scalar::from_bytes_mod_order_wide(&hash.finalize().into());
-            basepoint_scalar -=
-                coefficient * Scalar::from_canonical_bytes(s_bytes).into_option()?;
-            terms.push((coefficient, CompressedEdwardsY(r_bytes)));
+            if !is_canonical_scalar(&s_bytes) {
+                return None;
+            }
+            let coefficient = rng.random::<u128>();
+            let challenge = Scalar::from_bytes_mod_order_wide(&challenge);
+            challenge_sum.add_product(coefficient, challenge.as_bytes());
+            response_sum.add_product(coefficient, &s_bytes);
+            terms.push((coefficient.into(), CompressedEdwardsY(r_bytes)));
         }
-        terms.push((author_scalar, CompressedEdwardsY(author.0)));
+        terms.push((challenge_sum.to_scalar(), CompressedEdwardsY(author.0)));
     }
-    terms.push((basepoint_scalar, ED25519_BASEPOINT_COMPRESSED));
+    terms.push((-response_sum.to_scalar(), ED25519_BASEPOINT_COMPRESSED));
     Some(terms)
+}
+
+/// The hash of each record's `R`, author and message.
+fn compute_challenges(records: &[&Record]) -> Vec<[u8; 64]> {
+    let lengths = records.iter().map(|record| record.bytes().len());
+    let mut buffer = Vec::with_capacity(lengths.map(|it| it + SIGNATURE_CONTEXT.len()).sum());
+    let mut append_message = |record: &&Record| {
+        let (start, [r_bytes, _]) = (buffer.len(), record.signature().0);
+        for part in [
+            &r_bytes,
+            &record.author().0,
+            SIGNATURE_CONTEXT,
+            record.signed_bytes(),
+        ] {
+            buffer.extend_from_slice(part);
+        }
+        start..buffer.len()
+    };
+    let ranges = Vec::from_iter(records.iter().map(&mut append_message));
+    compute_sha512_hashes(&Vec::from_iter(ranges.into_iter().map(|it| &buffer[it])))
+}
+
+/// Whether `bytes` are below the group order. That is just above 2^252, so the last byte nearly always tells.
+fn is_canonical_scalar(bytes: &[u8; 32]) -> bool {
+    bytes[31] < 16 || Scalar::from_canonical_bytes(*bytes).is_some().into()
+}
+
+/// A sum of products in 512 little-endian bits, which is reduced only once. It holds 2^128 of them.
+#[derive(Default)]
+struct ProductSum([u64; 8]);
+
+impl ProductSum {
+    fn add_product(&mut self, coefficient: u128, factor: &[u8; 32]) {
+        for (shift, digit) in [(0, coefficient as u64), (1, (coefficient >> 64) as u64)] {
+            let mut carry = 0;
+            for (index, limb) in self.0[shift..].iter_mut().enumerate() {
+                let bytes = factor.as_chunks().0.get(index).copied().unwrap_or_default();
+                (*limb, carry) = digit.carrying_mul_add(u64::from_le_bytes(bytes), *limb, carry);
+            }
+        }
+    }
+
+    fn to_scalar(&self) -> Scalar {
+        let mut bytes = [0; 64];
+        bytes.copy_from_slice(self.0.map(u64::to_le_bytes).as_flattened());
+        Scalar::from_bytes_mod_order_wide(&bytes)
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use curve25519_dalek::EdwardsPoint;
     use curve25519_dalek::constants::EIGHT_TORSION;
+    use sha2::{Digest, Sha512};
 
     use super::*;
 
@@ -145,6 +196,27 @@ mod tests {
                 .into(),
         )
         .unwrap()
+    }
+
+    #[test]
+    fn product_sum_matches_scalar_arithmetic() {
+        let mut rng = ChaCha12Rng::from_seed([0; 32]);
+        let (mut sum, mut expected) = (ProductSum::default(), Scalar::ZERO);
+        for _ in 0..1000 {
+            for (coefficient, factor) in [(u128::MAX, [0xff; 32]), rng.random()] {
+                sum.add_product(coefficient, &factor);
+                expected += Scalar::from(coefficient) * Scalar::from_bytes_mod_order(factor);
+                assert_eq!(sum.to_scalar(), expected);
+            }
+        }
+    }
+
+    #[test]
+    fn only_scalars_below_the_group_order_are_canonical() {
+        let mut bytes = (-Scalar::ONE).to_bytes();
+        assert!(is_canonical_scalar(&bytes));
+        bytes[0] += 1;
+        assert!(!is_canonical_scalar(&bytes));
     }
 
     #[test]

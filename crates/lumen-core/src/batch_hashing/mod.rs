@@ -1,0 +1,60 @@
+//! Hashes many short messages at once, with one message per AVX-512 lane.
+//!
+//! The `sha2` and `blake3` crates vectorize only within a message, which gains little for a record.
+//! They hash whatever the lanes do not take. `journal/batch-hashing.md` has the measurements.
+
+#[cfg(target_arch = "x86_64")]
+mod blake3_lanes;
+#[cfg(target_arch = "x86_64")]
+mod lanes;
+#[cfg(target_arch = "x86_64")]
+mod sha512_lanes;
+
+use sha2::{Digest, Sha512};
+
+/// Gives the BLAKE3 hash of each of `messages`.
+pub(crate) fn compute_blake3_hashes(messages: &[&[u8]]) -> Vec<[u8; 32]> {
+    let hash_message = |message: &[u8]| blake3::hash(message).into();
+    #[cfg(target_arch = "x86_64")]
+    if lanes::is_supported() {
+        // SAFETY: the CPU has the feature that the function enables.
+        let hash_group = |group| unsafe { blake3_lanes::hash_group(group) };
+        return lanes::hash_in_groups(messages, blake3::CHUNK_LEN, hash_group, hash_message);
+    }
+    messages.iter().copied().map(hash_message).collect()
+}
+
+/// Gives the SHA-512 hash of each of `messages`.
+pub(crate) fn compute_sha512_hashes(messages: &[&[u8]]) -> Vec<[u8; 64]> {
+    let hash_message = |message: &[u8]| Sha512::digest(message).into();
+    #[cfg(target_arch = "x86_64")]
+    if lanes::is_supported() {
+        // SAFETY: as above.
+        let hash_group = |group| unsafe { sha512_lanes::hash_group(group) };
+        return lanes::hash_in_groups(messages, usize::MAX, hash_group, hash_message);
+    }
+    messages.iter().copied().map(hash_message).collect()
+}
+
+#[test]
+fn batches_match_the_libraries_at_every_length() {
+    let mut bytes = [0; 1400];
+    blake3::Hasher::new().finalize_xof().fill(&mut bytes);
+    // A group then has similar or very different lengths, and each length is in several lanes.
+    for (start, step) in (0..16).flat_map(|start| [(start, 1), (start, 7), (start, 61)]) {
+        let lengths = (start..1300).step_by(step).rev().chain([400; 20]);
+        let get_message = |(index, length)| &bytes[index % 100..][..length];
+        let messages = Vec::from_iter(lengths.enumerate().map(get_message));
+        let hashes = compute_blake3_hashes(&messages).into_iter();
+        for ((first, second), message) in hashes.zip(compute_sha512_hashes(&messages)).zip(messages)
+        {
+            assert_eq!(blake3::hash(message), first, "length = {}", message.len());
+            assert_eq!(
+                Sha512::digest(message)[..],
+                second,
+                "length = {}",
+                message.len()
+            );
+        }
+    }
+}
