@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::PeerId;
+use lumen_core::{Address, PeerId};
 use lumen_net::{NetError, Network};
+use lumen_quorum::{History, MAX_VOTER_COUNT, rate_seniority};
 use rand::seq::SliceRandom;
 
 use crate::membership::{Holders, PeerRecord};
@@ -15,6 +16,10 @@ use crate::services::Services;
 const DIAL_HEDGE_DELAY: Duration = Duration::from_millis(400);
 /// Added to two round trips on an open connection, for scheduling and a disk read.
 const HEDGE_MARGIN: Duration = Duration::from_millis(150);
+
+/// A requester that starts with a quorum and one spare asks the remaining voters after this.
+/// A forwarded request takes 2 round trips.
+pub(crate) const REMAINING_VOTER_DELAY: Duration = Duration::from_millis(250);
 
 /// The holders other than this peer: connected ones first, then those that recently sent a
 /// datagram, otherwise in random order.
@@ -31,6 +36,31 @@ pub(crate) fn rank_holders(services: &Services, holders: &Holders) -> Vec<Arc<Pe
         )
     });
     ranked
+}
+
+/// Orders the holders of `address` by how likely they are to be its voters.
+pub(crate) fn sort_by_seniority(holders: &mut [Arc<PeerRecord>], address: Address) {
+    holders.sort_by_key(|peer| {
+        (
+            !peer.target_range.contains(address),
+            rate_seniority(peer.started_at, peer.address.is_public, peer.peer_id()),
+        )
+    });
+}
+
+/// The voters of `history`. If that is empty, those of `holders` that would be chosen for `address`.
+pub(crate) fn guess_voters(
+    history: &History,
+    holders: &[Arc<PeerRecord>],
+    address: Address,
+) -> BTreeSet<PeerId> {
+    if !history.is_empty() {
+        let voters = history.iter_configurations().flat_map(|it| it.voters());
+        return voters.map(|voter| voter.peer_id).collect();
+    }
+    let mut holders = holders.to_vec();
+    sort_by_seniority(&mut holders, address);
+    BTreeSet::from_iter(holders.iter().take(MAX_VOTER_COUNT).map(|it| it.peer_id()))
 }
 
 /// How long to wait for a peer's first response before also asking another.

@@ -19,6 +19,12 @@ use crate::slice::SliceManager;
 
 /// A record up to this age may still be in flight to other holders, so rounds can leave it out.
 pub(crate) const MAX_ARRIVAL_AGE: Duration = Duration::from_secs(3);
+/// The same while short writes are frequent, because their pushes then wait for a batch.
+pub(crate) const MAX_BATCHED_ARRIVAL_AGE: Duration = Duration::from_secs(20);
+/// That applies only to this many records: half of those that a round can leave out.
+const MAX_BATCHED_ARRIVAL_COUNT: usize = 125;
+/// Short writes are frequent if this many records have arrived within [`MAX_BATCHED_ARRIVAL_AGE`].
+const MIN_FREQUENT_WRITE_COUNT: usize = 10;
 const MAX_ARRIVAL_COUNT: usize = 1 << 16;
 /// Up to this many records are verified without a switch to a compute thread.
 const MAX_INLINE_RECORD_COUNT: usize = 4;
@@ -55,26 +61,51 @@ struct Arrival {
     wall_time: Timestamp,
 }
 
-/// New records from clients and pushes, oldest first.
+/// New records from clients and pushes.
 #[derive(Default)]
-pub(crate) struct Arrivals(Mutex<VecDeque<Arrival>>);
+pub(crate) struct Arrivals {
+    /// Oldest first.
+    records: Mutex<VecDeque<Arrival>>,
+    /// The times of the latest records of short writes, newest first.
+    short_write_times: Mutex<VecDeque<Instant>>,
+}
 
 impl Arrivals {
+    /// Counts the records of a short write that this peer sends or receives.
+    pub fn count_short_writes(&self, record_count: usize) {
+        let mut times = self.short_write_times.lock();
+        (0..record_count.min(MIN_FREQUENT_WRITE_COUNT / 2)).for_each(|_| times.push_front(Instant::now()));
+        times.truncate(MIN_FREQUENT_WRITE_COUNT);
+    }
+
+    pub fn has_frequent_short_writes(&self) -> bool {
+        let times = self.short_write_times.lock();
+        (times.get(MIN_FREQUENT_WRITE_COUNT - 1)).is_some_and(|it| it.elapsed() <= MAX_BATCHED_ARRIVAL_AGE)
+    }
+
     /// The arrivals that may still be in flight to other holders. A record is listed
     /// before it is indexed, so call this after taking the index snapshot.
     pub fn get_recent_arrivals(&self, wall_time: Timestamp) -> Vec<IdPrefix> {
-        let mut arrivals = self.0.lock();
+        let mut arrivals = self.records.lock();
         let now = Instant::now();
         remove_expired_arrivals(&mut arrivals, now);
-        let min_wall_time = wall_time.saturating_sub(MAX_ARRIVAL_AGE);
-        (arrivals.iter())
-            .filter(|arrival| arrival.wall_time >= min_wall_time)
-            .map(|arrival| arrival.id)
-            .collect()
+        let first_batched_index = match self.has_frequent_short_writes() {
+            true => arrivals.len().saturating_sub(MAX_BATCHED_ARRIVAL_COUNT),
+            false => arrivals.len(),
+        };
+        let is_recent = |(index, arrival): &(usize, &Arrival)| {
+            let max_age = match *index < first_batched_index {
+                true => MAX_ARRIVAL_AGE,
+                false => MAX_BATCHED_ARRIVAL_AGE,
+            };
+            now - arrival.arrived_at <= max_age && arrival.wall_time >= wall_time.saturating_sub(max_age)
+        };
+        let recent = arrivals.iter().enumerate().filter(is_recent);
+        recent.map(|(_, arrival)| arrival.id).collect()
     }
 
     fn add_arrivals(&self, ids: Vec<IdPrefix>, wall_time: Timestamp) {
-        let mut arrivals = self.0.lock();
+        let mut arrivals = self.records.lock();
         let now = Instant::now();
         arrivals.extend(ids.into_iter().take(MAX_ARRIVAL_COUNT).map(|id| Arrival {
             id,
@@ -87,7 +118,7 @@ impl Arrivals {
 
 fn remove_expired_arrivals(arrivals: &mut VecDeque<Arrival>, now: Instant) {
     let expired_count =
-        arrivals.partition_point(|arrival| now - arrival.arrived_at > MAX_ARRIVAL_AGE);
+        arrivals.partition_point(|arrival| now - arrival.arrived_at > MAX_BATCHED_ARRIVAL_AGE);
     let excess_count = arrivals.len().saturating_sub(MAX_ARRIVAL_COUNT);
     arrivals.drain(..expired_count.max(excess_count));
     if arrivals.len() < arrivals.capacity() / 8 {

@@ -52,12 +52,6 @@ impl Ballot {
         RangeSet::from_iter(votes.map(|(range, _)| *range)).list_ranges()
     }
 
-    /// Omits the histories in `known`, as a peer may that forwards several ballots to one requester,
-    /// and then adds the others to `known`. Count the ballots in that order.
-    pub fn omit_known_histories(&mut self, known: &mut KnownHistories) {
-        (self.histories.0).retain(|history| known.0.insert(history.digest()));
-    }
-
     /// The bytes that a signature of the ballot must cover. They leave out the histories, which the
     /// stamps identify.
     pub fn encode_for_signature(&self) -> Vec<u8> {

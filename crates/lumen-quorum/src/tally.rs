@@ -140,6 +140,14 @@ impl Tally {
         self.ballots.len() - 1
     }
 
+    /// Gives `ballot`, which was added, the histories of its stamps that `known` lacks, as a peer must that
+    /// relays ballots to a requester. It adds them to `known`, so the requester counts in this order.
+    pub fn attach_histories(&self, ballot: &mut Ballot, known: &mut KnownHistories) {
+        let stamps = (ballot.votes.iter()).filter_map(|(_, it)| self.known.get_key_value(&it.stamp));
+        let unknown = stamps.filter(|(digest, _)| known.0.insert(**digest));
+        ballot.histories.0 = unknown.map(|(_, history)| history.clone()).collect();
+    }
+
     /// Lets the founder's sole vote count. Call it once every online holder has sent a ballot: a founder
     /// that runs on its first disk image is exposed only by their histories.
     pub fn accept_founder(&mut self) {

@@ -24,9 +24,9 @@ pub fn create_coordinator_role() -> Role {
 /// A single-frame request to store the batch `frame`, of at most 1,000 bytes of records.
 pub fn create_direct_request(frame: Bytes, needs_acknowledgement: bool) -> RequestHeader {
     let content_bytes = 1000;
-    let role = Role::Holder {
-        needs_acknowledgement,
-        delegated: Vec::new(),
+    let role = match needs_acknowledgement {
+        true => Role::Holder,
+        false => Role::Push,
     };
     RequestHeader {
         content: Content::Inline(Body {

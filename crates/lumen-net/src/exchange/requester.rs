@@ -127,8 +127,11 @@ impl<'a> Request<'a> {
     fn send_packet(&self, attempt: u32, body: Body) {
         let exchanges = &self.network.exchanges;
         let payload = encode_packet(self.key, exchanges.clock, body);
-        // A push goes to a holder that this peer may never contact again.
-        if !self.expects_response && self.service == Service::Write {
+        // Hole punching costs 5 packets, and this peer may never contact the holder again.
+        let is_first_contact = attempt == 0 && !exchanges.is_recent_sender(&self.key.remote_id);
+        if matches!(self.service, Service::Write | Service::Read)
+            && (is_first_contact || !self.expects_response)
+        {
             return exchanges.socket.send_notification(self.address, &payload);
         }
         let byte_count = (exchanges.socket).send_request(self.address, attempt, &payload);

@@ -11,10 +11,10 @@ use futures::FutureExt;
 use futures::future::{FusedFuture, join_all};
 use lumen_core::{AddressRange, PeerId, Record, RecordId, VerifiedRecord};
 use lumen_net::NetError;
-use lumen_quorum::{Ballot, KnownHistories, Rule, Tally};
+use lumen_quorum::{Ballot, History, KnownHistories, Rule, Tally};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::hedging::ask_hedged;
 use super::message::{GetResponse, REQUEST_TIMEOUT, Request};
@@ -22,7 +22,7 @@ use super::replicas::find_possible_replicas;
 use super::request_group::RequestGroup;
 use super::server::read_local_record;
 use super::{ReadError, Reads, is_future_record};
-use crate::holder_selection::{get_saturation_margin, rank_holders, report_failure};
+use crate::holder_selection::{REMAINING_VOTER_DELAY, get_saturation_margin, guess_voters, rank_holders, report_failure};
 use crate::membership::{Freshness, PeerRecord};
 
 /// After this long without progress, a read is `Unavailable`. While responses arrive late, which shows
@@ -157,8 +157,14 @@ impl RecordSearch<'_> {
     /// Returns true at the first quorum. Without one, it also asks the peers that can have a pending write.
     async fn ask_voters(&self, tally: &mut Tally) -> bool {
         let (group, reads) = (&self.group, self.group.reads);
-        let ask =
-            |voter: Arc<PeerRecord>, _, known| async move { self.ask_peer(&voter, known).await };
+        let deferred_ids = &self.select_deferred_voters(tally).await;
+        let deferred_until = Instant::now() + REMAINING_VOTER_DELAY + get_saturation_margin(reads);
+        let ask = |voter: Arc<PeerRecord>, _, known| async move {
+            if deferred_ids.contains(&voter.peer_id()) {
+                sleep_until(deferred_until).await;
+            }
+            self.ask_peer(&voter, known).await
+        };
         let voting_failed = Notify::new();
         let mut ask_replicas = pin!(
             async {
@@ -182,6 +188,29 @@ impl RecordSearch<'_> {
             ask_replicas.await;
         }
         has_quorum
+    }
+
+    /// The online voters that a quorum and one spare do not need, if those with the shortest routes vote.
+    async fn select_deferred_voters(&self, tally: &Tally) -> BTreeSet<PeerId> {
+        let (reads, history) = (self.group.reads, tally.histories().get(self.id.address()));
+        let mut unasked = find_ranked_holders(reads, self.id).await.unwrap_or_default();
+        let missing_ids = tally.list_voters_to_ask();
+        unasked.retain(|holder| missing_ids.contains_key(&holder.peer_id()));
+        let own_record = reads.membership.get_own_record();
+        let has_quorum = |asked: &[Arc<PeerRecord>]| {
+            history.iter_configurations().all(|configuration| {
+                configuration.has_quorum(|voter| {
+                    let mut peers = asked.iter().chain([&own_record]);
+                    let peer = peers.find(|peer| peer.peer_id() == voter.peer_id);
+                    (peer.map(|peer| peer.incarnation))
+                        .or(tally.has_ballot(voter.peer_id).then_some(voter.incarnation))
+                })
+            })
+        };
+        let needed_count = (0..unasked.len()).find(|&count| has_quorum(&unasked[..count]));
+        let needed_count = needed_count.filter(|_| !history.is_empty());
+        let deferred = unasked.iter().skip(needed_count.unwrap_or(unasked.len()) + 1);
+        deferred.map(|voter| voter.peer_id()).collect()
     }
 
     /// The ballot of `peer`, or `None` if it failed. A peer with the record gives an empty ballot.
@@ -230,7 +259,7 @@ fn count_hops(reads: &Reads, holder: &PeerRecord) -> u32 {
 }
 
 /// The other holders of `id`: those in the most advanced state first, and among them those that are
-/// not slow, then those without a forwarder.
+/// not slow, then those without a forwarder, then the likely voters, which get a new record first.
 async fn find_ranked_holders(reads: &Reads, id: RecordId) -> Option<Vec<Arc<PeerRecord>>> {
     let holders = reads
         .membership
@@ -239,11 +268,13 @@ async fn find_ranked_holders(reads: &Reads, id: RecordId) -> Option<Vec<Arc<Peer
         .ok()?;
     let mut ranked = rank_holders(reads, &holders);
     ranked.retain(|holder| holder.slice.range().contains(id.address()));
+    let voter_ids = guess_voters(&History::default(), &ranked, id.address());
     ranked.sort_by_cached_key(|holder| {
         (
             Reverse(holder.slice.get_state_at(id.address())),
             reads.slow_holders.contains(holder.peer_id()),
             count_hops(reads, holder),
+            !voter_ids.contains(&holder.peer_id()),
         )
     });
     Some(ranked)

@@ -4,21 +4,18 @@
 //! its timeout or with the epoch. A quorum therefore never includes an old one.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join;
-use lumen_core::AddressRange;
 use lumen_net::Task;
-use parking_lot::Mutex;
 use rand::RngExt;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{timeout, timeout_at};
 
-use super::client::Request;
-use super::direct::Delivery;
-use super::message::{Batch, Nonce, Response, Role, list_ballot_ranges};
-use super::tally::{BatchTally, Receipt};
-use super::timing::{ATTEMPT_TIMEOUT, LONG_ATTEMPT_TIMEOUT, SLOW_SAVE_LATENCY};
+use super::fan_out::Delivery;
+use super::message::Batch;
+use super::sender::BatchSender;
+use super::tally::Receipt;
+use super::timing::SLOW_SAVE_LATENCY;
 use super::{MAX_ATTEMPT_COUNT, Writes};
 use crate::holder_selection::rank_holders;
 use crate::membership::{Holders, PeerRecord};
@@ -42,24 +39,15 @@ impl Attempt {
         temporary_holders: Vec<Arc<PeerRecord>>,
         batch: Batch,
     ) -> Self {
-        let (updates, has_ended) = watch::channel(false);
-        let timeout = match batch.is_short() {
-            true => ATTEMPT_TIMEOUT,
-            false => LONG_ATTEMPT_TIMEOUT,
-        };
-        let sender = Arc::new(BatchSender {
-            writes: writes.clone(),
-            holders: Mutex::new(rank_holders(writes, holders)),
-            temporary_holders,
-            tally: Mutex::new(writes.create_tally(writes.config.machine_id.clone(), &batch.ids)),
-            ballot_ranges: list_ballot_ranges(&batch.ids),
+        let mut sender = BatchSender::new(
+            writes,
+            writes.config.machine_id.clone(),
+            writes.environment.with_rng(|rng| rng.random()),
+            rank_holders(writes, holders),
             batch,
-            nonce: writes.environment.with_rng(|rng| rng.random()),
-            epoch: writes.membership.get_neighborhood().epoch,
-            deadline: Instant::now() + timeout,
-            uplink: tokio::sync::Mutex::default(),
-            updates,
-        });
+        );
+        sender.temporary_holders = temporary_holders;
+        let (has_ended, sender) = (sender.updates.subscribe(), Arc::new(sender));
         let mut neighborhood = writes.membership.watch_neighborhood();
         let task_sender = sender.clone();
         let task = writes.executor().spawn_task(async move {
@@ -110,23 +98,6 @@ impl Attempt {
     }
 }
 
-/// The state of an attempt that `direct` and `coordinated` share.
-pub(super) struct BatchSender {
-    pub writes: Arc<Writes>,
-    /// What the author's own look-ups have returned.
-    pub holders: Mutex<Vec<Arc<PeerRecord>>>,
-    pub temporary_holders: Vec<Arc<PeerRecord>>,
-    pub batch: Batch,
-    ballot_ranges: Vec<AddressRange>,
-    nonce: Nonce,
-    epoch: u64,
-    deadline: Instant,
-    pub tally: Mutex<BatchTally>,
-    /// Held during a direct upload on a stream. It has the latency of the latest one.
-    pub uplink: tokio::sync::Mutex<Option<Duration>>,
-    updates: watch::Sender<bool>,
-}
-
 impl BatchSender {
     /// A record that has reached other peers before is offered by its ID. Any other is sent at once.
     async fn send_batch(&self) {
@@ -134,8 +105,12 @@ impl BatchSender {
         let (resent_indices, new_indices): (Vec<_>, Vec<_>) =
             (0..self.batch.ids.len()).partition(|&index| writes.has_copies(&self.batch.ids[index]));
         let attempt_count = MAX_ATTEMPT_COUNT - writes.attempt_permits.available_permits();
+        if self.batch.is_short() {
+            (writes.ingest.arrivals).count_short_writes(new_indices.len());
+        }
         let sending = async {
-            if !self.batch.is_short() || attempt_count > MAX_DIRECT_ATTEMPT_COUNT {
+            // Otherwise the fan-out from here saves a round trip, and nothing lacks the capacity for it.
+            if !self.batch.is_short() || writes.is_busy() || attempt_count > MAX_DIRECT_ATTEMPT_COUNT {
                 Box::pin(self.send_through_coordinators(new_indices)).await;
             } else {
                 self.send_directly(&new_indices, Delivery::First).await;
@@ -143,47 +118,5 @@ impl BatchSender {
         };
         let resending = self.send_directly(&resent_indices, Delivery::Repeated);
         join(sending, resending).await;
-    }
-
-    pub fn create_request<'a>(&'a self, peer: &'a PeerRecord, role: Role) -> Request<'a> {
-        Request {
-            services: &self.writes,
-            peer,
-            nonce: self.nonce,
-            known: self
-                .tally
-                .lock()
-                .votes
-                .get_known_histories_in(&self.ballot_ranges),
-            role,
-        }
-    }
-
-    /// Counts the response to a request for the records at `request_indices`. Only peers from the
-    /// author's own look-ups count, so a coordinator cannot invent replicas.
-    pub fn count_response(&self, response: Response, request_indices: &[usize]) {
-        for acknowledgement in response.into_acknowledgements() {
-            let replica = &acknowledgement.replica;
-            let is_known =
-                (self.holders.lock().iter().chain(&self.temporary_holders)).any(|peer| {
-                    peer.peer_id() == replica.peer_id && peer.machine_id == replica.machine_id
-                });
-            let indices = acknowledgement.select_indices(request_indices);
-            if is_known
-                && self.is_current()
-                && !self.tally.lock().is_batch_saved()
-                && acknowledgement.verify(&self.nonce, &self.batch.ids, &indices)
-            {
-                let ballot = &acknowledgement.ballot;
-                (self.tally.lock()).add_acknowledgement(replica.clone(), ballot, &indices);
-                self.updates.send_replace(false);
-            }
-        }
-    }
-
-    /// After a suspend, buffered responses can be read before the timeout is noticed.
-    fn is_current(&self) -> bool {
-        Instant::now() < self.deadline
-            && self.writes.membership.get_neighborhood().epoch == self.epoch
     }
 }

@@ -8,7 +8,7 @@ use super::timing::SHORT_REQUEST_TIMEOUT;
 use crate::membership::PeerRecord;
 use crate::services::Services;
 
-/// One acknowledgement with its history, or those of a quorum without one, fit in this size.
+/// One acknowledgement with its history fits in this size, and those of a quorum in twice as much.
 const EXPECTED_RESPONSE_BYTES: usize = 1100;
 /// Leaves room for the histories of a whole slice.
 const MAX_RESPONSE_BYTES: usize = 256 << 10;
@@ -46,11 +46,12 @@ impl Request<'_> {
     pub async fn send_content(&self, content: Content) -> Result<Response, NetError> {
         self.wait_for_backoff().await;
         let header = self.create_header(content);
+        let size_factor = 1 + usize::from(matches!(self.role, Role::Coordinator { .. }));
         let response = self.services.network.send_short_request(
             &self.peer.address,
             Service::Write,
             &header,
-            EXPECTED_RESPONSE_BYTES,
+            size_factor * EXPECTED_RESPONSE_BYTES,
             SHORT_REQUEST_TIMEOUT,
         );
         response.await
@@ -65,7 +66,7 @@ impl Request<'_> {
     ) -> Result<(), NetError> {
         if !body.is_short() {
             Box::pin(self.send_on_stream(body, handle_response)).await
-        } else if self.role.needs_acknowledgement() {
+        } else if !matches!(self.role, Role::Push) {
             handle_response(self.send_content(Content::Inline(body)).await?);
             Ok(())
         } else {

@@ -1,5 +1,5 @@
 //! Sends records through one holder, the coordinator, so that the author uploads one copy.
-//! Those that it does not save in time go to `direct`.
+//! Those that it does not save in time go to `fan_out`.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -12,14 +12,14 @@ use rand::seq::SliceRandom;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
-use super::attempt::BatchSender;
 use super::client::is_avoided;
-use super::direct::Delivery;
+use super::fan_out::Delivery;
 use super::eligibility::can_store;
-use super::late_coordinators::Timeliness;
+use super::late_holders::Timeliness;
 use super::message::{Response, Role};
+use super::sender::BatchSender;
 use super::timing::{ATTEMPT_TIMEOUT, HEDGE_DELAY, ROUND_TRIP_TIME, SLOW_SAVE_LATENCY};
-use crate::holder_selection::{get_hedge_delay, get_saturation_margin, report_failure};
+use crate::holder_selection::{get_hedge_delay, get_saturation_margin, guess_voters, report_failure};
 use crate::membership::PeerRecord;
 
 /// The most coordinators that a record is offered to in one attempt, if none accepts it.
@@ -41,7 +41,7 @@ impl BatchSender {
     }
 
     /// Whether a body on a stream must reach a holder that is beyond its download limit. Only
-    /// `direct` limits the concurrent requests to such a holder.
+    /// the author's fan-out limits the concurrent requests to such a holder.
     fn needs_avoided_holder(&self, indices: &[usize]) -> bool {
         let is_avoided = |peer: &Arc<PeerRecord>| is_avoided(&self.writes, peer);
         let mut holders = self.rank_recipients(indices, false);
@@ -63,12 +63,16 @@ impl BatchSender {
         if self.batch.is_short() && !writes.network.is_saturated() {
             // An exchange gains nothing from a connection, so the few connected holders are not preferred.
             writes.environment.with_rng(|rng| holders.shuffle(rng));
+            let address = self.batch.ids[0].address();
+            let history = (self.tally.lock().votes.get_expected_history(address)).clone();
+            let voter_ids = guess_voters(&history, &holders, address);
             holders.sort_by_cached_key(|peer| {
                 let peer_id = &peer.peer_id();
-                let timeliness = writes.late_coordinators.lock().get_timeliness(peer_id);
+                let timeliness = writes.late_holders.lock().get_timeliness(peer_id);
                 (
                     timeliness == Timeliness::Silent,
                     !writes.network.has_direct_path(&peer.address),
+                    !voter_ids.contains(peer_id),
                     !writes.network.is_recent_peer(peer_id),
                     timeliness,
                 )
@@ -112,7 +116,7 @@ impl BatchSender {
         max_coordinator_count: usize,
     ) {
         let (writes, peer_id, indices) = (&*self.writes, coordinators[0].peer_id(), &indices);
-        let body = self.batch.encode_body(writes, indices).await;
+        let body = self.encode_body(indices).await;
         let (is_short, is_large) = (body.is_short(), body.is_large());
         // Hedging because of the own backlog would add to it.
         let queuing_delay = writes.queue.lock().estimate_queuing_delay();
@@ -141,7 +145,7 @@ impl BatchSender {
                     has_acknowledgement.store(true, Ordering::Relaxed);
                     self.count_response(response, indices);
                     if is_short {
-                        (writes.late_coordinators.lock())
+                        (writes.late_holders.lock())
                             .add_latency(&peer_id, started_at.elapsed());
                     }
                 }
@@ -153,12 +157,12 @@ impl BatchSender {
         let (request, request_handle) = abortable(request);
         let lateness_check = async {
             let limit = match is_short {
-                true => writes.late_coordinators.lock().get_latency_limit(),
+                true => writes.late_holders.lock().get_latency_limit(),
                 false => SLOW_SAVE_LATENCY,
             };
             let _ = timeout(limit, request_end.wait_for(|_| false)).await;
             match has_acknowledgement.load(Ordering::Relaxed) {
-                false if is_short => writes.late_coordinators.lock().mark_silent(peer_id),
+                false if is_short => writes.late_holders.lock().mark_silent(peer_id),
                 false if is_large => writes.slow_receivers.lock().add_peer(peer_id),
                 _ => {}
             }

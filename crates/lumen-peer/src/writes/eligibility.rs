@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lumen_core::{Address, IdPrefix, RING_LENGTH};
-use lumen_quorum::rate_seniority;
 
 use super::REPLICA_COUNT;
 use super::obstacles::Obstacle;
@@ -24,16 +23,6 @@ pub(super) fn has_room(services: &Services, peer: &PeerRecord) -> bool {
         let own_bytes = services.store.get_statistics().own_record_bytes;
         own_bytes as f64 * slice_fraction <= allowance_bytes as f64
     })
-}
-
-/// Orders the holders of `address` by how likely they are to be its voters.
-pub(super) fn sort_by_seniority(holders: &mut [Arc<PeerRecord>], address: Address) {
-    holders.sort_by_key(|peer| {
-        (
-            !peer.target_range.contains(address),
-            rate_seniority(peer.started_at, peer.address.is_public, peer.peer_id()),
-        )
-    });
 }
 
 /// Whether `peer` would keep a record outside its slice: it has room, and is not leaving.

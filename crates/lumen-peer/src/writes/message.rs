@@ -1,11 +1,9 @@
 //! The messages of the write service; see `docs/protocol/writes-and-reads.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::join_all;
-use lumen_core::{AddressRange, IdPrefix, PeerId, Record, SecretKey, Signature};
+use lumen_core::{AddressRange, IdPrefix, Record, SecretKey, Signature};
 use lumen_net::{BackoffNotice, encode_batch};
 use lumen_quorum::{Ballot, KnownHistories};
 use lumen_store::Replica;
@@ -15,8 +13,6 @@ use crate::services::Services;
 
 /// The most records in one request.
 pub(super) const MAX_REQUEST_RECORD_COUNT: usize = 4096;
-/// The most holders that one request reaches besides its receiver.
-pub(super) const MAX_TARGET_COUNT: usize = 1024;
 /// The most responses to one request, and the most acknowledgements in one response.
 pub(super) const MAX_RESPONSE_COUNT: usize = 256;
 pub(super) const MAX_HEADER_BYTES: usize = 4096 + MAX_REQUEST_RECORD_COUNT * size_of::<IdPrefix>();
@@ -49,51 +45,18 @@ pub struct RequestHeader {
 /// What the receiver of a request does.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Role {
-    /// It stores the records, forwards them to every holder except the sender, and relays the
-    /// acknowledgements of the voters.
+    /// It stores the records, sends them to every holder except the sender, and relays the
+    /// acknowledgements.
     Coordinator {
         /// Its peers do not count as replicas.
         author_machine_id: Arc<str>,
     },
-    /// It stores the records in its slice.
-    Holder {
-        /// False for a push.
-        needs_acknowledgement: bool,
-        /// The holders to which it pushes the records.
-        delegated: Vec<PeerId>,
-    },
+    /// It stores and acknowledges the records in its slice.
+    Holder,
     /// It stores and acknowledges all records, and hands off those outside its slice.
     TemporaryHolder,
-}
-
-impl Role {
-    /// Stores and acknowledges.
-    pub const HOLDER: Self = Self::Holder {
-        needs_acknowledgement: true,
-        delegated: Vec::new(),
-    };
-    /// Only stores.
-    pub const PUSH: Self = Self::Holder {
-        needs_acknowledgement: false,
-        delegated: Vec::new(),
-    };
-
-    pub(super) fn needs_acknowledgement(&self) -> bool {
-        match self {
-            Self::Holder {
-                needs_acknowledgement,
-                ..
-            } => *needs_acknowledgement,
-            _ => true,
-        }
-    }
-
-    pub(super) fn get_delegated_ids(&self) -> &[PeerId] {
-        match self {
-            Self::Holder { delegated, .. } => delegated,
-            _ => &[],
-        }
-    }
+    /// It stores the records in its slice.
+    Push,
 }
 
 /// How a request carries its records. Only `NextFrame` needs a stream, and has more than one response.
@@ -253,6 +216,13 @@ pub struct Body {
 }
 
 impl Body {
+    pub(super) fn from_records(records: &[Record]) -> Self {
+        Self {
+            content_bytes: count_record_bytes(records),
+            frame: encode_batch(records),
+        }
+    }
+
     /// Whether duplicates of the body could saturate the author's uplink. The author sends such a
     /// body only after `Accepted`, so that trying an unresponsive coordinator costs only a header.
     pub(super) fn is_large(&self) -> bool {
@@ -274,7 +244,7 @@ impl Batch {
     }
 
     pub fn count_bytes(&self) -> usize {
-        self.records.iter().map(|record| record.bytes().len()).sum()
+        count_record_bytes(&self.records)
     }
 
     /// Whether the batch is small enough to be sent without congestion control.
@@ -282,37 +252,23 @@ impl Batch {
         self.count_bytes() <= MAX_SHORT_BATCH_BYTES
     }
 
-    /// Encodes each selection of indices. Most holders cover the same records and share one.
-    pub async fn encode_bodies<'a>(
-        &self,
-        services: &Services,
-        selections: BTreeSet<&'a [usize]>,
-    ) -> BTreeMap<&'a [usize], Body> {
-        let encodings = (selections.iter()).map(|indices| self.encode_body(services, indices));
-        let bodies = join_all(encodings).await;
-        selections.into_iter().zip(bodies).collect()
+    pub fn select_records(&self, indices: &[usize]) -> Vec<Record> {
+        Vec::from_iter(indices.iter().map(|&index| self.records[index].clone()))
     }
 
     /// Encodes the records at `indices`.
     pub async fn encode_body(&self, services: &Services, indices: &[usize]) -> Body {
-        let selected: Vec<Record> = indices
-            .iter()
-            .map(|&index| self.records[index].clone())
-            .collect();
-        let content_bytes = selected.iter().map(|record| record.bytes().len()).sum();
-        let frame = if content_bytes <= MAX_INLINE_BODY_BYTES {
-            encode_batch(&selected)
-        } else {
-            services
-                .executor()
-                .run_compute_job(move || encode_batch(&selected))
-                .await
-        };
-        Body {
-            content_bytes,
-            frame,
+        let records = self.select_records(indices);
+        if count_record_bytes(&records) <= MAX_INLINE_BODY_BYTES {
+            return Body::from_records(&records);
         }
+        let encode = move || Body::from_records(&records);
+        services.executor().run_compute_job(encode).await
     }
+}
+
+pub(super) fn count_record_bytes(records: &[Record]) -> usize {
+    records.iter().map(|record| record.bytes().len()).sum()
 }
 
 #[cfg(test)]

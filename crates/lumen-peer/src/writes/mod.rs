@@ -1,31 +1,33 @@
 //! Writes: the outbox, the votes and replicas that save a record, and push.
 //!
-//! At the author, a record passes through `submission`, `queue`, `dispatch`, `grouping` and `attempt`,
-//! which sends it to its voters (`direct`) or to one holder (`coordinated`). There `replica` stores it,
-//! passes it to `forwarding`, and returns the signed acknowledgements, which `tally` counts. A record
-//! that lacks only its quorum stays in `copies` until `quorum_polling` finds one.
+//! At the author, a record passes through `submission`, `queue`, `dispatch`, `grouping` and `attempt`.
+//! `fan_out` sends it to the voters, where `replica` stores it and signs an acknowledgement, which `tally`
+//! counts. The other holders get it by `pushes`. The author runs the fan-out itself, or has one holder
+//! run it (`coordinated` and `coordinator`). A record that lacks only its quorum stays in `copies` until
+//! `quorum_polling` finds one.
 
 mod allowances;
 mod attempt;
 mod client;
 mod coordinated;
+mod coordinator;
 mod copies;
-mod direct;
-mod direct_requests;
 mod dispatch;
 mod eligibility;
-mod forwarding;
+mod fan_out;
+mod fan_out_requests;
 mod grouping;
-mod late_coordinators;
+mod late_holders;
 mod losses;
 pub mod message;
 mod minority;
 mod obstacles;
-mod push_buffer;
+mod pushes;
 mod queue;
 mod quorum_polling;
 mod refetch;
 mod replica;
+mod sender;
 mod signing_clock;
 mod slow_receivers;
 mod submission;
@@ -37,26 +39,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::{
-    Address, AddressRange, IdPrefix, Problem, RING_LENGTH, RecordError, RecordId, Timestamp,
+    IdPrefix, Problem, RecordError, RecordId, Timestamp,
 };
-use lumen_quorum::Rule;
 use lumen_store::{Replica, StoreError};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
 use self::allowances::Allowances;
 pub(crate) use self::allowances::get_allowance_bytes;
-use self::late_coordinators::LateCoordinators;
+use self::late_holders::LateHolders;
 pub(crate) use self::losses::{describe_lost_writes, get_write_result};
-use self::message::list_ballot_ranges;
 use self::obstacles::{Obstacles, describe_missing_quorum};
-use self::push_buffer::PushBuffer;
+use self::pushes::{PushBuffer, PushQueues};
 use self::queue::SendQueue;
 pub(crate) use self::refetch::run_refetch_loop;
 pub(crate) use self::replica::handle_stream;
 use self::signing_clock::SigningClock;
 pub(crate) use self::submission::{write_payload, write_records};
-use self::tally::BatchTally;
 use crate::byte_budget::ByteBudget;
 use crate::ingest::Ingest;
 use crate::repair::Repair;
@@ -160,19 +159,20 @@ pub(crate) struct Writes {
     /// One permit per byte of client requests.
     submission_permits: Semaphore,
     attempt_permits: Semaphore,
-    late_coordinators: Mutex<LateCoordinators>,
+    late_holders: Mutex<LateHolders>,
     obstacles: Mutex<Obstacles>,
     signing_clock: Mutex<SigningClock>,
     queue: Mutex<SendQueue>,
     queue_changed: Notify,
     /// Signals that the outbox may hold records that are neither queued nor in flight.
     retry_needed: Notify,
+    push_queues: PushQueues,
     push_buffer: PushBuffer,
     allowances: Mutex<Allowances>,
     slow_receivers: Mutex<slow_receivers::SlowReceivers>,
     /// Uncompressed records from other peers, until they are stored.
     incoming_budget: ByteBudget<{ 24 << 20 }, { 64 << 20 }>,
-    /// Compressed records for other holders, until they are acknowledged.
+    /// The records that this peer coordinates or pushes, until their requests end.
     forwarding_budget: ByteBudget<{ 4 << 20 }, { 64 << 20 }>,
 }
 
@@ -192,12 +192,13 @@ impl Writes {
             repair,
             submission_permits: Semaphore::new(MAX_SUBMITTED_BYTES),
             attempt_permits: Semaphore::new(MAX_ATTEMPT_COUNT),
-            late_coordinators: Mutex::default(),
+            late_holders: Mutex::default(),
             obstacles: Mutex::default(),
             signing_clock: Mutex::default(),
             queue: Mutex::default(),
             queue_changed: Notify::new(),
             retry_needed: Notify::new(),
+            push_queues: PushQueues::default(),
             push_buffer: PushBuffer::default(),
             allowances: Mutex::default(),
             slow_receivers: Mutex::default(),
@@ -244,15 +245,9 @@ impl Writes {
         self.store.was_write_saved(id) || !self.queue.lock().copies.get_replicas(id).is_empty()
     }
 
-    /// The tally extends beyond `ids`, so that the cached histories serve writes to nearby addresses.
-    fn create_tally(&self, author_machine_id: Arc<str>, ids: &[IdPrefix]) -> BatchTally {
-        let margin = self.membership.get_own_record().slice.range().length() / 8;
-        let ranges = Vec::from_iter(list_ballot_ranges(ids).into_iter().map(|range| {
-            let length = RING_LENGTH.min(range.length() + 2 * margin);
-            AddressRange::new(range.start().wrapping_sub(margin as Address), length)
-        }));
-        let votes = self.voting.create_tally(Rule::Write, &ranges);
-        BatchTally::new(author_machine_id, ids.to_vec(), votes)
+    /// Whether short writes are frequent enough to trade their latency for packets and fsyncs.
+    fn is_busy(&self) -> bool {
+        self.ingest.arrivals.has_frequent_short_writes()
     }
 
     /// Network time, which differs for each call.

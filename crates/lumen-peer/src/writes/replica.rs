@@ -3,21 +3,17 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::StreamExt;
-use futures::channel::mpsc;
-use futures::future::join3;
 use lumen_core::ranges::merge_ranges;
 use lumen_core::{AddressRange, IdPrefix, Record, VerifiedRecord};
-use lumen_net::{FrameSender, MAX_BATCH_BYTES, NetError, Stream, decode_batch};
-use tokio::time::{Instant, timeout, timeout_at};
+use lumen_net::{MAX_BATCH_BYTES, NetError, Stream, decode_batch};
+use tokio::time::{Instant, timeout};
 
-use super::forwarding::{forward_batch, select_forwards};
+use super::coordinator::coordinate_write;
 use super::message::{
     Acknowledgement, Batch, Content, MAX_HEADER_BYTES, MAX_INLINE_BODY_BYTES,
     MAX_REQUEST_RECORD_COUNT, RequestHeader, Response, Role, list_ballot_ranges,
 };
-use super::tally::BatchTally;
-use super::timing::{ATTEMPT_TIMEOUT, SHORT_REQUEST_TIMEOUT};
+use super::timing::ATTEMPT_TIMEOUT;
 use super::{Writes, get_allowance_bytes};
 use crate::ingest::verify_records;
 
@@ -31,7 +27,7 @@ pub(crate) async fn handle_stream(writes: &Arc<Writes>, stream: Stream) -> Resul
         .unwrap_or(Err(NetError::Timeout))
 }
 
-async fn serve_request(writes: &Writes, mut stream: Stream) -> Result<(), NetError> {
+async fn serve_request(writes: &Arc<Writes>, mut stream: Stream) -> Result<(), NetError> {
     let header: RequestHeader = stream.receive_request(MAX_HEADER_BYTES).await?;
     let Stream {
         remote_id,
@@ -78,29 +74,15 @@ async fn serve_request(writes: &Writes, mut stream: Stream) -> Result<(), NetErr
     check_limit("the size of the body", frame.len(), max_frame_bytes)?;
     let received_at = Instant::now();
     let encoded = decode_records(writes, content_bytes, frame).await?;
-    let (header, role) = (&header, &header.role);
-    let is_inline = matches!(header.content, Content::Inline(_));
-    if is_inline
-        && !role.needs_acknowledgement()
-        && role.get_delegated_ids().is_empty()
-        && writes.push_buffer.try_add_records(&encoded)
-    {
-        return Ok(());
+    if matches!(header.content, Content::Inline(_)) {
+        writes.ingest.arrivals.count_short_writes(encoded.len());
+        if matches!(header.role, Role::Push) && writes.push_buffer.try_add_records(&encoded) {
+            return Ok(());
+        }
     }
     let (batch, records) = verify_all_records(writes, encoded).await?;
-    let ids = &batch.ids.clone();
-    let tally = match role {
-        Role::Coordinator { author_machine_id } => {
-            Some(writes.create_tally(author_machine_id.clone(), ids))
-        }
-        _ => None,
-    };
-    let forwards = select_forwards(writes, remote_id, role, tally.as_ref(), &batch);
-
-    let (own_sender, acknowledgements) = mpsc::unbounded();
-    let forwarding = forward_batch(writes, header, batch, forwards, own_sender.clone());
     let work = async {
-        let stored_indices = match role {
+        let stored_indices = match header.role {
             // A peer that has left hands nothing off.
             Role::TemporaryHolder => match writes.repair.acquire_append_guard().await {
                 Some(_guard) => store_records(writes, records, AddressRange::FULL).await,
@@ -112,19 +94,20 @@ async fn serve_request(writes: &Writes, mut stream: Stream) -> Result<(), NetErr
         (writes.network.load()).add_service_time(received_at.elapsed(), content_bytes);
         stored_indices
     };
-    let storing = async move {
-        if role.needs_acknowledgement() {
-            let acknowledgement = acknowledge_work(writes, header, ids, work).await;
-            if !acknowledgement.is_empty() {
-                let _ = own_sender.unbounded_send(acknowledgement);
-            }
-        } else {
-            work.await;
+    match &header.role {
+        Role::Push => drop(work.await),
+        Role::Coordinator { author_machine_id } => {
+            let (author, ids) = ((remote_id, author_machine_id.clone()), batch.ids.clone());
+            let storing = acknowledge_work(writes, &header, &ids, work);
+            Box::pin(coordinate_write(writes, author, &header, batch, storing, sender)).await;
         }
-    };
-    let tally = tally.filter(|_| is_inline);
-    let responding = send_responses(sender, header, acknowledgements, tally, ids.len());
-    join3(storing, forwarding, responding).await;
+        Role::Holder | Role::TemporaryHolder => {
+            let acknowledgement = acknowledge_work(writes, &header, &batch.ids, work).await;
+            if !acknowledgement.is_empty() {
+                (sender.send_message(&Response::Acknowledged(vec![acknowledgement]))).await?;
+            }
+        }
+    }
     Ok(())
 }
 
@@ -157,43 +140,6 @@ async fn verify_copies(writes: &Writes, ids: &[IdPrefix]) -> Vec<usize> {
     }
     let intact_ids = (writes.run_store_job(|store| store.find_intact_records(stored_ids))).await;
     Vec::from_iter((0..ids.len()).filter(|&index| intact_ids.contains(&ids[index])))
-}
-
-/// Sends each acknowledgement as it arrives. A coordinator with `tally` has only one response, and
-/// sends it once the records are saved. It verifies nothing, so a forgery can only make that early.
-async fn send_responses(
-    mut sender: FrameSender,
-    header: &RequestHeader,
-    acknowledgements: mpsc::UnboundedReceiver<Acknowledgement>,
-    tally: Option<BatchTally>,
-    record_count: usize,
-) {
-    let mut known = header.known.clone();
-    let omit_histories = |mut acknowledgement: Acknowledgement| {
-        acknowledgement.ballot.omit_known_histories(&mut known);
-        acknowledgement
-    };
-    let Some(mut tally) = tally else {
-        let mut responses = (acknowledgements.map(omit_histories)).map(|it| vec![it]);
-        // The author ends the stream once it has enough acknowledgements; the push continues.
-        while let Some(response) = responses.next().await.map(Response::Acknowledged)
-            && sender.send_message(&response).await.is_ok()
-        {}
-        return;
-    };
-    let (mut acknowledgements, mut collected) = (acknowledgements, Vec::new());
-    let all_indices = Vec::from_iter(0..record_count);
-    let deadline = Instant::now() + SHORT_REQUEST_TIMEOUT / 2;
-    while !tally.is_batch_saved()
-        && let Ok(Some(acknowledgement)) = timeout_at(deadline, acknowledgements.next()).await
-    {
-        let indices = acknowledgement.select_indices(&all_indices);
-        let replica = acknowledgement.replica.clone();
-        tally.add_acknowledgement(replica, &acknowledgement.ballot, &indices);
-        collected.push(acknowledgement);
-    }
-    let response = Response::Acknowledged(collected.into_iter().map(omit_histories).collect());
-    drop(sender.send_message(&response).await);
 }
 
 fn check_limit(name: &str, value: usize, maximum: usize) -> Result<(), NetError> {
@@ -238,7 +184,7 @@ async fn verify_all_records(
 /// Stores the valid records of the push buffer.
 pub(super) async fn run_push_loop(writes: Arc<Writes>) {
     loop {
-        let encoded = writes.push_buffer.take_batch().await;
+        let encoded = writes.push_buffer.take_batch(|| writes.is_busy()).await;
         let (started_at, byte_count) = (Instant::now(), encoded.iter().map(Bytes::len).sum());
         let results = verify_records(&writes, encoded).await;
         let records = results.into_iter().flatten().collect();

@@ -189,7 +189,7 @@ impl MockHolder {
     }
 
     async fn send_requests(self: Arc<Self>, address: PeerAddress) {
-        let roles = [create_coordinator_role(), Role::HOLDER]
+        let roles = [create_coordinator_role(), Role::Holder]
             .into_iter()
             .cycle();
         let purposes = [Purpose::Gossip, Purpose::Full, Purpose::Handoff]

@@ -1,20 +1,18 @@
-//! The requests of `direct` to one peer: offers, uploads, repeated votes and pushes.
+//! The requests of `fan_out` to one peer: offers, uploads, repeated votes and pushes.
 
 use std::pin::pin;
 use std::sync::Arc;
 
-use futures::FutureExt;
-use futures::future::join_all;
 use lumen_core::PeerId;
 use lumen_net::NetError;
 use tokio::time::{Instant, timeout};
 
-use super::attempt::BatchSender;
-use super::client::{Request, is_avoided};
+use super::client::is_avoided;
 use super::eligibility::{can_store, has_room};
 use super::message::{Content, Role};
+use super::pushes::{enqueue_push, start_push};
+use super::sender::BatchSender;
 use super::timing::{ATTEMPT_TIMEOUT, SLOW_SAVE_LATENCY, TARGET_SAVE_LATENCY};
-use crate::holder_selection::report_failure;
 use crate::membership::PeerRecord;
 
 /// A holder acknowledges each part by itself, so that a slow link makes progress within a timeout.
@@ -37,6 +35,12 @@ pub(super) enum Event {
 }
 
 impl BatchSender {
+    /// An author sends a large batch itself only after a coordinator has failed, for which its own
+    /// uplink may be the cause.
+    pub(super) fn uploads_in_turns(&self) -> bool {
+        !self.batch.is_short() && !self.is_coordinator()
+    }
+
     /// Those of `indices` that still need a copy at `recipient`.
     fn list_needed_indices(&self, recipient: &Recipient, indices: &[usize]) -> Vec<usize> {
         let (tally, peer) = (self.tally.lock(), &recipient.peer);
@@ -65,7 +69,7 @@ impl BatchSender {
     /// Asks `peer` to verify and acknowledge the copies that it has.
     async fn send_ids(&self, peer: &PeerRecord, indices: &[usize]) -> Result<(), NetError> {
         let ids = indices.iter().map(|&index| self.batch.ids[index]).collect();
-        let request = self.create_request(peer, Role::HOLDER);
+        let request = self.create_request(peer, Role::Holder);
         self.count_response(request.send_content(Content::Ids(ids)).await?, indices);
         Ok(())
     }
@@ -93,7 +97,7 @@ impl BatchSender {
     ) -> Event {
         let peer_id = recipient.peer.peer_id();
         let uploading = async {
-            if self.batch.is_short() {
+            if !self.uploads_in_turns() {
                 // Other holders may save the records during the delay.
                 (self
                     .writes
@@ -178,40 +182,31 @@ impl BatchSender {
         }
         let role = match recipient.is_temporary {
             true => Role::TemporaryHolder,
-            false => Role::HOLDER,
+            false => Role::Holder,
         };
-        let body = self.batch.encode_body(&self.writes, indices).await;
+        // An author's send window bounds its memory. A running request keeps the whole batch.
+        let (budget, peer_id) = (&self.writes.forwarding_budget, recipient.peer.peer_id());
+        let reserve = || budget.try_reserve(peer_id, self.batch.count_bytes());
+        let reservation = self.is_coordinator().then(reserve);
+        let _reservation = reservation.map(|it| it.ok_or(NetError::Closed)).transpose()?;
+        let body = self.encode_body(indices).await;
         let request = self.create_request(&recipient.peer, role);
         (request.send_body(body, |response| self.count_response(response, indices))).await
     }
 
-    /// The pushes outlive the attempt if they need a dial or wait for the upload limit. An avoided
-    /// holder fetches the records by gossip.
+    /// Pushes the records at `indices` to each of `holders` that stores them. That outlives the attempt.
     pub(super) async fn start_pushes(&self, holders: &[Arc<PeerRecord>], indices: &[usize]) {
-        let holders = holders.iter().filter(|it| !is_avoided(&self.writes, it));
-        let selections = Vec::from_iter(holders.filter_map(|holder| {
+        let is_batched = self.batch.is_short() && self.writes.is_busy();
+        for holder in holders {
             let mut indices = indices.to_vec();
             indices.retain(|&index| can_store(holder, &self.batch.ids[index]));
-            (!indices.is_empty()).then_some((holder, indices))
-        }));
-        let distinct = selections.iter().map(|(_, indices)| &**indices).collect();
-        let bodies = self.batch.encode_bodies(&self.writes, distinct).await;
-        let pushes = join_all(selections.iter().map(|(holder, indices)| {
-            let (writes, holder) = (self.writes.clone(), Arc::clone(holder));
-            let body = bodies[&**indices].clone();
-            async move {
-                let request = Request {
-                    services: &writes,
-                    peer: &holder,
-                    nonce: Default::default(),
-                    known: Default::default(),
-                    role: Role::PUSH,
-                };
-                if let Err(error) = request.send_body(body, drop).await {
-                    report_failure(&writes, holder.peer_id(), &error);
-                }
+            if indices.is_empty() || is_avoided(&self.writes, holder) {
+                continue;
             }
-        }));
-        (self.writes.executor()).spawn_detached(pushes.map(drop));
+            match is_batched {
+                true => enqueue_push(&self.writes, holder, self.batch.select_records(&indices)),
+                false => start_push(&self.writes, holder, self.encode_body(&indices).await),
+            }
+        }
     }
 }

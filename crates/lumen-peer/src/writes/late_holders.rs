@@ -1,4 +1,4 @@
-//! The coordinators that recently took much longer than the others. No I/O.
+//! The coordinators and voters that recently took much longer than the others. No I/O.
 //!
 //! Membership needs seconds to detect a failure and never reports a slow peer. Meanwhile a busy
 //! author would send a share of all its writes to that holder.
@@ -26,14 +26,14 @@ pub(super) enum Timeliness {
 }
 
 #[derive(Default)]
-pub(super) struct LateCoordinators {
+pub(super) struct LateHolders {
     /// Newest first.
     latencies: VecDeque<Duration>,
     /// Each with the latency of its overdue response, once known, and the time at which it was due.
     peers: BTreeMap<PeerId, (Option<Duration>, Instant)>,
 }
 
-impl LateCoordinators {
+impl LateHolders {
     /// Records a response of `peer_id`.
     pub fn add_latency(&mut self, peer_id: &PeerId, latency: Duration) {
         if let Some((first_latency, _)) = self.peers.get_mut(peer_id) {
@@ -75,7 +75,7 @@ mod tests {
 
     #[test]
     fn coordinator_is_slow_only_relative_to_the_current_latencies() {
-        let (mut coordinators, peer_id) = (LateCoordinators::default(), PeerId([1; 32]));
+        let (mut coordinators, peer_id) = (LateHolders::default(), PeerId([1; 32]));
         let other_id = PeerId([2; 32]);
         for _ in 0..2 {
             coordinators.add_latency(&other_id, Duration::from_millis(180));

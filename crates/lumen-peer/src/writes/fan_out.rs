@@ -1,7 +1,8 @@
-//! Sends records from the author straight to their voters.
+//! Sends records straight to their voters, from their author or its coordinator.
 //!
-//! All voters are asked at once, so the fastest quorum decides the latency. If too few respond, other
-//! holders are asked, and then temporary holders, until the records are on 3 other machines.
+//! All voters are asked at once, so the fastest quorum decides the latency. A busy coordinator starts with
+//! a quorum and one spare. If too few respond, other holders are asked, and then temporary holders, until
+//! the records are on 3 other machines.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,12 +14,13 @@ use lumen_core::PeerId;
 use lumen_net::NetError;
 use tokio::time::{Instant, sleep_until};
 
-use super::attempt::BatchSender;
 use super::client::is_avoided;
-use super::direct_requests::{Event, Recipient};
-use super::eligibility::{can_store, sort_by_seniority};
+use super::fan_out_requests::{Event, Recipient};
+use super::eligibility::can_store;
+use super::late_holders::Timeliness;
+use super::sender::BatchSender;
 use super::timing::{HEDGE_DELAY, ROUND_TRIP_TIME, SLOW_SAVE_LATENCY};
-use crate::holder_selection::{get_saturation_margin, report_failure};
+use crate::holder_selection::{REMAINING_VOTER_DELAY, get_saturation_margin, report_failure, sort_by_seniority};
 use crate::membership::PeerRecord;
 
 /// A silent holder is replaced after [`HEDGE_DELAY`] plus this multiple of the fastest one's latency.
@@ -48,18 +50,24 @@ impl BatchSender {
     ) -> BoxFuture<'a, ()> {
         match indices.iter().all(|&it| self.tally.lock().is_saved(it)) {
             true => std::future::ready(()).boxed(),
-            false => self.run_direct_requests(indices, delivery).boxed(),
+            false => self.run_fan_out(indices, delivery, None).boxed(),
         }
     }
 
-    async fn run_direct_requests(&self, indices: &[usize], delivery: Delivery) {
+    /// `own_work` ends once a coordinator has counted its own acknowledgement.
+    pub(super) async fn run_fan_out(
+        &self,
+        indices: &[usize],
+        delivery: Delivery,
+        own_work: Option<BoxFuture<'_, ()>>,
+    ) {
         let writes = &*self.writes;
-        let needs_offer = delivery == Delivery::Repeated || !self.batch.is_short();
+        let needs_offer = delivery == Delivery::Repeated || self.uploads_in_turns();
         let mut unasked = self.rank_recipients(indices, needs_offer);
         let mut unasked_temporary = self.temporary_holders.clone();
         // A coordinator that has responded has pushed the records, and the uplink is not congested.
         let has_response = self.tally.lock().has_acknowledgement();
-        let mut needs_push = writes.config.is_push_enabled && !needs_offer && !has_response;
+        let mut needs_push = self.is_push_enabled() && !needs_offer && !has_response;
         let mut requests = FuturesUnordered::<BoxFuture<Event>>::new();
         // The asked peers that have not finished and are not late, and those of them that are silent.
         let (mut awaited, mut silent_ids) = (Vec::<Arc<PeerRecord>>::new(), BTreeSet::new());
@@ -68,13 +76,32 @@ impl BatchSender {
         let (mut asked_at, mut first_ask_times) = (Instant::now(), BTreeMap::new());
         let mut first_latency = has_response.then_some(ROUND_TRIP_TIME);
         let (mut selection_count, mut extra_selection_count) = (1, 0);
+        if let Some(own_work) = own_work {
+            let own_record = writes.membership.get_own_record();
+            let event = Event::Finished(own_record.peer_id(), Ok(()));
+            requests.push(own_work.map(|()| event).boxed());
+            silent_ids.insert(own_record.peer_id());
+            awaited.push(own_record);
+        }
+        // Until this time, only a quorum and one spare are asked.
+        let mut minimal_until = (self.is_coordinator() && self.batch.is_short() && writes.is_busy())
+            .then(|| asked_at + REMAINING_VOTER_DELAY + get_saturation_margin(writes));
+        let mut needs_spare = minimal_until.is_some() && needs_push;
+        if minimal_until.is_some() {
+            self.sort_by_request_cost(&mut unasked);
+        }
         loop {
-            let mut recipients =
-                self.select_recipients(indices, &mut unasked, &mut unasked_temporary, &awaited);
+            let mut select = |awaited: &[Arc<PeerRecord>]| {
+                let candidates = (&mut unasked, &mut unasked_temporary);
+                self.select_recipients(indices, candidates, awaited, minimal_until.is_none())
+            };
+            let mut recipients = select(&awaited);
+            if std::mem::take(&mut needs_spare) {
+                let others = recipients.iter().skip(1).map(|it| it.peer.clone());
+                recipients.extend(select(&[awaited.clone(), others.collect()].concat()));
+            }
             for _ in 0..std::mem::take(&mut extra_selection_count) {
-                let extra =
-                    self.select_recipients(indices, &mut unasked, &mut unasked_temporary, &[]);
-                recipients.extend(extra);
+                recipients.extend(select(&[]));
             }
             for recipient in recipients {
                 asked_at = Instant::now();
@@ -107,7 +134,11 @@ impl BatchSender {
             }
             needs_search &= !awaited.is_empty();
             // An attempt that fails, as under congestion, thus costs half of the datagrams.
-            if needs_push && (indices.iter()).any(|&index| self.tally.lock().is_replicated(index)) {
+            let is_push_due = |&index: &usize| match minimal_until {
+                Some(_) => self.tally.lock().is_batch_saved(),
+                None => self.tally.lock().is_replicated(index),
+            };
+            if needs_push && indices.iter().any(is_push_due) {
                 needs_push = false;
                 self.start_pushes(&unasked, indices).await;
             }
@@ -117,6 +148,7 @@ impl BatchSender {
             }) + get_saturation_margin(writes);
             let is_silent = |peer: &Arc<PeerRecord>| silent_ids.contains(&peer.peer_id());
             let can_park = delivery == Delivery::First
+                && !self.is_coordinator()
                 && awaited.is_empty()
                 // Such a holder is late because it has asked for a delay.
                 && !(silent_ids.iter()).any(|id| writes.network.write_backoffs().is_avoided(id))
@@ -126,9 +158,17 @@ impl BatchSender {
             let event = tokio::select! {
                 biased;
                 event = requests.next() => event,
+                () = sleep_until(minimal_until.unwrap_or(asked_at)), if minimal_until.is_some() => {
+                    minimal_until = None;
+                    silent_ids.iter().for_each(|id| writes.late_holders.lock().mark_silent(*id));
+                    continue;
+                }
                 () = sleep_until(asked_at + hedge_delay), if awaited.iter().any(is_silent) => {
                     for peer in awaited.extract_if(.., |peer| is_silent(peer)) {
-                        if first_latency.is_some() && !writes.network.is_saturated() {
+                        if first_latency.is_some()
+                            && first_ask_times.contains_key(&peer.peer_id())
+                            && !writes.network.is_saturated()
+                        {
                             report_failure(writes, peer.peer_id(), &NetError::Timeout);
                         }
                     }
@@ -145,6 +185,7 @@ impl BatchSender {
             };
             let get_latency = |peer_id| first_ask_times.get(&peer_id).map(Instant::elapsed);
             match event {
+                None if minimal_until.take().is_some() => {}
                 None => return,
                 Some(Event::OfferAnswered(recipient)) => {
                     first_latency = first_latency.or(get_latency(recipient.peer.peer_id()));
@@ -170,6 +211,25 @@ impl BatchSender {
                 }
             }
         }
+    }
+
+    /// Gossip delivers the copies that a saturated coordinator omits. For a short batch it would cost more.
+    fn is_push_enabled(&self) -> bool {
+        self.writes.config.is_push_enabled
+            && (self.batch.is_short() || !self.is_coordinator() || !self.writes.network.is_saturated())
+    }
+
+    /// Puts those of equal `holders` first that respond in time and need no forwarder.
+    fn sort_by_request_cost(&self, holders: &mut [Arc<PeerRecord>]) {
+        let writes = &*self.writes;
+        holders.sort_by_cached_key(|peer| {
+            (
+                peer.allowance_bytes.is_some(),
+                self.rate_downlink(peer),
+                writes.late_holders.lock().get_timeliness(&peer.peer_id()) == Timeliness::Silent,
+                !writes.network.has_direct_path(&peer.address),
+            )
+        });
     }
 
     fn find_holder(&self, peer_id: PeerId) -> Option<Arc<PeerRecord>> {
@@ -208,12 +268,12 @@ impl BatchSender {
     fn select_recipients(
         &self,
         indices: &[usize],
-        unasked: &mut Vec<Arc<PeerRecord>>,
-        unasked_temporary: &mut Vec<Arc<PeerRecord>>,
+        (unasked, unasked_temporary): (&mut Vec<Arc<PeerRecord>>, &mut Vec<Arc<PeerRecord>>),
         awaited: &[Arc<PeerRecord>],
+        allows_spares: bool,
     ) -> Vec<Recipient> {
         let is_spare = |peer: &PeerRecord| {
-            self.writes.config.is_push_enabled && self.rate_downlink(peer) == (false, None)
+            allows_spares && self.is_push_enabled() && self.rate_downlink(peer) == (false, None)
         };
         let tally = self.tally.lock();
         let mut peers = tally.select_holders(indices, unasked, awaited, is_spare);

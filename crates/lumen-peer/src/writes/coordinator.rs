@@ -1,0 +1,79 @@
+//! The coordinator's side of a write: it runs the fan-out for the author, and relays the acknowledgements.
+
+use std::sync::Arc;
+
+use futures::channel::mpsc;
+use futures::future::join;
+use futures::{FutureExt, StreamExt};
+use lumen_core::PeerId;
+use lumen_net::FrameSender;
+use rand::seq::SliceRandom;
+use tokio::time::timeout;
+
+use super::Writes;
+use super::fan_out::Delivery;
+use super::message::{Acknowledgement, Batch, Content, RequestHeader, Response};
+use super::sender::BatchSender;
+use super::timing::SHORT_REQUEST_TIMEOUT;
+
+/// Sends `batch` to the other holders while `storing` makes it durable here.
+pub(super) async fn coordinate_write(
+    writes: &Arc<Writes>,
+    (author_id, author_machine_id): (PeerId, Arc<str>),
+    header: &RequestHeader,
+    batch: Batch,
+    storing: impl Future<Output = Acknowledgement> + Send,
+    frame_sender: FrameSender,
+) {
+    let mut holders = writes.membership.get_neighborhood().neighbors.clone();
+    holders.retain(|peer| {
+        let range = peer.slice.range();
+        peer.peer_id() != author_id && batch.ids.iter().any(|id| range.contains(id.address()))
+    });
+    writes.environment.with_rng(|rng| holders.shuffle(rng));
+    let indices = Vec::from_iter(0..batch.ids.len());
+    let (relay, acknowledgements) = mpsc::unbounded();
+    let mut sender = BatchSender::new(writes, author_machine_id, header.nonce, holders, batch);
+    sender.relay = Some(relay.clone());
+    let (sender, indices) = (&sender, &indices);
+
+    // The fan-out waits for the own acknowledgement like for any other, but cannot cancel its work.
+    let storing = storing.map(|it| sender.add_acknowledgement(it, indices));
+    let storing = storing.shared();
+    let sending = async {
+        let own_work = Some(storing.clone().boxed());
+        (sender.run_fan_out(indices, Delivery::First, own_work)).await;
+        relay.close_channel();
+    };
+    let relaying = relay_acknowledgements(sender, header, acknowledgements, frame_sender);
+    join(join(storing.clone(), sending), relaying).await;
+}
+
+/// Sends each acknowledgement as it arrives, until the channel closes. An exchange has only one response,
+/// which is sent then. The requests to the voters continue if the author has stopped reading.
+async fn relay_acknowledgements(
+    sender: &BatchSender,
+    header: &RequestHeader,
+    acknowledgements: mpsc::UnboundedReceiver<Acknowledgement>,
+    mut frame_sender: FrameSender,
+) {
+    let mut known = header.known.clone();
+    let mut acknowledgements = acknowledgements.map(|mut acknowledgement| {
+        (sender.tally.lock().votes).attach_histories(&mut acknowledgement.ballot, &mut known);
+        acknowledgement
+    });
+    if matches!(header.content, Content::NextFrame { .. }) {
+        while let Some(acknowledgement) = acknowledgements.next().await
+            && let response = Response::Acknowledged(vec![acknowledgement])
+            && frame_sender.send_message(&response).await.is_ok()
+        {}
+        return;
+    }
+    let mut collected = Vec::new();
+    let collecting = acknowledgements.for_each(|it| {
+        collected.push(it);
+        std::future::ready(())
+    });
+    let _ = timeout(SHORT_REQUEST_TIMEOUT / 2, collecting).await;
+    drop((frame_sender.send_message(&Response::Acknowledged(collected))).await);
+}

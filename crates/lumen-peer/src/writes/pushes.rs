@@ -1,0 +1,110 @@
+//! Pushes: the copies for the holders that a save does not need.
+//!
+//! Nobody waits for them. So a busy sender collects the short writes for each holder into one message,
+//! and the receiver collects messages, which then share a verification and an fsync.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lumen_core::{PeerId, Record};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use super::Writes;
+use super::client::{Request, is_avoided};
+use super::message::{Body, MAX_SHORT_BATCH_BYTES, Role, count_record_bytes};
+use super::timing::ATTEMPT_TIMEOUT;
+use crate::holder_selection::report_failure;
+use crate::ingest::MAX_BATCHED_ARRIVAL_AGE;
+use crate::membership::PeerRecord;
+
+/// With the receiver's delay, this is below the age up to which sync rounds leave out recent arrivals.
+const SENDER_DELAY: Duration = MAX_BATCHED_ARRIVAL_AGE.saturating_sub(Duration::from_secs(5));
+const RECEIVER_DELAY: Duration = Duration::from_secs(1);
+/// A busy receiver waits this much longer, unless it has [`MIN_BUSY_RECORD_COUNT`] records.
+const BUSY_RECEIVER_DELAY: Duration = Duration::from_secs(3);
+const MIN_BUSY_RECORD_COUNT: usize = 8;
+const MAX_BUFFERED_BYTES: usize = 256 << 10;
+
+/// The records that wait for each holder. Each entry has a task that removes and sends it.
+#[derive(Default)]
+pub(super) struct PushQueues(Mutex<BTreeMap<PeerId, Vec<Record>>>);
+
+/// Sends `records` to `holder` within [`SENDER_DELAY`], in a short batch with others.
+pub(super) fn enqueue_push(writes: &Arc<Writes>, holder: &Arc<PeerRecord>, records: Vec<Record>) {
+    let mut queues = writes.push_queues.0.lock();
+    let queue = queues.entry(holder.peer_id()).or_insert_with(|| {
+        let (task_writes, holder) = (writes.clone(), holder.clone());
+        writes.executor().spawn_detached(async move {
+            sleep(SENDER_DELAY).await;
+            let records = task_writes.push_queues.0.lock().remove(&holder.peer_id());
+            let body = Body::from_records(&records.unwrap_or_default());
+            start_push(&task_writes, &holder, body);
+        });
+        Vec::new()
+    });
+    if count_record_bytes(queue) + count_record_bytes(&records) > MAX_SHORT_BATCH_BYTES {
+        start_push(writes, holder, Body::from_records(&std::mem::take(queue)));
+    }
+    queue.extend(records);
+}
+
+/// Sends `body` at once. A holder that is avoided, or has too many running requests, gets it by gossip.
+pub(super) fn start_push(writes: &Arc<Writes>, holder: &Arc<PeerRecord>, body: Body) {
+    let reservation = (writes.forwarding_budget).try_reserve(holder.peer_id(), body.frame.len());
+    if reservation.is_none() || is_avoided(writes, holder) {
+        return;
+    }
+    let (task_writes, holder) = (writes.clone(), holder.clone());
+    writes.executor().spawn_detached(async move {
+        let request = Request {
+            services: &task_writes,
+            peer: &holder,
+            nonce: Default::default(),
+            known: Default::default(),
+            role: Role::Push,
+        };
+        if let Ok(Err(error)) = timeout(ATTEMPT_TIMEOUT, request.send_body(body, drop)).await {
+            report_failure(&task_writes, holder.peer_id(), &error);
+        }
+        drop(reservation);
+    });
+}
+
+/// The pushed records that are not stored yet.
+#[derive(Default)]
+pub(super) struct PushBuffer {
+    /// Unverified records, and their total size.
+    content: Mutex<(Vec<Bytes>, usize)>,
+    became_nonempty: Notify,
+}
+
+impl PushBuffer {
+    /// Returns false, and adds nothing, if `records` do not fit.
+    pub fn try_add_records(&self, records: &[Bytes]) -> bool {
+        let (buffered, byte_count) = &mut *self.content.lock();
+        let new_byte_count = *byte_count + records.iter().map(Bytes::len).sum::<usize>();
+        if new_byte_count > MAX_BUFFERED_BYTES {
+            return false;
+        }
+        if buffered.is_empty() {
+            self.became_nonempty.notify_one();
+        }
+        buffered.extend_from_slice(records);
+        *byte_count = new_byte_count;
+        true
+    }
+
+    /// Waits until the oldest record is due, and empties the buffer.
+    pub async fn take_batch(&self, is_busy: impl Fn() -> bool) -> Vec<Bytes> {
+        self.became_nonempty.notified().await;
+        sleep(RECEIVER_DELAY).await;
+        if is_busy() && self.content.lock().0.len() < MIN_BUSY_RECORD_COUNT {
+            sleep(BUSY_RECEIVER_DELAY).await;
+        }
+        std::mem::take(&mut *self.content.lock()).0
+    }
+}

@@ -1,0 +1,141 @@
+//! The state of the peer that sends a batch: its author, or a coordinator in the author's place.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::mpsc;
+use lumen_core::{Address, AddressRange, RING_LENGTH};
+use lumen_quorum::Rule;
+use parking_lot::Mutex;
+use tokio::sync::{OnceCell, watch};
+use tokio::time::Instant;
+
+use super::Writes;
+use super::client::Request;
+use super::message::{Acknowledgement, Batch, Body, Nonce, Response, Role, list_ballot_ranges};
+use super::tally::BatchTally;
+use super::timing::{ATTEMPT_TIMEOUT, LONG_ATTEMPT_TIMEOUT};
+use crate::membership::PeerRecord;
+
+pub(super) struct BatchSender {
+    pub writes: Arc<Writes>,
+    /// What this peer's own look-ups have returned.
+    pub holders: Mutex<Vec<Arc<PeerRecord>>>,
+    pub temporary_holders: Vec<Arc<PeerRecord>>,
+    pub batch: Batch,
+    /// At a coordinator, it gets the counted acknowledgements, and closes once the batch is saved.
+    pub relay: Option<mpsc::UnboundedSender<Acknowledgement>>,
+    ballot_ranges: Vec<AddressRange>,
+    nonce: Nonce,
+    pub epoch: u64,
+    pub deadline: Instant,
+    pub tally: Mutex<BatchTally>,
+    /// By the indices of their records. Most holders cover the same ones.
+    bodies: Mutex<BTreeMap<Vec<usize>, Arc<OnceCell<Body>>>>,
+    /// Held during an author's upload on a stream. It has the latency of the latest one.
+    pub uplink: tokio::sync::Mutex<Option<Duration>>,
+    /// Changes with the tally, and becomes true when the author's last request has ended.
+    pub updates: watch::Sender<bool>,
+}
+
+impl BatchSender {
+    pub fn new(
+        writes: &Arc<Writes>,
+        author_machine_id: Arc<str>,
+        nonce: Nonce,
+        holders: Vec<Arc<PeerRecord>>,
+        batch: Batch,
+    ) -> Self {
+        let ballot_ranges = list_ballot_ranges(&batch.ids);
+        // The tally extends beyond the batch, so that the cached histories serve writes to nearby addresses.
+        let margin = writes.membership.get_own_record().slice.range().length() / 8;
+        let tally_ranges = Vec::from_iter(ballot_ranges.iter().map(|range| {
+            let length = RING_LENGTH.min(range.length() + 2 * margin);
+            AddressRange::new(range.start().wrapping_sub(margin as Address), length)
+        }));
+        let votes = writes.voting.create_tally(Rule::Write, &tally_ranges);
+        let timeout = match batch.is_short() {
+            true => ATTEMPT_TIMEOUT,
+            false => LONG_ATTEMPT_TIMEOUT,
+        };
+        Self {
+            writes: writes.clone(),
+            holders: Mutex::new(holders),
+            temporary_holders: Vec::new(),
+            tally: Mutex::new(BatchTally::new(author_machine_id, batch.ids.clone(), votes)),
+            batch,
+            relay: None,
+            ballot_ranges,
+            nonce,
+            epoch: writes.membership.get_neighborhood().epoch,
+            deadline: Instant::now() + timeout,
+            bodies: Mutex::default(),
+            uplink: tokio::sync::Mutex::default(),
+            updates: watch::Sender::new(false),
+        }
+    }
+
+    pub fn is_coordinator(&self) -> bool {
+        self.relay.is_some()
+    }
+
+    pub fn create_request<'a>(&'a self, peer: &'a PeerRecord, role: Role) -> Request<'a> {
+        Request {
+            services: &self.writes,
+            peer,
+            nonce: self.nonce,
+            known: (self.tally.lock().votes).get_known_histories_in(&self.ballot_ranges),
+            role,
+        }
+    }
+
+    /// Encodes the records at `indices`.
+    pub async fn encode_body(&self, indices: &[usize]) -> Body {
+        let cell = (self.bodies.lock().entry(indices.to_vec()).or_default()).clone();
+        let encode = || self.batch.encode_body(&self.writes, indices);
+        cell.get_or_init(encode).await.clone()
+    }
+
+    /// Counts the response to a request for the records at `request_indices`. Only peers from the
+    /// own look-ups count, so a coordinator cannot invent replicas.
+    pub fn count_response(&self, response: Response, request_indices: &[usize]) {
+        for acknowledgement in response.into_acknowledgements() {
+            let replica = &acknowledgement.replica;
+            let is_known =
+                (self.holders.lock().iter().chain(&self.temporary_holders)).any(|peer| {
+                    peer.peer_id() == replica.peer_id && peer.machine_id == replica.machine_id
+                });
+            let indices = acknowledgement.select_indices(request_indices);
+            if is_known
+                && self.is_current()
+                && !self.tally.lock().is_batch_saved()
+                && acknowledgement.verify(&self.nonce, &self.batch.ids, &indices)
+            {
+                self.add_acknowledgement(acknowledgement, request_indices);
+            }
+        }
+    }
+
+    /// Counts an acknowledgement that is verified, or this peer's.
+    pub fn add_acknowledgement(&self, acknowledgement: Acknowledgement, request_indices: &[usize]) {
+        let indices = acknowledgement.select_indices(request_indices);
+        let (replica, ballot) = (acknowledgement.replica.clone(), &acknowledgement.ballot);
+        (self.tally.lock()).add_acknowledgement(replica, ballot, &indices);
+        self.updates.send_replace(false);
+        if let Some(relay) = &self.relay {
+            if !indices.is_empty() {
+                let _ = relay.unbounded_send(acknowledgement.renumber_bitmap(request_indices));
+            }
+            if self.tally.lock().is_batch_saved() {
+                relay.close_channel();
+            }
+        }
+    }
+
+    /// After a suspend, buffered responses can be read before the timeout is noticed.
+    fn is_current(&self) -> bool {
+        Instant::now() < self.deadline
+            && self.writes.membership.get_neighborhood().epoch == self.epoch
+    }
+}
