@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lumen_core::{Address, PeerId};
 use lumen_net::{NetError, Network};
-use lumen_quorum::{History, MAX_VOTER_COUNT, rate_seniority};
+use lumen_quorum::rate_seniority;
 use rand::seq::SliceRandom;
 
 use crate::membership::{Holders, PeerRecord};
@@ -46,21 +46,6 @@ pub(crate) fn sort_by_seniority(holders: &mut [Arc<PeerRecord>], address: Addres
             rate_seniority(peer.started_at, peer.address.is_public, peer.peer_id()),
         )
     });
-}
-
-/// The voters of `history`. If that is empty, those of `holders` that would be chosen for `address`.
-pub(crate) fn guess_voters(
-    history: &History,
-    holders: &[Arc<PeerRecord>],
-    address: Address,
-) -> BTreeSet<PeerId> {
-    if !history.is_empty() {
-        let voters = history.iter_configurations().flat_map(|it| it.voters());
-        return voters.map(|voter| voter.peer_id).collect();
-    }
-    let mut holders = holders.to_vec();
-    sort_by_seniority(&mut holders, address);
-    BTreeSet::from_iter(holders.iter().take(MAX_VOTER_COUNT).map(|it| it.peer_id()))
 }
 
 /// How long to wait for a peer's first response before also asking another.

@@ -20,11 +20,17 @@ use crate::slice::SliceManager;
 /// A record up to this age may still be in flight to other holders, so rounds can leave it out.
 pub(crate) const MAX_ARRIVAL_AGE: Duration = Duration::from_secs(3);
 /// The same while short writes are frequent, because their pushes then wait for a batch.
-pub(crate) const MAX_BATCHED_ARRIVAL_AGE: Duration = Duration::from_secs(20);
+const MAX_BATCHED_ARRIVAL_AGE: Duration = Duration::from_secs(20);
 /// That applies only to this many records: half of those that a round can leave out.
 const MAX_BATCHED_ARRIVAL_COUNT: usize = 125;
 /// Short writes are frequent if this many records have arrived within [`MAX_BATCHED_ARRIVAL_AGE`].
 const MIN_FREQUENT_WRITE_COUNT: usize = 10;
+/// One request counts as at most this many, the usual size of a batch of pushes.
+const MAX_COUNTED_RECORD_COUNT: usize = 3;
+/// A push waits for this many arrivals, which bounds the difference between two holders.
+const PUSH_DELAY_RECORD_COUNT: usize = 32;
+/// With the receiver's delay, this is below [`MAX_BATCHED_ARRIVAL_AGE`].
+const MAX_PUSH_DELAY: Duration = Duration::from_secs(15);
 const MAX_ARRIVAL_COUNT: usize = 1 << 16;
 /// Up to this many records are verified without a switch to a compute thread.
 const MAX_INLINE_RECORD_COUNT: usize = 4;
@@ -74,13 +80,23 @@ impl Arrivals {
     /// Counts the records of a short write that this peer sends or receives.
     pub fn count_short_writes(&self, record_count: usize) {
         let mut times = self.short_write_times.lock();
-        (0..record_count.min(MIN_FREQUENT_WRITE_COUNT / 2)).for_each(|_| times.push_front(Instant::now()));
+        (0..record_count.min(MAX_COUNTED_RECORD_COUNT)).for_each(|_| times.push_front(Instant::now()));
         times.truncate(MIN_FREQUENT_WRITE_COUNT);
     }
 
     pub fn has_frequent_short_writes(&self) -> bool {
         let times = self.short_write_times.lock();
         (times.get(MIN_FREQUENT_WRITE_COUNT - 1)).is_some_and(|it| it.elapsed() <= MAX_BATCHED_ARRIVAL_AGE)
+    }
+
+    /// How long the push of a short write may wait for others to the same holder.
+    pub fn get_push_delay(&self) -> Duration {
+        if !self.has_frequent_short_writes() {
+            return Duration::ZERO;
+        }
+        let arrivals = self.records.lock();
+        let oldest = arrivals.iter().nth_back(PUSH_DELAY_RECORD_COUNT - 1);
+        oldest.map_or(MAX_PUSH_DELAY, |it| it.arrived_at.elapsed().min(MAX_PUSH_DELAY))
     }
 
     /// The arrivals that may still be in flight to other holders. A record is listed

@@ -11,7 +11,7 @@ use futures::FutureExt;
 use futures::future::{FusedFuture, join_all};
 use lumen_core::{AddressRange, PeerId, Record, RecordId, VerifiedRecord};
 use lumen_net::NetError;
-use lumen_quorum::{Ballot, History, KnownHistories, Rule, Tally};
+use lumen_quorum::{Ballot, KnownHistories, MAX_VOTER_COUNT, Rule, Tally};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -22,7 +22,7 @@ use super::replicas::find_possible_replicas;
 use super::request_group::RequestGroup;
 use super::server::read_local_record;
 use super::{ReadError, Reads, is_future_record};
-use crate::holder_selection::{REMAINING_VOTER_DELAY, get_saturation_margin, guess_voters, rank_holders, report_failure};
+use crate::holder_selection::{REMAINING_VOTER_DELAY, get_saturation_margin, rank_holders, report_failure, sort_by_seniority};
 use crate::membership::{Freshness, PeerRecord};
 
 /// After this long without progress, a read is `Unavailable`. While responses arrive late, which shows
@@ -268,13 +268,15 @@ async fn find_ranked_holders(reads: &Reads, id: RecordId) -> Option<Vec<Arc<Peer
         .ok()?;
     let mut ranked = rank_holders(reads, &holders);
     ranked.retain(|holder| holder.slice.range().contains(id.address()));
-    let voter_ids = guess_voters(&History::default(), &ranked, id.address());
+    let mut seniors = ranked.clone();
+    sort_by_seniority(&mut seniors, id.address());
+    seniors.truncate(MAX_VOTER_COUNT);
     ranked.sort_by_cached_key(|holder| {
         (
             Reverse(holder.slice.get_state_at(id.address())),
             reads.slow_holders.contains(holder.peer_id()),
             count_hops(reads, holder),
-            !voter_ids.contains(&holder.peer_id()),
+            !seniors.iter().any(|it| it.peer_id() == holder.peer_id()),
         )
     });
     Some(ranked)

@@ -10,7 +10,7 @@ use lumen_core::ChunkState;
 use lumen_net::NetError;
 use rand::seq::SliceRandom;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::client::is_avoided;
 use super::fan_out::Delivery;
@@ -19,7 +19,7 @@ use super::late_holders::Timeliness;
 use super::message::{Response, Role};
 use super::sender::BatchSender;
 use super::timing::{ATTEMPT_TIMEOUT, HEDGE_DELAY, ROUND_TRIP_TIME, SLOW_SAVE_LATENCY};
-use crate::holder_selection::{get_hedge_delay, get_saturation_margin, guess_voters, report_failure};
+use crate::holder_selection::{get_hedge_delay, get_saturation_margin, report_failure};
 use crate::membership::PeerRecord;
 
 /// The most coordinators that a record is offered to in one attempt, if none accepts it.
@@ -55,25 +55,22 @@ impl BatchSender {
     fn rank_coordinators(&self) -> Vec<Arc<PeerRecord>> {
         let writes = &*self.writes;
         let mut holders = self.holders.lock().clone();
-        // The uplinks of the few connected holders would limit an import.
-        if self.batch.count_bytes() > MIN_SPREAD_BATCH_BYTES {
+        // The uplinks of the few connected holders would limit an import, and an exchange needs no
+        // connection. Voters are not preferred, because they already get most requests.
+        if self.batch.is_short() || self.batch.count_bytes() > MIN_SPREAD_BATCH_BYTES {
             writes.environment.with_rng(|rng| holders.shuffle(rng));
         }
-        // Under saturation any holder can be late.
-        if self.batch.is_short() && !writes.network.is_saturated() {
-            // An exchange gains nothing from a connection, so the few connected holders are not preferred.
-            writes.environment.with_rng(|rng| holders.shuffle(rng));
-            let address = self.batch.ids[0].address();
-            let history = (self.tally.lock().votes.get_expected_history(address)).clone();
-            let voter_ids = guess_voters(&history, &holders, address);
+        if self.batch.is_short() {
             holders.sort_by_cached_key(|peer| {
-                let peer_id = &peer.peer_id();
-                let timeliness = writes.late_holders.lock().get_timeliness(peer_id);
+                // Under saturation any holder can be late.
+                let timeliness = match writes.network.is_saturated() {
+                    true => Timeliness::Timely,
+                    false => writes.late_holders.lock().get_timeliness(&peer.peer_id()),
+                };
                 (
                     timeliness == Timeliness::Silent,
                     !writes.network.has_direct_path(&peer.address),
-                    !voter_ids.contains(peer_id),
-                    !writes.network.is_recent_peer(peer_id),
+                    !peer.address.introducers.is_empty(),
                     timeliness,
                 )
             });
@@ -120,15 +117,16 @@ impl BatchSender {
         let (is_short, is_large) = (body.is_short(), body.is_large());
         // Hedging because of the own backlog would add to it.
         let queuing_delay = writes.queue.lock().estimate_queuing_delay();
-        let accept_delay = get_hedge_delay(writes, peer_id);
-        let (accept_delay, quorum_delay) = if is_large {
-            // Such a request is canceled if it is not accepted in time, so it gets longer.
-            (accept_delay + HEDGE_DELAY, ATTEMPT_TIMEOUT / 2)
-        } else {
-            (
-                accept_delay + queuing_delay,
-                HEDGE_DELAY + 2 * ROUND_TRIP_TIME + queuing_delay + get_saturation_margin(writes),
-            )
+        // A large request is canceled if it is not accepted in time, so it gets longer.
+        let accept_delay = get_hedge_delay(writes, peer_id) + if is_large { HEDGE_DELAY } else { queuing_delay };
+        let get_quorum_delay = || {
+            if is_large {
+                return ATTEMPT_TIMEOUT / 2;
+            }
+            let peak_latency = writes.late_holders.lock().get_peak_latency();
+            (2 * peak_latency).clamp(HEDGE_DELAY + 2 * ROUND_TRIP_TIME, SLOW_SAVE_LATENCY)
+                + queuing_delay
+                + get_saturation_margin(writes)
         };
         // The channel closes when the request ends. An exchange has no `Accepted`.
         let (accepted_sender, mut is_accepted) = watch::channel(is_short);
@@ -171,7 +169,12 @@ impl BatchSender {
             let acceptance = is_accepted.wait_for(|it| *it).map(|result| result.is_ok());
             let remaining_count = match timeout(accept_delay, acceptance).await {
                 Ok(true) => {
-                    let _ = timeout(quorum_delay, is_accepted.wait_for(|_| false)).await;
+                    // The delay grows during the wait if an overload has just begun.
+                    let accepted_at = Instant::now();
+                    while let deadline = accepted_at + get_quorum_delay()
+                        && Instant::now() < deadline
+                        && timeout_at(deadline, is_accepted.wait_for(|_| false)).await.is_err()
+                    {}
                     0
                 }
                 Ok(false) => max_coordinator_count - 1,

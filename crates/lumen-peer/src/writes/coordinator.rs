@@ -8,7 +8,7 @@ use futures::{FutureExt, StreamExt};
 use lumen_core::PeerId;
 use lumen_net::FrameSender;
 use rand::seq::SliceRandom;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
 use super::Writes;
 use super::fan_out::Delivery;
@@ -49,31 +49,33 @@ pub(super) async fn coordinate_write(
     join(join(storing.clone(), sending), relaying).await;
 }
 
-/// Sends each acknowledgement as it arrives, until the channel closes. An exchange has only one response,
-/// which is sent then. The requests to the voters continue if the author has stopped reading.
+/// Sends each acknowledgement as it arrives. An exchange has only one response, which is sent once the
+/// records are saved. The fan-out continues if the author has stopped reading.
 async fn relay_acknowledgements(
     sender: &BatchSender,
     header: &RequestHeader,
-    acknowledgements: mpsc::UnboundedReceiver<Acknowledgement>,
+    mut acknowledgements: mpsc::UnboundedReceiver<Acknowledgement>,
     mut frame_sender: FrameSender,
 ) {
     let mut known = header.known.clone();
-    let mut acknowledgements = acknowledgements.map(|mut acknowledgement| {
-        (sender.tally.lock().votes).attach_histories(&mut acknowledgement.ballot, &mut known);
-        acknowledgement
-    });
+    let mut create_response = |mut list: Vec<Acknowledgement>| {
+        let votes = &sender.tally.lock().votes;
+        (list.iter_mut()).for_each(|it| votes.attach_histories(&mut it.ballot, &mut known));
+        Response::Acknowledged(list)
+    };
     if matches!(header.content, Content::NextFrame { .. }) {
         while let Some(acknowledgement) = acknowledgements.next().await
-            && let response = Response::Acknowledged(vec![acknowledgement])
+            && let response = create_response(vec![acknowledgement])
             && frame_sender.send_message(&response).await.is_ok()
         {}
         return;
     }
-    let mut collected = Vec::new();
-    let collecting = acknowledgements.for_each(|it| {
-        collected.push(it);
-        std::future::ready(())
-    });
-    let _ = timeout(SHORT_REQUEST_TIMEOUT / 2, collecting).await;
-    drop((frame_sender.send_message(&Response::Acknowledged(collected))).await);
+    let (mut collected, deadline) = (Vec::new(), Instant::now() + SHORT_REQUEST_TIMEOUT / 2);
+    while let Ok(Some(acknowledgement)) = timeout_at(deadline, acknowledgements.next()).await {
+        collected.push(acknowledgement);
+        if sender.tally.lock().is_batch_saved() {
+            acknowledgements.close();
+        }
+    }
+    drop(frame_sender.send_message(&create_response(collected)).await);
 }

@@ -12,6 +12,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use lumen_core::PeerId;
 use lumen_net::NetError;
+use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep_until};
 
 use super::client::is_avoided;
@@ -62,6 +63,7 @@ impl BatchSender {
         own_work: Option<BoxFuture<'_, ()>>,
     ) {
         let writes = &*self.writes;
+        tracing::trace!(is_coordinator = self.is_coordinator(), queuing_delay = ?writes.network.get_queuing_delay(), "fan-out started");
         let needs_offer = delivery == Delivery::Repeated || self.uploads_in_turns();
         let mut unasked = self.rank_recipients(indices, needs_offer);
         let mut unasked_temporary = self.temporary_holders.clone();
@@ -83,8 +85,9 @@ impl BatchSender {
             silent_ids.insert(own_record.peer_id());
             awaited.push(own_record);
         }
+        let is_short_coordinator = self.is_coordinator() && self.batch.is_short();
         // Until this time, only a quorum and one spare are asked.
-        let mut minimal_until = (self.is_coordinator() && self.batch.is_short() && writes.is_busy())
+        let mut minimal_until = (is_short_coordinator && writes.is_busy())
             .then(|| asked_at + REMAINING_VOTER_DELAY + get_saturation_margin(writes));
         let mut needs_spare = minimal_until.is_some() && needs_push;
         if minimal_until.is_some() {
@@ -133,17 +136,23 @@ impl BatchSender {
                 }
             }
             needs_search &= !awaited.is_empty();
-            // An attempt that fails, as under congestion, thus costs half of the datagrams.
+            // An author's attempt that fails, as under congestion, thus costs half of the datagrams.
             let is_push_due = |&index: &usize| match minimal_until {
                 Some(_) => self.tally.lock().is_batch_saved(),
-                None => self.tally.lock().is_replicated(index),
+                None => self.is_coordinator() || self.tally.lock().is_replicated(index),
             };
             if needs_push && indices.iter().any(is_push_due) {
                 needs_push = false;
                 self.start_pushes(&unasked, indices).await;
             }
+            // Retransmissions to the late voters would add to a congestion.
+            if is_short_coordinator && minimal_until.is_none() && self.tally.lock().is_batch_saved() {
+                return;
+            }
             // While no holder has responded, congestion is the more likely cause.
-            let hedge_delay = first_latency.map_or(SLOW_SAVE_LATENCY, |latency| {
+            // The author of a short batch hedges sooner than its coordinator could.
+            let latency = first_latency.filter(|_| !is_short_coordinator);
+            let hedge_delay = latency.map_or(SLOW_SAVE_LATENCY, |latency| {
                 HEDGE_DELAY + HEDGE_LATENCY_FACTOR * latency
             }) + get_saturation_margin(writes);
             let is_silent = |peer: &Arc<PeerRecord>| silent_ids.contains(&peer.peer_id());
@@ -160,6 +169,7 @@ impl BatchSender {
                 event = requests.next() => event,
                 () = sleep_until(minimal_until.unwrap_or(asked_at)), if minimal_until.is_some() => {
                     minimal_until = None;
+                    tracing::trace!(saved = self.tally.lock().is_batch_saved(), "DBG expired");
                     silent_ids.iter().for_each(|id| writes.late_holders.lock().mark_silent(*id));
                     continue;
                 }
@@ -174,7 +184,7 @@ impl BatchSender {
                     }
                     let is_replicated = indices.iter().all(|&it| self.tally.lock().is_replicated(it));
                     // Further uploads on streams would compete with the late ones.
-                    if !is_replicated && self.batch.is_short() && !writes.network.is_saturated() {
+                    if !is_replicated && self.batch.is_short() && !self.is_coordinator() && !writes.network.is_saturated() {
                         selection_count = MAX_SELECTION_COUNT.min(SELECTION_GROWTH_FACTOR * selection_count);
                         extra_selection_count = selection_count - 1;
                     }
@@ -219,9 +229,10 @@ impl BatchSender {
             && (self.batch.is_short() || !self.is_coordinator() || !self.writes.network.is_saturated())
     }
 
-    /// Puts those of equal `holders` first that respond in time and need no forwarder.
+    /// Puts the holders first that respond in time and need no forwarder. Equal ones share the load.
     fn sort_by_request_cost(&self, holders: &mut [Arc<PeerRecord>]) {
         let writes = &*self.writes;
+        writes.environment.with_rng(|rng| holders.shuffle(rng));
         holders.sort_by_cached_key(|peer| {
             (
                 peer.allowance_bytes.is_some(),

@@ -196,16 +196,16 @@ impl BatchSender {
 
     /// Pushes the records at `indices` to each of `holders` that stores them. That outlives the attempt.
     pub(super) async fn start_pushes(&self, holders: &[Arc<PeerRecord>], indices: &[usize]) {
-        let is_batched = self.batch.is_short() && self.writes.is_busy();
+        let (writes, delay) = (&self.writes, self.writes.ingest.arrivals.get_push_delay());
         for holder in holders {
             let mut indices = indices.to_vec();
             indices.retain(|&index| can_store(holder, &self.batch.ids[index]));
-            if indices.is_empty() || is_avoided(&self.writes, holder) {
+            if indices.is_empty() || is_avoided(writes, holder) {
                 continue;
             }
-            match is_batched {
-                true => enqueue_push(&self.writes, holder, self.batch.select_records(&indices)),
-                false => start_push(&self.writes, holder, self.encode_body(&indices).await),
+            match self.batch.is_short() && !delay.is_zero() {
+                true => enqueue_push(writes, holder, self.batch.select_records(&indices), delay),
+                false => start_push(writes, holder, self.encode_body(&indices).await),
             }
         }
     }

@@ -15,6 +15,7 @@ use super::timing::MAX_RETRY_INTERVAL;
 const SAMPLE_COUNT: usize = 15;
 /// Added to 1.25 times the usual latency.
 const LATENCY_MARGIN: Duration = Duration::from_millis(30);
+const PEAK_LIFETIME: Duration = Duration::from_secs(15);
 const MAX_PEER_COUNT: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,7 +29,7 @@ pub(super) enum Timeliness {
 #[derive(Default)]
 pub(super) struct LateHolders {
     /// Newest first.
-    latencies: VecDeque<Duration>,
+    latencies: VecDeque<(Duration, Instant)>,
     /// Each with the latency of its overdue response, once known, and the time at which it was due.
     peers: BTreeMap<PeerId, (Option<Duration>, Instant)>,
 }
@@ -40,15 +41,21 @@ impl LateHolders {
             first_latency.get_or_insert(latency);
         }
         self.latencies.truncate(SAMPLE_COUNT - 1);
-        self.latencies.push_front(latency);
+        self.latencies.push_front((latency, Instant::now()));
     }
 
     /// The time after which a response is late; `Duration::MAX` without any latency.
     pub fn get_latency_limit(&self) -> Duration {
-        let mut latencies = Vec::from(self.latencies.clone());
+        let mut latencies = Vec::from_iter(self.latencies.iter().map(|it| it.0));
         latencies.sort_unstable();
         let median = latencies.get(latencies.len() / 2);
         median.map_or(Duration::MAX, |median| *median * 5 / 4 + LATENCY_MARGIN)
+    }
+
+    /// The highest recent latency. It shows a saturation of only the voters, which the queuing delay omits.
+    pub fn get_peak_latency(&self) -> Duration {
+        let recent = (self.latencies.iter()).filter(|(_, time)| time.elapsed() < PEAK_LIFETIME);
+        recent.map(|(latency, _)| *latency).max().unwrap_or_default()
     }
 
     pub fn mark_silent(&mut self, peer_id: PeerId) {

@@ -18,28 +18,25 @@ use super::client::{Request, is_avoided};
 use super::message::{Body, MAX_SHORT_BATCH_BYTES, Role, count_record_bytes};
 use super::timing::ATTEMPT_TIMEOUT;
 use crate::holder_selection::report_failure;
-use crate::ingest::MAX_BATCHED_ARRIVAL_AGE;
+use crate::ingest::Arrivals;
 use crate::membership::PeerRecord;
 
-/// With the receiver's delay, this is below the age up to which sync rounds leave out recent arrivals.
-const SENDER_DELAY: Duration = MAX_BATCHED_ARRIVAL_AGE.saturating_sub(Duration::from_secs(5));
-const RECEIVER_DELAY: Duration = Duration::from_secs(1);
-/// A busy receiver waits this much longer, unless it has [`MIN_BUSY_RECORD_COUNT`] records.
-const BUSY_RECEIVER_DELAY: Duration = Duration::from_secs(3);
-const MIN_BUSY_RECORD_COUNT: usize = 8;
+/// A receiver waits this long, or this fraction of the senders' delay if that is longer.
+const MIN_RECEIVER_DELAY: Duration = Duration::from_secs(1);
+const RECEIVER_DELAY_DIVISOR: u32 = 4;
 const MAX_BUFFERED_BYTES: usize = 256 << 10;
 
 /// The records that wait for each holder. Each entry has a task that removes and sends it.
 #[derive(Default)]
 pub(super) struct PushQueues(Mutex<BTreeMap<PeerId, Vec<Record>>>);
 
-/// Sends `records` to `holder` within [`SENDER_DELAY`], in a short batch with others.
-pub(super) fn enqueue_push(writes: &Arc<Writes>, holder: &Arc<PeerRecord>, records: Vec<Record>) {
+/// Sends `records` to `holder` within `delay`, in a short batch with others.
+pub(super) fn enqueue_push(writes: &Arc<Writes>, holder: &Arc<PeerRecord>, records: Vec<Record>, delay: Duration) {
     let mut queues = writes.push_queues.0.lock();
     let queue = queues.entry(holder.peer_id()).or_insert_with(|| {
         let (task_writes, holder) = (writes.clone(), holder.clone());
         writes.executor().spawn_detached(async move {
-            sleep(SENDER_DELAY).await;
+            sleep(delay).await;
             let records = task_writes.push_queues.0.lock().remove(&holder.peer_id());
             let body = Body::from_records(&records.unwrap_or_default());
             start_push(&task_writes, &holder, body);
@@ -99,12 +96,9 @@ impl PushBuffer {
     }
 
     /// Waits until the oldest record is due, and empties the buffer.
-    pub async fn take_batch(&self, is_busy: impl Fn() -> bool) -> Vec<Bytes> {
+    pub async fn take_batch(&self, arrivals: &Arrivals) -> Vec<Bytes> {
         self.became_nonempty.notified().await;
-        sleep(RECEIVER_DELAY).await;
-        if is_busy() && self.content.lock().0.len() < MIN_BUSY_RECORD_COUNT {
-            sleep(BUSY_RECEIVER_DELAY).await;
-        }
+        sleep(MIN_RECEIVER_DELAY.max(arrivals.get_push_delay() / RECEIVER_DELAY_DIVISOR)).await;
         std::mem::take(&mut *self.content.lock()).0
     }
 }

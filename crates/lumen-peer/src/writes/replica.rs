@@ -184,7 +184,7 @@ async fn verify_all_records(
 /// Stores the valid records of the push buffer.
 pub(super) async fn run_push_loop(writes: Arc<Writes>) {
     loop {
-        let encoded = writes.push_buffer.take_batch(|| writes.is_busy()).await;
+        let encoded = writes.push_buffer.take_batch(&writes.ingest.arrivals).await;
         let (started_at, byte_count) = (Instant::now(), encoded.iter().map(Bytes::len).sum());
         let results = verify_records(&writes, encoded).await;
         let records = results.into_iter().flatten().collect();

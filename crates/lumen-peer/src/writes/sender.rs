@@ -24,7 +24,7 @@ pub(super) struct BatchSender {
     pub holders: Mutex<Vec<Arc<PeerRecord>>>,
     pub temporary_holders: Vec<Arc<PeerRecord>>,
     pub batch: Batch,
-    /// At a coordinator, it gets the counted acknowledgements, and closes once the batch is saved.
+    /// At a coordinator, it gets the counted acknowledgements.
     pub relay: Option<mpsc::UnboundedSender<Acknowledgement>>,
     ballot_ranges: Vec<AddressRange>,
     nonce: Nonce,
@@ -109,7 +109,7 @@ impl BatchSender {
             let indices = acknowledgement.select_indices(request_indices);
             if is_known
                 && self.is_current()
-                && !self.tally.lock().is_batch_saved()
+                && !self.is_finished()
                 && acknowledgement.verify(&self.nonce, &self.batch.ids, &indices)
             {
                 self.add_acknowledgement(acknowledgement, request_indices);
@@ -123,14 +123,14 @@ impl BatchSender {
         let (replica, ballot) = (acknowledgement.replica.clone(), &acknowledgement.ballot);
         (self.tally.lock()).add_acknowledgement(replica, ballot, &indices);
         self.updates.send_replace(false);
-        if let Some(relay) = &self.relay {
-            if !indices.is_empty() {
-                let _ = relay.unbounded_send(acknowledgement.renumber_bitmap(request_indices));
-            }
-            if self.tally.lock().is_batch_saved() {
-                relay.close_channel();
-            }
+        if let Some(relay) = self.relay.as_ref().filter(|_| !indices.is_empty()) {
+            let _ = relay.unbounded_send(acknowledgement.renumber_bitmap(request_indices));
         }
+    }
+
+    /// A stream relays the acknowledgements after the save too, because the author may not know every signer.
+    fn is_finished(&self) -> bool {
+        (self.relay.as_ref()).map_or_else(|| self.tally.lock().is_batch_saved(), |it| it.is_closed())
     }
 
     /// After a suspend, buffered responses can be read before the timeout is noticed.
