@@ -22,6 +22,7 @@ mod recover;
 mod relay;
 mod run;
 mod scrub;
+mod service;
 mod status;
 mod sync;
 mod terminal;
@@ -41,10 +42,8 @@ use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::prelude::*;
 
 use crate::client::{Client, ClientError};
-use crate::data_directory::check_directory_owner;
-use crate::runtime::{
-    build_runtime, get_core_count, limit_allocator_arenas, listen_for_termination,
-};
+use crate::platform::listen_for_termination;
+use crate::runtime::{build_runtime, get_core_count, limit_allocator_arenas};
 
 const DEFAULT_LOG_FILTER: &str = "error,lumen=info";
 /// Further lines are dropped while stderr blocks.
@@ -71,6 +70,9 @@ enum Command {
     // A cluster appends its user's options to its own.
     #[command(args_override_self = true)]
     Run(run::Arguments),
+    /// Start the peer at each login
+    #[command(subcommand)]
+    Service(service::Arguments),
     /// Serve as a relay for peers behind NAT
     Relay(relay::Arguments),
     /// Print a ticket with which another peer can join
@@ -121,10 +123,12 @@ enum Command {
 
 impl Command {
     /// Whether the command itself creates files in the data directory.
+    #[cfg(unix)]
     fn writes_to_data_directory(&self) -> bool {
         matches!(
             self,
             Self::Run(_)
+                | Self::Service(_)
                 | Self::Import(_)
                 | Self::Open(_)
                 | Self::Key(key::Arguments::Import { .. })
@@ -134,6 +138,7 @@ impl Command {
     async fn dispatch(self, context: &Context) -> anyhow::Result<Outcome> {
         match self {
             Self::Run(arguments) => run::run_command(context, arguments).await,
+            Self::Service(arguments) => service::run_command(context, arguments),
             Self::Relay(arguments) => relay::run_command(context, arguments).await,
             Self::Invite => invite::run_command(context).await,
             Self::Put(arguments) => put::run_command(context, arguments).await,
@@ -239,8 +244,9 @@ fn execute_command(mut command_line: CommandLine) -> anyhow::Result<Outcome> {
     let _log_flush_guard = initialize_logging(matches!(command_line.command, Command::Run(_)))?;
     // Log files, API connections and cluster peers each take descriptors.
     rlimit::increase_nofile_limit(u64::MAX)?;
+    #[cfg(unix)]
     if command_line.command.writes_to_data_directory() {
-        check_directory_owner(&command_line.context.get_data_directory()?)?;
+        crate::data_directory::check_directory_owner(&command_line.context.get_data_directory()?)?;
     }
     let mut core_count = get_core_count();
     if let Command::Run(arguments) = &mut command_line.command {
