@@ -80,13 +80,15 @@ impl Arrivals {
     /// Counts the records of a short write that this peer sends or receives.
     pub fn count_short_writes(&self, record_count: usize) {
         let mut times = self.short_write_times.lock();
-        (0..record_count.min(MAX_COUNTED_RECORD_COUNT)).for_each(|_| times.push_front(Instant::now()));
+        (0..record_count.min(MAX_COUNTED_RECORD_COUNT))
+            .for_each(|_| times.push_front(Instant::now()));
         times.truncate(MIN_FREQUENT_WRITE_COUNT);
     }
 
     pub fn has_frequent_short_writes(&self) -> bool {
         let times = self.short_write_times.lock();
-        (times.get(MIN_FREQUENT_WRITE_COUNT - 1)).is_some_and(|it| it.elapsed() <= MAX_BATCHED_ARRIVAL_AGE)
+        (times.get(MIN_FREQUENT_WRITE_COUNT - 1))
+            .is_some_and(|it| it.elapsed() <= MAX_BATCHED_ARRIVAL_AGE)
     }
 
     /// How long the push of a short write may wait for others to the same holder.
@@ -96,7 +98,9 @@ impl Arrivals {
         }
         let arrivals = self.records.lock();
         let oldest = arrivals.iter().nth_back(PUSH_DELAY_RECORD_COUNT - 1);
-        oldest.map_or(MAX_PUSH_DELAY, |it| it.arrived_at.elapsed().min(MAX_PUSH_DELAY))
+        oldest.map_or(MAX_PUSH_DELAY, |it| {
+            it.arrived_at.elapsed().min(MAX_PUSH_DELAY)
+        })
     }
 
     /// The arrivals that may still be in flight to other holders. A record is listed
@@ -114,7 +118,8 @@ impl Arrivals {
                 true => MAX_ARRIVAL_AGE,
                 false => MAX_BATCHED_ARRIVAL_AGE,
             };
-            now - arrival.arrived_at <= max_age && arrival.wall_time >= wall_time.saturating_sub(max_age)
+            now - arrival.arrived_at <= max_age
+                && arrival.wall_time >= wall_time.saturating_sub(max_age)
         };
         let recent = arrivals.iter().enumerate().filter(is_recent);
         recent.map(|(_, arrival)| arrival.id).collect()

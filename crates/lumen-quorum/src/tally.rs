@@ -143,7 +143,8 @@ impl Tally {
     /// Gives `ballot`, which was added, the histories of its stamps that `known` lacks, as a peer must that
     /// relays ballots to a requester. It adds them to `known`, so the requester counts in this order.
     pub fn attach_histories(&self, ballot: &mut Ballot, known: &mut KnownHistories) {
-        let stamps = (ballot.votes.iter()).filter_map(|(_, it)| self.known.get_key_value(&it.stamp));
+        let stamps =
+            (ballot.votes.iter()).filter_map(|(_, it)| self.known.get_key_value(&it.stamp));
         let unknown = stamps.filter(|(digest, _)| known.0.insert(**digest));
         ballot.histories.0 = unknown.map(|(_, history)| history.clone()).collect();
     }

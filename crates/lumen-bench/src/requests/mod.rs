@@ -112,6 +112,8 @@ struct Usage {
     datagrams_per_second: f64,
     cores: f64,
     max_memory_mib: f64,
+    /// Sync rounds, and the records that they have transferred instead of a push.
+    sync_counts_per_second: [f64; 2],
     /// The mean of the peers, then of the public ones, then the maximum.
     sent_bytes_per_second: [f64; 3],
 }
@@ -241,6 +243,7 @@ impl LoadGenerator {
                 _ => false,
             }
         });
+        let initial_sync_counts = self.sum_sync_counts().await?;
         let (started_at, duration) = (Instant::now(), Duration::from_secs(step.seconds.into()));
         let initial_sent_bytes = self.list_sent_bytes();
         let initial_datagrams = self.count_sent_packets();
@@ -264,13 +267,17 @@ impl LoadGenerator {
                 .filter_map(|(rate, host)| (host.kind == HostKind::Public).then_some(*rate)),
         );
         let compute_mean = |values: &[f64]| values.iter().sum::<f64>() / values.len() as f64;
+        let datagram_count = self.count_sent_packets() - initial_datagrams;
+        let sync_counts = self.sum_sync_counts().await?;
         let usage = Usage {
+            sync_counts_per_second: [0, 1]
+                .map(|it| (sync_counts[it] - initial_sync_counts[it]) as f64 / seconds),
             sent_bytes_per_second: [
                 compute_mean(&rates),
                 compute_mean(&public_rates),
                 compute_quantile(rates, 1.0),
             ],
-            datagrams_per_second: (self.count_sent_packets() - initial_datagrams) as f64 / seconds,
+            datagrams_per_second: datagram_count as f64 / seconds,
             cores: (cpu_seconds - initial_cpu_seconds) / seconds,
             max_memory_mib: compute_quantile(self.read_usage(read_anonymous_mib)?, 1.0),
         };
@@ -306,6 +313,17 @@ impl LoadGenerator {
             }
         }
         Ok(())
+    }
+
+    async fn sum_sync_counts(&self) -> anyhow::Result<[u64; 2]> {
+        let requests = (self.cluster.peers.iter()).map(|peer| peer.client().get_status());
+        let statuses = futures::future::try_join_all(requests).await?;
+        Ok(statuses.iter().fold([0, 0], |sums, status| {
+            [
+                sums[0] + status.sync.round_count,
+                sums[1] + status.sync.records_received,
+            ]
+        }))
     }
 
     fn list_sent_bytes(&self) -> Vec<u64> {
@@ -375,6 +393,8 @@ fn print_step(step: Step, usage: Usage, idle_usage: Usage, outcomes: Vec<Outcome
     );
     let [mean, public_mean, max] = usage.sent_bytes_per_second.map(|rate| rate / 1e3);
     print!("; {mean:.2} kB/s sent per peer, {public_mean:.2} per public peer, at most {max:.2}");
+    let [round_rate, record_rate] = usage.sync_counts_per_second;
+    print!("; {round_rate:.1} rounds/s with {record_rate:.1} records/s");
     let latencies = Vec::from_iter(outcomes.iter().flatten().copied());
     if !latencies.is_empty() {
         let rate = latencies.len() as f64 / f64::from(step.seconds);

@@ -22,7 +22,9 @@ use super::replicas::find_possible_replicas;
 use super::request_group::RequestGroup;
 use super::server::read_local_record;
 use super::{ReadError, Reads, is_future_record};
-use crate::holder_selection::{REMAINING_VOTER_DELAY, get_saturation_margin, rank_holders, report_failure, sort_by_seniority};
+use crate::holder_selection::{
+    REMAINING_VOTER_DELAY, get_saturation_margin, rank_holders, report_failure, sort_by_seniority,
+};
 use crate::membership::{Freshness, PeerRecord};
 
 /// After this long without progress, a read is `Unavailable`. While responses arrive late, which shows
@@ -193,7 +195,9 @@ impl RecordSearch<'_> {
     /// The online voters that a quorum and one spare do not need, if those with the shortest routes vote.
     async fn select_deferred_voters(&self, tally: &Tally) -> BTreeSet<PeerId> {
         let (reads, history) = (self.group.reads, tally.histories().get(self.id.address()));
-        let mut unasked = find_ranked_holders(reads, self.id).await.unwrap_or_default();
+        let mut unasked = find_ranked_holders(reads, self.id)
+            .await
+            .unwrap_or_default();
         let missing_ids = tally.list_voters_to_ask();
         unasked.retain(|holder| missing_ids.contains_key(&holder.peer_id()));
         let own_record = reads.membership.get_own_record();
@@ -209,7 +213,9 @@ impl RecordSearch<'_> {
         };
         let needed_count = (0..unasked.len()).find(|&count| has_quorum(&unasked[..count]));
         let needed_count = needed_count.filter(|_| !history.is_empty());
-        let deferred = unasked.iter().skip(needed_count.unwrap_or(unasked.len()) + 1);
+        let deferred = unasked
+            .iter()
+            .skip(needed_count.unwrap_or(unasked.len()) + 1);
         deferred.map(|voter| voter.peer_id()).collect()
     }
 

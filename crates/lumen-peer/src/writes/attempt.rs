@@ -110,7 +110,10 @@ impl BatchSender {
         }
         let sending = async {
             // Otherwise the fan-out from here saves a round trip, and nothing lacks the capacity for it.
-            if !self.batch.is_short() || writes.is_busy() || attempt_count > MAX_DIRECT_ATTEMPT_COUNT {
+            if !self.batch.is_short()
+                || writes.is_busy()
+                || attempt_count > MAX_DIRECT_ATTEMPT_COUNT
+            {
                 Box::pin(self.send_through_coordinators(new_indices)).await;
             } else {
                 self.send_directly(&new_indices, Delivery::First).await;

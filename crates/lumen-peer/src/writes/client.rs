@@ -57,23 +57,23 @@ impl Request<'_> {
         response.await
     }
 
-    /// Sends `body` and passes on the responses. A short push has neither a response nor a
+    /// Sends `body` and passes on the responses. A push in datagrams has neither a response nor a
     /// retransmission. The caller applies the timeout of a body that is not short.
     pub async fn send_body(
         &self,
         body: Body,
         mut handle_response: impl FnMut(Response),
     ) -> Result<(), NetError> {
-        if !body.is_short() {
-            Box::pin(self.send_on_stream(body, handle_response)).await
-        } else if !matches!(self.role, Role::Push) {
+        let network = &self.services.network;
+        let needs_dial = !network.is_connected(&self.peer.peer_id());
+        if matches!(self.role, Role::Push) && (body.is_short() || needs_dial && !body.is_large()) {
+            let header = self.create_header(Content::Inline(body));
+            (network.send_notification(&self.peer.address, Service::Write, &header)).await
+        } else if body.is_short() {
             handle_response(self.send_content(Content::Inline(body)).await?);
             Ok(())
         } else {
-            let header = self.create_header(Content::Inline(body));
-            (self.services.network)
-                .send_notification(&self.peer.address, Service::Write, &header)
-                .await
+            Box::pin(self.send_on_stream(body, handle_response)).await
         }
     }
 

@@ -13,8 +13,8 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::client::is_avoided;
-use super::fan_out::Delivery;
 use super::eligibility::can_store;
+use super::fan_out::Delivery;
 use super::late_holders::Timeliness;
 use super::message::{Response, Role};
 use super::sender::BatchSender;
@@ -118,7 +118,8 @@ impl BatchSender {
         // Hedging because of the own backlog would add to it.
         let queuing_delay = writes.queue.lock().estimate_queuing_delay();
         // A large request is canceled if it is not accepted in time, so it gets longer.
-        let accept_delay = get_hedge_delay(writes, peer_id) + if is_large { HEDGE_DELAY } else { queuing_delay };
+        let accept_delay =
+            get_hedge_delay(writes, peer_id) + if is_large { HEDGE_DELAY } else { queuing_delay };
         let get_quorum_delay = || {
             if is_large {
                 return ATTEMPT_TIMEOUT / 2;
@@ -143,8 +144,7 @@ impl BatchSender {
                     has_acknowledgement.store(true, Ordering::Relaxed);
                     self.count_response(response, indices);
                     if is_short {
-                        (writes.late_holders.lock())
-                            .add_latency(&peer_id, started_at.elapsed());
+                        (writes.late_holders.lock()).add_latency(&peer_id, started_at.elapsed());
                     }
                 }
             });
@@ -173,7 +173,9 @@ impl BatchSender {
                     let accepted_at = Instant::now();
                     while let deadline = accepted_at + get_quorum_delay()
                         && Instant::now() < deadline
-                        && timeout_at(deadline, is_accepted.wait_for(|_| false)).await.is_err()
+                        && timeout_at(deadline, is_accepted.wait_for(|_| false))
+                            .await
+                            .is_err()
                     {}
                     0
                 }

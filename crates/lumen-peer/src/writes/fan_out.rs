@@ -16,12 +16,14 @@ use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep_until};
 
 use super::client::is_avoided;
-use super::fan_out_requests::{Event, Recipient};
 use super::eligibility::can_store;
+use super::fan_out_requests::{Event, Recipient};
 use super::late_holders::Timeliness;
 use super::sender::BatchSender;
 use super::timing::{HEDGE_DELAY, ROUND_TRIP_TIME, SLOW_SAVE_LATENCY};
-use crate::holder_selection::{REMAINING_VOTER_DELAY, get_saturation_margin, report_failure, sort_by_seniority};
+use crate::holder_selection::{
+    REMAINING_VOTER_DELAY, get_saturation_margin, report_failure, sort_by_seniority,
+};
 use crate::membership::PeerRecord;
 
 /// A silent holder is replaced after [`HEDGE_DELAY`] plus this multiple of the fastest one's latency.
@@ -146,7 +148,8 @@ impl BatchSender {
                 self.start_pushes(&unasked, indices).await;
             }
             // Retransmissions to the late voters would add to a congestion.
-            if is_short_coordinator && minimal_until.is_none() && self.tally.lock().is_batch_saved() {
+            if is_short_coordinator && minimal_until.is_none() && self.tally.lock().is_batch_saved()
+            {
                 return;
             }
             // While no holder has responded, congestion is the more likely cause.
@@ -226,7 +229,9 @@ impl BatchSender {
     /// Gossip delivers the copies that a saturated coordinator omits. For a short batch it would cost more.
     fn is_push_enabled(&self) -> bool {
         self.writes.config.is_push_enabled
-            && (self.batch.is_short() || !self.is_coordinator() || !self.writes.network.is_saturated())
+            && (self.batch.is_short()
+                || !self.is_coordinator()
+                || !self.writes.network.is_saturated())
     }
 
     /// Puts the holders first that respond in time and need no forwarder. Equal ones share the load.

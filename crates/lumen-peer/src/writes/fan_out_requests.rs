@@ -188,7 +188,9 @@ impl BatchSender {
         let (budget, peer_id) = (&self.writes.forwarding_budget, recipient.peer.peer_id());
         let reserve = || budget.try_reserve(peer_id, self.batch.count_bytes());
         let reservation = self.is_coordinator().then(reserve);
-        let _reservation = reservation.map(|it| it.ok_or(NetError::Closed)).transpose()?;
+        let _reservation = reservation
+            .map(|it| it.ok_or(NetError::Closed))
+            .transpose()?;
         let body = self.encode_body(indices).await;
         let request = self.create_request(&recipient.peer, role);
         (request.send_body(body, |response| self.count_response(response, indices))).await
@@ -196,15 +198,15 @@ impl BatchSender {
 
     /// Pushes the records at `indices` to each of `holders` that stores them. That outlives the attempt.
     pub(super) async fn start_pushes(&self, holders: &[Arc<PeerRecord>], indices: &[usize]) {
-        let (writes, delay) = (&self.writes, self.writes.ingest.arrivals.get_push_delay());
+        let writes = &self.writes;
         for holder in holders {
             let mut indices = indices.to_vec();
             indices.retain(|&index| can_store(holder, &self.batch.ids[index]));
             if indices.is_empty() || is_avoided(writes, holder) {
                 continue;
             }
-            match self.batch.is_short() && !delay.is_zero() {
-                true => enqueue_push(writes, holder, self.batch.select_records(&indices), delay),
+            match self.batch.is_short() && writes.is_busy() {
+                true => enqueue_push(writes, holder, self.batch.select_records(&indices)),
                 false => start_push(writes, holder, self.encode_body(&indices).await),
             }
         }

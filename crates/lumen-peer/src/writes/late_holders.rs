@@ -55,7 +55,10 @@ impl LateHolders {
     /// The highest recent latency. It shows a saturation of only the voters, which the queuing delay omits.
     pub fn get_peak_latency(&self) -> Duration {
         let recent = (self.latencies.iter()).filter(|(_, time)| time.elapsed() < PEAK_LIFETIME);
-        recent.map(|(latency, _)| *latency).max().unwrap_or_default()
+        recent
+            .map(|(latency, _)| *latency)
+            .max()
+            .unwrap_or_default()
     }
 
     pub fn mark_silent(&mut self, peer_id: PeerId) {

@@ -38,9 +38,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::{
-    IdPrefix, Problem, RecordError, RecordId, Timestamp,
-};
+use lumen_core::{IdPrefix, Problem, RecordError, RecordId, Timestamp};
 use lumen_store::{Replica, StoreError};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
@@ -280,5 +278,6 @@ pub(crate) fn start_tasks(writes: &Arc<Writes>) {
     executor.spawn_detached(quorum_polling::run_waiter_polling_loop(writes.clone()));
     executor.spawn_detached(quorum_polling::run_full_polling_loop(writes.clone()));
     executor.spawn_detached(minority::run_minority_loop(writes.clone()));
+    executor.spawn_detached(pushes::run_push_sending_loop(writes.clone()));
     executor.spawn_detached(replica::run_push_loop(writes.clone()));
 }

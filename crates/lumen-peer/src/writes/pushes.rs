@@ -11,42 +11,72 @@ use bytes::Bytes;
 use lumen_core::{PeerId, Record};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Writes;
 use super::client::{Request, is_avoided};
 use super::message::{Body, MAX_SHORT_BATCH_BYTES, Role, count_record_bytes};
-use super::timing::ATTEMPT_TIMEOUT;
+use super::timing::{ATTEMPT_TIMEOUT, ROUND_TRIP_TIME};
 use crate::holder_selection::report_failure;
 use crate::ingest::Arrivals;
 use crate::membership::PeerRecord;
 
+const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A receiver waits this long, or this fraction of the senders' delay if that is longer.
 const MIN_RECEIVER_DELAY: Duration = Duration::from_secs(1);
 const RECEIVER_DELAY_DIVISOR: u32 = 4;
 const MAX_BUFFERED_BYTES: usize = 256 << 10;
 
-/// The records that wait for each holder. Each entry has a task that removes and sends it.
+/// The records that wait for each holder.
 #[derive(Default)]
-pub(super) struct PushQueues(Mutex<BTreeMap<PeerId, Vec<Record>>>);
+pub(super) struct PushQueues {
+    queues: Mutex<BTreeMap<PeerId, PushQueue>>,
+    became_nonempty: Notify,
+}
 
-/// Sends `records` to `holder` within `delay`, in a short batch with others.
-pub(super) fn enqueue_push(writes: &Arc<Writes>, holder: &Arc<PeerRecord>, records: Vec<Record>, delay: Duration) {
-    let mut queues = writes.push_queues.0.lock();
-    let queue = queues.entry(holder.peer_id()).or_insert_with(|| {
-        let (task_writes, holder) = (writes.clone(), holder.clone());
-        writes.executor().spawn_detached(async move {
-            sleep(delay).await;
-            let records = task_writes.push_queues.0.lock().remove(&holder.peer_id());
-            let body = Body::from_records(&records.unwrap_or_default());
-            start_push(&task_writes, &holder, body);
-        });
-        Vec::new()
-    });
-    if count_record_bytes(queue) + count_record_bytes(&records) > MAX_SHORT_BATCH_BYTES {
-        start_push(writes, holder, Body::from_records(&std::mem::take(queue)));
+struct PushQueue {
+    holder: Arc<PeerRecord>,
+    created_at: Instant,
+    records: Vec<Record>,
+}
+
+/// Sends `records` to `holder` in a short batch with others, once that is full or due.
+pub(super) fn enqueue_push(writes: &Arc<Writes>, holder: &Arc<PeerRecord>, records: Vec<Record>) {
+    let mut queues = writes.push_queues.queues.lock();
+    if queues.is_empty() {
+        writes.push_queues.became_nonempty.notify_one();
     }
-    queue.extend(records);
+    let queue = queues.entry(holder.peer_id()).or_insert_with(|| PushQueue {
+        holder: holder.clone(),
+        created_at: Instant::now(),
+        records: Vec::new(),
+    });
+    if count_record_bytes(&queue.records) + count_record_bytes(&records) > MAX_SHORT_BATCH_BYTES {
+        start_push(
+            writes,
+            holder,
+            Body::from_records(&std::mem::take(&mut queue.records)),
+        );
+        queue.created_at = Instant::now();
+    }
+    queue.records.extend(records);
+}
+
+/// Sends the queues that are due. The delay shrinks while they wait if the write rate rises.
+pub(super) async fn run_push_sending_loop(writes: Arc<Writes>) {
+    let (queues, arrivals) = (&writes.push_queues.queues, &writes.ingest.arrivals);
+    loop {
+        writes.push_queues.became_nonempty.notified().await;
+        while !queues.lock().is_empty() {
+            sleep((arrivals.get_push_delay() / 4).clamp(ROUND_TRIP_TIME, MAX_CHECK_INTERVAL)).await;
+            let delay = arrivals.get_push_delay();
+            for (_, queue) in
+                (queues.lock()).extract_if(.., |_, it| it.created_at.elapsed() >= delay)
+            {
+                start_push(&writes, &queue.holder, Body::from_records(&queue.records));
+            }
+        }
+    }
 }
 
 /// Sends `body` at once. A holder that is avoided, or has too many running requests, gets it by gossip.

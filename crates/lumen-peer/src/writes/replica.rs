@@ -74,7 +74,7 @@ async fn serve_request(writes: &Arc<Writes>, mut stream: Stream) -> Result<(), N
     check_limit("the size of the body", frame.len(), max_frame_bytes)?;
     let received_at = Instant::now();
     let encoded = decode_records(writes, content_bytes, frame).await?;
-    if matches!(header.content, Content::Inline(_)) {
+    if matches!(&header.content, Content::Inline(body) if body.is_short()) {
         writes.ingest.arrivals.count_short_writes(encoded.len());
         if matches!(header.role, Role::Push) && writes.push_buffer.try_add_records(&encoded) {
             return Ok(());
@@ -99,7 +99,10 @@ async fn serve_request(writes: &Arc<Writes>, mut stream: Stream) -> Result<(), N
         Role::Coordinator { author_machine_id } => {
             let (author, ids) = ((remote_id, author_machine_id.clone()), batch.ids.clone());
             let storing = acknowledge_work(writes, &header, &ids, work);
-            Box::pin(coordinate_write(writes, author, &header, batch, storing, sender)).await;
+            Box::pin(coordinate_write(
+                writes, author, &header, batch, storing, sender,
+            ))
+            .await;
         }
         Role::Holder | Role::TemporaryHolder => {
             let acknowledgement = acknowledge_work(writes, &header, &batch.ids, work).await;

@@ -130,7 +130,8 @@ impl BatchSender {
 
     /// A stream relays the acknowledgements after the save too, because the author may not know every signer.
     fn is_finished(&self) -> bool {
-        (self.relay.as_ref()).map_or_else(|| self.tally.lock().is_batch_saved(), |it| it.is_closed())
+        (self.relay.as_ref())
+            .map_or_else(|| self.tally.lock().is_batch_saved(), |it| it.is_closed())
     }
 
     /// After a suspend, buffered responses can be read before the timeout is noticed.

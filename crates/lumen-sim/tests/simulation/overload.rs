@@ -72,7 +72,6 @@ async fn offer_load(
             other => panic!("unexpected result {other:?}"),
         }
     }
-    println!("DBG {:?} {:?}", simulation.network().get_message_counts().iter().map(|it| it.datagram_count).collect::<Vec<_>>(), authors.iter().map(|it| simulation.network().get_machine_load(it.machine()).0).collect::<Vec<_>>());
     println!("{writes_per_second} writes/s in seconds {seconds:?}: {outcomes:?}");
     outcomes
 }

@@ -142,9 +142,16 @@ fn small_writes_of_idle_and_busy_authors_reach_all_holders_without_a_dial() {
         let peers = simulation.add_peers(40).await;
         sleep(Duration::from_secs(60)).await;
         let get_counts = || get_write_counts(&simulation);
+        let count_synced_records = || -> u64 {
+            let statuses = peers.iter().map(|peer| peer.peer().get_status());
+            statuses.map(|status| status.sync.records_received).sum()
+        };
+        let initial_synced_count = count_synced_records();
         let get_author_datagram_count =
             || simulation.network().get_machine_load(peers[0].machine()).0;
-        for (interval_ms, max_author_datagrams_per_write) in [(200, 45), (10, 8)] {
+        for (interval_ms, max_author_datagrams_per_write, push_seconds) in
+            [(200, 15, 20), (10, 8, 2)]
+        {
             let records = simulation.create_records(100, 300);
             let (initial_counts, initial_author_count) =
                 (get_counts(), get_author_datagram_count());
@@ -153,14 +160,15 @@ fn small_writes_of_idle_and_busy_authors_reach_all_holders_without_a_dial() {
                 peers[0].save_records(record).await
             }))
             .await;
-            sleep(Duration::from_secs(2)).await;
+            sleep(Duration::from_secs(push_seconds)).await;
             assert!(
                 peers
                     .iter()
                     .all(|peer| peer.count_missing_records(&records) == 0)
             );
             let datagram_count = get_counts().datagram_count - initial_counts.datagram_count;
-            assert!(datagram_count <= 40 * 100, "{datagram_count}");
+            println!("{datagram_count} datagrams at intervals of {interval_ms} ms");
+            assert!(datagram_count <= 30 * 100, "{datagram_count}");
             let author_count = get_author_datagram_count() - initial_author_count;
             assert!(
                 author_count <= max_author_datagrams_per_write * 100,
@@ -168,6 +176,8 @@ fn small_writes_of_idle_and_busy_authors_reach_all_holders_without_a_dial() {
             );
         }
         assert_eq!(get_counts().handshake_count, 0);
+        // Rounds leave out the records whose pushes are delayed.
+        assert_eq!(count_synced_records(), initial_synced_count);
     });
 }
 
