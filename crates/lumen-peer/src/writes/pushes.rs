@@ -128,7 +128,11 @@ impl PushBuffer {
     /// Waits until the oldest record is due, and empties the buffer.
     pub async fn take_batch(&self, arrivals: &Arrivals) -> Vec<Bytes> {
         self.became_nonempty.notified().await;
-        sleep(MIN_RECEIVER_DELAY.max(arrivals.get_push_delay() / RECEIVER_DELAY_DIVISOR)).await;
+        let started_at = Instant::now();
+        sleep(MIN_RECEIVER_DELAY).await;
+        while started_at.elapsed() < arrivals.get_push_delay() / RECEIVER_DELAY_DIVISOR {
+            sleep(MIN_RECEIVER_DELAY).await;
+        }
         std::mem::take(&mut *self.content.lock()).0
     }
 }
