@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use lumen_core::VerifiedRecord;
+use lumen_core::{AddressRange, Timestamp, VerifiedRecord};
 use lumen_sim::{
     Direction, SimulatedPeer, Simulation, UNFILTERED_QUERY, list_all_pages, run_simulation,
 };
+use lumen_store::Origin;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::own_records::write_pending_records;
 use crate::reads::{add_voters, get_sorted_ids};
 use crate::writes::{HEAL_TIMEOUT, wait_until_outbox_is_empty};
 
@@ -90,4 +92,45 @@ fn side_with_most_clocks_ahead_saves_its_writes_after_the_heal() {
             (records.len() + 100, Vec::new())
         );
     });
+}
+
+/// A record is saved through peer 3 while all clocks are a day ahead. It is also a write
+/// of peer 0, since before or after that. Then the clocks are corrected, and peer 0 must not hide it.
+#[test]
+fn voter_leaves_out_no_pending_write_that_has_had_its_vote() {
+    for is_submitted_first in [true, false] {
+        run_simulation(3, async |simulation| {
+            let peers = add_voters(&simulation, 4).await;
+            let set_clocks = |offset_us| {
+                (peers.iter())
+                    .for_each(|it| simulation.get_clock(it.machine()).set_offset_us(offset_us));
+                sleep(2 * HEAL_TIMEOUT)
+            };
+            set_clocks(DAY_US).await;
+            let timestamp = Timestamp(simulation.get_true_time().0 + DAY_US);
+            let records =
+                [VerifiedRecord::sign(&simulation.create_key(), timestamp, b"x").unwrap()];
+            let id = records[0].id().prefix();
+            if is_submitted_first {
+                (peers[0]
+                    .peer()
+                    .store()
+                    .append_records(&records, Origin::Own))
+                .unwrap();
+            }
+            peers[3].save_records(&records).await;
+            write_pending_records(&peers[0], &records[..usize::from(!is_submitted_first)]).await;
+            set_clocks(0).await;
+            // Peers 1 and 2 stand for voters that the write has missed.
+            for peer in &peers[1..3] {
+                peer.peer().store().delete_records(&[id]).unwrap();
+            }
+            peers[3].kill();
+            peers[0].peer().set_paused(false);
+            sleep(HEAL_TIMEOUT).await;
+            assert!(peers[0].peer().store().is_write_pending(&id));
+            let (_, uncovered_ranges) = list_all_pages(&peers[1], UNFILTERED_QUERY).await;
+            assert_eq!(uncovered_ranges, [AddressRange::new(id.address(), 1)]);
+        });
+    }
 }
