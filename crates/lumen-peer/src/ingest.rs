@@ -1,37 +1,19 @@
 //! The one path by which records enter the store: decode, verify, accept, append, index.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use lumen_core::{IdPrefix, RecordError, Timestamp, VerifiedRecord, verify_batch};
+use lumen_core::{RecordError, VerifiedRecord, verify_batch};
 use lumen_store::{Origin, Store, StoreError};
-use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::Instant;
 
+use crate::arrivals::Arrivals;
 use crate::disk_monitor::DiskMonitor;
 use crate::services::{Services, deref_to_services};
 use crate::slice::SliceManager;
 
-/// A record up to this age may still be in flight to other holders, so rounds can leave it out.
-pub(crate) const MAX_ARRIVAL_AGE: Duration = Duration::from_secs(3);
-/// The same while short writes are frequent, because their pushes then wait for a batch.
-const MAX_BATCHED_ARRIVAL_AGE: Duration = Duration::from_secs(20);
-/// That applies only to this many records: half of those that a round can leave out.
-const MAX_BATCHED_ARRIVAL_COUNT: usize = 125;
-/// Short writes are frequent if this many records have arrived within [`MAX_BATCHED_ARRIVAL_AGE`].
-const MIN_FREQUENT_WRITE_COUNT: usize = 10;
-/// One request counts as at most this many, the usual size of a batch of pushes.
-const MAX_COUNTED_RECORD_COUNT: usize = 3;
-/// A push waits for this many arrivals, which bounds the difference between two holders.
-const PUSH_DELAY_RECORD_COUNT: usize = 32;
-/// With the receiver's delay, this is below [`MAX_BATCHED_ARRIVAL_AGE`].
-const MAX_PUSH_DELAY: Duration = Duration::from_secs(15);
-const MAX_ARRIVAL_COUNT: usize = 1 << 16;
 /// Up to this many records are verified without a switch to a compute thread.
 const MAX_INLINE_RECORD_COUNT: usize = 4;
 /// Smaller batch equations cost more per record.
@@ -58,93 +40,6 @@ pub(crate) struct IngestedRecord {
     pub record: VerifiedRecord,
     /// False if the store already had the record.
     pub is_new: bool,
-}
-
-/// When a new record arrived, by both clocks: the monotonic one stops in a suspend.
-struct Arrival {
-    id: IdPrefix,
-    arrived_at: Instant,
-    wall_time: Timestamp,
-}
-
-/// New records from clients and pushes.
-#[derive(Default)]
-pub(crate) struct Arrivals {
-    /// Oldest first.
-    records: Mutex<VecDeque<Arrival>>,
-    /// The times of the latest records of short writes, newest first.
-    short_write_times: Mutex<VecDeque<Instant>>,
-}
-
-impl Arrivals {
-    /// Counts the records of a short write that this peer sends or receives.
-    pub fn count_short_writes(&self, record_count: usize) {
-        let mut times = self.short_write_times.lock();
-        (0..record_count.min(MAX_COUNTED_RECORD_COUNT))
-            .for_each(|_| times.push_front(Instant::now()));
-        times.truncate(MIN_FREQUENT_WRITE_COUNT);
-    }
-
-    pub fn has_frequent_short_writes(&self) -> bool {
-        let times = self.short_write_times.lock();
-        (times.get(MIN_FREQUENT_WRITE_COUNT - 1))
-            .is_some_and(|it| it.elapsed() <= MAX_BATCHED_ARRIVAL_AGE)
-    }
-
-    /// How long the push of a short write may wait for others to the same holder.
-    pub fn get_push_delay(&self) -> Duration {
-        if !self.has_frequent_short_writes() {
-            return Duration::ZERO;
-        }
-        let arrivals = self.records.lock();
-        let oldest = arrivals.iter().nth_back(PUSH_DELAY_RECORD_COUNT - 1);
-        oldest.map_or(MAX_PUSH_DELAY, |it| {
-            it.arrived_at.elapsed().min(MAX_PUSH_DELAY)
-        })
-    }
-
-    /// The arrivals that may still be in flight to other holders. A record is listed
-    /// before it is indexed, so call this after taking the index snapshot.
-    pub fn get_recent_arrivals(&self, wall_time: Timestamp) -> Vec<IdPrefix> {
-        let mut arrivals = self.records.lock();
-        let now = Instant::now();
-        remove_expired_arrivals(&mut arrivals, now);
-        let first_batched_index = match self.has_frequent_short_writes() {
-            true => arrivals.len().saturating_sub(MAX_BATCHED_ARRIVAL_COUNT),
-            false => arrivals.len(),
-        };
-        let is_recent = |(index, arrival): &(usize, &Arrival)| {
-            let max_age = match *index < first_batched_index {
-                true => MAX_ARRIVAL_AGE,
-                false => MAX_BATCHED_ARRIVAL_AGE,
-            };
-            now - arrival.arrived_at <= max_age
-                && arrival.wall_time >= wall_time.saturating_sub(max_age)
-        };
-        let recent = arrivals.iter().enumerate().filter(is_recent);
-        recent.map(|(_, arrival)| arrival.id).collect()
-    }
-
-    fn add_arrivals(&self, ids: Vec<IdPrefix>, wall_time: Timestamp) {
-        let mut arrivals = self.records.lock();
-        let now = Instant::now();
-        arrivals.extend(ids.into_iter().take(MAX_ARRIVAL_COUNT).map(|id| Arrival {
-            id,
-            arrived_at: now,
-            wall_time,
-        }));
-        remove_expired_arrivals(&mut arrivals, now);
-    }
-}
-
-fn remove_expired_arrivals(arrivals: &mut VecDeque<Arrival>, now: Instant) {
-    let expired_count =
-        arrivals.partition_point(|arrival| now - arrival.arrived_at > MAX_BATCHED_ARRIVAL_AGE);
-    let excess_count = arrivals.len().saturating_sub(MAX_ARRIVAL_COUNT);
-    arrivals.drain(..expired_count.max(excess_count));
-    if arrivals.len() < arrivals.capacity() / 8 {
-        arrivals.shrink_to_fit();
-    }
 }
 
 /// Decodes and verifies `records`, on all cores if they are many. Returns one result per input.
@@ -291,48 +186,5 @@ impl Ingest {
             }
         }
         result
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const WALL_TIME: Timestamp = Timestamp(0);
-
-    fn create_id(number: usize) -> IdPrefix {
-        IdPrefix((number as u128).to_be_bytes())
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn arrivals_are_classified_by_age() {
-        let recent = Arrivals::default();
-        for (number, seconds) in [(0, 1), (1, 2), (2, 1)] {
-            recent.add_arrivals(vec![create_id(number)], WALL_TIME);
-            tokio::time::advance(Duration::from_secs(seconds)).await;
-        }
-        let arrivals = recent.get_recent_arrivals(WALL_TIME);
-        assert_eq!(arrivals, [create_id(1), create_id(2)]);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn arrivals_age_while_the_monotonic_clock_is_stopped() {
-        let recent = Arrivals::default();
-        recent.add_arrivals(vec![create_id(0)], WALL_TIME);
-        for (suspend_seconds, expected_count) in [(1, 1), (3, 1), (4, 0)] {
-            let wall_time = WALL_TIME.saturating_add(Duration::from_secs(suspend_seconds));
-            let arrivals = recent.get_recent_arrivals(wall_time);
-            assert_eq!(arrivals.len(), expected_count);
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn arrival_count_is_bounded() {
-        let recent = Arrivals::default();
-        recent.add_arrivals((0..MAX_ARRIVAL_COUNT).map(create_id).collect(), WALL_TIME);
-        recent.add_arrivals(vec![create_id(MAX_ARRIVAL_COUNT)], WALL_TIME);
-        let proposed = recent.get_recent_arrivals(WALL_TIME);
-        assert_eq!(proposed.len(), MAX_ARRIVAL_COUNT);
-        assert_eq!(proposed[0], create_id(1));
     }
 }

@@ -3,6 +3,7 @@
 //! The transport, file system, clock, executor and RNG seed are injected, so the simulator runs
 //! this code unchanged. [`Peer`] is the entry point.
 
+mod arrivals;
 mod byte_budget;
 mod config;
 mod disk_monitor;

@@ -17,8 +17,8 @@ use super::Writes;
 use super::client::{Request, is_avoided};
 use super::message::{Body, MAX_SHORT_BATCH_BYTES, Role, count_record_bytes};
 use super::timing::{ATTEMPT_TIMEOUT, ROUND_TRIP_TIME};
+use crate::arrivals::Arrivals;
 use crate::holder_selection::report_failure;
-use crate::ingest::Arrivals;
 use crate::membership::PeerRecord;
 
 const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(500);

@@ -28,6 +28,7 @@ mod placement;
 mod reads;
 mod recheck;
 mod recovery;
+mod request_costs;
 mod ring_merge;
 mod ring_recovery;
 mod suspend;

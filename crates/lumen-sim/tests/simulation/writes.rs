@@ -149,9 +149,7 @@ fn small_writes_of_idle_and_busy_authors_reach_all_holders_without_a_dial() {
         let initial_synced_count = count_synced_records();
         let get_author_datagram_count =
             || simulation.network().get_machine_load(peers[0].machine()).0;
-        for (interval_ms, max_author_datagrams_per_write, push_seconds) in
-            [(200, 15, 20), (10, 8, 2)]
-        {
+        for (interval_ms, max_author_datagrams_per_write) in [(200, 15), (10, 8)] {
             let records = simulation.create_records(100, 300);
             let (initial_counts, initial_author_count) =
                 (get_counts(), get_author_datagram_count());
@@ -160,7 +158,8 @@ fn small_writes_of_idle_and_busy_authors_reach_all_holders_without_a_dial() {
                 peers[0].save_records(record).await
             }))
             .await;
-            sleep(Duration::from_secs(push_seconds)).await;
+            // Pushes wait up to 15 s at the sender, and 4 s at the receiver.
+            sleep(Duration::from_secs(20)).await;
             assert!(
                 peers
                     .iter()

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Session;
 use super::send_queue::MAX_UNANSWERED_OFFERS;
-use crate::ingest::MAX_ARRIVAL_AGE;
+use crate::arrivals::MAX_ARRIVAL_AGE;
 use crate::replication::frame::{Bitmap, Offer, Purpose, Selection};
 use crate::replication::{Replication, SyncError};
 
