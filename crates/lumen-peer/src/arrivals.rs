@@ -13,10 +13,8 @@ pub(crate) const MAX_ARRIVAL_AGE: Duration = Duration::from_secs(3);
 const MAX_BATCHED_ARRIVAL_AGE: Duration = Duration::from_secs(24);
 /// That applies only to this many records: half of those that a round can leave out.
 const MAX_BATCHED_ARRIVAL_COUNT: usize = 125;
-/// Short writes are frequent if this many records have arrived within [`MAX_BATCHED_ARRIVAL_AGE`].
-const MIN_FREQUENT_WRITE_COUNT: usize = 8;
-/// One request counts as at most this many, the usual size of a batch of pushes.
-const MAX_COUNTED_RECORD_COUNT: usize = 3;
+/// Short writes are frequent if this many have arrived within [`MAX_BATCHED_ARRIVAL_AGE`].
+const MIN_FREQUENT_WRITE_COUNT: usize = 6;
 /// A push waits for this many arrivals, which bounds the difference between two holders.
 const PUSH_DELAY_RECORD_COUNT: usize = 32;
 /// With the receiver's delay, this is below [`MAX_BATCHED_ARRIVAL_AGE`].
@@ -35,16 +33,15 @@ struct Arrival {
 pub(crate) struct Arrivals {
     /// Oldest first.
     records: Mutex<VecDeque<Arrival>>,
-    /// The times of the latest records of short writes, newest first.
+    /// The times of the latest short writes, newest first.
     short_write_times: Mutex<VecDeque<Instant>>,
 }
 
 impl Arrivals {
-    /// Counts the records of a short write that this peer sends or receives.
-    pub fn count_short_writes(&self, record_count: usize) {
+    /// Counts a short write that this peer sends or receives.
+    pub fn count_short_write(&self) {
         let mut times = self.short_write_times.lock();
-        (0..record_count.min(MAX_COUNTED_RECORD_COUNT))
-            .for_each(|_| times.push_front(Instant::now()));
+        times.push_front(Instant::now());
         times.truncate(MIN_FREQUENT_WRITE_COUNT);
     }
 
@@ -52,9 +49,9 @@ impl Arrivals {
         self.has_recent_short_writes(MIN_FREQUENT_WRITE_COUNT)
     }
 
-    fn has_recent_short_writes(&self, record_count: usize) -> bool {
+    fn has_recent_short_writes(&self, write_count: usize) -> bool {
         let times = self.short_write_times.lock();
-        (times.get(record_count - 1)).is_some_and(|it| it.elapsed() <= MAX_BATCHED_ARRIVAL_AGE)
+        (times.get(write_count - 1)).is_some_and(|it| it.elapsed() <= MAX_BATCHED_ARRIVAL_AGE)
     }
 
     /// How long the push of a short write may wait for others to the same holder.

@@ -35,6 +35,7 @@ pub(super) async fn coordinate_write(
     let (relay, acknowledgements) = mpsc::unbounded();
     let mut sender = BatchSender::new(writes, author_machine_id, header.nonce, holders, batch);
     sender.relay = Some(relay.clone());
+    sender.is_exchange_coordinator = matches!(header.content, Content::Inline(_));
     let (sender, indices) = (&sender, &indices);
 
     // The fan-out waits for the own acknowledgement like for any other, but cannot cancel its work.
@@ -63,7 +64,7 @@ async fn relay_acknowledgements(
         (list.iter_mut()).for_each(|it| votes.attach_histories(&mut it.ballot, &mut known));
         Response::Acknowledged(list)
     };
-    if matches!(header.content, Content::NextFrame { .. }) {
+    if !sender.is_exchange_coordinator {
         while let Some(acknowledgement) = acknowledgements.next().await
             && let response = create_response(vec![acknowledgement])
             && frame_sender.send_message(&response).await.is_ok()

@@ -87,9 +87,8 @@ impl BatchSender {
             silent_ids.insert(own_record.peer_id());
             awaited.push(own_record);
         }
-        let is_short_coordinator = self.is_coordinator() && self.batch.is_short();
         // Until this time, only a quorum and one spare are asked.
-        let mut minimal_until = (is_short_coordinator && writes.is_busy())
+        let mut minimal_until = (self.is_exchange_coordinator && writes.is_busy())
             .then(|| asked_at + REMAINING_VOTER_DELAY + get_saturation_margin(writes));
         let mut needs_spare = minimal_until.is_some() && needs_push;
         if minimal_until.is_some() {
@@ -148,19 +147,20 @@ impl BatchSender {
                 self.start_pushes(&unasked, indices).await;
             }
             // Retransmissions to the late voters would add to a congestion.
-            if is_short_coordinator && minimal_until.is_none() && self.tally.lock().is_batch_saved()
+            if self.is_exchange_coordinator && minimal_until.is_none() && self.tally.lock().is_batch_saved()
             {
                 return;
             }
             // While no holder has responded, congestion is the more likely cause.
             // The author of a short batch hedges sooner than its coordinator could.
-            let latency = first_latency.filter(|_| !is_short_coordinator);
+            let latency = first_latency.filter(|_| !self.is_exchange_coordinator);
             let hedge_delay = latency.map_or(SLOW_SAVE_LATENCY, |latency| {
                 HEDGE_DELAY + HEDGE_LATENCY_FACTOR * latency
             }) + get_saturation_margin(writes);
             let is_silent = |peer: &Arc<PeerRecord>| silent_ids.contains(&peer.peer_id());
             let can_park = delivery == Delivery::First
                 && !self.is_coordinator()
+                && !writes.network.is_saturated()
                 && awaited.is_empty()
                 // Such a holder is late because it has asked for a delay.
                 && !(silent_ids.iter()).any(|id| writes.network.write_backoffs().is_avoided(id))

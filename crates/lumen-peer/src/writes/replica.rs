@@ -74,8 +74,11 @@ async fn serve_request(writes: &Arc<Writes>, mut stream: Stream) -> Result<(), N
     check_limit("the size of the body", frame.len(), max_frame_bytes)?;
     let received_at = Instant::now();
     let encoded = decode_records(writes, content_bytes, frame).await?;
+    if encoded.is_empty() {
+        return Ok(());
+    }
     if matches!(&header.content, Content::Inline(body) if body.is_short()) {
-        writes.ingest.arrivals.count_short_writes(encoded.len());
+        writes.ingest.arrivals.count_short_write();
         if matches!(header.role, Role::Push) && writes.push_buffer.try_add_records(&encoded) {
             return Ok(());
         }

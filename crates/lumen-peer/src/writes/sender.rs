@@ -26,6 +26,8 @@ pub(super) struct BatchSender {
     pub batch: Batch,
     /// At a coordinator, it gets the counted acknowledgements.
     pub relay: Option<mpsc::UnboundedSender<Acknowledgement>>,
+    /// Whether this peer coordinates an exchange, whose author waits only briefly for the one response.
+    pub is_exchange_coordinator: bool,
     ballot_ranges: Vec<AddressRange>,
     nonce: Nonce,
     pub epoch: u64,
@@ -66,6 +68,7 @@ impl BatchSender {
             tally: Mutex::new(BatchTally::new(author_machine_id, batch.ids.clone(), votes)),
             batch,
             relay: None,
+            is_exchange_coordinator: false,
             ballot_ranges,
             nonce,
             epoch: writes.membership.get_neighborhood().epoch,

@@ -175,8 +175,8 @@ fn small_writes_of_idle_and_busy_authors_reach_all_holders_without_a_dial() {
             );
         }
         assert_eq!(get_counts().handshake_count, 0);
-        // Rounds leave out the records whose pushes are delayed.
-        assert_eq!(count_synced_records(), initial_synced_count);
+        // Gossip leaves out the records whose pushes are delayed: it makes under 1% of the copies.
+        assert!(count_synced_records() - initial_synced_count < 40);
     });
 }
 
