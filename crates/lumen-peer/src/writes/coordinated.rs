@@ -62,11 +62,7 @@ impl BatchSender {
         }
         if self.batch.is_short() {
             holders.sort_by_cached_key(|peer| {
-                // Under saturation any holder can be late.
-                let timeliness = match writes.network.is_saturated() {
-                    true => Timeliness::Timely,
-                    false => writes.late_holders.lock().get_timeliness(&peer.peer_id()),
-                };
+                let timeliness = writes.late_holders.lock().get_timeliness(&peer.peer_id());
                 (
                     timeliness == Timeliness::Silent,
                     !writes.network.has_direct_path(&peer.address),

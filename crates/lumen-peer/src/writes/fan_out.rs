@@ -172,7 +172,6 @@ impl BatchSender {
                 event = requests.next() => event,
                 () = sleep_until(minimal_until.unwrap_or(asked_at)), if minimal_until.is_some() => {
                     minimal_until = None;
-                    tracing::trace!(saved = self.tally.lock().is_batch_saved(), "DBG expired");
                     silent_ids.iter().for_each(|id| writes.late_holders.lock().mark_silent(*id));
                     continue;
                 }

@@ -14,7 +14,7 @@ use crate::membership::{Freshness, Holders};
 use crate::services::Services;
 
 /// The size of the records of one group. A coordinator on a home link sends that to 9 voters in 0.5 s.
-const MAX_GROUP_BYTES: usize = 128 << 10;
+pub(super) const MAX_GROUP_BYTES: usize = 128 << 10;
 /// The most concurrent look-ups of one [`group_by_holders`] call.
 const MAX_LOOKUP_COUNT: usize = 32;
 /// After this many failed look-ups, one call gives up on its remaining records.
@@ -47,6 +47,7 @@ pub(super) fn group_by_holders(
     services: &Services,
     records: Vec<OutgoingRecord>,
     freshness: Freshness,
+    max_group_bytes: usize,
 ) -> impl Stream<Item = Group> + Send {
     let find_holders = move |run: Vec<OutgoingRecord>| async move {
         let permit = services
@@ -91,7 +92,7 @@ pub(super) fn group_by_holders(
             let resolved: Vec<_> = run.extract_if(.., is_resolved).collect();
             runs.push(run.split_off(run.partition_point(|record| *record < median)));
             runs.push(run);
-            let groups = split_by_size(resolved).into_iter().map(|records| Group {
+            let groups = split_by_size(resolved, max_group_bytes).into_iter().map(|records| Group {
                 records,
                 ..empty_group.clone()
             });
@@ -105,14 +106,14 @@ pub(super) fn group_by_holders(
 }
 
 /// Divides `records` into parts that each fit one request.
-pub(super) fn split_by_size(records: Vec<OutgoingRecord>) -> Vec<Vec<OutgoingRecord>> {
+pub(super) fn split_by_size(records: Vec<OutgoingRecord>, max_part_bytes: usize) -> Vec<Vec<OutgoingRecord>> {
     let mut parts: Vec<Vec<OutgoingRecord>> = Vec::new();
     let mut part_bytes = 0;
     for record in records {
         part_bytes += record.byte_count;
         match parts.last_mut() {
             Some(part)
-                if part_bytes <= MAX_GROUP_BYTES && part.len() < MAX_REQUEST_RECORD_COUNT =>
+                if part_bytes <= max_part_bytes && part.len() < MAX_REQUEST_RECORD_COUNT =>
             {
                 part.push(record)
             }

@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use super::dispatch::{RETRY_PAGE_RECORD_COUNT, run_attempt};
 use super::eligibility::{accepts_temporary_records, has_enough_machines};
-use super::grouping::{OutgoingRecord, split_by_size};
+use super::grouping::{MAX_GROUP_BYTES, OutgoingRecord, split_by_size};
 use super::timing::SLOW_SAVE_LATENCY;
 use super::{REPLICA_COUNT, Writes};
 use crate::membership::Holders;
@@ -85,7 +85,7 @@ async fn copy_to_responsive_peers(writes: &Arc<Writes>) {
             run_attempt(writes, holders, peers.clone(), ids).await;
         }
     };
-    stream::iter(split_by_size(list_unreplicated_records(writes)))
+    stream::iter(split_by_size(list_unreplicated_records(writes), MAX_GROUP_BYTES))
         .for_each_concurrent(MAX_CONCURRENT_BATCH_COUNT, send_batch)
         .await;
 }

@@ -69,7 +69,7 @@ async fn poll_voters(writes: &Writes, mut ids: Vec<IdPrefix>, poll_timeout: Dura
     let create_record = |id| OutgoingRecord { id, byte_count: 0 };
     let records = ids.into_iter().map(create_record).collect();
     // The groups hold permits that attempts need, so nothing is queued before they are gone.
-    let ready_ids = group_by_holders(writes, records, Freshness::Cached)
+    let ready_ids = group_by_holders(writes, records, Freshness::Cached, usize::MAX)
         .map(|group| select_ids_with_quorum(writes, group, poll_timeout))
         .buffer_unordered(MAX_CONCURRENT_POLL_COUNT)
         .concat()

@@ -48,7 +48,7 @@ async fn assert_download_rate(
     let measurement = async {
         sleep(WARM_UP_DURATION).await;
         let initial_bytes = peer.peer().get_status().bytes_received;
-        for _ in 0..30 { let b = peer.peer().get_status(); sleep(duration / 30).await; let a = peer.peer().get_status(); print!("{}/{}/{} ", a.bytes_received - b.bytes_received, a.record_count - b.record_count, a.sync.records_received - b.sync.records_received); }
+        sleep(duration).await;
         (peer.peer().get_status().bytes_received - initial_bytes) / MEASUREMENT_SECONDS
     };
     let load = run_write_load(
