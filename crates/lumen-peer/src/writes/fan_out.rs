@@ -147,7 +147,9 @@ impl BatchSender {
                 self.start_pushes(&unasked, indices).await;
             }
             // Retransmissions to the late voters would add to a congestion.
-            if self.is_exchange_coordinator && minimal_until.is_none() && self.tally.lock().is_batch_saved()
+            if self.is_exchange_coordinator
+                && minimal_until.is_none()
+                && self.tally.lock().is_batch_saved()
             {
                 return;
             }

@@ -92,10 +92,12 @@ pub(super) fn group_by_holders(
             let resolved: Vec<_> = run.extract_if(.., is_resolved).collect();
             runs.push(run.split_off(run.partition_point(|record| *record < median)));
             runs.push(run);
-            let groups = split_by_size(resolved, max_group_bytes).into_iter().map(|records| Group {
-                records,
-                ..empty_group.clone()
-            });
+            let groups = split_by_size(resolved, max_group_bytes)
+                .into_iter()
+                .map(|records| Group {
+                    records,
+                    ..empty_group.clone()
+                });
             Some((
                 stream::iter(Vec::from_iter(groups)),
                 (runs, lookups, failure_count),
@@ -106,15 +108,16 @@ pub(super) fn group_by_holders(
 }
 
 /// Divides `records` into parts that each fit one request.
-pub(super) fn split_by_size(records: Vec<OutgoingRecord>, max_part_bytes: usize) -> Vec<Vec<OutgoingRecord>> {
+pub(super) fn split_by_size(
+    records: Vec<OutgoingRecord>,
+    max_part_bytes: usize,
+) -> Vec<Vec<OutgoingRecord>> {
     let mut parts: Vec<Vec<OutgoingRecord>> = Vec::new();
     let mut part_bytes = 0;
     for record in records {
         part_bytes += record.byte_count;
         match parts.last_mut() {
-            Some(part)
-                if part_bytes <= max_part_bytes && part.len() < MAX_REQUEST_RECORD_COUNT =>
-            {
+            Some(part) if part_bytes <= max_part_bytes && part.len() < MAX_REQUEST_RECORD_COUNT => {
                 part.push(record)
             }
             _ => {

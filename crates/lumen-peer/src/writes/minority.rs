@@ -85,7 +85,10 @@ async fn copy_to_responsive_peers(writes: &Arc<Writes>) {
             run_attempt(writes, holders, peers.clone(), ids).await;
         }
     };
-    stream::iter(split_by_size(list_unreplicated_records(writes), MAX_GROUP_BYTES))
-        .for_each_concurrent(MAX_CONCURRENT_BATCH_COUNT, send_batch)
-        .await;
+    stream::iter(split_by_size(
+        list_unreplicated_records(writes),
+        MAX_GROUP_BYTES,
+    ))
+    .for_each_concurrent(MAX_CONCURRENT_BATCH_COUNT, send_batch)
+    .await;
 }
