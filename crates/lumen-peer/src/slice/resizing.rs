@@ -305,14 +305,6 @@ fn resize_slice(slice: &SliceManager, neighborhood: &Neighborhood, elapsed: Dura
     };
     let (length, range, due_range) = plan_range(slice, state, &snapshot, target.length);
     slice.set_range(state, length, range);
-    // Without a restart, this peer would be lagging. If no holder can catch up, none could make room.
-    if slice.store.get_bulk_room_bytes() < MAX_RECORD_BYTES as u64
-        && (state.room_shortage_at).is_some_and(|time| time.elapsed() < ROOM_SHORTAGE_DURATION)
-        && !state.table.list_unfetched_ranges().is_empty()
-        && snapshot.awaits_complete_holders(range)
-    {
-        (state.table).promote_as_lagging(round_outward(snapshot.position, snapshot.stored_length));
-    }
     state.postponed_ranges = list_ranges_beyond_room(slice, state, &snapshot);
     if state.persisted.sizing.sizer.has_grown && state.table.is_any_quorum_missing() {
         state.quorum_missed_at = Some(Instant::now());

@@ -44,14 +44,8 @@ pub(super) fn check_confirmations(timeline: &Timeline, report: &mut Report) {
         }
         let withdrawn_at = peer.find_withdrawal_time(address, sampling_interval.start);
         let interval = Interval::new(withdrawn_at, event.time);
-        // A store without room for its slice confirms the records that it has, or none could make room.
-        let was_full = |other: &PeerTimeline| {
-            other.is_impaired_during(Interval::new(Timestamp::MIN, event.time))
-                && (other.get_states(address, interval)).any(|it| it == Some(ChunkState::Partial))
-        };
         let holders = (timeline.iter_possible_holders(address)).filter(|other| {
-            other.machine != peer.machine
-                && (was_complete(other, address, interval) || was_full(other))
+            other.machine != peer.machine && was_complete(other, address, interval)
         });
         let machine_count = count_distinct_machines(holders);
         if machine_count < REQUIRED_MACHINE_COUNT {

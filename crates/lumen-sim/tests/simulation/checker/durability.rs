@@ -145,7 +145,7 @@ fn deletion_needs_4_complete_holders() {
 }
 
 #[test]
-fn partial_holder_confirms_a_deletion_only_if_it_has_been_full() {
+fn partial_holder_confirms_no_deletion_even_if_it_is_full() {
     for is_impaired in [false, true] {
         let (mut history, peer_id) = (History::new(), get_peer_id(3));
         let deletion = Observation::DeletionInspected {
@@ -177,7 +177,7 @@ fn partial_holder_confirms_a_deletion_only_if_it_has_been_full() {
                 ChunkState::Syncing,
             )
             .add_event(SAVE_SECONDS + 10, deletion);
-        assert_eq!(history.has_violation(Property::Durability), !is_impaired);
+        assert!(history.has_violation(Property::Durability));
     }
 }
 
