@@ -396,6 +396,8 @@ impl Session {
     fn get_ingest_source(&self) -> IngestSource {
         match self.purpose {
             Purpose::Collect | Purpose::Spread => IngestSource::VotingRound,
+            // Only the answer to an offer can limit the headroom to the essential range.
+            Purpose::CatchUp if self.send_queue.lock().uses_offers() => IngestSource::VotingRound,
             _ => IngestSource::Sync,
         }
     }

@@ -140,7 +140,7 @@ fn decline_records(
     // The headroom goes only to the records that others wait for before they can make room.
     let urgent_range = match purpose {
         Purpose::Spread => AddressRange::FULL,
-        Purpose::Collect => replication.slice.get_essential_range(),
+        Purpose::Collect | Purpose::CatchUp => replication.slice.get_essential_range(),
         _ => AddressRange::EMPTY,
     };
     let mut selected_bytes = 0;
