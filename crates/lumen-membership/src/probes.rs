@@ -5,6 +5,7 @@ use std::sync::Arc;
 use futures::future::join_all;
 use lumen_core::{AddressRange, PeerId};
 use lumen_net::{PeerAddress, Priority, Service};
+use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::Membership;
@@ -21,6 +22,8 @@ use crate::timing::{REQUEST_TIMEOUT, TICK_INTERVAL};
 const MAX_LOOKUP_QUERY_COUNT: usize = 6;
 /// A sample comes from one of this many peers nearest to the middle of the sector.
 const SAMPLE_SOURCE_COUNT: usize = 4;
+/// The share of the ticks that ping absent contacts under saturation. After a partition, all neighbors ping the same ones.
+const SATURATED_PING_PROBABILITY: f64 = 0.25;
 
 /// Starts the probes that are due.
 pub(super) fn start_probes(membership: &Arc<Membership>) {
@@ -69,12 +72,14 @@ fn select_probes(membership: &Membership, state: &mut State) -> Vec<Probe> {
     }
     let mut probes = (state.probes).poll_lookups(|peer_id| state.view.is_online(peer_id));
     if state.probes.start_tick(now) {
-        let contacts = list_absent_contacts(state, membership.network.get_recent_peers());
-        probes.extend(
-            membership.environment.with_rng(|rng| {
+        let is_ping_due = state.view.queuing_delay.is_zero()
+            || (membership.environment).with_rng(|rng| rng.random_bool(SATURATED_PING_PROBABILITY));
+        if is_ping_due {
+            let contacts = list_absent_contacts(state, membership.network.get_recent_peers());
+            probes.extend(membership.environment.with_rng(|rng| {
                 (state.probes).poll_pings(contacts, known_range.length(), now, rng)
-            }),
-        );
+            }));
+        }
         state.table.expire_routes(state.get_elapsed_seconds());
         // The first refresh waits, so that it does not compete with a catch-up.
         if now - state.discovered_at >= TICK_INTERVAL {

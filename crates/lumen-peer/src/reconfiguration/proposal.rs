@@ -128,6 +128,10 @@ impl Reconfiguration {
             let peer_ids = (voters.map(|it| it.peer_id)).chain(change.voters.iter().map(|it| it.0));
             addresses.extend(peer_ids.map(|peer_id| (peer_id, change.range.start())));
         }
+        // The plan has a quorum without them, and each would cost all retransmissions.
+        let neighborhood = self.services.membership.get_neighborhood();
+        let first_ids = BTreeSet::from_iter(addresses.keys().copied());
+        addresses.retain(|peer_id, _| !neighborhood.suspected_ids.contains(peer_id));
         let known = &tally.get_known_histories();
         let mut requests = FuturesUnordered::from_iter(addresses.into_iter().map(
             |(peer_id, address)| async move {
@@ -160,7 +164,10 @@ impl Reconfiguration {
         let probe = Mutex::new(probe);
         let ask = |peer: Arc<PeerRecord>, ranges, known| {
             let probe = &probe;
+            let is_silent =
+                first_ids.contains(&peer.peer_id()) && !probe.lock().has_reply(peer.peer_id());
             async move {
+                (!is_silent).then_some(())?;
                 let reply = voting.probe_peer(&peer, ranges, epoch, known).await?;
                 probe.lock().add_reply(peer.peer_id(), reply.clone());
                 Some(reply.ballot)

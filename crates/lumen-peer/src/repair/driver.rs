@@ -21,6 +21,7 @@ struct Driver {
 pub(super) async fn run_driver(repair: Arc<Repair>) {
     let mut slice_changes = repair.slice.watch_slice();
     let mut duty_changes = repair.slice.watch_duties();
+    let mut quorum_changes = repair.voting.watch_missing_quorums();
     let mut driver = Driver {
         repair: repair.clone(),
         jobs: BTreeMap::new(),
@@ -35,6 +36,10 @@ pub(super) async fn run_driver(repair: Arc<Repair>) {
             _ = slice_changes.changed() => {}
             // The first sizing in an epoch need not change the slice.
             _ = duty_changes.changed() => {}
+            // The pending writes of a partition's smaller side are at no voter, so no catch-up fetches them.
+            Ok(()) = quorum_changes.changed() => if quorum_changes.borrow().is_empty() && !repair.network.is_saturated() {
+                repair.request_task(Task::Gossip);
+            },
             // Other holders may lack the same record.
             () = repair.replication.wait_for_gossip_repair() => if !repair.network.is_saturated() {
                 repair.request_task(Task::Gossip);

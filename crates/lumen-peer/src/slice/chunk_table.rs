@@ -194,6 +194,13 @@ impl ChunkTable {
         merge_ranges(entries.filter_map(|(range, entry)| is_due(entry).then_some(range)))
     }
 
+    /// The ranges that have been complete, and have since refused a record or lost their quorum.
+    pub fn list_lagging_ranges(&self) -> Vec<AddressRange> {
+        let entries = self.entries.iter_range(self.range);
+        let entries = entries.filter(|(_, it)| it.state == ChunkState::Complete && it.is_lagging);
+        merge_ranges(entries.map(|(range, _)| range))
+    }
+
     pub fn is_any_quorum_missing(&self) -> bool {
         (self.entries.iter_range(self.range)).any(|(_, entry)| entry.is_quorum_missing)
     }

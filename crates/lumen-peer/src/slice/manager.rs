@@ -156,6 +156,11 @@ impl SliceManager {
         self.lock_state().catch_up_ranges.clone()
     }
 
+    /// The ranges that have been complete, so that they usually lack only a few records.
+    pub fn list_lagging_ranges(&self) -> Vec<AddressRange> {
+        self.lock_state().table.list_lagging_ranges()
+    }
+
     /// Reports changes of [`Self::list_catch_up_ranges`].
     pub fn watch_duties(&self) -> watch::Receiver<()> {
         self.duty_changes.subscribe()

@@ -118,6 +118,9 @@ impl Transfer<'_> {
             let slice = self.replication.slice.get_slice();
             // The slice can change between the two reads, and its length sets the size of a unit.
             let transfers = list_due_ranges(self.replication, self.excluded_ranges);
+            // After a heal, all holders would dial their sources at once, for what the check fetches too.
+            let transfers =
+                subtract_ranges(transfers, self.replication.slice.list_lagging_ranges());
             let incomplete = Vec::from_iter(
                 (transfers.into_iter()).flat_map(|range| range.intersect(slice.range())),
             );
