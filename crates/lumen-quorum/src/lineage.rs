@@ -49,7 +49,15 @@ impl History {
     /// The origin of each lineage, without configurations. Merged into a history of another origin, it
     /// ends the quorum until its voters are found.
     pub(crate) fn list_origins(&self) -> Self {
-        let origin_ids = self.branches().keys().map(|it| it.origin_id);
+        // A founder that crashes can forget its first proposal, whose lineage then has no voter.
+        let is_first_proposal = |branch: &Branch| {
+            (branch.installed.as_ref()).is_some_and(|it| it.epoch() == 1 && it.voters().len() == 1)
+        };
+        let branches = self
+            .branches()
+            .iter()
+            .filter(|it| it.0.is_recovery() || !is_first_proposal(it.1));
+        let origin_ids = branches.map(|it| it.0.origin_id);
         (origin_ids.filter(|id| *id != 0))
             .map(|id| (Lineage::from_founder(id), Branch::default()))
             .collect()

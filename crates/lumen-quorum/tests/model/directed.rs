@@ -182,6 +182,16 @@ fn a_founder_proposes_again_from_its_first_image() {
     schedule.check_outcome();
 }
 
+#[test]
+fn a_founder_forgets_a_first_proposal_that_only_a_former_holder_has_seen() {
+    let mut schedule = Schedule::new(5, 1);
+    schedule.propose_voters(&[0, 1, 2], &[3, 4]);
+    schedule.send_histories(0, &[4]);
+    schedule.restart_peers(&[0]);
+    schedule.apply_locally(&[4], &[WITHDRAW]);
+    schedule.check_outcome();
+}
+
 /// Peers 0 to 2 are the voters of epoch 3, and peers 3 to 5 those of a recovery with epoch 2.
 fn create_two_lineages() -> Schedule {
     let mut schedule = Schedule::new(6, 3);
