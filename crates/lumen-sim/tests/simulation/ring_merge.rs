@@ -124,7 +124,7 @@ fn merge_completes_every_chunk_in_few_rounds() {
             .await;
         // Both sides count a round.
         let rounds_per_peer = (count_rounds() - initial_round_count) / 2 / peers.len() as u64;
-        println!("XXX {rounds_per_peer}");
+        // A catch-up and gossip take 14.
         assert!(
             rounds_per_peer <= 20,
             "rounds_per_peer is {rounds_per_peer}"
