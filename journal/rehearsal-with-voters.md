@@ -5,3 +5,56 @@
 Voter quorums had run on at most a few hundred real peers, all on one machine. One machine cannot give 4,000 peers a core per 40 of them and also build and test.
 Do joins, a restart of all peers, the loss of 5% of the machines, a partition and returns after a week work among 4,000 peers, and where does their time go?
 100 one-core machines are the smallest network that [is representative](rehearsal.md#twenty-machines-are-not-a-small-copy-of-the-network).
+
+## Method
+
+Real processes on 100 AMD EPYC virtual machines with one core and 40 peers each (machine 0 has 4 cores), in the emulated home network, with 2.5 million records. One run per build, of 19 minutes.
+
+```sh
+lumen-bench machine ... --machine-count 100 --archive-records 2500000 --join-seconds 100 --loading-seconds 20 --settling-seconds 140 \
+    --load 300@300 --outage 90:9999:95-99 --partition 180:240:0-49 --returns 10:170:200 --max-downtime-seconds 60 --convergence-seconds 120
+```
+
+Before the load, 4,000 peers join, three quarters of them are replaced within 100 s, and all restart at once a week later. The steps of a catch-up are from each peer's `caught up` log line, and the CPU shares from `/proc/stat` every 5 s.
+
+## First run: e0351611
+
+No record was lost, and no read of a saved record was `not_found`. Until the partition, 0.1% of the writes missed their timeout, and writes took 0.36 s at p50 and 1.0 s at p99. [Where the time goes](where-the-time-goes.md) has the returns.
+
+| Phase | User | Kernel | Stolen by the host | Disk wait | Idle | Busiest machine |
+|---|---|---|---|---|---|---|
+| Idle | 8% | 11% | 4% | 0% | 78% | 64% |
+| Restart of all | 45% | 40% | 13% | 0% | 1% | 100% |
+| 300 writes/s, with returns | 20% | 24% | 5% | 2% | 50% | 100% |
+| After 5% of the machines died | 27% | 28% | 4% | 2% | 40% | 99% |
+| Partition into halves, 60 s | 50% | 37% | 9% | 0% | 4% | 100% |
+| The minute after the heal | 45% | 41% | 14% | 0% | 0% | 100% |
+| The next two minutes, without writes | 44% | 38% | 10% | 0% | 8% | 100% |
+
+The kernel's share includes the emulated links and the machines' own tunnels. It found three things that no smaller run had shown:
+
+1. **A partition of 60 s collapsed the network for 3 minutes more.** Peers sent 30 to 40 kB/s while they fetched almost nothing. 4,048 writes were not on 4 machines in time, and 136 peers had not converged at the end. `ce3dd0d`, without voters, had no such violation.
+2. **A few peers that joined under saturation took up to 70% of the ring as their slice.** They ran over 1,000 rounds, used up to 245 MiB, and stayed `syncing` for 11 minutes.
+3. **A restart of all peers took 48 s at p50 and 77 s at p99**, with 92 rounds per peer that fetched nothing. Half of the machines were done after 74 s and 90% after 84 s; the last one held a peer of the second kind.
+
+Four new peers never joined. Their tickets were probably from peers that the run had replaced, which was not traced.
+
+## The traffic of a partition
+
+The simulator counts voting requests with the transport's packets, so the first guess was hole punching toward the lost half. Counting packets by the task that sent them showed otherwise (simulation, 160 peers, 60 s, per peer and second):
+
+| Sender | Requests | Packets, without replies and forwarding |
+|---|---|---|
+| Polls for pending writes | 5.3 | 5.8 |
+| Proposals of voters | 3.5 | 4.2 |
+| Retries of catch-up | 2.3 | 2.3 |
+| The quorum monitor | 1.7 | 1.8 |
+| Membership: pushes, heartbeats, probes | 7.3 | 9.9 |
+| All, with replies and forwarding | | 57, against 10 under the same load before |
+
+Four loops each probed a range without a quorum on their own, and each fell back to asking every holder. A core with 40 peers saturates at about 25 packets per peer and second (arithmetic, from the first table).
+
+## An idle peer
+
+80 real peers on loopback, without status requests: 1.0 ms of CPU and 12.6 wake-ups per second each. By `perf`, 37% is the runtime's parking and waking, and no function of lumen has over 7%; `start_probes` has 6%.
+About ten loops have timers of 0.5 to 5 s, and the runtime's timer wheel wakes two or three times for each. Aligning them to one tick would save about a third (arithmetic), or 1.4% of a core with 40 peers. It was not built.
