@@ -28,6 +28,7 @@ mod reachability;
 mod record;
 pub mod routing;
 mod search;
+mod seeds;
 mod server;
 mod state;
 #[cfg(test)]
@@ -81,6 +82,8 @@ pub struct Neighborhood {
     pub neighbors: Vec<Arc<PeerRecord>>,
     /// The `neighbors` that failed a probe and have not yet refuted that.
     pub suspected_ids: BTreeSet<PeerId>,
+    /// The former neighbors that have recently announced their departure.
+    pub departed_ids: BTreeSet<PeerId>,
 }
 
 /// The settings of [`Membership`].

@@ -22,6 +22,8 @@ use crate::voting::VoterView;
 const OFFLINE_GRACE_PERIOD: Duration = Duration::from_secs(5);
 /// Lets a burst of joins or restarts end before a change that is not urgent.
 const ROUTINE_DELAY: Duration = Duration::from_secs(2);
+/// The same under saturation, for a change that only names the new processes of restarted voters.
+const SATURATED_RENAMING_DELAY: Duration = Duration::from_mins(3);
 /// How long the proposer of an unfinished proposal has before the nearest holder takes over.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(5);
 /// The further delay per nearer holder that can propose, of which at most [`MAX_RANK`] count.
@@ -101,6 +103,11 @@ impl Planner {
         self.exclusion_times.insert(peer_id, Instant::now());
     }
 
+    /// Reports that `peer_id` answers again.
+    pub fn include_peer(&mut self, peer_id: PeerId) {
+        self.exclusion_times.remove(&peer_id);
+    }
+
     /// Plans the complete ranges of `slice`. `margin` lengthens the delays under saturation.
     pub fn plan_changes(
         &mut self,
@@ -114,6 +121,7 @@ impl Planner {
         let mut replan_times = self.update_timers(view, ledger);
         let complete_ranges = Vec::from_iter(iter_complete_ranges(slice.chunks()));
         let mut changes = self.list_changes(view, ledger, &complete_ranges);
+        changes.retain(|it| !view.excludes_quorum(&it.history, &view.neighborhood.suspected_ids));
         let (mut needs, mut due_indices) = (RingMap::default(), Vec::new());
         for (index, change) in changes.iter().enumerate() {
             let Some(delay) = change.delay else { continue };
@@ -140,6 +148,8 @@ impl Planner {
             }
         }
         self.needs = needs;
+        // The end of a saturation changes no watched value.
+        replan_times.extend(view.is_saturated.then(|| now + 5 * ROUTINE_DELAY));
         let is_selected = select_maximal_runs(&changes, &due_indices);
         let mut is_selected = is_selected.into_iter();
         changes.retain(|_| is_selected.next() == Some(true));
@@ -249,6 +259,7 @@ impl Planner {
                 let delay = find_delay(view, history, current, &candidates, &voters)
                     .or(has_lost_vote.then_some(Duration::ZERO));
                 let holders = peers.iter().copied().zip(positions.iter().copied());
+                let holders = holders.filter(|it| !self.is_silent(view, it.0.peer_id()));
                 changes.push(Change {
                     range: part,
                     history: history.clone(),
@@ -308,10 +319,7 @@ impl Planner {
         let others = others.map(|record| self.assess_peer(view, record, address, false));
         let mut candidates = Vec::from_iter(voters.chain(others));
         // Membership takes about 20 s to confirm a failure, in which further voters can fail.
-        let is_doubtful = |it: &Candidate| {
-            it.is_voter
-                && (!view.records.contains_key(&it.peer_id) || self.is_silent(view, it.peer_id))
-        };
+        let is_doubtful = |it: &Candidate| it.is_voter && self.has_failed(view, it.peer_id);
         if !view.is_saturated && candidates.iter().filter(|it| is_doubtful(it)).count() > 1 {
             for candidate in candidates.iter_mut().filter(|it| is_doubtful(it)) {
                 candidate.fitness = candidate.fitness.max(Fitness::Stopping);
@@ -322,12 +330,15 @@ impl Planner {
 
     /// Whether several voters of a configuration of `history` are offline or silent.
     fn is_endangered(&self, view: &VoterView, history: &History) -> bool {
-        let has_failed = |it: &&Voter| {
-            !view.records.contains_key(&it.peer_id) || self.is_silent(view, it.peer_id)
-        };
+        let has_failed = |it: &&Voter| self.has_failed(view, it.peer_id);
         !view.is_saturated
             && (history.iter_configurations())
                 .any(|it| it.voters().iter().filter(has_failed).count() > 1)
+    }
+
+    /// Whether the peer is offline or silent.
+    pub fn has_failed(&self, view: &VoterView, peer_id: PeerId) -> bool {
+        !view.records.contains_key(&peer_id) || self.is_silent(view, peer_id)
     }
 
     /// Whether an online peer has failed a recent probe of membership or of this proposer.
@@ -374,6 +385,21 @@ impl Planner {
     }
 }
 
+/// Whether a configuration that names this peer has no quorum without the voters that are stopping.
+pub(super) fn is_quorum_at_risk(view: &VoterView, ledger: &Ledger) -> bool {
+    let find_incarnation = |voter: &Voter| {
+        let record = view.records.get(&voter.peer_id);
+        record
+            .filter(|it| !it.target_range.is_empty())
+            .map(|it| it.incarnation)
+    };
+    let histories = ledger
+        .histories()
+        .clip_to_ranges(&ledger.list_named_ranges());
+    let mut configurations = histories.iter().flat_map(|it| it.1.iter_configurations());
+    configurations.any(|it| !it.has_quorum(find_incarnation))
+}
+
 /// The part of `range` from `address` on; all of it if `address` lies outside.
 pub(super) fn create_suffix(range: AddressRange, address: Address) -> AddressRange {
     let offset = u64::from(address.wrapping_sub(range.start()));
@@ -406,8 +432,12 @@ fn names_voters(
         candidate.is_complete && record.is_some_and(|it| it.incarnation != voter.incarnation)
     };
     // A sole voter has no discount.
-    (voters.iter().map(|it| it.0)).eq(current.voters().iter().map(|it| it.peer_id))
+    has_same_peers(current, voters)
         && (voters.len() == 1 || !current.voters().iter().zip(candidates).any(has_restarted))
+}
+
+fn has_same_peers(current: &Configuration, voters: &[(PeerId, Arc<str>)]) -> bool {
+    (voters.iter().map(|it| it.0)).eq(current.voters().iter().map(|it| it.peer_id))
 }
 
 /// How long the first proposer waits before it replaces `current` by `voters`; `None` if it need not.
@@ -427,6 +457,8 @@ fn find_delay(
         Some(ROUTINE_DELAY)
     } else if names_voters(view, current, candidates, voters) {
         None
+    } else if view.is_saturated && has_same_peers(current, voters) {
+        Some(SATURATED_RENAMING_DELAY)
     } else {
         let is_urgent =
             current.voters().len() <= MAX_VOTER_COUNT / 2 || candidates.iter().any(is_lost);
@@ -453,7 +485,6 @@ fn compute_rank<'a>(
     let precedes_self = |(record, position): &(&Arc<PeerRecord>, Address)| {
         get_order(record, *position) < own_order
             && record.slice.get_state_at(address) == Some(ChunkState::Complete)
-            && !view.neighborhood.suspected_ids.contains(&record.peer_id())
     };
     holders.filter(precedes_self).count()
 }

@@ -243,6 +243,16 @@ async fn only_a_copy_under_a_new_name_causes_a_question() -> Result<()> {
         &table,
         &["--dataset a", "--skip-equal-rows", "--source"],
     );
+    let format_wide_table = |row: &str| {
+        format_table(
+            "species;date;a;b;c;d;e;f;g",
+            &format!("{row};3;4;5;6;7;8;9"),
+        )
+    };
+    importer.assert_new_count("h.csv", &format_wide_table("Snail;2023-05-#"), 20);
+    let edited = format_wide_table("Helix;2023-05-#");
+    importer.assert_question("i.csv", &edited, &["re-saved copy of the dataset \"h\""]);
+    importer.assert_new_count("i.csv", &format_wide_table("Snail;2023-06-#"), 20);
     let located = "species,count,east,north,nest\nKite,1,4.4,51.2,oak\n";
     importer.assert_new_count("g.csv --drop-columns east,north,nest", located, 1);
     importer.assert_question("g(1).csv", located, &["--dataset g"]);
@@ -433,5 +443,79 @@ async fn renamed_nested_member_that_was_dropped_causes_a_question() -> Result<()
     rows += &format_row("Coot", "habitat");
     importer.assert_new_count("a.jsonl --add-columns habitat", &rows, 1);
     importer.assert_new_count("a.jsonl", &(rows + &format_row("Swan", "habitat")), 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn private_row_that_loses_its_mark_and_is_edited_causes_a_question() -> Result<()> {
+    let importer = Importer::start().await?;
+    let marked = "species,count,sensitive\nHeron,1,\nOrchid,2,yes\n";
+    importer.assert_new_count("a.csv --private-rows drop", marked, 1);
+    importer.assert_new_count("a.csv", "species,count\nHeron,1\n", 0);
+    let edited = marked.replace("Orchid,2,yes", "Orchid,5,");
+    let expected = ["no longer has 1 row that an earlier import omitted"];
+    importer.assert_question("a.csv --append", &edited, &expected);
+    importer.assert_new_count("a.csv --forget missing-rows", &edited, 1);
+    importer.assert_new_count("a.csv", &format!("{edited}Coot,4,\n"), 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn reused_inclusion_covers_only_its_private_columns() -> Result<()> {
+    let importer = Importer::start().await?;
+    let table = "species,email,phone,remark\nHeron,ann@example.org,,ask ann@example.org\n";
+    importer.assert_new_count("a.csv --private-columns include", table, 1);
+    let table = format!("{table}Coot,bo@example.org,,pond\n");
+    importer.assert_new_count("a.csv", &table, 1);
+    for (row, name) in [
+        ("Owl,,,ask cy@example.org", "remark"),
+        ("Owl,,0470123456,", "phone"),
+    ] {
+        let table = format!("{table}{row}\n");
+        let expected = format!("those in {name:?} are new: 1 row (line 4)");
+        importer.assert_question("a.csv", &table, &[&expected]);
+        importer.assert_new_count("a.csv --private-columns include --dry-run", &table, 1);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn row_that_was_withheld_on_stdin_causes_a_question() -> Result<()> {
+    let importer = Importer::start().await?;
+    let table = "species,count\nHeron,1\nCoot,2\nOrchid,5\n";
+    let build_import = |arguments: &[&str]| {
+        let mut command = importer.cluster.build_command(0, &["import", "-"]);
+        command.args(arguments).write_stdin(table);
+        command
+    };
+    get_json(&mut build_import(&["--skip-lines", "4"]));
+    let expected = "an earlier import withheld 1 row (line 4)";
+    assert_failure(&mut build_import(&[]), 1, expected);
+    importer.assert_question("a.csv --skip-equal-rows", table, &[expected]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn row_that_an_import_with_unknown_options_has_passed_causes_a_question() -> Result<()> {
+    let mut importer = Importer::start().await?;
+    let table = "species,count\nHeron,1\nOrchid,5\nCoot,2\nEagle,1\n";
+    importer.assert_new_count("a.csv --skip-lines 3,5", table, 2);
+    importer.cluster.copy_author_key(0, 4).await?;
+    importer.cluster.wait_until_complete(TIMEOUT).await?;
+    let arguments = ["import", "--skip-equal-rows"];
+    let mut command = importer.cluster.build_command(4, &arguments);
+    command.arg(importer.directory.path().join("a.csv"));
+    assert_failure(&mut command, 1, "may have withheld 2 rows (line 3, line 5)");
+    let table = format!("{table}Swan,7\n");
+    importer.peer_index = 4;
+    let expected = ["may have withheld 1 row (line 3)"];
+    importer.assert_question("a.csv --skip-equal-rows", &table, &expected);
+    // Leaves what an earlier release wrote, which includes the log of imports.
+    for name in ["datasets-v1.json", "dataset-records-v1"] {
+        std::fs::remove_file(importer.cluster.get_data_directory(0).join(name))?;
+    }
+    importer.peer_index = 0;
+    importer.assert_question("a.csv", &table, &["may have withheld 3 rows"]);
+    importer.assert_new_count("a.csv --skip-lines 3,5", &table, 1);
     Ok(())
 }
