@@ -123,17 +123,6 @@ impl ChunkTable {
         (self.entries).update_range(range, |it| (it.is_lagging, it.reset_at) = (true, version));
     }
 
-    /// Advertises `range` as `Complete` wherever it has a quorum, although it still needs a catch-up.
-    pub fn promote_as_lagging(&mut self, range: AddressRange) {
-        let version = self.advance_version();
-        self.entries.update_range(range, |entry| {
-            if entry.state < ChunkState::Complete && !entry.is_quorum_missing {
-                (entry.state, entry.state_since, entry.is_lagging) =
-                    (ChunkState::Complete, version, true);
-            }
-        });
-    }
-
     /// Raises `range` to `state`, except where it was reset after `started_at`.
     pub fn promote_range(
         &mut self,
@@ -203,6 +192,13 @@ impl ChunkTable {
         };
         let entries = self.entries.iter_range(self.range);
         merge_ranges(entries.filter_map(|(range, entry)| is_due(entry).then_some(range)))
+    }
+
+    /// The ranges that have been complete, and have since refused a record or lost their quorum.
+    pub fn list_lagging_ranges(&self) -> Vec<AddressRange> {
+        let entries = self.entries.iter_range(self.range);
+        let entries = entries.filter(|(_, it)| it.state == ChunkState::Complete && it.is_lagging);
+        merge_ranges(entries.map(|(range, _)| range))
     }
 
     pub fn is_any_quorum_missing(&self) -> bool {

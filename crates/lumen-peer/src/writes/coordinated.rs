@@ -1,5 +1,5 @@
 //! Sends records through one holder, the coordinator, so that the author uploads one copy.
-//! Those that it does not save in time go to `direct`.
+//! Those that it does not save in time go to `fan_out`.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -10,14 +10,14 @@ use lumen_core::ChunkState;
 use lumen_net::NetError;
 use rand::seq::SliceRandom;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
-use super::attempt::BatchSender;
 use super::client::is_avoided;
-use super::direct::Delivery;
 use super::eligibility::can_store;
-use super::late_coordinators::Timeliness;
+use super::fan_out::Delivery;
+use super::late_holders::Timeliness;
 use super::message::{Response, Role};
+use super::sender::BatchSender;
 use super::timing::{ATTEMPT_TIMEOUT, HEDGE_DELAY, ROUND_TRIP_TIME, SLOW_SAVE_LATENCY};
 use crate::holder_selection::{get_hedge_delay, get_saturation_margin, report_failure};
 use crate::membership::PeerRecord;
@@ -41,7 +41,7 @@ impl BatchSender {
     }
 
     /// Whether a body on a stream must reach a holder that is beyond its download limit. Only
-    /// `direct` limits the concurrent requests to such a holder.
+    /// the author's fan-out limits the concurrent requests to such a holder.
     fn needs_avoided_holder(&self, indices: &[usize]) -> bool {
         let is_avoided = |peer: &Arc<PeerRecord>| is_avoided(&self.writes, peer);
         let mut holders = self.rank_recipients(indices, false);
@@ -55,21 +55,18 @@ impl BatchSender {
     fn rank_coordinators(&self) -> Vec<Arc<PeerRecord>> {
         let writes = &*self.writes;
         let mut holders = self.holders.lock().clone();
-        // The uplinks of the few connected holders would limit an import.
-        if self.batch.count_bytes() > MIN_SPREAD_BATCH_BYTES {
+        // The uplinks of the few connected holders would limit an import, and an exchange needs no
+        // connection. Voters are not preferred, because they already get most requests.
+        if self.batch.is_short() || self.batch.count_bytes() > MIN_SPREAD_BATCH_BYTES {
             writes.environment.with_rng(|rng| holders.shuffle(rng));
         }
-        // Under saturation any holder can be late.
-        if self.batch.is_short() && !writes.network.is_saturated() {
-            // An exchange gains nothing from a connection, so the few connected holders are not preferred.
-            writes.environment.with_rng(|rng| holders.shuffle(rng));
+        if self.batch.is_short() {
             holders.sort_by_cached_key(|peer| {
-                let peer_id = &peer.peer_id();
-                let timeliness = writes.late_coordinators.lock().get_timeliness(peer_id);
+                let timeliness = writes.late_holders.lock().get_timeliness(&peer.peer_id());
                 (
                     timeliness == Timeliness::Silent,
                     !writes.network.has_direct_path(&peer.address),
-                    !writes.network.is_recent_peer(peer_id),
+                    !peer.address.introducers.is_empty(),
                     timeliness,
                 )
             });
@@ -112,19 +109,21 @@ impl BatchSender {
         max_coordinator_count: usize,
     ) {
         let (writes, peer_id, indices) = (&*self.writes, coordinators[0].peer_id(), &indices);
-        let body = self.batch.encode_body(writes, indices).await;
+        let body = self.encode_body(indices).await;
         let (is_short, is_large) = (body.is_short(), body.is_large());
         // Hedging because of the own backlog would add to it.
         let queuing_delay = writes.queue.lock().estimate_queuing_delay();
-        let accept_delay = get_hedge_delay(writes, peer_id);
-        let (accept_delay, quorum_delay) = if is_large {
-            // Such a request is canceled if it is not accepted in time, so it gets longer.
-            (accept_delay + HEDGE_DELAY, ATTEMPT_TIMEOUT / 2)
-        } else {
-            (
-                accept_delay + queuing_delay,
-                HEDGE_DELAY + 2 * ROUND_TRIP_TIME + queuing_delay + get_saturation_margin(writes),
-            )
+        // A large request is canceled if it is not accepted in time, so it gets longer.
+        let accept_delay =
+            get_hedge_delay(writes, peer_id) + if is_large { HEDGE_DELAY } else { queuing_delay };
+        let get_quorum_delay = || {
+            if is_large {
+                return ATTEMPT_TIMEOUT / 2;
+            }
+            let peak_latency = writes.late_holders.lock().get_peak_latency();
+            (2 * peak_latency).clamp(HEDGE_DELAY + 2 * ROUND_TRIP_TIME, SLOW_SAVE_LATENCY)
+                + queuing_delay
+                + get_saturation_margin(writes)
         };
         // The channel closes when the request ends. An exchange has no `Accepted`.
         let (accepted_sender, mut is_accepted) = watch::channel(is_short);
@@ -141,8 +140,7 @@ impl BatchSender {
                     has_acknowledgement.store(true, Ordering::Relaxed);
                     self.count_response(response, indices);
                     if is_short {
-                        (writes.late_coordinators.lock())
-                            .add_latency(&peer_id, started_at.elapsed());
+                        (writes.late_holders.lock()).add_latency(&peer_id, started_at.elapsed());
                     }
                 }
             });
@@ -153,12 +151,12 @@ impl BatchSender {
         let (request, request_handle) = abortable(request);
         let lateness_check = async {
             let limit = match is_short {
-                true => writes.late_coordinators.lock().get_latency_limit(),
+                true => writes.late_holders.lock().get_latency_limit(),
                 false => SLOW_SAVE_LATENCY,
             };
             let _ = timeout(limit, request_end.wait_for(|_| false)).await;
             match has_acknowledgement.load(Ordering::Relaxed) {
-                false if is_short => writes.late_coordinators.lock().mark_silent(peer_id),
+                false if is_short => writes.late_holders.lock().mark_silent(peer_id),
                 false if is_large => writes.slow_receivers.lock().add_peer(peer_id),
                 _ => {}
             }
@@ -167,7 +165,14 @@ impl BatchSender {
             let acceptance = is_accepted.wait_for(|it| *it).map(|result| result.is_ok());
             let remaining_count = match timeout(accept_delay, acceptance).await {
                 Ok(true) => {
-                    let _ = timeout(quorum_delay, is_accepted.wait_for(|_| false)).await;
+                    // The delay grows during the wait if an overload has just begun.
+                    let accepted_at = Instant::now();
+                    while let deadline = accepted_at + get_quorum_delay()
+                        && Instant::now() < deadline
+                        && timeout_at(deadline, is_accepted.wait_for(|_| false))
+                            .await
+                            .is_err()
+                    {}
                     0
                 }
                 Ok(false) => max_coordinator_count - 1,
