@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Session;
 use super::send_queue::MAX_UNANSWERED_OFFERS;
-use crate::ingest::MAX_ARRIVAL_AGE;
+use crate::arrivals::MAX_ARRIVAL_AGE;
 use crate::replication::frame::{Bitmap, Offer, Purpose, Selection};
 use crate::replication::{Replication, SyncError};
 
@@ -140,7 +140,7 @@ fn decline_records(
     // The headroom goes only to the records that others wait for before they can make room.
     let urgent_range = match purpose {
         Purpose::Spread => AddressRange::FULL,
-        Purpose::Collect => replication.slice.get_essential_range(),
+        Purpose::Collect | Purpose::CatchUp => replication.slice.get_essential_range(),
         _ => AddressRange::EMPTY,
     };
     let mut selected_bytes = 0;
