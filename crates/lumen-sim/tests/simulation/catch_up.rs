@@ -247,6 +247,24 @@ fn idle_sources_take_work_from_a_slow_and_a_dying_source() {
     });
 }
 
+/// The slow source is one of the two that connect first, and so keeps a quarter of the units.
+#[test]
+fn small_difference_does_not_wait_for_a_slow_public_source() {
+    run_simulation(29, async |simulation| {
+        for machine in 2..=SOURCE_COUNT {
+            (simulation.network()).set_host_kind(machine, HostKind::PortRestricted);
+        }
+        let fixture = Fixture::create(simulation, 350).await;
+        let slow_link = LinkProfile {
+            upload_bytes_per_second: Some(125_000),
+            ..LinkProfile::HOME
+        };
+        (fixture.simulation.network()).set_link_profile(1, slow_link);
+        fixture.returning.start().await;
+        assert!(fixture.wait_for_catch_up().await < Duration::from_millis(1800));
+    });
+}
+
 #[test]
 fn restart_resumes_from_the_disk() {
     run_simulation(4, async |simulation| {
