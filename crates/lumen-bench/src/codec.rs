@@ -3,8 +3,9 @@
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
+use bytes::Bytes;
 use lumen_core::Record;
-use lumen_net::{AuthorDecoder, AuthorEncoder, decode_contents, encode_contents};
+use lumen_net::{BatchDecoder, BatchEncoder};
 
 use crate::catch_up::corpus::{Corpus, CorpusArguments};
 
@@ -35,14 +36,19 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         let started_at = Instant::now();
         let batches = encode_stream(&records, batch_length);
         encoding = encoding.min(started_at.elapsed());
-        encoded_bytes = batches.iter().map(Vec::len).sum();
-        let (mut decoder, mut duration) = (AuthorDecoder::default(), Duration::ZERO);
+        encoded_bytes = batches.iter().map(Bytes::len).sum();
+        let (mut decoder, mut duration) = (BatchDecoder::default(), Duration::ZERO);
         for (batch, expected) in batches.iter().zip(records.chunks(batch_length)) {
-            let (started_at, mut contents) = (Instant::now(), &batch[..]);
-            let decoded = decode_contents(&decoder.take_authors(&mut contents)?, contents)?;
+            let started_at = Instant::now();
+            let mut decoded = decoder.decode_batch(batch)?;
             duration += started_at.elapsed();
-            let is_equal = decoded.iter().eq(expected.iter().map(|it| it.bytes()));
-            ensure!(is_equal, "a decoded batch differs from its records");
+            let mut expected = Vec::from_iter(expected.iter().map(|it| it.bytes().clone()));
+            decoded.sort_unstable();
+            expected.sort_unstable();
+            ensure!(
+                decoded == expected,
+                "a decoded batch differs from its records"
+            );
         }
         decoding = decoding.min(duration);
     }
@@ -57,13 +63,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn encode_stream(records: &[&Record], batch_length: usize) -> Vec<Vec<u8>> {
-    let mut encoder = AuthorEncoder::default();
-    let encode = |batch: &[&Record]| {
-        let authors = Vec::from_iter(batch.iter().map(|record| record.author()));
-        let mut encoded = encoder.encode_authors(&authors);
-        encoded.extend(encode_contents(batch.iter().copied()));
-        encoded
-    };
+fn encode_stream(records: &[&Record], batch_length: usize) -> Vec<Bytes> {
+    let mut encoder = BatchEncoder::default();
+    let encode = |batch: &[&Record]| encoder.encode_batch(batch.iter().copied());
     records.chunks(batch_length).map(encode).collect()
 }

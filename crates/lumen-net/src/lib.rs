@@ -30,10 +30,7 @@ mod transport;
 mod write_backoff;
 
 pub use address::{Introducer, PeerAddress, Reachability};
-pub use batch::{
-    AuthorDecoder, AuthorEncoder, MAX_BATCH_BYTES, decode_batch, decode_contents, encode_batch,
-    encode_contents,
-};
+pub use batch::{BatchDecoder, BatchEncoder, MAX_BATCH_BYTES, decode_batch, encode_batch};
 pub use codec::{Encoded, WIRE_REVISION, decode_message, encode_message};
 pub use error::NetError;
 pub use executor::{Executor, Job, Task};

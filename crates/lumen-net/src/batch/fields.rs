@@ -6,9 +6,13 @@
 
 use std::borrow::Cow;
 
-use foldhash::{HashMap, HashMapExt};
+use foldhash::HashMap;
 use memchr::{memchr, memchr2, memchr3};
 
+use serde::{Deserialize, Serialize};
+
+use super::dates::{is_date_column, toggle_date};
+use super::dictionary::Dictionary;
 use super::sections::{SectionWriter, take_integers};
 use super::{
     MAX_BATCH_BYTES, append_value, check_limit, describe_violation, take_bytes, take_value,
@@ -33,14 +37,31 @@ const MAX_TRANSPOSED_LENGTH: usize = 32;
 /// With fewer values, the positions would share a block anyway.
 const MIN_TRANSPOSED_COUNT: usize = 64;
 
+/// The dictionaries of a stream, by the separator of their column.
+pub(super) type Dictionaries = HashMap<Vec<u8>, Dictionary>;
+
+#[derive(Serialize, Deserialize)]
+enum Coding {
+    Plain,
+    Dictionary,
+    /// The values after [`toggle_date`].
+    Date,
+}
+
 #[derive(Default)]
 struct Column<'a> {
     separator: &'a [u8],
     values: Vec<&'a [u8]>,
+    /// The timestamp of each value's record.
+    timestamps: Vec<i64>,
     successors: Vec<u8>,
 }
 
-pub(super) fn write_payloads(writer: &mut SectionWriter, payloads: &[&[u8]]) {
+pub(super) fn write_payloads(
+    writer: &mut SectionWriter,
+    dictionaries: &mut Dictionaries,
+    payloads: &[(&[u8], i64)],
+) {
     let columns = split_payloads(payloads);
     append_value(&mut writer.bytes, &columns.len());
     for column in &columns {
@@ -51,24 +72,43 @@ pub(super) fn write_payloads(writer: &mut SectionWriter, payloads: &[&[u8]]) {
         writer.bytes.extend_from_slice(&column.successors);
     }
     writer.end_section();
+    let mut used_dictionaries = Vec::new();
     for column in &columns {
-        let dictionary = build_dictionary(&column.values);
-        append_value(&mut writer.bytes, &dictionary.is_some());
-        match dictionary {
-            Some((references, distinct_values)) => {
-                writer.write_integers(&references);
-                write_values(writer, &distinct_values);
-            }
-            None => write_values(writer, &column.values),
+        let mut dictionary = dictionaries.remove(column.separator).unwrap_or_default();
+        let dated_values = (column.values.iter().copied()).zip(column.timestamps.iter().copied());
+        if is_date_column(dated_values.clone()) {
+            let mut bytes = column.values.concat();
+            let mut rest = &mut bytes[..];
+            let residuals = Vec::from_iter(dated_values.map(|(value, timestamp)| {
+                let residual;
+                (residual, rest) = std::mem::take(&mut rest).split_at_mut(value.len());
+                toggle_date(residual, timestamp);
+                &*residual
+            }));
+            append_value(&mut writer.bytes, &Coding::Date);
+            write_values(writer, &residuals);
+        } else if let Some(references) = encode_references(&mut dictionary, &column.values) {
+            let new_values = references
+                .iter()
+                .zip(&column.values)
+                .filter(|(it, _)| **it == 0);
+            append_value(&mut writer.bytes, &Coding::Dictionary);
+            writer.write_integers(&references);
+            write_values(writer, &Vec::from_iter(new_values.map(|(_, value)| *value)));
+            used_dictionaries.push((column.separator.into(), dictionary));
+        } else {
+            append_value(&mut writer.bytes, &Coding::Plain);
+            write_values(writer, &column.values);
         }
     }
+    dictionaries.extend(used_dictionaries);
 }
 
-fn split_payloads<'a>(payloads: &[&'a [u8]]) -> Vec<Column<'a>> {
+fn split_payloads<'a>(payloads: &[(&'a [u8], i64)]) -> Vec<Column<'a>> {
     let mut columns = vec![Column::default(), Column::default()];
     let mut indexes = HashMap::<&[u8], u8>::default();
-    for payload in payloads {
-        let (mut rest, mut current) = (*payload, usize::from(START));
+    for &(payload, timestamp) in payloads {
+        let (mut rest, mut current) = (payload, usize::from(START));
         let mut remaining_count = match payloads.len() {
             MIN_SPLIT_PAYLOAD_COUNT.. => payload.len() / MIN_MEAN_FIELD_BYTES,
             _ => 0,
@@ -103,6 +143,7 @@ fn split_payloads<'a>(payloads: &[&'a [u8]]) -> Vec<Column<'a>> {
             let value;
             (value, rest) = rest.split_at(measure_value(column.separator, rest));
             column.values.push(value);
+            column.timestamps.push(timestamp);
         }
         columns[current].successors.push(START);
     }
@@ -145,30 +186,23 @@ fn find_closing_quote(text: &[u8]) -> Option<usize> {
     }
 }
 
-/// For each value 0 at its first use, and later its position among the distinct values, counted
-/// from 1. `None` if too few values repeat.
-fn build_dictionary<'a>(values: &[&'a [u8]]) -> Option<(Vec<u64>, Vec<&'a [u8]>)> {
-    let mut positions = HashMap::<&[u8], u64>::with_capacity(values.len() / 2);
-    let (mut references, mut distinct_values) = (Vec::with_capacity(values.len()), Vec::new());
+/// `None` if too few values repeat.
+fn encode_references(dictionary: &mut Dictionary, values: &[&[u8]]) -> Option<Vec<u64>> {
+    let (mut references, mut new_count) = (Vec::with_capacity(values.len()), 0);
     let mut previous = None;
     for &value in values {
-        if let Some((_, position)) = previous.filter(|&(it, _)| it == value) {
-            references.push(position);
-            continue;
-        }
-        let position = positions.entry(value).or_default();
-        references.push(*position);
-        if *position == 0 {
-            distinct_values.push(value);
-            *position = distinct_values.len() as u64;
-        }
-        previous = Some((value, *position));
-        if (references.len(), distinct_values.len()) == (DICTIONARY_SAMPLE_COUNT, references.len())
-        {
+        let reference = match previous {
+            Some((other, reference @ 1..)) if other == value => reference,
+            _ => dictionary.encode_value(value),
+        };
+        previous = Some((value, reference));
+        references.push(reference);
+        new_count += usize::from(reference == 0);
+        if (references.len(), new_count) == (DICTIONARY_SAMPLE_COUNT, references.len()) {
             return None;
         }
     }
-    (4 * distinct_values.len() <= 3 * values.len()).then_some((references, distinct_values))
+    (4 * new_count <= 3 * values.len()).then_some(references)
 }
 
 fn write_values(writer: &mut SectionWriter, values: &[&[u8]]) {
@@ -195,9 +229,15 @@ fn write_values(writer: &mut SectionWriter, values: &[&[u8]]) {
 struct ColumnReader<'a> {
     separator: &'a [u8],
     successors: std::slice::Iter<'a, u8>,
-    /// The range of each value in `value_bytes`.
+    /// The range of each value in `values`.
     value_ranges: std::vec::IntoIter<(u32, u32)>,
-    value_bytes: Cow<'a, [u8]>,
+    values: ValueBytes<'a>,
+}
+
+enum ValueBytes<'a> {
+    Plain(Cow<'a, [u8]>),
+    Dictionary(Dictionary),
+    Date(Cow<'a, [u8]>),
 }
 
 /// Reads what [`write_payloads`] wrote.
@@ -208,7 +248,10 @@ pub(super) struct PayloadReader<'a> {
 }
 
 impl<'a> PayloadReader<'a> {
-    pub fn take_columns(input: &mut &'a [u8]) -> Result<Self, NetError> {
+    pub fn take_columns(
+        input: &mut &'a [u8],
+        dictionaries: &mut Dictionaries,
+    ) -> Result<Self, NetError> {
         let column_count = take_value(input)?;
         check_limit("column count", column_count, MAX_COLUMN_COUNT)?;
         let (mut headers, mut field_count) = (Vec::new(), 0_usize);
@@ -221,7 +264,23 @@ impl<'a> PayloadReader<'a> {
         let mut successors = take_bytes(input, field_count)?;
         let (mut columns, mut byte_count) = (Vec::with_capacity(column_count), 0_usize);
         for (value_count, separator) in headers {
-            let (value_ranges, value_bytes) = take_dictionary_or_values(input, value_count)?;
+            let mut dictionary = dictionaries.remove(separator).unwrap_or_default();
+            let (value_ranges, values) = match take_value(input)? {
+                Coding::Plain => take_values(input, value_count)
+                    .map(|(ranges, bytes)| (ranges, ValueBytes::Plain(bytes)))?,
+                Coding::Date => take_values(input, value_count)
+                    .map(|(ranges, bytes)| (ranges, ValueBytes::Date(bytes)))?,
+                Coding::Dictionary => {
+                    let references = take_integers(input, value_count)?;
+                    let new_count = references.iter().filter(|&&it| it == 0).count();
+                    let (ranges, bytes) = take_values(input, new_count)?;
+                    let new_values = ranges
+                        .iter()
+                        .map(|&(start, end)| &bytes[start as usize..end as usize]);
+                    let ranges = dictionary.decode_references(&references, new_values)?;
+                    (ranges, ValueBytes::Dictionary(dictionary))
+                }
+            };
             byte_count = (value_ranges.iter()).fold(byte_count, |sum, (start, end)| {
                 sum.saturating_add(separator.len() + (end - start) as usize)
             });
@@ -229,7 +288,7 @@ impl<'a> PayloadReader<'a> {
                 separator,
                 successors: take_bytes(&mut successors, value_count)?.iter(),
                 value_ranges: value_ranges.into_iter(),
-                value_bytes,
+                values,
             });
         }
         Ok(Self {
@@ -238,7 +297,20 @@ impl<'a> PayloadReader<'a> {
         })
     }
 
-    pub fn append_next_payload(&mut self, output: &mut Vec<u8>) -> Result<(), NetError> {
+    /// Returns the dictionaries that [`Self::take_columns`] took.
+    pub fn store_dictionaries(self, dictionaries: &mut Dictionaries) {
+        for column in self.columns {
+            if let ValueBytes::Dictionary(dictionary) = column.values {
+                dictionaries.insert(column.separator.into(), dictionary);
+            }
+        }
+    }
+
+    pub fn append_next_payload(
+        &mut self,
+        output: &mut Vec<u8>,
+        timestamp: i64,
+    ) -> Result<(), NetError> {
         let mut index = START;
         loop {
             let describe_end =
@@ -247,7 +319,17 @@ impl<'a> PayloadReader<'a> {
             let field = column.value_ranges.next().zip(column.successors.next());
             let ((start, end), &successor) = field.ok_or_else(describe_end)?;
             output.extend_from_slice(column.separator);
-            output.extend_from_slice(&column.value_bytes[start as usize..end as usize]);
+            let (offset, range) = (output.len(), start as usize..end as usize);
+            match &column.values {
+                ValueBytes::Plain(bytes) => output.extend_from_slice(&bytes[range]),
+                ValueBytes::Dictionary(dictionary) => {
+                    output.extend_from_slice(&dictionary.bytes[range])
+                }
+                ValueBytes::Date(bytes) => {
+                    output.extend_from_slice(&bytes[range]);
+                    toggle_date(&mut output[offset..], timestamp);
+                }
+            }
             if successor == START {
                 return Ok(());
             }
@@ -258,31 +340,6 @@ impl<'a> PayloadReader<'a> {
 
 /// The range of each value in the bytes, and the bytes.
 type Values<'a> = (Vec<(u32, u32)>, Cow<'a, [u8]>);
-
-fn take_dictionary_or_values<'a>(
-    input: &mut &'a [u8],
-    count: usize,
-) -> Result<Values<'a>, NetError> {
-    if !take_value::<bool>(input)? {
-        return take_values(input, count);
-    }
-    let references = take_integers(input, count)?;
-    let distinct_count = references.iter().filter(|&&it| it == 0).count();
-    let (distinct_ranges, bytes) = take_values(input, distinct_count)?;
-    let mut used_count = 0;
-    let resolve_reference = |reference: u64| {
-        used_count += usize::from(reference == 0);
-        let position = if reference == 0 {
-            used_count
-        } else {
-            reference as usize
-        };
-        check_limit("value reference", position, used_count)?;
-        Ok(distinct_ranges[position - 1])
-    };
-    let ranges = references.into_iter().map(resolve_reference);
-    Ok((ranges.collect::<Result<_, NetError>>()?, bytes))
-}
 
 fn take_values<'a>(input: &mut &'a [u8], count: usize) -> Result<Values<'a>, NetError> {
     let is_transposed = take_value(input)?;

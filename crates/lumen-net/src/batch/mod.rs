@@ -1,6 +1,7 @@
-//! The batch codec: records split into columns, of which the timestamps and payloads are compressed.
+//! The batch codec: records split into columns, of which all but keys and signatures are compressed.
 
-mod authors;
+mod dates;
+mod dictionary;
 mod fields;
 mod sections;
 
@@ -9,8 +10,8 @@ use lumen_core::{MAX_RECORD_BYTES, MIN_RECORD_BYTES, PublicKey, RECORD_VERSION, 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub use self::authors::{AuthorDecoder, AuthorEncoder};
-use self::fields::PayloadReader;
+use self::dictionary::Dictionary;
+use self::fields::{Dictionaries, PayloadReader};
 use self::sections::{SectionWriter, decompress_sections, take_integers};
 use crate::NetError;
 
@@ -21,6 +22,9 @@ const MAX_RECORD_COUNT: usize = MAX_BATCH_BYTES / MIN_RECORD_BYTES;
 /// Below this size the payloads fit in one packet, and compression costs more than it saves.
 const MIN_COMPRESSED_PAYLOAD_BYTES: usize = 1024;
 const SIGNATURE_BYTES: usize = 64;
+/// After a batch that exceeds one of these, the dictionaries of that kind start again.
+const MAX_AUTHOR_DICTIONARY_BYTES: usize = 640 << 10;
+const MAX_FIELD_DICTIONARY_BYTES: usize = 512 << 10;
 
 /// The layout of the timestamps and payloads. A new layout or record version gets a new variant.
 #[derive(Serialize, Deserialize)]
@@ -29,105 +33,194 @@ enum Format {
     Columns,
 }
 
-/// Encodes records of at most [`MAX_BATCH_BYTES`] in total, keeping their order. The result is the
-/// output of a new [`AuthorEncoder`], followed by that of [`encode_contents`].
+/// Encodes records of at most [`MAX_BATCH_BYTES`] in total, keeping their order.
 pub fn encode_batch<'a>(records: impl IntoIterator<Item = &'a Record>) -> Bytes {
-    let records = Vec::from_iter(records);
-    let authors = Vec::from_iter(records.iter().map(|record| record.author()));
-    let mut batch = AuthorEncoder::default().encode_authors(&authors);
-    batch.extend(encode_contents(records));
-    batch.into()
+    Context::default().encode_records(&Vec::from_iter(records))
 }
 
 /// Decodes a batch to unverified record bytes, which share one allocation. A batch that expands to
 /// more than [`MAX_BATCH_BYTES`] is refused without allocating that size.
-pub fn decode_batch(mut batch: &[u8]) -> Result<Vec<Bytes>, NetError> {
-    let authors = AuthorDecoder::default().take_authors(&mut batch)?;
-    decode_contents(&authors, batch)
+pub fn decode_batch(batch: &[u8]) -> Result<Vec<Bytes>, NetError> {
+    BatchDecoder::default().decode_batch(batch)
 }
 
-/// Encodes everything but the authors, which is independent of other batches.
-pub fn encode_contents<'a>(records: impl IntoIterator<Item = &'a Record>) -> Vec<u8> {
-    let records = Vec::from_iter(records);
-    let mut output = Vec::with_capacity(records.iter().map(|it| it.bytes().len()).sum());
-    for record in &records {
-        output.extend_from_slice(record.signature().0.as_flattened());
+/// Encodes the batches of one stream, which refer to the authors and values of earlier ones.
+#[derive(Default)]
+pub struct BatchEncoder(Context);
+
+impl BatchEncoder {
+    /// Like [`encode_batch`], but it may change the order of `records`. One [`BatchDecoder`] must
+    /// decode all results in order.
+    pub fn encode_batch<'a>(&mut self, records: impl IntoIterator<Item = &'a Record>) -> Bytes {
+        let mut records = Vec::from_iter(records);
+        // Consecutive records of one author, such as the rows of a file, compress best in their order.
+        let run_count = records.chunk_by(|a, b| a.author() == b.author()).count();
+        if 2 * run_count > records.len() {
+            records.sort_by_cached_key(|record| record.timestamp());
+        }
+        self.0.encode_records(&records)
     }
-    let mut previous_timestamp = 0;
-    let timestamp_deltas = Vec::from_iter(records.iter().map(|record| {
-        let timestamp = record.timestamp().0;
-        timestamp.wrapping_sub(std::mem::replace(&mut previous_timestamp, timestamp))
-    }));
-    let payloads = Vec::from_iter(records.iter().map(|record| record.payload()));
-    let payload_bytes: usize = payloads.iter().map(|payload| payload.len()).sum();
-    if payload_bytes >= MIN_COMPRESSED_PAYLOAD_BYTES {
-        let mut writer = SectionWriter::default();
-        let zigzag = |delta: &i64| ((delta << 1) ^ (delta >> 63)) as u64;
-        writer.write_integers(&Vec::from_iter(timestamp_deltas.iter().map(zigzag)));
-        fields::write_payloads(&mut writer, &payloads);
-        let (byte_count, compressed) = writer.finish();
-        append_value(&mut output, &(Format::Columns, byte_count));
-        output.extend(compressed);
-    } else {
-        append_value(&mut output, &Format::Rows);
-        (timestamp_deltas.iter().zip(payloads)).for_each(|row| append_value(&mut output, &row));
-    }
-    output
 }
 
-/// Like [`decode_batch`], for the output of [`encode_contents`].
-pub fn decode_contents(authors: &[PublicKey], mut input: &[u8]) -> Result<Vec<Bytes>, NetError> {
-    let signatures = take_bytes(&mut input, authors.len() * SIGNATURE_BYTES)?;
-    match take_value(&mut input)? {
-        Format::Rows => {
-            let (mut deltas, mut payloads) = (Vec::new(), Vec::new());
-            for _ in authors {
-                let (delta, length) = take_value(&mut input)?;
-                deltas.push(delta);
-                payloads.push(take_bytes(&mut input, length)?);
+/// Decodes the batches of one stream.
+#[derive(Default)]
+pub struct BatchDecoder(Context);
+
+impl BatchDecoder {
+    /// Like [`decode_batch`]. After an error, the stream's later batches cannot be decoded.
+    pub fn decode_batch(&mut self, batch: &[u8]) -> Result<Vec<Bytes>, NetError> {
+        self.0.decode_records(batch)
+    }
+}
+
+/// The state that the encoder and the decoder of a stream have in common.
+#[derive(Default)]
+struct Context {
+    has_batches: bool,
+    authors: Dictionary,
+    fields: Dictionaries,
+}
+
+impl Context {
+    fn finish_batch(&mut self) {
+        self.has_batches = true;
+        if self.authors.count_bytes() > MAX_AUTHOR_DICTIONARY_BYTES {
+            self.authors = Dictionary::default();
+        }
+        let sizes = (self.fields.iter()).map(|(separator, it)| separator.len() + it.count_bytes());
+        if sizes.sum::<usize>() > MAX_FIELD_DICTIONARY_BYTES {
+            self.fields.clear();
+        }
+    }
+
+    fn encode_records(&mut self, records: &[&Record]) -> Bytes {
+        let known_key_bytes = self.authors.bytes.len();
+        let references = Vec::from_iter(
+            records
+                .iter()
+                .map(|it| self.authors.encode_value(&it.author().0)),
+        );
+        let new_keys = &self.authors.bytes[known_key_bytes..];
+        let mut output = Vec::with_capacity(new_keys.len() + 2 * SIGNATURE_BYTES * records.len());
+        let header = records.len() << 1 | usize::from(self.has_batches);
+        append_value(
+            &mut output,
+            &(header, new_keys.len() / size_of::<PublicKey>()),
+        );
+        output.extend_from_slice(new_keys);
+        let mut previous_timestamp = 0;
+        let deltas = records.iter().map(|record| {
+            let timestamp = record.timestamp().0;
+            timestamp.wrapping_sub(std::mem::replace(&mut previous_timestamp, timestamp))
+        });
+        let payload_bytes: usize = records.iter().map(|record| record.payload().len()).sum();
+        if payload_bytes >= MIN_COMPRESSED_PAYLOAD_BYTES {
+            append_value(&mut output, &Format::Columns);
+            let mut writer = SectionWriter::default();
+            // The last byte of a valid signature has only 4 bits of entropy.
+            for signature in records.iter().map(|record| record.signature()) {
+                let (start, end) = signature.0.as_flattened().split_at(SIGNATURE_BYTES - 1);
+                output.extend_from_slice(start);
+                writer.bytes.extend_from_slice(end);
             }
-            let payload_bytes = payloads.iter().map(|payload| payload.len()).sum();
-            let mut payloads = payloads.into_iter();
-            join_columns(authors, &deltas, signatures, payload_bytes, |output| {
-                output.extend_from_slice(payloads.next().unwrap_or_default());
-                Ok(())
-            })
+            writer.end_section();
+            writer.write_integers(&references);
+            let zigzag = |delta: i64| ((delta << 1) ^ (delta >> 63)) as u64;
+            writer.write_integers(&Vec::from_iter(deltas.map(zigzag)));
+            let payloads =
+                Vec::from_iter(records.iter().map(|it| (it.payload(), it.timestamp().0)));
+            fields::write_payloads(&mut writer, &mut self.fields, &payloads);
+            let (byte_count, compressed) = writer.finish();
+            append_value(&mut output, &byte_count);
+            output.extend(compressed);
+        } else {
+            append_value(&mut output, &Format::Rows);
+            for ((record, reference), delta) in records.iter().zip(references).zip(deltas) {
+                append_value(&mut output, &(reference, delta, record.payload()));
+                output.extend_from_slice(record.signature().0.as_flattened());
+            }
         }
-        Format::Columns => {
-            let sections = decompress_sections(take_value(&mut input)?, input)?;
-            let mut input = &sections[..];
-            let unzigzag = |value: u64| (value >> 1) as i64 ^ -((value & 1) as i64);
-            let deltas = take_integers(&mut input, authors.len())?;
-            let deltas = Vec::from_iter(deltas.into_iter().map(unzigzag));
-            let mut reader = PayloadReader::take_columns(&mut input)?;
-            join_columns(authors, &deltas, signatures, reader.byte_count, |output| {
-                reader.append_next_payload(output)
-            })
+        self.finish_batch();
+        output.into()
+    }
+
+    fn decode_records(&mut self, mut input: &[u8]) -> Result<Vec<Bytes>, NetError> {
+        let (header, new_key_count): (usize, usize) = take_value(&mut input)?;
+        let record_count = header >> 1;
+        check_limit("record count", record_count, MAX_RECORD_COUNT)?;
+        check_limit("new key count", new_key_count, record_count)?;
+        if header & 1 == 0 {
+            *self = Self::default();
         }
+        let new_keys = take_bytes(&mut input, new_key_count * size_of::<PublicKey>())?;
+        let new_keys = new_keys.chunks(size_of::<PublicKey>());
+        let records = match take_value(&mut input)? {
+            Format::Rows => {
+                let (mut references, mut deltas, mut bodies) = (Vec::new(), Vec::new(), Vec::new());
+                for _ in 0..record_count {
+                    let (reference, delta, length) = take_value(&mut input)?;
+                    check_limit("payload size", length, MAX_RECORD_BYTES)?;
+                    references.push(reference);
+                    deltas.push(delta);
+                    bodies.push(take_bytes(&mut input, length + SIGNATURE_BYTES)?);
+                }
+                let authors = self.authors.decode_references(&references, new_keys)?;
+                let payload_bytes = bodies.iter().map(|body| body.len() - SIGNATURE_BYTES).sum();
+                let headers = (&self.authors, &authors[..], &deltas[..]);
+                join_columns(headers, payload_bytes, |output, index, _| {
+                    output.extend_from_slice(bodies[index]);
+                    Ok(())
+                })?
+            }
+            Format::Columns => {
+                let signature_starts =
+                    take_bytes(&mut input, record_count * (SIGNATURE_BYTES - 1))?;
+                let signature_starts = signature_starts.as_chunks::<{ SIGNATURE_BYTES - 1 }>().0;
+                let sections = decompress_sections(take_value(&mut input)?, input)?;
+                let mut input = &sections[..];
+                let signature_ends = take_bytes(&mut input, record_count)?;
+                let references = take_integers(&mut input, record_count)?;
+                let authors = self.authors.decode_references(&references, new_keys)?;
+                let unzigzag = |value: u64| (value >> 1) as i64 ^ -((value & 1) as i64);
+                let deltas = take_integers(&mut input, record_count)?;
+                let deltas = Vec::from_iter(deltas.into_iter().map(unzigzag));
+                let mut reader = PayloadReader::take_columns(&mut input, &mut self.fields)?;
+                let headers = (&self.authors, &authors[..], &deltas[..]);
+                let records =
+                    join_columns(headers, reader.byte_count, |output, index, timestamp| {
+                        reader.append_next_payload(output, timestamp)?;
+                        output.extend_from_slice(&signature_starts[index]);
+                        output.push(signature_ends[index]);
+                        Ok(())
+                    })?;
+                reader.store_dictionaries(&mut self.fields);
+                records
+            }
+        };
+        self.finish_batch();
+        Ok(records)
     }
 }
 
-/// The calls of `append_next_payload` together append at most `payload_bytes`.
+/// `append_body` appends the payload and the signature of the record with an index and a timestamp.
+/// All payloads together have at most `payload_bytes`.
 fn join_columns(
-    authors: &[PublicKey],
-    timestamp_deltas: &[i64],
-    signatures: &[u8],
+    (keys, authors, timestamp_deltas): (&Dictionary, &[(u32, u32)], &[i64]),
     payload_bytes: usize,
-    mut append_next_payload: impl FnMut(&mut Vec<u8>) -> Result<(), NetError>,
+    mut append_body: impl FnMut(&mut Vec<u8>, usize, i64) -> Result<(), NetError>,
 ) -> Result<Vec<Bytes>, NetError> {
     let byte_count = payload_bytes.saturating_add(authors.len() * MIN_RECORD_BYTES);
     check_limit("decoded size", byte_count, MAX_BATCH_BYTES)?;
     let mut output = Vec::with_capacity(byte_count);
     let (mut lengths, mut timestamp) = (Vec::with_capacity(authors.len()), 0_i64);
-    let headers = authors.iter().zip(timestamp_deltas);
-    for ((author, delta), signature) in headers.zip(signatures.as_chunks::<SIGNATURE_BYTES>().0) {
+    for (index, (&(key_start, key_end), delta)) in authors.iter().zip(timestamp_deltas).enumerate()
+    {
         let start = output.len();
         timestamp = timestamp.wrapping_add(*delta);
         output.push(RECORD_VERSION);
-        output.extend_from_slice(&author.0);
+        output.extend_from_slice(&keys.bytes[key_start as usize..key_end as usize]);
         output.extend_from_slice(&timestamp.to_be_bytes());
-        append_next_payload(&mut output)?;
-        output.extend_from_slice(signature);
+        append_body(&mut output, index, timestamp)?;
         check_limit("record size", output.len() - start, MAX_RECORD_BYTES)?;
         lengths.push(output.len() - start);
     }

@@ -1,7 +1,7 @@
 use bytes::Bytes;
-use lumen_core::{MAX_PAYLOAD_BYTES, MIN_RECORD_BYTES, PeerId, PublicKey, Record};
+use lumen_core::{MAX_PAYLOAD_BYTES, MIN_RECORD_BYTES, PeerId, Record};
 use lumen_net::{
-    AuthorDecoder, AuthorEncoder, Introducer, MAX_BATCH_BYTES, PeerAddress, Ticket, TicketError,
+    BatchDecoder, BatchEncoder, Introducer, MAX_BATCH_BYTES, PeerAddress, Ticket, TicketError,
     decode_batch, encode_batch,
 };
 use proptest::collection::vec;
@@ -47,12 +47,35 @@ fn assert_round_trip(records: &[Record]) {
     assert!(decode_batch(&encode_batch(records)).unwrap() == expected);
 }
 
+/// Checks that `records` arrive in any order, and returns the size of their batch.
+fn transfer_batch(
+    encoder: &mut BatchEncoder,
+    decoder: &mut BatchDecoder,
+    records: &[Record],
+) -> usize {
+    let batch = encoder.encode_batch(records);
+    let mut decoded = decoder.decode_batch(&batch).unwrap();
+    let mut expected = Vec::from_iter(records.iter().map(|record| record.bytes().clone()));
+    decoded.sort_unstable();
+    expected.sort_unstable();
+    assert!(decoded == expected);
+    batch.len()
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]
 
     #[test]
     fn batch_round_trips(records in generate_records()) {
         assert_round_trip(&records);
+    }
+
+    #[test]
+    fn stream_round_trips(batches in vec(generate_records(), 1..4)) {
+        let (mut encoder, mut decoder) = Default::default();
+        for records in batches {
+            transfer_batch(&mut encoder, &mut decoder, &records);
+        }
     }
 
     #[test]
@@ -122,21 +145,48 @@ fn payloads_with_the_most_fields_or_keys_round_trip() {
 }
 
 #[test]
-fn later_batches_refer_to_the_authors_of_earlier_ones() {
-    let create_key = |index: u32| PublicKey(blake3::hash(&index.to_le_bytes()).into());
-    let (mut encoder, mut decoder) = (AuthorEncoder::default(), AuthorDecoder::default());
-    // The table is full after the second batch.
-    for (indexes, new_key_count) in [
-        (0..9000, 9000),
-        (9000..18_000, 9000),
-        (0..9000, 0),
-        (17_000..18_000, 1000),
-    ] {
-        let authors = Vec::from_iter(indexes.map(create_key));
-        let column = encoder.encode_authors(&authors);
-        assert!(column.len().abs_diff(32 * new_key_count) <= 2 * authors.len());
-        assert_eq!(decoder.take_authors(&mut &column[..]).unwrap(), authors);
+fn later_batches_refer_to_earlier_authors_and_values_up_to_a_memory_limit() {
+    let (mut encoder, mut decoder) = Default::default();
+    // Returns the bytes of each distinct author and value, besides the 2 signatures with them.
+    let mut measure_batch = |indexes: std::ops::Range<u32>| {
+        let create_row = |index: u32| {
+            let hash = blake3::hash(&index.to_le_bytes());
+            let payload = format!(r#"{{"name":"{hash}"}}"#);
+            let mut bytes = create_record(0, 0, payload.as_bytes()).bytes().to_vec();
+            bytes[1..33].copy_from_slice(blake3::hash(hash.as_bytes()).as_bytes());
+            vec![Record::decode(bytes.into()).unwrap(); 2]
+        };
+        let records = Vec::from_iter(indexes.clone().flat_map(create_row));
+        transfer_batch(&mut encoder, &mut decoder, &records) / indexes.len() - 2 * 63
+    };
+    assert!(measure_batch(0..2000) >= 64);
+    assert!(measure_batch(0..2000) < 10);
+    for start in (2000..20_000).step_by(2000) {
+        measure_batch(start..start + 2000);
     }
+    assert!(measure_batch(0..2000) >= 64);
+}
+
+#[test]
+fn date_of_the_timestamp_takes_under_one_byte() {
+    let measure_batch = |has_date: bool| {
+        let create_row = |index: i64| {
+            let time = jiff::Timestamp::from_second((index - 300) * 12_345_678).unwrap();
+            let date = match (has_date, index % 50) {
+                (false, _) => String::new(),
+                (true, 49) => "?".into(),
+                (true, _) => time.to_string(),
+            };
+            let payload = format!(r#"{{"id":{index},"date":"{date}"}}"#);
+            create_record(1, time.as_microsecond(), payload.as_bytes())
+        };
+        let extremes =
+            [i64::MIN, i64::MAX].map(|time| create_record(1, time, br#"{"id":0,"date":"1"}"#));
+        let records = Vec::from_iter((0..2000).map(create_row).chain(extremes));
+        assert_round_trip(&records);
+        encode_batch(&records).len()
+    };
+    assert!(measure_batch(true) < measure_batch(false) + 2000);
 }
 
 #[test]

@@ -159,7 +159,7 @@ pub struct Batch {
     pub record_bytes: u32,
     /// How many more records the sender has queued so far. An estimate for scheduling only.
     pub remaining_count: u32,
-    /// As from `lumen_net::encode_batch`, but the batches of a stream share one table of authors.
+    /// As from the stream's `lumen_net::BatchEncoder`.
     pub encoded_records: Bytes,
 }
 

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lumen_core::{IdPrefix, PublicKey, RecordError, Timestamp, VerifiedRecord, verify_batch};
-use lumen_net::{AuthorDecoder, FrameReceiver, MAX_BATCH_BYTES, MAX_FRAME_BYTES, decode_contents};
+use lumen_core::{IdPrefix, RecordError, Timestamp, VerifiedRecord, verify_batch};
+use lumen_net::{BatchDecoder, FrameReceiver, MAX_BATCH_BYTES, MAX_FRAME_BYTES};
 use lumen_sync::Round;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
@@ -29,7 +29,7 @@ pub(super) async fn receive_frames(
 ) -> Result<(Summary, u32), SyncError> {
     let mut offer_sender = Some(offer_sender);
     let (mut remote_summary, mut transfer) = (None, None);
-    let mut author_decoder = AuthorDecoder::default();
+    let mut decoder = BatchDecoder::default();
     let (mut message_count, mut has_offers) = (0, false);
     let needs_selection =
         session.send_queue.lock().uses_offers() && session.purpose != Purpose::Handoff;
@@ -86,7 +86,7 @@ pub(super) async fn receive_frames(
                     count_snapshot_records(record_count)?;
                 }
                 session.monitor.add_received_batch(wait, &batch);
-                start_ingest(session, batch, &mut author_decoder).await?;
+                start_ingest(session, batch, &mut decoder).await?;
             }
             (Frame::EndOfRecords, Some(_)) => {
                 if let Ok(false) = session.with_round(Round::is_discovery_finished).await {
@@ -111,20 +111,14 @@ pub(super) async fn receive_frames(
 /// Waits for memory, then ingests `batch` in a task that outlives a canceled round.
 async fn start_ingest(
     session: &Arc<Session>,
-    mut batch: Batch,
-    author_decoder: &mut AuthorDecoder,
+    batch: Batch,
+    decoder: &mut BatchDecoder,
 ) -> Result<(), SyncError> {
     if batch.record_bytes as usize > MAX_BATCH_BYTES {
         return Err(SyncError::from_violation("a batch exceeds the size limit"));
     }
     session.replication.status.lock().transfer_bytes += batch.encoded_records.len() as u64;
-    let mut contents = &batch.encoded_records[..];
-    let authors = author_decoder.take_authors(&mut contents)?;
-    batch.encoded_records = batch.encoded_records.slice_ref(contents);
-    let reserved_bytes = batch
-        .record_bytes
-        .max(batch.encoded_records.len() as u32)
-        .max(MIN_RESERVED_BYTES);
+    let reserved_bytes = batch.record_bytes.max(MIN_RESERVED_BYTES);
     let permit = session
         .resources()
         .ingest_bytes
@@ -132,11 +126,18 @@ async fn start_ingest(
         .acquire_many_owned(reserved_bytes)
         .await
         .expect("the semaphore is never closed");
+    let records = decoder.decode_batch(&batch.encoded_records)?;
+    let record_bytes: usize = records.iter().map(Bytes::len).sum();
+    if (records.len(), record_bytes) != (batch.record_count as usize, batch.record_bytes as usize) {
+        return Err(SyncError::from_violation(
+            "a batch differs from its declared size",
+        ));
+    }
     let ingest_guard = session.monitor.start_ingest().await;
     let task_session = session.clone();
     session.replication.executor().spawn_detached(async move {
         let cost = compute_cost(batch.record_count, batch.record_bytes);
-        if let Err(error) = ingest_batch(&task_session, authors, batch, permit).await {
+        if let Err(error) = ingest_batch(&task_session, records, permit).await {
             task_session.ingest_error.lock().get_or_insert(error);
         }
         task_session.reservation.lock().release_bytes(cost);
@@ -147,15 +148,14 @@ async fn start_ingest(
 
 async fn ingest_batch(
     session: &Arc<Session>,
-    authors: Vec<PublicKey>,
-    batch: Batch,
+    records: Vec<Bytes>,
     mut permit: OwnedSemaphorePermit,
 ) -> Result<(), SyncError> {
     let replication = &session.replication;
     let job_session = session.clone();
     let times = &replication.activity_times;
-    let verification = (replication.executor())
-        .run_compute_job(move || decode_and_verify(&job_session, &authors, &batch));
+    let verification =
+        (replication.executor()).run_compute_job(move || verify_records(&job_session, records));
     let verified = times
         .run_activity(Activity::Verification, verification)
         .await?;
@@ -189,18 +189,10 @@ async fn ingest_batch(
 }
 
 /// Concurrent batches occupy the cores, so each is verified whole, which costs less than in parts.
-fn decode_and_verify(
+fn verify_records(
     session: &Session,
-    authors: &[PublicKey],
-    batch: &Batch,
+    records: Vec<Bytes>,
 ) -> Result<Vec<Result<VerifiedRecord, RecordError>>, SyncError> {
-    let records = decode_contents(authors, &batch.encoded_records)?;
-    let record_bytes: usize = records.iter().map(Bytes::len).sum();
-    if (records.len(), record_bytes) != (batch.record_count as usize, batch.record_bytes as usize) {
-        return Err(SyncError::from_violation(
-            "a batch differs from its declared size",
-        ));
-    }
     let verified = verify_batch(records);
     for record in verified.iter().flatten() {
         session.check_range(record.id().prefix())?;

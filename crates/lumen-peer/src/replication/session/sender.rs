@@ -1,20 +1,15 @@
-//! Writes a session's frames, while the next batches are read and compressed.
+//! Writes a session's frames, while the next batch is read and compressed.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use futures::StreamExt;
-use futures::stream::FuturesOrdered;
-use lumen_core::PublicKey;
-use lumen_net::{AuthorEncoder, FrameSender, encode_contents};
+use futures::future::OptionFuture;
+use lumen_net::{BatchEncoder, FrameSender};
 use lumen_sync::IndexEntry;
 
 use super::{Entries, Session, Withheld};
 use crate::replication::SyncError;
 use crate::replication::frame::{Batch, Frame};
-
-/// The batches that one session prepares ahead of the stream.
-const MAX_PREPARED_BATCHES: usize = 2;
 
 pub(super) async fn send_frames(
     session: &Arc<Session>,
@@ -22,41 +17,37 @@ pub(super) async fn send_frames(
     entries: &mut Entries<'_>,
 ) -> Result<(), SyncError> {
     let replication = &session.replication;
-    let mut batches = FuturesOrdered::new();
-    let mut author_encoder = AuthorEncoder::default();
+    // The task that prepares a batch holds the encoder meanwhile.
+    let (mut encoder, mut preparation) = (Some(BatchEncoder::default()), None);
+    let mut prepared = None::<Batch>;
     loop {
         let frame = {
             let mut queue = session.send_queue.lock();
             if queue.is_finished() {
                 return Ok(());
             }
-            while batches.len() < MAX_PREPARED_BATCHES
-                && let Some((batch_entries, remaining_count)) = queue.take_batch()
+            if encoder.is_some()
+                && let Some(((entries, remaining_count), encoder)) = queue
+                    .take_batch()
+                    .and_then(|batch| Some((batch, encoder.take()?)))
             {
-                batches.push_back(replication.executor().spawn_task(prepare_batch(
-                    session.clone(),
-                    batch_entries,
-                    remaining_count,
-                )));
+                let task = prepare_batch(session.clone(), encoder, entries, remaining_count);
+                preparation = Some(replication.executor().spawn_task(task));
             }
-            queue.take_frame(entries, !batches.is_empty())
+            (prepared.take().map(Frame::Batch))
+                .or_else(|| queue.take_frame(entries, preparation.is_some()))
         };
-        let frame = match frame {
-            Some(frame) => frame,
-            None => tokio::select! {
+        let Some(frame) = frame else {
+            tokio::select! {
                 biased;
-                () = session.send_queue_changed.notified() => continue,
-                Some(prepared) = batches.next() => {
-                    let (authors, mut batch) = prepared?;
-                    if batch.record_count == 0 {
-                        continue;
-                    }
-                    let mut encoded_records = author_encoder.encode_authors(&authors);
-                    encoded_records.extend_from_slice(&batch.encoded_records);
-                    batch.encoded_records = encoded_records.into();
-                    Frame::Batch(batch)
+                () = session.send_queue_changed.notified() => {}
+                Some(result) = OptionFuture::from(preparation.as_mut()) => {
+                    let (returned_encoder, batch) = result?;
+                    (encoder, preparation) = (Some(returned_encoder), None);
+                    prepared = Some(batch).filter(|batch| batch.record_count > 0);
                 }
-            },
+            }
+            continue;
         };
         sender.send_message(&frame).await?;
         match &frame {
@@ -71,12 +62,12 @@ pub(super) async fn send_frames(
     }
 }
 
-/// Returns the authors, and a batch whose `encoded_records` lack their column.
 async fn prepare_batch(
     session: Arc<Session>,
+    mut encoder: BatchEncoder,
     entries: Vec<IndexEntry>,
     remaining_count: u32,
-) -> Result<(Vec<PublicKey>, Batch), SyncError> {
+) -> Result<(BatchEncoder, Batch), SyncError> {
     let replication = &session.replication;
     let _permit = replication.resources.encode_jobs.acquire().await;
     let ids = Vec::from_iter(entries.iter().map(|entry| entry.id));
@@ -100,12 +91,9 @@ async fn prepare_batch(
             record_count: record_count as u32,
             record_bytes: records.iter().map(|it| it.bytes().len() as u32).sum(),
             remaining_count,
-            encoded_records: encode_contents(&records).into(),
+            encoded_records: encoder.encode_batch(&records),
         };
-        (
-            records.iter().map(|record| record.author()).collect(),
-            batch,
-        )
+        (encoder, batch)
     };
     Ok(replication.executor().run_compute_job(encode).await)
 }
