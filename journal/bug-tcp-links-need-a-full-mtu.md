@@ -12,4 +12,4 @@
 
 **Cost** (arithmetic). Headers are 9% of the bytes of a TCP link instead of 3.5%, and it carries 2.8 times the packets.
 
-**Measured cost** (a later network tester, real processes). Under packet loss, throughput is proportional to the segment size. A TCP-only catch-up of 16 MB (20 Mbit/s, round trip 40 ms, loss 0.5%, CUBIC) took 108 and 110 s, against 36 and 42 s before the fix, and 9 s without loss. With BBR it took 16.6 s against 12.6 s (1 run each). The tester proposes to use 536 B only after a connection has stalled, which is not tried.
+**Measured cost** (a later network tester, real processes). Under packet loss, throughput is proportional to the segment size. A TCP-only catch-up of 16 MB (20 Mbit/s, round trip 40 ms, loss 0.5%, CUBIC) took 108 and 110 s, against 36 and 42 s before the fix, and 9 s without loss. With BBR it took 16.6 s against 12.6 s (1 run each). [Auxiliary connections](tcp-links.md) have since removed that cost.

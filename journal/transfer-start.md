@@ -1,0 +1,28 @@
+# The start of a transfer
+
+## Problem
+
+`ordinary_week` is 1.3 MB from about 10 sources. After the dials begin, that needs 0.34 s by arithmetic: a forwarded handshake, a direct request, and the downlink.
+It took 0.57 s. The figures are from [the scratch program](tcp-links.md#method), with 3 to 5 runs each.
+
+## Changes
+
+| Change | Port-restricted | Symmetric | No UDP |
+|---|---|---|---|
+| Before | 0.57 to 0.59 s | 0.55 | 0.58 to 0.69 |
+| The first 4 kB of a dial need no validated link | 0.37 to 0.38 | | |
+| Also an initial window of 128 packets instead of 64 | 0.34 | 0.45 | 0.56 to 0.58 |
+
+**The validation.** After hole punching, the dialer learns the direct route from a ping, and has validated it 40 ms after the handshake's answer. Until then it may send 3 times
+that ping. So its last handshake packet, of 1,200 B, waited. In the traces, about half of those sources started a further 170 ms late; by reading, a small packet with the request had overtaken the large one and was discarded.
+A packet to an advertised address needs no validation elsewhere either, and an exchange sends up to 9 kB there.
+
+**The window.** It is now paced at 3 windows per round trip at most, because noq's BBR sends its first window as one burst. The price is in [transport.md](transport.md): at 2 Mbit/s, the first
+megabyte cost 1.55 to 1.81 bytes per byte with 128 packets, against 1.29 to 1.40. In a download of 58 MB it gained 0.03 to 0.08 s, and about 700 packets were dropped at the downlink.
+
+**Acknowledgements.** One for 8 packets instead of 2, and connection IDs of 4 B instead of 8. The first alone cut the link's bytes by 1.1% and its packets from 76,000 to 58,000, at equal times.
+
+## Under loss
+
+At 1% loss, the slowest of 10 sources took 0.41 to 0.82 s behind a port-restricted NAT and 0.60 to 1.73 s behind a symmetric one (10 runs each). A lost first flight costs QUIC's timeout of 0.45 s.
+A traced run of 1.8 s, at 2% loss, had lost the dialer's last handshake packet: the requests behind it cannot be decrypted, and by reading are repeated only after a second, doubled timeout.
