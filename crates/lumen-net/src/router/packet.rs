@@ -24,6 +24,8 @@ pub(super) const FRAGMENT_KIND: u8 = 0x23;
 const FULL_QUIC_PACKET_BYTES: usize = 1200;
 /// Set in the first byte of every QUIC packet.
 const QUIC_FIXED_BIT: u8 = 0x40;
+/// Set in the first byte of the QUIC packets of a handshake.
+pub(super) const QUIC_LONG_HEADER_BIT: u8 = 0x80;
 
 const AEAD_TAG_BYTES: usize = 16;
 pub(super) const HEADER_BYTES: usize =

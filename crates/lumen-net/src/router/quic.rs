@@ -6,7 +6,7 @@ use std::time::Duration;
 use lumen_core::PeerId;
 use tokio::time::Instant;
 
-use super::packet::Frame;
+use super::packet::{Frame, QUIC_LONG_HEADER_BIT};
 use super::routes::Backoff;
 use super::{Link, RESPONSE_TIMEOUT, Route, Router, ShortId, Trust};
 use crate::{PeerAddress, Traffic};
@@ -20,6 +20,7 @@ const RESELECTION_BYTES: u64 = 64 << 10;
 const MIN_MOVE_INTERVAL: Duration = Duration::from_millis(300);
 /// Holds the end of a handshake and the first requests, and is less than one request of an exchange.
 const DIAL_ALLOWANCE_BYTES: usize = 4 << 10;
+const MAX_DIAL_PACKETS: usize = 8;
 
 impl Router {
     /// The route through the peer's other introducer, if fewer active connections of this peer share
@@ -83,6 +84,7 @@ impl Router {
         let peer = self.get_peer(now, address.peer_id);
         (peer.has_unanswered_packet, peer.probe_backoff) = (true, Backoff::default());
         (peer.traversal_bytes, peer.dial_allowance_bytes) = (Some(0), DIAL_ALLOWANCE_BYTES);
+        peer.dial_packets = Some(Vec::new());
         let initial_bytes = self.caused_bytes;
         let has_moved = self.select_forwarder(now, address.peer_id);
         for route in self.select_routes(now, address.peer_id, 0) {
@@ -95,6 +97,12 @@ impl Router {
         self.count_quic_overhead(address.peer_id, initial_bytes);
         let peer = self.get_peer(now, address.peer_id);
         (peer.selection.is_some() || peer.address.has_route()) && address.peer_id != self.local_id
+    }
+
+    /// Ends the dial of [`Self::prepare_dial`]. Returns its latest handshake packet and the next few.
+    pub fn finish_dial(&mut self, peer_id: PeerId) -> Vec<Vec<u8>> {
+        let peer = self.peers.get_mut(&peer_id.into());
+        (peer.and_then(|peer| peer.dial_packets.take())).unwrap_or_default()
     }
 
     /// What forwarding and probing have added to the bytes of the QUIC packets of `peer_id`.
@@ -155,7 +163,7 @@ impl Router {
         &mut self,
         now: Instant,
         receiver: impl Into<ShortId>,
-        packets: impl IntoIterator<Item = &'a [u8]>,
+        packets: impl IntoIterator<Item = &'a [u8], IntoIter: Clone>,
     ) -> Option<SocketAddr> {
         let peer_id = self.peers.get(&receiver.into())?.peer_id();
         let mut initial_bytes = self.caused_bytes;
@@ -167,6 +175,18 @@ impl Router {
             peer.quic_hop = Some((route.get_hop_id(peer_id), now));
         }
         let mut packets = packets.into_iter().peekable();
+        if let Some(dial_packets) = &mut peer.dial_packets {
+            for packet in packets.clone() {
+                if packet
+                    .first()
+                    .is_some_and(|byte| byte & QUIC_LONG_HEADER_BIT != 0)
+                {
+                    dial_packets.clear();
+                }
+                dial_packets
+                    .extend((dial_packets.len() < MAX_DIAL_PACKETS).then(|| packet.to_vec()));
+            }
+        }
         let max_packet_bytes = packets.peek().map_or(0, |first| first.len());
         let has_successor = peer.successor.is_some();
         let routes = match peer.get_route(now) {

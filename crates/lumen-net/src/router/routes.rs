@@ -108,6 +108,8 @@ pub(super) struct Peer {
     pub reselected_at_bytes: u64,
     /// The QUIC bytes of the latest dial that need not wait for the validation of an advertised link.
     pub dial_allowance_bytes: usize,
+    /// The latest handshake packet of a running dial, and the QUIC packets that followed it.
+    pub dial_packets: Option<Vec<Vec<u8>>>,
     /// Which of the advertised routes comes first. It is random, which spreads the forwarding load.
     pub route_offset: u32,
     /// Whether a QUIC packet was sent since the selected route last delivered a packet.
@@ -167,6 +169,7 @@ impl Router {
             quic_hop: None,
             reselected_at_bytes: 0,
             dial_allowance_bytes: 0,
+            dial_packets: None,
             route_offset,
             has_unanswered_packet: false,
             probe_backoff: Backoff::default(),

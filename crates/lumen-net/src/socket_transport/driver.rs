@@ -262,7 +262,7 @@ impl Driver {
         });
     }
 
-    fn send_transmit(self: &Arc<Self>, Transmit { link, packet }: Transmit) {
+    pub fn send_transmit(self: &Arc<Self>, Transmit { link, packet }: Transmit) {
         let Some(udp) = self.get_udp_port() else {
             return;
         };

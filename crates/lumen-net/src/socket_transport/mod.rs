@@ -23,8 +23,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use lumen_core::{PeerId, SecretKey};
-use noq::{Endpoint, VarInt};
+use noq::{Endpoint, PathId, VarInt};
 use tokio::sync::{Mutex, mpsc};
+use tokio::time::timeout;
 
 pub use self::cipher::PeerCipher;
 use self::connection::{OverheadMeter, QuicConnection};
@@ -36,13 +37,15 @@ pub use self::relay_server::{RelayOptions, RelayServer};
 use self::send_buffer::SendBudget;
 use self::tls::get_remote_id;
 use crate::{
-    Connection, Datagram, DatagramSocket, ForwardingLimits, NetError, NetworkOptions,
-    NetworkSecret, PeerAddress, Reachability, RelayUrl, Route, Traffic, Transport,
+    Connection, Datagram, DatagramSocket, ForwardingLimits, Link, NetError, NetworkOptions,
+    NetworkSecret, PeerAddress, Reachability, RelayUrl, Route, Traffic, Transmit, Transport,
 };
 
 const ACCEPT_QUEUE_LENGTH: usize = 64;
 /// How long a close waits for remote peers to confirm it.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(300);
+/// Allows for the remote side's processing of a handshake.
+const CONFIRMATION_MARGIN: Duration = Duration::from_millis(25);
 /// TLS needs a name, which is neither sent nor checked.
 const SERVER_NAME: &str = "lumen.invalid";
 
@@ -176,6 +179,8 @@ impl Transport for SocketTransport {
         if get_remote_id(&quic) != Some(peer_id) {
             return Err(describe_failure(&"the remote side has another key"));
         }
+        let confirmation = confirm_handshake(self.driver.clone(), quic.clone(), peer_id);
+        self.driver.spawn_task(confirmation);
         Ok(QuicConnection::new(
             overhead,
             quic,
@@ -222,10 +227,26 @@ impl Transport for SocketTransport {
 
     async fn close(&self) {
         self.endpoint.close(VarInt::from_u32(0), b"");
-        tokio::time::timeout(CLOSE_TIMEOUT, self.endpoint.wait_idle())
-            .await
-            .ok();
+        timeout(CLOSE_TIMEOUT, self.endpoint.wait_idle()).await.ok();
         self.driver.close().await;
+    }
+}
+
+/// Sends the end of a handshake and the first requests again if the answer is late. The remote side
+/// discards requests that it cannot decrypt yet, and QUIC repeats those only after 9 round trips.
+async fn confirm_handshake(driver: Arc<Driver>, quic: noq::Connection, peer_id: PeerId) {
+    let delay = quic.rtt(PathId::ZERO).unwrap_or_default() * 5 / 4 + CONFIRMATION_MARGIN;
+    let is_late = timeout(delay, quic.handshake_confirmed()).await.is_err();
+    let packets = driver.with_router(|router, _| router.finish_dial(peer_id));
+    for packet in packets.iter().filter(|_| is_late) {
+        let destination =
+            driver.with_router(|router, now| router.send_quic(now, peer_id, [&packet[..]]));
+        if let Some(address) = destination {
+            driver.send_transmit(Transmit {
+                link: Link::Udp(address),
+                packet: packet.clone(),
+            });
+        }
     }
 }
 

@@ -3,7 +3,6 @@
 use std::net::Ipv4Addr;
 
 use futures::FutureExt;
-use tokio::time::timeout;
 
 use super::*;
 
