@@ -9,13 +9,14 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use itertools::Itertools;
 use lumen_client::import_log::{DatasetList, DatasetSummary};
 use lumen_core::IdPrefix;
 pub use named_lines::{NamedLines, hash_texts};
 use record_log::RecordLog;
 pub use record_log::{LOG_ENTRY_BYTES, NO_TAG};
 use serde::{Deserialize, Serialize};
-pub use settings::{Settings, WITHHELD_ROWS, WithheldColumns};
+pub use settings::{MISSING_ROWS, Settings, WITHHELD_ROWS, WithheldColumns};
 
 use crate::columns::Column;
 use crate::files::{read_optional_file, replace_file};
@@ -30,6 +31,7 @@ pub type IdSet = foldhash::HashSet<IdPrefix>;
 pub type Owners = foldhash::HashMap<IdPrefix, u32>;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Dataset {
     pub name: String,
     /// Identifies it in the record log.
@@ -43,19 +45,24 @@ pub struct Dataset {
     skipped_rows: Vec<u64>,
     kept_rows: Vec<u64>,
     /// Those of `skipped_rows` that did not look like observations, such as totals.
-    #[serde(default)]
     suspicious_rows: Vec<u64>,
-    /// The keys and digests of the rows that `--private-rows drop` has omitted.
-    #[serde(default)]
+    /// The hashes of the rows that `--private-rows drop` has omitted.
     pub private_rows: BTreeSet<u64>,
+    /// Those of them that the file is expected to have, each with every hash that identifies it.
+    pub marked_rows: BTreeSet<Vec<u64>>,
+    /// The columns that are private as a whole, and that `--private-columns include` has published.
+    pub included_columns: BTreeSet<String>,
     /// The hash of the file that `--last-line` applied to.
     content_hash: Option<String>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
 struct State {
     /// The most recently imported is last.
     datasets: Vec<Dataset>,
+    /// What the imports without a dataset have withheld.
+    streams: Dataset,
     /// The history entries of the latest file with new rows. They reach the history only once all rows
     /// are published, because another import can publish rows that equal the remaining ones.
     latest_file_digests: Vec<u64>,
@@ -93,17 +100,15 @@ impl Datasets {
     /// The distinct [`Column::key`] of the columns that any dataset drops.
     pub fn list_dropped_columns(&self) -> Vec<u64> {
         let names = self
-            .state
-            .datasets
-            .iter()
-            .flat_map(|dataset| &dataset.dropped_columns);
-        Vec::from_iter(BTreeSet::from_iter(
-            names.map(|name| Column::from_name(name).key),
-        ))
+            .iter_datasets()
+            .flat_map(|other| &other.dropped_columns);
+        let keys = names.map(|name| Column::from_name(name).key);
+        keys.unique().collect()
     }
 
+    /// The last one stands for all imports without a dataset.
     pub fn iter_datasets(&self) -> impl Iterator<Item = &Dataset> {
-        self.state.datasets.iter()
+        self.state.datasets.iter().chain([&self.state.streams])
     }
 
     pub fn get_latest_file_digests(&self) -> &[u64] {
@@ -113,11 +118,17 @@ impl Datasets {
     /// Durably stores an import of `dataset`, before its first record is signed.
     pub fn record_import(
         &mut self,
-        dataset: Option<Dataset>,
+        dataset: Dataset,
         adopted_ids: &[IdPrefix],
         file_digests: Option<[u64; 2]>,
     ) -> anyhow::Result<()> {
-        if let Some(dataset) = dataset {
+        if dataset.tag == NO_TAG {
+            let streams = &mut self.state.streams;
+            streams.skipped_rows.extend(dataset.skipped_rows);
+            streams.skipped_rows = streams.skipped_rows.drain(..).unique().collect();
+            streams.private_rows.extend(dataset.private_rows);
+            streams.dropped_columns.extend(dataset.dropped_columns);
+        } else {
             (self.record_log).append_ids(adopted_ids.iter().copied(), dataset.tag, NO_TAG)?;
             self.state.datasets.retain(|other| other.tag != dataset.tag);
             self.state.datasets.push(dataset);
@@ -126,16 +137,13 @@ impl Datasets {
             self.state.latest_file_digests = digests.into();
         }
         let content = serde_json::to_vec(&self.state)?;
-        Ok(replace_file(
-            &self.data_directory.join(STATE_FILE),
-            &content,
-        )?)
+        let path = self.data_directory.join(STATE_FILE);
+        Ok(replace_file(&path, &content)?)
     }
 
-    /// Omits those of `ids` that belong to no dataset.
+    /// Has [`NO_TAG`] for those of `ids` that were signed without a dataset, and omits the unknown ones.
     pub fn find_owners(&self, ids: &IdSet) -> io::Result<Owners> {
-        let tags =
-            foldhash::HashSet::from_iter(self.state.datasets.iter().map(|dataset| dataset.tag));
+        let tags = foldhash::HashSet::from_iter(self.iter_datasets().map(|dataset| dataset.tag));
         let mut owners = Owners::default();
         self.record_log.read_entries(|entry| {
             if ids.contains(&entry.id) {
@@ -143,7 +151,10 @@ impl Datasets {
                     owners.remove(&entry.id);
                 }
                 if tags.contains(&entry.dataset_tag) {
-                    owners.entry(entry.id).or_insert(entry.dataset_tag);
+                    let tag = owners.entry(entry.id).or_insert(NO_TAG);
+                    if *tag == NO_TAG {
+                        *tag = entry.dataset_tag;
+                    }
                 }
             }
         })?;
@@ -174,11 +185,9 @@ pub fn list_datasets(
     data_directory: &Path,
     is_stored: impl Fn(&IdPrefix) -> bool,
 ) -> anyhow::Result<DatasetList> {
-    let Datasets {
-        record_log, state, ..
-    } = Datasets::load(data_directory)?;
+    let datasets = Datasets::load(data_directory)?;
     let (mut signer_tags, mut adoptions) = (Owners::default(), foldhash::HashSet::default());
-    record_log.read_entries(|entry| {
+    datasets.record_log.read_entries(|entry| {
         if !entry.is_signing() {
             adoptions.insert((entry.id, entry.dataset_tag));
         } else if is_stored(&entry.id) {
@@ -186,26 +195,20 @@ pub fn list_datasets(
         }
     })?;
     adoptions.retain(|(id, tag)| signer_tags.get(id) != Some(tag));
-    let mut record_counts = foldhash::HashMap::<u32, u64>::default();
-    for (_, tag) in signer_tags.into_iter().chain(adoptions) {
-        *record_counts.entry(tag).or_default() += 1;
-    }
-    let datasets = state
-        .datasets
-        .into_iter()
-        .rev()
-        .map(|dataset| DatasetSummary {
-            record_count: record_counts.get(&dataset.tag).copied().unwrap_or(0),
-            imported_at_us: dataset.imported_at_us,
-            omitted_row_count: dataset.skipped_rows.len() as u64,
-            options: Settings::list_reusable_options(&dataset),
-            columns: Vec::from_iter(dataset.columns),
-            dropped_columns: Vec::from_iter(dataset.dropped_columns),
-            name: dataset.name,
-        });
-    Ok(DatasetList {
-        datasets: datasets.collect(),
-    })
+    let members = signer_tags.into_iter().chain(adoptions);
+    let record_counts = members.counts_by(|(_, tag)| tag);
+    let datasets = datasets.state.datasets.into_iter().rev();
+    let summaries = datasets.map(|dataset| DatasetSummary {
+        record_count: record_counts.get(&dataset.tag).copied().unwrap_or(0) as u64,
+        imported_at_us: dataset.imported_at_us,
+        omitted_row_count: dataset.skipped_rows.len() as u64,
+        options: Settings::list_reusable_options(&dataset),
+        columns: Vec::from_iter(dataset.columns),
+        dropped_columns: Vec::from_iter(dataset.dropped_columns),
+        name: dataset.name,
+    });
+    let datasets = summaries.collect();
+    Ok(DatasetList { datasets })
 }
 
 /// Counts the records that were signed by the import `import_tag`, and for which `is_stored` holds.
