@@ -20,9 +20,14 @@ A packet to an advertised address needs no validation elsewhere either, and an e
 **The window.** It is now paced at 3 windows per round trip at most, because noq's BBR sends its first window as one burst. The price is in [transport.md](transport.md): at 2 Mbit/s, the first
 megabyte cost 1.55 to 1.81 bytes per byte with 128 packets, against 1.29 to 1.40. In a download of 58 MB it gained 0.03 to 0.08 s, and about 700 packets were dropped at the downlink.
 
-**Acknowledgements.** One for 8 packets instead of 2, and connection IDs of 4 B instead of 8. The first alone cut the link's bytes by 1.1% and its packets from 76,000 to 58,000, at equal times.
+**Acknowledgements, withdrawn.** One for 8 packets instead of 2 cut the link's bytes by 1.1% and its packets from 76,000 to 58,000, at equal times. But 2 of 66 process tests
+then crashed: noq 1.7 writes `ACK_FREQUENCY` without checking the packet's free space, by reading, and panics. Clusters of 3 endpoints that dial each other at once showed that within a second,
+and never in 885 clusters without the setting. The guess that it needs segmentation offload was wrong. The figures here and in [tcp-links.md](tcp-links.md) were measured with the setting.
 
 ## Under loss
 
 At 1% loss, the slowest of 10 sources took 0.41 to 0.82 s behind a port-restricted NAT and 0.60 to 1.73 s behind a symmetric one (10 runs each). A lost first flight costs QUIC's timeout of 0.45 s.
 A traced run of 1.8 s, at 2% loss, had lost the dialer's last handshake packet: the requests behind it cannot be decrypted, and by reading are repeated only after a second, doubled timeout.
+
+The dialer now sends that packet and the next 7 again if the handshake is not confirmed after 1.25 round trips. In 25 runs each, the four slowest behind a port-restricted NAT fell
+from 1.45 to 1.54 s to 0.81 to 1.07 s, and behind a symmetric one from 1.13 to 1.75 s to 1.13 to 1.50 s.

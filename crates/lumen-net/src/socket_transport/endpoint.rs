@@ -117,6 +117,7 @@ fn configure_transport(options: &SocketOptions) -> TransportConfig {
         as u32;
     let mut config = TransportConfig::default();
     config
+        // noq 1.7 can panic with an `ack_frequency_config`.
         // MTU discovery costs 11.6 kB per connection.
         .mtu_discovery_config(None)
         .max_idle_timeout(Some(VarInt::from_u32(IDLE_TIMEOUT_MS).into()))
