@@ -62,6 +62,18 @@ pub(super) async fn send_frames(
     }
 }
 
+impl Session {
+    /// Reads and encodes the only batch of a response.
+    pub async fn encode_batch(
+        self: &Arc<Self>,
+        entries: Vec<IndexEntry>,
+    ) -> Result<Batch, SyncError> {
+        let (_, batch) = prepare_batch(self.clone(), BatchEncoder::default(), entries, 0).await?;
+        count_batch(self, &batch);
+        Ok(batch)
+    }
+}
+
 async fn prepare_batch(
     session: Arc<Session>,
     mut encoder: BatchEncoder,
