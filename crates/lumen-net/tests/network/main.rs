@@ -8,6 +8,7 @@ mod evolution;
 mod exchanges;
 mod executor;
 mod framing;
+mod handshake_loss;
 mod memory_transport;
 mod nat;
 mod packet_network;

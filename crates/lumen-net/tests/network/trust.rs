@@ -264,3 +264,18 @@ fn known_issue_member_can_direct_requests_to_the_own_lan() {
         "the address in the LAN is contacted"
     );
 }
+
+#[test]
+fn only_the_start_of_a_dial_precedes_the_validation_of_an_advertised_link() {
+    let now = Instant::now();
+    let [mut dialer, mut receiver] = create_members(now);
+    dialer.router.prepare_dial(now, &receiver.address);
+    // As in hole punching, a packet arrives that answers no ping.
+    let packet = receiver.capture_request(now, &dialer.address);
+    (dialer.router).handle_packet(now, receiver.get_link(), &packet);
+    let packet = [QUIC_FIXED_BIT; 1200];
+    (dialer.router).send_quic(now, receiver.address.peer_id, [&packet[..]; 20]);
+    let transmits = std::iter::from_fn(|| dialer.router.poll_transmit());
+    let sent = transmits.filter(|it| it.link == receiver.get_link() && it.packet == packet);
+    assert_eq!(sent.count(), 3);
+}
