@@ -3,12 +3,17 @@
 //! Several BBR connections together fill a home router's queue, and every write or read that shares
 //! the link then waits in it or is dropped. `journal/source-latency.md` has the measurements.
 
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use super::endpoint::PACKET_BYTES;
 
-/// The queuing delay at which the window neither grows nor shrinks.
+/// A usual result of [`compute_target_delay`], and the scale of the delays during startup.
 const TARGET_DELAY: Duration = Duration::from_millis(20);
+const TARGET_DELAY_SECONDS: RangeInclusive<f64> = 0.008..=0.025;
+/// The highest rate with the longest target delay.
+const LOW_BYTES_PER_SECOND: f64 = 400e3;
+const TARGET_SECONDS_PER_DOUBLING: f64 = 0.010;
 /// The growth per round trip while the delay is below a quarter of the target.
 const EMPTY_QUEUE_GAIN: f64 = 0.5;
 /// Added once per round trip, so that the connections of one link converge to equal shares.
@@ -25,6 +30,14 @@ const MIN_STALL_DURATION: Duration = Duration::from_millis(40);
 /// For this long after a stall, only the lowest delay of the latest filter periods counts.
 const STALL_MEMORY: Duration = Duration::from_secs(1);
 const FILTER_PERIOD: Duration = Duration::from_millis(50);
+
+/// The queuing delay at which the window neither grows nor shrinks. It falls with the rate: with one
+/// target for all, an error of 1 ms in a base round-trip time would double a connection's share.
+fn compute_target_delay(bytes_per_second: f64) -> Duration {
+    let (min_seconds, max_seconds) = TARGET_DELAY_SECONDS.into_inner();
+    let reduction = TARGET_SECONDS_PER_DOUBLING * (bytes_per_second / LOW_BYTES_PER_SECOND).log2();
+    Duration::from_secs_f64((max_seconds - reduction).clamp(min_seconds, max_seconds))
+}
 
 /// Removes the delay of stalls from round-trip times.
 #[derive(Clone, Copy, Debug)]
@@ -183,7 +196,8 @@ impl DelayLimit {
         } else if delay < TARGET_DELAY / 4 {
             EMPTY_QUEUE_GAIN
         } else {
-            ((self.base_round_trip_time + TARGET_DELAY).div_duration_f64(round_trip_time) - 1.0)
+            let target = compute_target_delay(self.window_bytes / round_trip_time.as_secs_f64());
+            ((self.base_round_trip_time + target).div_duration_f64(round_trip_time) - 1.0)
                 .min(EMPTY_QUEUE_GAIN)
         };
         let gain = delay_gain + ADDITIVE_INCREASE_BYTES / self.window_bytes;
@@ -237,6 +251,16 @@ mod tests {
                 "link_time = {link_time:?}"
             );
         }
+    }
+
+    #[test]
+    fn error_in_the_base_time_changes_a_share_little() {
+        let mut now = Instant::now();
+        let mut limits = [DelayLimit::new(now, 76_800); 3];
+        run_connections(&mut limits, &mut now, BASE_TIME);
+        limits[0].base_round_trip_time += Duration::from_millis(3);
+        run_connections(&mut limits, &mut now, BASE_TIME);
+        assert!(limits[0].window_bytes < 1.3 * limits[1].window_bytes);
     }
 
     /// The window after a burst of the initial one has passed a link of `bytes_per_second`.
