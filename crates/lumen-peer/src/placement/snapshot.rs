@@ -25,6 +25,9 @@ const MIN_SHORTAGE_WITH_QUORUM: Duration = Duration::from_secs(20);
 /// With this many holders and a quorum, a range waits out the partition that a mass loss suggests.
 const SUFFICIENT_COUNT_AFTER_MASS_LOSS: usize = 6;
 
+/// A slice that has never been complete is at most this multiple of the neighbors' median length.
+const MAX_FIRST_LENGTH_FACTOR: u64 = 4;
+
 static NO_PEERS: BTreeSet<PeerId> = BTreeSet::new();
 
 /// A peer and its neighborhood at one instant.
@@ -55,6 +58,8 @@ pub struct Snapshot<'a> {
 pub struct Target {
     /// The length that the slice should have now.
     pub length: u64,
+    /// The length within which it is one of the nearest machines, without which no other can withdraw.
+    pub essential_length: u64,
     /// Whether it grows further once a short delay or the grace period has passed.
     pub is_growth_pending: bool,
 }
@@ -123,6 +128,12 @@ impl Snapshot<'_> {
             };
             target_length = target_length.min(needed_length.max(self.stored_length));
         }
+        // A view that has a gap, as after slow look-ups, must not give a new peer much of the ring.
+        if self.stored_length == 0
+            && let Some(median_length) = self.find_median_slice_length()
+        {
+            target_length = target_length.min(MAX_FIRST_LENGTH_FACTOR * median_length);
+        }
         // With its hysteresis and rounding, the slice must fit in a view of the maximum size.
         if let Some(max_length) = max_required_length {
             target_length = target_length.min(max_length + max_length / 4);
@@ -134,6 +145,7 @@ impl Snapshot<'_> {
         }
         Target {
             length: target_length,
+            essential_length: writable_length,
             is_growth_pending: shortfall.is_undecided || repair_length > target_length,
         }
     }
@@ -170,12 +182,7 @@ impl Snapshot<'_> {
         let scarce_ranges = (missing_ranges.iter().copied().flat_map(count_sources))
             .filter_map(|(part, count)| (count < MIN_WRITABLE_MACHINE_COUNT).then_some(part));
         let scarce_ranges = Vec::from_iter(scarce_ranges);
-        let neighbor_ids = self
-            .neighborhood
-            .neighbors
-            .iter()
-            .map(|peer| peer.peer_id());
-        let departed_ids = sizer.record_neighbors(elapsed, neighbor_ids);
+        let failed_ids = sizer.record_neighbors(elapsed, self.neighborhood);
         let ranges_without_quorum = match missing_ranges.is_empty() {
             true => Vec::new(),
             false => self.list_ranges_without_quorum(),
@@ -214,7 +221,7 @@ impl Snapshot<'_> {
         let sufficient_count = match ranges_without_quorum.is_empty() {
             false => Some(MIN_WRITABLE_MACHINE_COUNT),
             true => self
-                .has_lost_many_neighbors(&departed_ids)
+                .has_lost_many_neighbors(&failed_ids)
                 .then_some(SUFFICIENT_COUNT_AFTER_MASS_LOSS),
         };
         let urgent_length = sufficient_count.map_or(0, |count| {
@@ -235,10 +242,10 @@ impl Snapshot<'_> {
         shortfall
     }
 
-    /// Whether `departed_ids` were over a quarter of the peers in the known range.
-    fn has_lost_many_neighbors(&self, departed_ids: &[PeerId]) -> bool {
+    /// Whether `failed_ids` were over a quarter of the peers in the known range.
+    fn has_lost_many_neighbors(&self, failed_ids: &[PeerId]) -> bool {
         let known_range = self.neighborhood.known_range;
-        let lost_ids = departed_ids
+        let lost_ids = failed_ids
             .iter()
             .filter(|it| known_range.contains(it.position()));
         3 * lost_ids.count() > self.neighborhood.neighbors.len()
@@ -381,6 +388,19 @@ impl Snapshot<'_> {
             is_relief.then_some(length)
         });
         lengths.max().unwrap_or(0)
+    }
+
+    /// `None` unless most neighbors have a slice that is far from the limit of their quota.
+    fn find_median_slice_length(&self) -> Option<u64> {
+        let neighbors = &self.neighborhood.neighbors;
+        let mut lengths = Vec::from_iter(neighbors.iter().filter_map(|peer| {
+            let length = peer.slice.range().length();
+            (1..peer.max_slice_length / 2)
+                .contains(&length)
+                .then_some(length)
+        }));
+        let index = lengths.len() / 2;
+        (2 * lengths.len() > neighbors.len()).then(|| *lengths.select_nth_unstable(index).1)
     }
 
     /// The neighbors on other machines.
