@@ -31,8 +31,10 @@ const CONNECT_HEDGE_DELAY: Duration = Duration::from_millis(250);
 /// On Linux, a connection closes if sent bytes stay unacknowledged for this long.
 #[cfg(target_os = "linux")]
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(4);
-/// The TCP payload of an IPv4 packet of 576 bytes. A path may drop larger ones without an ICMP error.
-const PRIMARY_SEGMENT_BYTES: usize = 536;
+/// The TCP payload of an IPv4 packet of 1,200 bytes. A path may drop larger ones without an ICMP error.
+const PRIMARY_SEGMENT_BYTES: usize = 1160;
+/// The same for 576 bytes, once a link has failed. A view then exceeds TCP's initial window.
+const MIN_SEGMENT_BYTES: usize = 536;
 /// The same for 1,500 bytes. Auxiliary connections carry packets only after such a segment has passed.
 const AUXILIARY_SEGMENT_BYTES: usize = 1460;
 /// Two turns fit in TCP's initial window.
@@ -67,6 +69,8 @@ struct Entry {
 pub(super) struct TcpLinks {
     entries: HashMap<Link, Entry>,
     max_incoming_count: usize,
+    /// The segment size of the next primary connection.
+    segment_bytes: usize,
     auxiliary_permits: Arc<Semaphore>,
     /// Signals that a link was established or has a new token.
     token_change: Arc<Notify>,
@@ -78,12 +82,14 @@ impl TcpLinks {
         Self {
             entries: HashMap::new(),
             max_incoming_count,
+            segment_bytes: PRIMARY_SEGMENT_BYTES,
             auxiliary_permits: Arc::new(Semaphore::new(max_incoming_count / 3)),
             token_change: Arc::default(),
         }
     }
 
     pub fn close_all(&mut self) -> Vec<Link> {
+        self.segment_bytes = PRIMARY_SEGMENT_BYTES;
         self.entries.drain().map(|(link, _)| link).collect()
     }
 
@@ -233,12 +239,15 @@ impl Driver {
     async fn run_outgoing_link(&self, bundle: &Bundle<LinkHandler>, link: Link) -> io::Result<()> {
         let primary = async {
             let address = link.remote_address();
-            let connect = || connect_stream(self.bound_address, address, PRIMARY_SEGMENT_BYTES);
+            let segment_bytes = self.tcp_links.lock().segment_bytes;
+            let connect = || connect_stream(self.bound_address, address, segment_bytes);
             let stream = tokio::select! {
                 result = timeout(SETUP_TIMEOUT, connect()) => result??,
                 Ok(stream) = sleep(CONNECT_HEDGE_DELAY).then(|()| connect()) => stream,
             };
-            run_primary(bundle, stream, &[]).await
+            // A stall of either direction ends in a timeout or a reset.
+            let result = run_primary(bundle, stream, &[]).await;
+            result.inspect_err(|_| self.tcp_links.lock().segment_bytes = MIN_SEGMENT_BYTES)
         };
         tokio::select! {
             result = primary => result,
@@ -328,6 +337,7 @@ impl Driver {
     }
 }
 
+/// Also fails if the router has accepted no packet.
 async fn run_primary(
     bundle: &Bundle<LinkHandler>,
     stream: TcpStream,
@@ -335,10 +345,10 @@ async fn run_primary(
 ) -> io::Result<()> {
     let turn_bytes = SEGMENTS_PER_TURN * PRIMARY_SEGMENT_BYTES;
     tokio::select! {
-        () = bundle.run_primary(stream, received, turn_bytes) => {}
+        result = bundle.run_primary(stream, received, turn_bytes) => result?,
         () = bundle.handler.wait_until_silent() => {}
     }
-    Ok(())
+    (bundle.handler.accepted_at.lock().map(drop)).ok_or(io::ErrorKind::TimedOut.into())
 }
 
 async fn run_auxiliary(bundle: &Bundle<LinkHandler>, stream: TcpStream) -> io::Result<()> {
@@ -412,15 +422,23 @@ async fn connect_stream(
 
 #[cfg(all(test, target_os = "linux"))]
 #[tokio::test]
-async fn segments_of_both_directions_fit_the_smallest_mtu() {
+async fn segments_of_both_directions_fit_the_smallest_mtu_after_a_failed_link() {
     let address = SocketAddr::from(([127, 0, 0, 1], 0));
+    let sockets = super::Sockets::bind(address, None).await.unwrap();
+    let key = lumen_core::SecretKey::from_bytes([1; 32]);
+    let (driver, _) = Driver::start(sockets, &key, Default::default(), false);
     let listener = bind_listener(address).unwrap();
-    let client = connect_stream(
-        address,
-        listener.local_addr().unwrap(),
-        PRIMARY_SEGMENT_BYTES,
-    );
-    for stream in [client.await.unwrap(), listener.accept().await.unwrap().0] {
-        assert!(socket2::SockRef::from(&stream).tcp_mss().unwrap() <= 536);
+    let link = Link::TcpOutgoing(listener.local_addr().unwrap());
+    for expected_bytes in [1100..=1160, 500..=536] {
+        driver.send_over_tcp(link, vec![0]);
+        let (stream, _) = listener.accept().await.unwrap();
+        // The accepted side uses what the dialer has announced and uses itself.
+        let segment_bytes = socket2::SockRef::from(&stream).tcp_mss().unwrap();
+        assert!(expected_bytes.contains(&segment_bytes), "{segment_bytes}");
+        drop(stream);
+        while driver.tcp_links.lock().entries.contains_key(&link) {
+            sleep(Duration::from_millis(1)).await;
+        }
     }
+    driver.close().await;
 }

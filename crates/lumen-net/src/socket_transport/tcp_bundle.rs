@@ -100,11 +100,16 @@ impl<Handler: BundleHandler> Bundle<Handler> {
     }
 
     /// Runs the link's first connection, from which `received` was already read, until it ends.
-    pub async fn run_primary(&self, mut stream: TcpStream, received: &[u8], turn_bytes: usize) {
+    pub async fn run_primary(
+        &self,
+        mut stream: TcpStream,
+        received: &[u8],
+        turn_bytes: usize,
+    ) -> io::Result<()> {
         let (reader, writer) = stream.split();
         tokio::select! {
-            _ = self.receive_packets(reader, received) => {}
-            _ = self.send_packets(writer, turn_bytes, std::future::pending()) => {}
+            result = self.receive_packets(reader, received) => result,
+            result = self.send_packets(writer, turn_bytes, std::future::pending()) => result,
         }
     }
 
