@@ -29,6 +29,12 @@ enum Arguments {
         #[arg(long)]
         own: bool,
     },
+    /// Leaves a store with a current snapshot in `directory`.
+    Create {
+        directory: PathBuf,
+        #[arg(long, default_value_t = 1_000_000)]
+        record_count: usize,
+    },
     /// Opens the store in `directory`, and prints the time and the peak memory.
     Open { directory: PathBuf },
 }
@@ -51,6 +57,14 @@ fn main() -> Result<()> {
                 measure_replicas
             };
             measure(directory.path(), &create_records(record_count))
+        }
+        Arguments::Create {
+            directory,
+            record_count,
+        } => {
+            let store = open_store(&directory)?;
+            ingest_records(&store, &create_records(record_count), Origin::Replica)?;
+            Ok(store.write_snapshot()?)
         }
         Arguments::Open { directory } => {
             let start = Instant::now();
