@@ -60,13 +60,24 @@ pub enum Purpose {
     Fetch,
 }
 
-/// The message of a [`Purpose::Collect`] probe. The response has a `lumen_sync::SetSketch`.
+/// The message of a [`Purpose::Collect`] probe. The response has a [`SketchResponse`].
 #[derive(Serialize, Deserialize)]
 pub struct SketchRequest {
     /// The salt of both digests.
     pub salt: u64,
     /// The initiator's root digest. A responder with an equal one omits its sums.
     pub digest: [u8; 16],
+    /// The initiator's records in the range.
+    pub record_count: u64,
+}
+
+/// Describes the responder's snapshot.
+#[derive(Serialize, Deserialize)]
+pub struct SketchResponse {
+    /// A `lumen_sync::SetSketch`.
+    pub sketch: Bytes,
+    /// The `lumen_sync::compute_tag` of the latest arrivals, if the initiator lacks far more records.
+    pub recent_tags: Vec<u32>,
 }
 
 /// Requests the records that a sketch has shown to be missing.

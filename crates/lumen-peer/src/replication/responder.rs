@@ -145,7 +145,7 @@ async fn serve_round(
     );
     let mut message = None;
     if let Some(sketch) = sketch {
-        message = Some(sketch.await);
+        message = Some(sketch.await?);
     } else if is_fetch {
         message = Some(answer_fetch_request(replication, &request).await?);
     } else if !is_handoff {

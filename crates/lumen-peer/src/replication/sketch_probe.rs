@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use lumen_core::{IdPrefix, Timestamp};
-use lumen_net::{decode_message, encode_message};
+use lumen_net::{NetError, decode_message, encode_message};
 use lumen_quorum::Ballot;
 use lumen_store::Store;
 use lumen_sync::{SetSketch, compute_tag, find_tagged_entries};
@@ -17,7 +17,7 @@ use rand::RngExt;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::frame::{Batch, FetchRequest, Purpose, Request, SketchRequest};
+use super::frame::{Batch, FetchRequest, Purpose, Request, SketchRequest, SketchResponse};
 use super::initiator::Initiator;
 use super::monitor::RoundMonitor;
 use super::session::{Role, Session, create_round_input, is_low_on_space};
@@ -26,6 +26,11 @@ use crate::holder_selection::get_saturation_margin;
 
 /// The records of one fetch. They fit the response of an exchange.
 const MAX_FETCH_BYTES: usize = 32 << 10;
+/// Two holders differ by about this many of the latest arrivals at most.
+const MAX_RECENT_TAG_COUNT: usize = 40;
+/// Recent arrivals are fetched early only beside this many missing records each, because most of them
+/// arrive from a source too.
+const MISSING_RECORDS_PER_RECENT_TAG: usize = 100;
 /// A voter claims records after this fraction of its response time, so the nearest one gets them.
 const CLAIM_DELAY_DIVISOR: u32 = 8;
 /// With 1.5 times its voter's response time, the age at which another voter repeats a fetch.
@@ -36,6 +41,7 @@ pub(super) struct VoterSketch {
     pub ballot: Ballot,
     pub received_at: Instant,
     sketch: SetSketch,
+    recent_tags: Vec<u32>,
     /// Whether the own store had exactly those records at the request.
     was_equal: bool,
     response_time: Duration,
@@ -58,7 +64,7 @@ pub(super) enum Verdict {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum FetchState {
+pub(super) enum FetchState {
     /// Another voter is asked at `hedge_time`, and is then allowed twice as long.
     Requested {
         hedge_time: Instant,
@@ -71,14 +77,14 @@ enum FetchState {
 }
 
 /// By tag.
-type Fetches = watch::Sender<BTreeMap<u32, FetchState>>;
+pub(super) type Fetches = watch::Sender<BTreeMap<u32, FetchState>>;
 
 /// The fetches of the concurrent collects, so that each record comes from one voter.
 #[derive(Default)]
 pub(super) struct SharedFetches(Mutex<Weak<Fetches>>);
 
 impl SharedFetches {
-    fn get_fetches(&self) -> Arc<Fetches> {
+    pub fn get_fetches(&self) -> Arc<Fetches> {
         let mut shared = self.0.lock();
         let fetches = shared.upgrade().unwrap_or_default();
         *shared = Arc::downgrade(&fetches);
@@ -117,9 +123,14 @@ impl Initiator<'_> {
             let (replication, range) = (self.replication, self.range);
             let salt = replication.environment.with_rng(|rng| rng.random());
             let input = create_round_input(replication, range, self.purpose, self.ballot_request);
+            let record_count = input.index.count_range(range) as u64;
             let compute_digest = move || input.index.compute_digest(range, Timestamp::MAX, salt);
             let digest = replication.executor().run_compute_job(compute_digest).await;
-            let message = encode_message(&SketchRequest { salt, digest })?;
+            let message = encode_message(&SketchRequest {
+                salt,
+                digest,
+                record_count,
+            })?;
             let request = Request {
                 is_probe: true,
                 ..self.create_request(false, message.into())
@@ -127,7 +138,12 @@ impl Initiator<'_> {
             let sent_at = Instant::now();
             let acceptance = self.send_short_request(&request).await??;
             replication.status.lock().discovery_bytes += acceptance.message.len() as u64;
-            let sketch = SetSketch::decode(&acceptance.message, range, salt)?;
+            let SketchResponse {
+                sketch,
+                mut recent_tags,
+            } = decode_message(&acceptance.message)?;
+            recent_tags.truncate(MAX_RECENT_TAG_COUNT);
+            let sketch = SetSketch::decode(&sketch, range, salt)?;
             tracing::trace!(peer_id = ?self.peer.peer_id(), duration = ?sent_at.elapsed(), "received a sketch");
             let no_ballot = || SyncError::from_violation("the probe has no ballot");
             Ok(VoterSketch {
@@ -135,10 +151,21 @@ impl Initiator<'_> {
                 received_at: Instant::now(),
                 was_equal: sketch.digest() == digest,
                 sketch,
+                recent_tags,
                 response_time: sent_at.elapsed(),
             })
         };
         (Box::pin(probe).await).or_else(|error| self.record_result(Err(error)))
+    }
+
+    /// Fetches the latest arrivals of `voter`. A source often lacks some, and the comparison would then
+    /// take a round trip after the transfer.
+    pub async fn fetch_recent_arrivals(&self, voter: &VoterSketch, fetches: &Fetches) {
+        if !is_low_on_space(self.replication) {
+            drop((self.fetch_records(fetches, &voter.recent_tags, voter.response_time)).await);
+            // The few that remain after the transfer may fit one response.
+            fetches.send_modify(|states| states.retain(|_, state| *state != FetchState::Refused));
+        }
     }
 
     /// Compares the store with `voter`, and fetches what it lacks. `omitted_ids` are own records that
@@ -277,13 +304,30 @@ fn create_fetch_session(
 pub(super) fn answer_sketch_request(
     replication: &Replication,
     request: &Request,
-) -> Result<impl Future<Output = Vec<u8>> + use<>, SyncError> {
-    let (SketchRequest { salt, digest }, range) =
-        (decode_message(&request.message)?, request.range);
+) -> Result<impl Future<Output = Result<Vec<u8>, NetError>> + use<>, SyncError> {
+    let (remote, range): (SketchRequest, _) = (decode_message(&request.message)?, request.range);
     let ballot_request = request.ballot_request.as_ref();
     let index = create_round_input(replication, range, request.purpose, ballot_request).index;
-    let encode = move || SetSketch::encode(index, range, salt, digest);
-    Ok(replication.executor().run_compute_job(encode))
+    let missing_count = (index.count_range(range)).saturating_sub(remote.record_count as usize);
+    let mut recent_tags = Vec::new();
+    if missing_count >= MISSING_RECORDS_PER_RECENT_TAG {
+        let wall_time = replication.environment.clock.get_time();
+        let arrivals = replication.ingest.arrivals.get_recent_arrivals(wall_time);
+        let arrivals = (arrivals.iter().rev())
+            .filter(|id| range.contains(id.address()) && index.get(id).is_some());
+        recent_tags.extend(arrivals.take(MAX_RECENT_TAG_COUNT).map(compute_tag));
+    }
+    // A part of them would not save the round trip.
+    if missing_count < MISSING_RECORDS_PER_RECENT_TAG * recent_tags.len() {
+        recent_tags.clear();
+    }
+    Ok(replication.executor().run_compute_job(move || {
+        let sketch = SetSketch::encode(index, range, remote.salt, remote.digest).into();
+        encode_message(&SketchResponse {
+            sketch,
+            recent_tags,
+        })
+    }))
 }
 
 /// The message of the response: a batch, or none if the records are too large or unreadable.

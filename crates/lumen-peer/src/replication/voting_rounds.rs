@@ -15,7 +15,7 @@ use super::frame::{BallotRequest, Purpose};
 use super::initiator::{Comparison, Initiator, MAX_SHORT_ROUND_COUNT_DIFFERENCE};
 use super::monitor::RoundMonitor;
 use super::rounds::compute_silence_timeout;
-use super::sketch_probe::{Verdict, VoterSketch};
+use super::sketch_probe::{Fetches, Verdict, VoterSketch};
 use super::{Replication, RoundOutcome, SyncError};
 use crate::membership::PeerRecord;
 
@@ -108,6 +108,18 @@ impl<'a> VotingRound<'a> {
             RoundMonitor::new(),
         );
         (self.create_initiator(&request, &monitor).request_sketch()).await
+    }
+
+    /// Fetches the records that [`Self::early_sketch`] lists as recent, unless `fetches` has them.
+    pub async fn fetch_recent_arrivals(&self, fetches: &Fetches) {
+        let (request, monitor) = (
+            self.create_request(Default::default()).await,
+            RoundMonitor::new(),
+        );
+        if let Some(sketch) = &self.early_sketch {
+            let initiator = self.create_initiator(&request, &monitor);
+            Box::pin(initiator.fetch_recent_arrivals(sketch, fetches)).await;
+        }
     }
 
     async fn create_request(&self, known_histories: KnownHistories) -> BallotRequest {

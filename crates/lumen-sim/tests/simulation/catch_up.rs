@@ -318,6 +318,28 @@ fn check_takes_no_round_trip_after_the_transfer_or_one_for_missing_records() {
 }
 
 #[test]
+fn latest_writes_are_fetched_during_a_long_transfer() {
+    run_simulation(30, async |simulation| {
+        let fixture = Fixture::create(simulation, 3000).await;
+        // They reach a quorum at once, and the other holders in a later batch.
+        let recent = fixture.simulation.create_records(24, 100);
+        for record in recent.chunks(1) {
+            fixture.sources[0].save_records(record).await;
+        }
+        let peer = fixture.returning.start().await;
+        let has_records = |records: &[VerifiedRecord]| {
+            (records.iter()).all(|record| fixture.returning.has_record(record.id()))
+        };
+        while !has_records(&fixture.missing) {
+            sleep(Duration::from_millis(1)).await;
+        }
+        assert!(has_records(&recent));
+        fixture.wait_until_complete().await;
+        assert!(peer.get_status().sync.duplicate_records_received <= 24);
+    });
+}
+
+#[test]
 fn source_sends_its_summary_with_its_last_records() {
     run_simulation(28, async |simulation| {
         // So many differences need a second step, in which the source decodes.

@@ -170,7 +170,13 @@ impl Check {
                 Err(_) => {}
             }
         }
+        // Holding it makes the later voters skip what an earlier one has sent.
+        let fetches = replication.fetches.get_fetches();
+        if !self.has_transfer_ended() {
+            round.fetch_recent_arrivals(&fetches).await;
+        }
         let units = self.wait_for_transfer().await;
+        drop(fetches);
         let uploaded_ids = (units.iter()).flat_map(|unit| unit.uploaded_ids.iter().copied());
         round.omitted_ids = Vec::from_iter(uploaded_ids.filter(|id| range.contains(id.address())));
         round.request_ballot(known_histories).await.ok()
