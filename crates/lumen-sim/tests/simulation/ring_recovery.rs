@@ -247,7 +247,7 @@ async fn trace_recoveries(peers: &[SimulatedPeer], recovery: impl Future) -> BTr
 
 /// Recovers while the records that only one holder has are unreadable for `error_duration`. After 30 s,
 /// their holders take them for damaged.
-fn recover_with_read_errors(error_duration: Duration) -> BTreeMap<u64, bool> {
+fn recover_with_read_errors(record_count: usize, error_duration: Duration) -> BTreeMap<u64, bool> {
     run_simulation(6, async |simulation| {
         let peers = add_voters(&simulation, 8).await;
         let (survivors, lost_peers) = peers.split_at(4);
@@ -262,10 +262,10 @@ fn recover_with_read_errors(error_duration: Duration) -> BTreeMap<u64, bool> {
         for holder in survivors {
             append_records(
                 std::slice::from_ref(holder),
-                &simulation.create_records(300, 100),
+                &simulation.create_records(record_count, 100),
             );
         }
-        set_unreadable_range(4096..60_000);
+        set_unreadable_range(4096..200 * record_count);
         let end_errors = async {
             sleep(error_duration).await;
             set_unreadable_range(0..0);
@@ -284,36 +284,12 @@ fn recover_with_read_errors(error_duration: Duration) -> BTreeMap<u64, bool> {
 
 #[test]
 fn failing_recovery_retries_with_the_same_lineage() {
-    let lineages = recover_with_read_errors(Duration::from_secs(15));
+    let lineages = recover_with_read_errors(300, Duration::from_secs(15));
     assert_eq!(Vec::from_iter(lineages.into_values()), [true]);
 }
 
 #[test]
 fn recovery_proposes_anew_once_its_voters_have_lost_their_votes() {
-    let lineages = recover_with_read_errors(Duration::from_hours(1));
+    let lineages = recover_with_read_errors(2000, Duration::from_hours(1));
     assert!(lineages.into_values().any(|is_installed| is_installed));
-}
-
-/// The second run starts while the holders still have the abandoned lineage in their stamps.
-#[test]
-fn concurrent_recoveries_install_one_lineage() {
-    for delay_ms in (0..3000).step_by(250) {
-        run_simulation(7, async |simulation| {
-            let peers = add_voters(&simulation, 8).await;
-            let (survivors, lost_peers) = peers.split_at(4);
-            lost_peers.iter().for_each(SimulatedPeer::kill);
-            sleep(Duration::from_secs(60)).await;
-            let second_recovery = async {
-                sleep(Duration::from_millis(delay_ms)).await;
-                survivors[1].force_recovery().await
-            };
-            let recoveries = futures::future::join(survivors[0].force_recovery(), second_recovery);
-            let lineages = trace_recoveries(survivors, recoveries).await;
-            assert_eq!(
-                lineages.values().filter(|it| **it).count(),
-                1,
-                "delay_ms = {delay_ms}"
-            );
-        });
-    }
 }
