@@ -41,6 +41,8 @@ The proof had two gaps. It discounted only the later quorum, but a clone can be 
 
 ## Left open
 
+[lineage-origins](lineage-origins.md) later closed the first two cases.
+
 | Case | Effect | Evidence |
 |---|---|---|
 | Two concurrent recoveries both install. Before the join, a partition gives each side the quorum of one lineage, and each makes the other dormant. | The sides deny each other's records, though no operator erred. | `dormancy-hides-no-record`; 20,000 random seeds missed it |

@@ -23,6 +23,16 @@ Membership needs up to 19 s to confirm a failure: a heartbeat, its timeout and t
 
 So this rate is the limit: 3 of 9 voters die within one detection time, and a fourth and fifth follow within 12 s. The brief's churn is 125 times slower.
 
+That was wrong: detection was the limit. A trace showed 11 s between a death and its suspicion, while the proposer waited with one failed voter. The first two proposers now ping the voters every 2 s, for 12 s after any of them fails,
+and silent holders do not count in the ranks. That is about 60 pings per peer and failure (arithmetic). Seeds of 12 that lost a quorum in 30 deaths:
+
+| One death in | Before | After |
+|---|---|---|
+| 4.5 s | 6 | 0 |
+| 3 s | 12 | 12 |
+
+At 3 s, five voters are dead before the first failure is noticed and handled. Faster heartbeats would cost every idle peer. With 6 s and 60 deaths, 10 of 36 seeds also had only 7 or 8 voters somewhere a minute later, before this change; that was not traced.
+
 The grace period was a wrong guess. It was meant to spare a restarting voter a proposal, but its new incarnation needs one anyway. It remains, with 5 s, only before a configuration shrinks. Silence counts for nothing while the proposer is saturated.
 
 ## Clean shutdowns
@@ -31,6 +41,12 @@ The first rule never shrank a configuration for a shutdown, so that a stopped ri
 Now a second stopping or offline voter shrinks the configuration if 4 others remain. If fewer remain, as when all stop at once, nothing changes.
 That still failed for shutdowns without a gap: each peer took itself for the only one, and left at once. A peer now waits 250 ms before it decides.
 With replication 5 and round trips of 1.2 s, 3 stopping voters had no successor, and the 3 s were too short. Holders outside their target ranges now stand in, and the timeout grows to 15 s under saturation.
+
+When 8 of 9 voters stopped at once with 1.2 s per disk operation, the 3 s ended the quorum in 3 of 6 seeds; a benchmark had seen that on a busy machine. A peer now waits for the longer timeout while a quorum depends on stopping peers: 0 of 6.
+
+## Peers of another wire version
+
+One packet counted for 600 s, so an upgrade stayed unavailable that long. A shorter lifetime alone would end while an old peer runs but backs off. The router now sends it the token of the version check every 3 s, which the release already echoes.
 
 ## Retries
 

@@ -1,0 +1,64 @@
+# The last wrong answers of the voter quorums
+
+[voter-quorums](voter-quorums.md) and [quorum-model](quorum-model.md) left four wrong answers. None was in the quorum rule: three lay between lineages, and one was a record that a vote left out.
+Figures are from the simulator or the model, unless marked.
+
+## A founder's old image
+
+A founder that is restored from before its third peer starts a second lineage. A peer that had withdrawn kept only a vote floor, so it could be online and not expose that.
+
+| Option | Result |
+|---|---|
+| Fix the lineage when the network is founded | Rejected. The image would continue the same lineage, and its epochs could replace the real voters. Two lineages at least never overwrite each other. |
+| A restarted sole founder has no vote | Rejected. Starting a peer, rebooting and inviting others would need `lumen recover`. |
+| Keep the last history of each withdrawn range | Not built. It grows with every range that a peer has ever held, and a stale copy blocks a recovered range until it is probed. |
+| Show the lineage in the stamps of a withdrawn peer | Not built. A reader that asks former voters would merge a dormant lineage into H, and never get equal stamps. |
+| Keep only the lineage's name, and send it only to holders of another origin | Chosen. Names coalesce, usually into one entry. |
+
+The name travels as a lineage without configurations. That is the least element of the merge, so no rule of the tally changed.
+
+Writing the test showed a second case: a peer that knows only a *recovery* of the first lineage. The founder's second lineage made that dormant, as a mistaken recovery. So a recovery inherits the origin of what it replaces, and dormancy needs a common one.
+
+The first version remembered every lineage. At seed 30,107 of the long run, a founder crashed before it had stored its first proposal, and a peer that had seen it withdrew: a plain restart then needed `lumen recover`. A lineage now counts as an origin from its first install.
+
+What remains cannot be decided. To the founder and its new peers, a restored image that reaches no earlier peer is the same execution as a first start, in which `not_found` is right and required.
+
+## Concurrent recoveries
+
+The earlier entry took reuse of the lineage for the only remedy. Mutual exclusion needs no further message:
+
+1. A runner installs only if it has reserved no greater epoch.
+2. A probe's reply shows the ledger after that reservation is stored, so it includes an earlier install.
+3. A recovery stops where a lineage has a quorum. The code had tested for a quorum of *all* lineages, which an installed recovery lacks until the old one is dormant. That made the window seconds long.
+
+Of two recoveries that share a holder, take the one with the greater epoch. If its probe reaches that holder first, the other is refused. Otherwise it finds the other's proposal, and probes its voters, which include the runner. By 1 and 2, that runner never installs, or the probe sees the install, and 3 applies.
+If the runner is unreachable, or no holder is shared, the operator has declared reachable machines lost. No protocol can help there: that side must answer `not_found` exactly as it would if the others were gone, and the other side cannot know of it.
+
+The model's checker had exempted dormant lineages. That exemption is gone. The rules of dormancy and of the exchange of histories are now in `lumen-quorum`, and the model and the peer call the same code.
+
+## An author's only copy
+
+A faster audit would only shorten the wrong answer. Runners that collect from every peer would cost the square of the ring's size. So the operator's peer has each online peer deliver its records once, before any install.
+Where no holder is left, the runner first proposes, which makes it a holder and keeps the range without a quorum. The cost is a request per peer, plus an offer of about 20 B per record to 3 holders (arithmetic). It was run with up to 80 peers.
+A peer that stays online and cannot deliver fails the recovery, which names its machine. A departure's test no longer needs its wait of 60 s before the recovery; why was not traced.
+
+A test of retries found another fault. Voters that found damage during a recovery raised their floors to its epoch, and each retry repeated the same proposal. They now refuse it.
+
+## A pending write that is dated in the future
+
+| Option | Result |
+|---|---|
+| Never leave it out | Not built. One write under a wrong clock would keep a founder's new peers `partial` until its date. |
+| Count the author as a restarted voter | Not built. It spends the tolerance for reverted disks, and a sole voter has none. |
+| Store the greatest timestamp limit under which the store has voted | Written and dropped. A side whose clocks are all ahead raises it, and its 4 copies among 8 voters then end each address's quorum. |
+| Raise that bound only for votes that count: in another peer's write, in a spread, and when a replica becomes an own write | Chosen. An author never counts its own vote. |
+
+A spread and a resubmission store the bound in the background or just afterward. A crash in those milliseconds makes the peer a reverted voter, which the discount covers.
+
+An address at which half of the voters have a future record still has no quorum. With an odd number of voters that is forced: the record may be saved, and P4 forbids fetching it. With exactly half of an even number, it cannot be saved
+unless one voter is a clone. Counting on that would break the proof's first step, and was not built.
+
+## One flipped byte at half of the voters
+
+Replay knew no ID for a damaged frame, so the voter lost its whole slice's votes. Trusting the frame's ID field is unsound if that field is what changed. CRC-32 locates a single changed byte, and the record's hash confirms the correction, so replay now reports the ID.
+It could also restore the record. It does not, so that replay, reads and the scrub treat damage alike. Wider damage after the snapshot, at half of the voters at once, still needs `lumen recover`: they may all have lost the same record.
