@@ -19,6 +19,8 @@ The name travels as a lineage without configurations. That is the least element 
 
 Writing the test showed a second case: a peer that knows only a *recovery* of the first lineage. The founder's second lineage made that dormant, as a mistaken recovery. So a recovery inherits the origin of what it replaces, and dormancy needs a common one.
 
+An image from a release without voters was a third case: its automatic recovery had no origin, and so made the real lineage dormant. An upgrade now draws an origin, as a founder does.
+
 The first version remembered every lineage. At seed 30,107 of the long run, a founder crashed before it had stored its first proposal, and a peer that had seen it withdrew: a plain restart then needed `lumen recover`. A lineage now counts as an origin from its first install.
 
 What remains cannot be decided. To the founder and its new peers, a restored image that reaches no earlier peer is the same execution as a first start, in which `not_found` is right and required.

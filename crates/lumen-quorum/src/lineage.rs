@@ -15,8 +15,8 @@ use crate::{Branch, Configuration, History, HistoryMap, Ledger, Tally, VoterStat
 pub struct Lineage {
     /// Random.
     pub id: u64,
-    /// The ID of the founder's lineage that this one is or replaces. 0 if a recovery has replaced
-    /// none or several. A founder's old disk image starts another origin.
+    /// Drawn by a founder or an upgrade, and inherited by recoveries. 0 if an operator's recovery has
+    /// replaced none or several. A founder's old disk image starts another origin.
     pub origin_id: u64,
 }
 
@@ -56,7 +56,7 @@ impl History {
         let branches = self
             .branches()
             .iter()
-            .filter(|it| it.0.is_recovery() || !is_first_proposal(it.1));
+            .filter(|it| !it.1.is_unfinished() && (it.0.is_recovery() || !is_first_proposal(it.1)));
         let origin_ids = branches.map(|it| it.0.origin_id);
         (origin_ids.filter(|id| *id != 0))
             .map(|id| (Lineage::from_founder(id), Branch::default()))
@@ -84,41 +84,54 @@ impl Tally {
     pub fn list_lost_ranges(&self) -> Vec<AddressRange> {
         let mut ranges = RangeSet::from_iter(self.list_undecided_ranges());
         for (part, history, live) in self.list_live_lineages() {
-            let is_served = |it| live.branches().contains_key(it) || is_superseded(it, &live);
-            if !history.is_founding() && history.branches().keys().all(is_served) {
+            let is_served = |(lineage, branch)| {
+                live.branches().contains_key(lineage) || is_superseded(lineage, branch, &live)
+            };
+            if !history.is_founding() && history.branches().iter().all(is_served) {
                 ranges.remove(part);
             }
         }
         ranges.list_ranges()
     }
 
-    /// The histories with which a recovery of `range` begins, after this probe.
+    /// The histories with which a recovery of `range` begins, after this probe. `lineage` keeps its
+    /// origin only where it replaces no other.
     pub fn create_recovery(
         &self,
         range: AddressRange,
         configuration: &Arc<Configuration>,
-        lineage_id: u64,
+        lineage: Lineage,
     ) -> HistoryMap {
         let find_origin_id = |address: Address| {
-            let lost = (self.histories().get(address).branches().keys())
-                .filter(|it| !self.has_lineage_quorum(address, **it, |_| true));
-            let mut origin_ids = BTreeSet::from_iter(lost.map(|it| it.origin_id));
-            origin_ids.pop_first().filter(|_| origin_ids.is_empty())
+            let lost = (self.histories().get(address).branches().iter()).filter(|it| {
+                !it.1.is_unfinished() && !self.has_lineage_quorum(address, *it.0, |_| true)
+            });
+            match Vec::from_iter(BTreeSet::from_iter(lost.map(|it| it.0.origin_id)))[..] {
+                [] => lineage.origin_id,
+                [origin_id] => origin_id,
+                _ => 0,
+            }
         };
         let parts = split_at_boundaries(range, self.list_undecided_parts());
         let create_history = |part: AddressRange| {
-            let lineage = Lineage {
-                id: lineage_id,
-                origin_id: find_origin_id(part.start()).unwrap_or(0),
-            };
-            (part, History::from_recovery(lineage, configuration))
+            let origin_id = find_origin_id(part.start());
+            (
+                part,
+                History::from_recovery(
+                    Lineage {
+                        origin_id,
+                        ..lineage
+                    },
+                    configuration,
+                ),
+            )
         };
         parts.into_iter().map(create_history).collect()
     }
 }
 
-fn is_superseded(lineage: &Lineage, live: &History) -> bool {
-    live.branches().keys().any(|it| it.may_supersede(lineage))
+fn is_superseded(lineage: &Lineage, branch: &Branch, live: &History) -> bool {
+    (live.branches().keys()).any(|it| branch.is_unfinished() || it.may_supersede(lineage))
 }
 
 impl VoterState {
@@ -129,7 +142,7 @@ impl VoterState {
             for (lineage, branch) in history.branches() {
                 if live.branches().contains_key(lineage) {
                     self.set_dormant(part, *lineage, false);
-                } else if is_gone(branch) && is_superseded(lineage, &live) {
+                } else if is_gone(branch) && is_superseded(lineage, branch, &live) {
                     self.set_dormant(part, *lineage, true);
                 }
             }
