@@ -246,7 +246,7 @@ impl Reconfiguration {
                 .probe_holders(&holders_and_runners, &ranges, tally)
                 .await?;
         }
-        let id = self.services.environment.with_rng(|rng| rng.random());
+        let id: u64 = self.services.environment.with_rng(|rng| rng.random());
         // No operator has declared anything lost in an upgrade, so it supersedes no other origin.
         let origin_id = if scope == RecoveryScope::WithoutHistory {
             !id
