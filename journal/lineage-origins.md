@@ -20,6 +20,7 @@ The name travels as a lineage without configurations. That is the least element 
 Writing the test showed a second case: a peer that knows only a *recovery* of the first lineage. The founder's second lineage made that dormant, as a mistaken recovery. So a recovery inherits the origin of what it replaces, and dormancy needs a common one.
 
 An image from a release without voters was a third case: its automatic recovery had no origin, and so made the real lineage dormant. An upgrade now draws an origin, as a founder does.
+On real processes, with one earlier member back, 3 new peers confirmed absence for all of 40 s before that, and for none afterward (one run each).
 
 The first version remembered every lineage. At seed 30,107 of the long run, a founder crashed before it had stored its first proposal, and a peer that had seen it withdrew: a plain restart then needed `lumen recover`. A lineage now counts as an origin from its first install.
 
@@ -37,6 +38,7 @@ Of two recoveries that share a holder, take the one with the greater epoch. If i
 If the runner is unreachable, or no holder is shared, the operator has declared reachable machines lost. No protocol can help there: that side must answer `not_found` exactly as it would if the others were gone, and the other side cannot know of it.
 
 The model's checker had exempted dormant lineages. That exemption is gone. The rules of dormancy and of the exchange of histories are now in `lumen-quorum`, and the model and the peer call the same code.
+50,000 seeds each of founders, concurrent recoveries and mistaken recoveries then passed, on builds from before the upgrade drew an origin. The generator has changed, so seed 39,560 is no longer the schedule that had stalled.
 
 ## An author's only copy
 

@@ -47,6 +47,7 @@ When 8 of 9 voters stopped at once with 1.2 s per disk operation, the 3 s ended 
 ## Peers of another wire version
 
 One packet counted for 600 s, so an upgrade stayed unavailable that long. A shorter lifetime alone would end while an old peer runs but backs off. The router now sends it the token of the version check every 3 s, which the release already echoes.
+With 2 of 6 real peers upgraded 45 s late, answers were normal 27 s after they had stopped, in both of 2 runs.
 
 ## Retries
 
