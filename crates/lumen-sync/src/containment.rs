@@ -24,11 +24,15 @@ pub struct SetSketch {
     sums: Vec<u32>,
 }
 
-/// What a side lacks of a [`SetSketch`].
+/// The difference from a [`SetSketch`].
 pub struct Containment {
-    /// The [`compute_tag`] of each record that is missing.
-    pub missing_tags: Vec<u32>,
-    /// The hash of the own records that the other side has too.
+    /// The [`compute_tag`] of each record that only one side has, except the identified own ones.
+    pub tags: Vec<u32>,
+    /// How many of `tags` are own records. The others are missing.
+    pub surplus_count: usize,
+    index: RegionIndex,
+    range: AddressRange,
+    /// The hash of the own records, except the identified ones.
     hash: Box<LtHash>,
     salt: u64,
     expected_digest: [u8; 16],
@@ -103,7 +107,7 @@ impl SetSketch {
     }
 
     /// `None` if the sets differ by 64 records or more, both with and without `omitted_ids`: own
-    /// records that the other side probably lacks. It may scan the range.
+    /// records that the other side probably lacks.
     pub fn compare(&self, mut index: RegionIndex, omitted_ids: &[IdPrefix]) -> Option<Containment> {
         let containment = self.compare_sets(index.clone());
         if containment.is_some() || omitted_ids.is_empty() {
@@ -112,9 +116,9 @@ impl SetSketch {
         let omitted_entries = index.remove_batch(omitted_ids);
         let mut containment = self.compare_sets(index)?;
         for IndexEntry { id, .. } in omitted_entries {
-            let mut tags = containment.missing_tags.iter();
+            let mut tags = containment.tags.iter();
             if let Some(tag_index) = tags.position(|tag| *tag == compute_tag(&id)) {
-                containment.missing_tags.swap_remove(tag_index);
+                containment.tags.swap_remove(tag_index);
                 containment.hash.add_id(&id);
             }
         }
@@ -126,21 +130,16 @@ impl SetSketch {
         if own_count.abs_diff(self.record_count) >= self.sums.len() {
             return None;
         }
-        let snapshot = Snapshot::new(index, self.range, Timestamp::MAX);
+        let snapshot = Snapshot::new(index.clone(), self.range, Timestamp::MAX);
         let mut sums = compute_sums(&snapshot);
         merge_sketch(&mut sums, &self.sums);
-        let mut missing_tags = decode_sketch(&sums)?;
-        let mut hash = Box::new(snapshot.compute_hash());
-        // The counts show whether any tag is an own record, which saves the scan.
-        if own_count + missing_tags.len() != self.record_count {
-            for entry in snapshot.find_tags(&snapshot.create_root_region(), &missing_tags) {
-                missing_tags.retain(|tag| *tag != compute_tag(&entry.id));
-                hash.subtract(&LtHash::from_id(&entry.id));
-            }
-        }
+        let tags = decode_sketch(&sums)?;
         Some(Containment {
-            missing_tags,
-            hash,
+            surplus_count: (own_count + tags.len()).saturating_sub(self.record_count) / 2,
+            tags,
+            index,
+            range: self.range,
+            hash: Box::new(snapshot.compute_hash()),
             salt: self.salt,
             expected_digest: self.digest,
         })
@@ -148,6 +147,21 @@ impl SetSketch {
 }
 
 impl Containment {
+    /// Removes the tags of those `candidate_ids` that are in the compared index.
+    pub fn identify_own_records(&mut self, candidate_ids: impl IntoIterator<Item = IdPrefix>) {
+        for id in candidate_ids {
+            if let Some(tag_index) = self.tags.iter().position(|tag| *tag == compute_tag(&id))
+                && self.surplus_count > 0
+                && self.range.contains(id.address())
+                && self.index.get(&id).is_some()
+            {
+                self.tags.swap_remove(tag_index);
+                self.surplus_count -= 1;
+                self.hash.subtract(&LtHash::from_id(&id));
+            }
+        }
+    }
+
     /// Whether each of the other side's records is in the compared index or in `fetched_ids`. False
     /// also if tags have collided.
     pub fn is_proven_by(mut self, fetched_ids: &[IdPrefix]) -> bool {

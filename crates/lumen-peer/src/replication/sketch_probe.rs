@@ -3,15 +3,15 @@
 //!
 //! The sketch can be compared at any later time, so a catch-up requests it during its transfer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use lumen_core::{IdPrefix, Timestamp};
+use lumen_core::{AddressRange, IdPrefix, Timestamp};
 use lumen_net::{NetError, decode_message, encode_message};
 use lumen_quorum::Ballot;
 use lumen_store::Store;
-use lumen_sync::{SetSketch, compute_tag, find_tagged_entries};
+use lumen_sync::{Containment, SetSketch, compute_tag, find_tagged_entries};
 use parking_lot::Mutex;
 use rand::RngExt;
 use tokio::sync::watch;
@@ -26,6 +26,8 @@ use crate::holder_selection::get_saturation_margin;
 
 /// The records of one fetch. They fit the response of an exchange.
 const MAX_FETCH_BYTES: usize = 32 << 10;
+/// A sketch decodes to no more.
+const MAX_FETCH_TAG_COUNT: usize = 63;
 /// Two holders differ by about this many of the latest arrivals at most.
 const MAX_RECENT_TAG_COUNT: usize = 40;
 /// Recent arrivals are fetched early only beside this many missing records each, because most of them
@@ -81,11 +83,16 @@ pub(super) type Fetches = watch::Sender<BTreeMap<u32, FetchState>>;
 
 /// The fetches of the concurrent collects, so that each record comes from one voter.
 #[derive(Default)]
-pub(super) struct SharedFetches(Mutex<Weak<Fetches>>);
+pub(super) struct SharedFetches {
+    fetches: Mutex<Weak<Fetches>>,
+    /// A scan of the index takes 10 ms per million records, so it looks for the tags of all collects.
+    unsearched_tags: Mutex<BTreeSet<u32>>,
+    search_lock: tokio::sync::Mutex<()>,
+}
 
 impl SharedFetches {
     pub fn get_fetches(&self) -> Arc<Fetches> {
-        let mut shared = self.0.lock();
+        let mut shared = self.fetches.lock();
         let fetches = shared.upgrade().unwrap_or_default();
         *shared = Arc::downgrade(&fetches);
         fetches
@@ -185,18 +192,19 @@ impl Initiator<'_> {
             sleep(voter.response_time * (1 + u32::from(is_forwarded)) / CLAIM_DELAY_DIVISOR);
         let (sketch, index) = (voter.sketch.clone(), replication.store.get_index());
         let compare = move || sketch.compare(index, &omitted_ids);
-        let Some(containment) = replication.executor().run_compute_job(compare).await else {
+        let Some(mut containment) = replication.executor().run_compute_job(compare).await else {
             return Ok(Verdict::Overflow);
         };
-        tracing::trace!(peer_id = ?self.peer.peer_id(), missing = containment.missing_tags.len(), "compared a sketch");
-        if !containment.missing_tags.is_empty() {
+        identify_own_records(replication, &fetches, &mut containment).await;
+        tracing::trace!(peer_id = ?self.peer.peer_id(), missing = containment.tags.len(), "compared a sketch");
+        if !containment.tags.is_empty() {
             if is_low_on_space(replication) {
                 return Ok(Verdict::Unproven);
             }
             claim_delay.await;
         }
         let fetched_ids = self
-            .fetch_records(&fetches, &containment.missing_tags, voter.response_time)
+            .fetch_records(&fetches, &containment.tags, voter.response_time)
             .await?;
         let is_stored = |id| replication.store.contains_record(id);
         let is_proven = fetched_ids.iter().all(is_stored) && containment.is_proven_by(&fetched_ids);
@@ -291,6 +299,41 @@ impl Initiator<'_> {
     }
 }
 
+/// Leaves only the tags of missing records in `containment`.
+async fn identify_own_records(
+    replication: &Replication,
+    fetches: &Fetches,
+    containment: &mut Containment,
+) {
+    let shared = &replication.fetches;
+    let has_surplus = |containment: &mut Containment| {
+        let states = fetches.borrow();
+        let get_id = |tag| match states.get(tag) {
+            Some(FetchState::Stored(id)) => Some(*id),
+            _ => None,
+        };
+        containment
+            .identify_own_records(Vec::from_iter(containment.tags.iter().filter_map(get_id)));
+        containment.surplus_count > 0
+    };
+    if !has_surplus(containment) {
+        return;
+    }
+    shared.unsearched_tags.lock().extend(&containment.tags);
+    let _guard = shared.search_lock.lock().await;
+    if has_surplus(containment) {
+        let mut tags = Vec::from_iter(std::mem::take(&mut *shared.unsearched_tags.lock()));
+        tags.extend(&containment.tags);
+        let index = replication.store.get_index();
+        let search = move || find_tagged_entries(index, AddressRange::FULL, &tags);
+        let entries = replication.executor().run_compute_job(search).await;
+        let ids = entries.iter().map(|entry| entry.id);
+        let to_state = |id| (compute_tag(&id), FetchState::Stored(id));
+        fetches.send_modify(|states| states.extend(ids.clone().map(to_state)));
+        containment.identify_own_records(ids);
+    }
+}
+
 fn create_fetch_session(
     replication: &Arc<Replication>,
     role: Role,
@@ -335,10 +378,22 @@ pub(super) async fn answer_fetch_request(
     replication: &Arc<Replication>,
     request: &Request,
 ) -> Result<Vec<u8>, SyncError> {
-    let fetch: FetchRequest = decode_message(&request.message)?;
+    let mut fetch: FetchRequest = decode_message(&request.message)?;
+    fetch.tags.truncate(MAX_FETCH_TAG_COUNT);
     let (index, range) = (replication.store.get_index(), request.range);
-    let find_entries = move || find_tagged_entries(index, range, &fetch.tags);
-    let mut entries = replication.executor().run_compute_job(find_entries).await;
+    // Most requested records have just arrived, and then need no scan.
+    let wall_time = replication.environment.clock.get_time();
+    let arrivals = replication.ingest.arrivals.get_recent_arrivals(wall_time);
+    let arrivals = BTreeSet::from_iter(
+        arrivals
+            .iter()
+            .filter(|id| range.contains(id.address()) && fetch.tags.contains(&compute_tag(id))),
+    );
+    let mut entries = Vec::from_iter(arrivals.into_iter().filter_map(|id| index.get(id)));
+    if entries.len() < fetch.tags.len() {
+        let find_entries = move || find_tagged_entries(index, range, &fetch.tags);
+        entries = replication.executor().run_compute_job(find_entries).await;
+    }
     entries.retain(|entry| fetch.timestamp_limit >= { entry.timestamp });
     let session = create_fetch_session(replication, Role::Responder, request);
     let batch = match entries.iter().map(Store::get_size_bound).sum() {

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use lumen_core::{AddressRange, Timestamp};
-use lumen_sync::{Round, RoundInput, RoundStep, SetSketch, compute_tag, find_tagged_entries};
+use lumen_core::{AddressRange, IdPrefix, Timestamp};
+use lumen_sync::{
+    Containment, Round, RoundInput, RoundStep, SetSketch, compute_tag, find_tagged_entries,
+};
 
 use crate::harness::*;
 
@@ -23,6 +25,17 @@ fn probe_agrees_exactly_if_the_sets_are_equal() {
         let is_equal = compute_difference(&inputs).iter().all(|ids| ids.is_empty());
         assert_eq!(run_probe(&inputs).0.is_agreed(), is_equal, "seed = {seed}");
     }
+}
+
+fn compare_sketch(
+    sketch: &SetSketch,
+    own: &RoundInput,
+    omitted_ids: &[IdPrefix],
+) -> Option<Containment> {
+    let mut containment = sketch.compare(own.index.clone(), omitted_ids)?;
+    let entries = find_tagged_entries(own.index.clone(), own.range, &containment.tags);
+    containment.identify_own_records(entries.iter().map(|entry| entry.id));
+    Some(containment)
 }
 
 fn receive_sketch(input: &RoundInput, range: AddressRange) -> SetSketch {
@@ -53,17 +66,17 @@ fn sketch_proves_containment_exactly_with_all_missing_records() {
             ),
         ];
         for (index, (omitted_ids, further_count)) in omissions.into_iter().enumerate() {
-            let compare = || sketch.compare(inputs[0].index.clone(), &omitted_ids);
+            let compare = || compare_sketch(&sketch, &inputs[0], &omitted_ids);
             let is_decodable = missing.len() + further_count < 64;
             assert_eq!(compare().is_some(), is_decodable, "seed = {seed}");
             let Some(containment) = compare() else {
                 continue;
             };
             assert_eq!(
-                BTreeSet::from_iter(containment.missing_tags.iter().copied()),
+                BTreeSet::from_iter(containment.tags.iter().copied()),
                 BTreeSet::from_iter(missing.iter().map(compute_tag))
             );
-            let (remote, tags) = (inputs[1].index.clone(), &containment.missing_tags);
+            let (remote, tags) = (inputs[1].index.clone(), &containment.tags);
             let found = find_tagged_entries(remote, range, tags);
             let ids = Vec::from_iter(found.iter().map(|entry| entry.id));
             assert!(containment.is_proven_by(&ids), "seed = {seed}");
@@ -81,8 +94,8 @@ fn record_with_the_tag_of_a_missing_one_proves_nothing() {
     colliding.id.0[15] ^= 1;
     let own = create_input(&[&entries[1..], &[colliding]]);
     let sketch = receive_sketch(&create_input(&[&entries]), AddressRange::FULL);
-    let containment = sketch.compare(own.index, &[]).unwrap();
-    assert!(containment.missing_tags.is_empty() && !containment.is_proven_by(&[]));
+    let containment = compare_sketch(&sketch, &own, &[]).unwrap();
+    assert!(containment.tags.is_empty() && !containment.is_proven_by(&[]));
 }
 
 #[test]
