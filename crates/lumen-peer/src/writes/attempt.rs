@@ -3,9 +3,10 @@
 //! Acknowledgements count only within their attempt, which has its own nonce and ends after
 //! its timeout or with the epoch. A quorum therefore never includes an old one.
 
+use std::pin::pin;
 use std::sync::Arc;
 
-use futures::future::join;
+use futures::future::{Either, join, select};
 use lumen_net::Task;
 use rand::RngExt;
 use tokio::sync::watch;
@@ -13,9 +14,10 @@ use tokio::time::{timeout, timeout_at};
 
 use super::fan_out::Delivery;
 use super::message::Batch;
+use super::replica::{acknowledge_work, verify_copies};
 use super::sender::BatchSender;
 use super::tally::Receipt;
-use super::timing::SLOW_SAVE_LATENCY;
+use super::timing::{HEDGE_DELAY, SLOW_SAVE_LATENCY};
 use super::{MAX_ATTEMPT_COUNT, Writes};
 use crate::holder_selection::rank_holders;
 use crate::membership::{Holders, PeerRecord};
@@ -120,6 +122,36 @@ impl BatchSender {
             }
         };
         let resending = self.send_directly(&resent_indices, Delivery::Repeated);
-        join(sending, resending).await;
+        let mut sending = pin!(join(sending, resending));
+        while timeout(HEDGE_DELAY, &mut sending).await.is_err() {
+            if let Either::Left(_) = select(&mut sending, pin!(self.add_own_vote())).await {
+                break;
+            }
+        }
+        self.add_own_vote().await;
+    }
+
+    /// Adds the author's vote for the replicated records that lack it. It costs a read of the records, so it
+    /// is given only if the other voters are late.
+    async fn add_own_vote(&self) {
+        let (writes, own_id) = (&self.writes, self.writes.identity.peer_key.peer_id());
+        let mut indices = Vec::from_iter(0..self.batch.ids.len());
+        {
+            let tally = self.tally.lock();
+            indices.retain(|&index| !tally.is_saved(index) && tally.is_replicated(index));
+            if indices.is_empty() || !tally.list_missing_voters(&indices).contains_key(&own_id) {
+                return;
+            }
+        }
+        // A vote counts only with a stamp that has the configurations of the others.
+        let histories = self.tally.lock().votes.histories().clone();
+        if writes.voting.answer_merge(&histories).await {
+            let ids = &Vec::from_iter(indices.iter().map(|&index| self.batch.ids[index]));
+            let context = (&self.nonce, &Default::default());
+            let acknowledgement = acknowledge_work(writes, context, ids, verify_copies(writes, ids)).await;
+            if self.is_current() {
+                self.add_acknowledgement(acknowledgement, &indices);
+            }
+        }
     }
 }

@@ -1,13 +1,14 @@
 //! Polls the voters of parked records, and queues those records whose voters have a quorum again.
 //!
-//! A poll costs the same for any number of records, and sends neither bodies nor IDs.
+//! A poll costs the same for any number of records, and sends neither bodies nor IDs. It is only a look-up
+//! while that shows that the voters are unreachable.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use lumen_core::{AddressRange, IdPrefix};
-use lumen_quorum::Rule;
+use lumen_core::{Address, AddressRange, ChunkState, IdPrefix};
+use lumen_quorum::{History, Rule, Voter};
 use lumen_store::Store;
 use tokio::time::{sleep, timeout};
 
@@ -16,7 +17,7 @@ use super::grouping::{Group, OutgoingRecord, group_by_holders};
 use super::message::list_ballot_ranges;
 use super::timing::{HEDGE_DELAY, SHORT_REQUEST_TIMEOUT, TARGET_SAVE_LATENCY};
 use crate::holder_selection::get_saturation_margin;
-use crate::membership::{Freshness, PeerRecord};
+use crate::membership::{Freshness, Holders, PeerRecord};
 
 /// The pause between the polls for all records.
 const FULL_POLL_INTERVAL: Duration = Duration::from_secs(10);
@@ -29,7 +30,7 @@ pub(super) async fn run_waiter_polling_loop(writes: Arc<Writes>) {
     loop {
         (writes.wait_for_queue(|queue| queue.copies.has_parked_record().then_some(()))).await;
         let ids = writes.queue.lock().list_awaited_ids();
-        let has_progressed = poll_voters(&writes, ids, 3 * pause).await;
+        let has_progressed = poll_voters(&writes, ids, Freshness::Cached, 3 * pause).await;
         pause = match has_progressed {
             true => HEDGE_DELAY,
             false => TARGET_SAVE_LATENCY.min(2 * pause),
@@ -38,7 +39,7 @@ pub(super) async fn run_waiter_polling_loop(writes: Arc<Writes>) {
     }
 }
 
-/// Polls for all records.
+/// Polls for all records. Its look-ups also refresh the cache for the other loop.
 pub(super) async fn run_full_polling_loop(writes: Arc<Writes>) {
     loop {
         (writes.wait_for_queue(|queue| queue.copies.iter_ids().next())).await;
@@ -52,13 +53,13 @@ pub(super) async fn run_full_polling_loop(writes: Arc<Writes>) {
             });
             queue.copies.iter_ids().collect()
         };
-        poll_voters(&writes, ids, SHORT_REQUEST_TIMEOUT).await;
+        poll_voters(&writes, ids, Freshness::Fresh, SHORT_REQUEST_TIMEOUT).await;
     }
 }
 
 /// Queues those of the ascending `ids` that are parked, and have a quorum or are overdue.
 /// Returns false if it has polled and found no quorum.
-async fn poll_voters(writes: &Writes, mut ids: Vec<IdPrefix>, poll_timeout: Duration) -> bool {
+async fn poll_voters(writes: &Writes, mut ids: Vec<IdPrefix>, freshness: Freshness, poll_timeout: Duration) -> bool {
     let overdue_ids = {
         let copies = &writes.queue.lock().copies;
         ids.retain(|id| copies.is_due(id));
@@ -69,7 +70,7 @@ async fn poll_voters(writes: &Writes, mut ids: Vec<IdPrefix>, poll_timeout: Dura
     let create_record = |id| OutgoingRecord { id, byte_count: 0 };
     let records = ids.into_iter().map(create_record).collect();
     // The groups hold permits that attempts need, so nothing is queued before they are gone.
-    let ready_ids = group_by_holders(writes, records, Freshness::Cached, usize::MAX)
+    let ready_ids = group_by_holders(writes, records, freshness, usize::MAX)
         .map(|group| select_ids_with_quorum(writes, group, poll_timeout))
         .buffer_unordered(MAX_CONCURRENT_POLL_COUNT)
         .concat()
@@ -85,21 +86,32 @@ async fn select_ids_with_quorum(
     poll_timeout: Duration,
 ) -> Vec<IdPrefix> {
     let mut ids = Vec::from_iter(group.records.iter().map(|record| record.id));
-    let (voting, own_id) = (&writes.voting, writes.identity.peer_key.peer_id());
+    let Some(holders) = &group.holders else {
+        return Vec::new();
+    };
+    let voting = &writes.voting;
+    let hints = voting.create_tally(Rule::Write, &list_ballot_ranges(&ids));
+    ids.retain(|id| suggests_quorum(holders, hints.get_expected_history(id.address()), id.address()));
     let mut tally = voting.create_tally(Rule::Write, &list_ballot_ranges(&ids));
     let probe_voter = |voter: Arc<PeerRecord>, ranges: Vec<AddressRange>, known| async move {
-        let mut ballot = voting.probe_peer(&voter, ranges, 0, known).await?.ballot;
-        // An author does not count its own vote.
-        ballot.withhold_votes((voter.peer_id() == own_id).then_some(AddressRange::FULL));
-        Some(ballot)
+        Some(voting.probe_peer(&voter, ranges, 0, known).await?.ballot)
     };
-    if group.holders.is_some() {
-        let max_wait = poll_timeout + get_saturation_margin(writes);
-        let _ = timeout(max_wait, voting.collect_votes(&mut tally, probe_voter)).await;
-    }
+    let max_wait = poll_timeout + get_saturation_margin(writes);
+    let _ = timeout(max_wait, voting.collect_votes(&mut tally, probe_voter)).await;
     let ranges = tally.list_decided_ranges();
     ids.retain(|id| ranges.iter().any(|range| range.contains(id.address())));
     ids
+}
+
+/// Whether the online `holders` include a quorum of `history`. That may be outdated, so a `complete`
+/// holder suffices too: one without a quorum becomes `partial`.
+fn suggests_quorum(holders: &Holders, history: &History, address: Address) -> bool {
+    let find_incarnation = |voter: &Voter| {
+        let peer = holders.peers.iter().find(|it| it.peer_id() == voter.peer_id);
+        peer.map(|peer| peer.incarnation)
+    };
+    (holders.peers.iter()).any(|it| it.slice.get_state_at(address) == Some(ChunkState::Complete))
+        || !history.is_empty() && history.iter_configurations().all(|it| it.has_quorum(find_incarnation))
 }
 
 async fn enqueue_parked_records(writes: &Writes, ids: Vec<IdPrefix>) {

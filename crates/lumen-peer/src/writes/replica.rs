@@ -6,12 +6,13 @@ use bytes::Bytes;
 use lumen_core::ranges::merge_ranges;
 use lumen_core::{AddressRange, IdPrefix, Record, VerifiedRecord};
 use lumen_net::{MAX_BATCH_BYTES, NetError, Stream, decode_batch};
+use lumen_quorum::KnownHistories;
 use tokio::time::{Instant, timeout};
 
 use super::coordinator::coordinate_write;
 use super::message::{
     Acknowledgement, Batch, Content, MAX_HEADER_BYTES, MAX_INLINE_BODY_BYTES,
-    MAX_REQUEST_RECORD_COUNT, RequestHeader, Response, Role, list_ballot_ranges,
+    MAX_REQUEST_RECORD_COUNT, Nonce, RequestHeader, Response, Role, list_ballot_ranges,
 };
 use super::timing::ATTEMPT_TIMEOUT;
 use super::{Writes, get_allowance_bytes};
@@ -35,6 +36,7 @@ async fn serve_request(writes: &Arc<Writes>, mut stream: Stream) -> Result<(), N
         mut receiver,
         ..
     } = stream;
+    let context = (&header.nonce, &header.known);
     let content_bytes = match &header.content {
         Content::Inline(body) => body.content_bytes,
         Content::NextFrame { content_bytes } => *content_bytes,
@@ -55,7 +57,7 @@ async fn serve_request(writes: &Arc<Writes>, mut stream: Stream) -> Result<(), N
     let frame = match &header.content {
         Content::Ids(ids) => {
             let acknowledgement =
-                acknowledge_work(writes, &header, ids, verify_copies(writes, ids));
+                acknowledge_work(writes, context, ids, verify_copies(writes, ids));
             let response = Response::Acknowledged(vec![acknowledgement.await]);
             return sender.send_message(&response).await;
         }
@@ -101,14 +103,14 @@ async fn serve_request(writes: &Arc<Writes>, mut stream: Stream) -> Result<(), N
         Role::Push => drop(work.await),
         Role::Coordinator { author_machine_id } => {
             let (author, ids) = ((remote_id, author_machine_id.clone()), batch.ids.clone());
-            let storing = acknowledge_work(writes, &header, &ids, work);
+            let storing = acknowledge_work(writes, context, &ids, work);
             Box::pin(coordinate_write(
                 writes, author, &header, batch, storing, sender,
             ))
             .await;
         }
         Role::Holder | Role::TemporaryHolder => {
-            let acknowledgement = acknowledge_work(writes, &header, &batch.ids, work).await;
+            let acknowledgement = acknowledge_work(writes, context, &batch.ids, work).await;
             if !acknowledgement.is_empty() {
                 (sender.send_message(&Response::Acknowledged(vec![acknowledgement]))).await?;
             }
@@ -118,9 +120,9 @@ async fn serve_request(writes: &Arc<Writes>, mut stream: Stream) -> Result<(), N
 }
 
 /// Runs `work`, which returns the indices of the `ids` that are durable, inside a ballot.
-async fn acknowledge_work(
+pub(super) async fn acknowledge_work(
     writes: &Writes,
-    header: &RequestHeader,
+    (nonce, known): (&Nonce, &KnownHistories),
     ids: &[IdPrefix],
     work: impl Future<Output = Vec<usize>>,
 ) -> Acknowledgement {
@@ -136,13 +138,13 @@ async fn acknowledge_work(
         .voting
         .cover_own_records(indices.iter().map(|index| ids[*index])))
     .await;
-    let ballot = writes.voting.close_ballot(open_ballot, &header.known);
+    let ballot = writes.voting.close_ballot(open_ballot, known);
     let (key, machine_id) = (&writes.identity.peer_key, writes.config.machine_id.clone());
-    Acknowledgement::sign(key, machine_id, ballot, &header.nonce, ids, &indices)
+    Acknowledgement::sign(key, machine_id, ballot, nonce, ids, &indices)
 }
 
 /// The indices of the `ids` whose records the disk returns intact.
-async fn verify_copies(writes: &Writes, ids: &[IdPrefix]) -> Vec<usize> {
+pub(super) async fn verify_copies(writes: &Writes, ids: &[IdPrefix]) -> Vec<usize> {
     let mut stored_ids = ids.to_vec();
     stored_ids.retain(|id| writes.store.contains_record(id));
     if stored_ids.is_empty() {

@@ -29,7 +29,7 @@ pub(super) struct BatchSender {
     /// Whether this peer coordinates an exchange, whose author waits only briefly for the one response.
     pub is_exchange_coordinator: bool,
     ballot_ranges: Vec<AddressRange>,
-    nonce: Nonce,
+    pub nonce: Nonce,
     pub epoch: u64,
     pub deadline: Instant,
     pub tally: Mutex<BatchTally>,
@@ -138,7 +138,7 @@ impl BatchSender {
     }
 
     /// After a suspend, buffered responses can be read before the timeout is noticed.
-    fn is_current(&self) -> bool {
+    pub fn is_current(&self) -> bool {
         Instant::now() < self.deadline
             && self.writes.membership.get_neighborhood().epoch == self.epoch
     }

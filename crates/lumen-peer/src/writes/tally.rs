@@ -111,8 +111,9 @@ impl BatchTally {
         self.is_voter(index, peer_id) || self.list_replicas(index, true).len() < REPLICA_COUNT
     }
 
+    /// Whether a peer on another machine than the author's has responded.
     pub fn has_acknowledgement(&self) -> bool {
-        !self.signers.is_empty()
+        (self.signers.iter()).any(|(replica, _)| replica.machine_id != self.author_machine_id)
     }
 
     pub fn has_copy(&self, index: usize, peer_id: PeerId) -> bool {

@@ -175,8 +175,7 @@ fn known_issue_first_large_write_misses_its_timeout_if_half_of_the_holders_are_s
 }
 
 #[test]
-#[should_panic(expected = "latency is 8.")]
-fn known_issue_suspended_holder_is_skipped_late_if_the_quorum_needs_a_limited_holder() {
+fn suspended_holder_is_skipped_if_the_quorum_needs_a_limited_holder() {
     for seed in 0..60 {
         run_simulation(seed, async |simulation| {
             let author = simulation.add_peers(2).await.remove(0);
