@@ -1,9 +1,9 @@
 //! Which own pending writes a vote may leave out.
 //!
 //! No other peer accepts a write that was signed under a fast clock, so it would cost its author the
-//! vote at that address. An author does not vote for its own write. But it votes for the same record
-//! in another peer's write or in a spread, and network time can then fall behind the record. So the
-//! ledger has a bound on the timestamps of those records.
+//! vote at that address. An author votes for its own write only once other peers have accepted it,
+//! and for the same record in another peer's write or in a spread. Network time can then fall behind the
+//! record. So the ledger has a bound on the timestamps of those records.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,7 +33,7 @@ impl Voting {
         is_raised
     }
 
-    /// Raises the bound over the own records among `ids`, for which another peer's write gets this store's vote.
+    /// Raises the bound over the own records among `ids`, which get this store's vote.
     pub async fn cover_own_records(self: &Arc<Self>, ids: impl Iterator<Item = IdPrefix>) {
         let latest_timestamp = (ids.filter_map(|id| self.store.get_index_entry(&id)))
             .filter(|entry| Store::get_origin(entry) == Origin::Own)

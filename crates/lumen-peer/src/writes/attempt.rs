@@ -148,7 +148,8 @@ impl BatchSender {
         if writes.voting.answer_merge(&histories).await {
             let ids = &Vec::from_iter(indices.iter().map(|&index| self.batch.ids[index]));
             let context = (&self.nonce, &Default::default());
-            let acknowledgement = acknowledge_work(writes, context, ids, verify_copies(writes, ids)).await;
+            let acknowledgement =
+                acknowledge_work(writes, context, ids, verify_copies(writes, ids)).await;
             if self.is_current() {
                 self.add_acknowledgement(acknowledgement, &indices);
             }

@@ -70,7 +70,8 @@ impl BatchSender {
         let mut unasked = self.rank_recipients(indices, needs_offer);
         let mut unasked_temporary = self.temporary_holders.clone();
         // A coordinator that has responded has pushed the records, and the uplink is not congested.
-        let has_response = self.tally.lock().has_acknowledgement();
+        // The own acknowledgement of a coordinator with a fast disk can precede its fan-out.
+        let has_response = !self.is_coordinator() && self.tally.lock().has_acknowledgement();
         let mut needs_push = self.is_push_enabled() && !needs_offer && !has_response;
         let mut requests = FuturesUnordered::<BoxFuture<Event>>::new();
         // The asked peers that have not finished and are not late, and those of them that are silent.

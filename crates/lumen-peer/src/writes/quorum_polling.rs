@@ -59,7 +59,12 @@ pub(super) async fn run_full_polling_loop(writes: Arc<Writes>) {
 
 /// Queues those of the ascending `ids` that are parked, and have a quorum or are overdue.
 /// Returns false if it has polled and found no quorum.
-async fn poll_voters(writes: &Writes, mut ids: Vec<IdPrefix>, freshness: Freshness, poll_timeout: Duration) -> bool {
+async fn poll_voters(
+    writes: &Writes,
+    mut ids: Vec<IdPrefix>,
+    freshness: Freshness,
+    poll_timeout: Duration,
+) -> bool {
     let overdue_ids = {
         let copies = &writes.queue.lock().copies;
         ids.retain(|id| copies.is_due(id));
@@ -91,7 +96,13 @@ async fn select_ids_with_quorum(
     };
     let voting = &writes.voting;
     let hints = voting.create_tally(Rule::Write, &list_ballot_ranges(&ids));
-    ids.retain(|id| suggests_quorum(holders, hints.get_expected_history(id.address()), id.address()));
+    ids.retain(|id| {
+        suggests_quorum(
+            holders,
+            hints.get_expected_history(id.address()),
+            id.address(),
+        )
+    });
     let mut tally = voting.create_tally(Rule::Write, &list_ballot_ranges(&ids));
     let probe_voter = |voter: Arc<PeerRecord>, ranges: Vec<AddressRange>, known| async move {
         Some(voting.probe_peer(&voter, ranges, 0, known).await?.ballot)
@@ -107,11 +118,17 @@ async fn select_ids_with_quorum(
 /// holder suffices too: one without a quorum becomes `partial`.
 fn suggests_quorum(holders: &Holders, history: &History, address: Address) -> bool {
     let find_incarnation = |voter: &Voter| {
-        let peer = holders.peers.iter().find(|it| it.peer_id() == voter.peer_id);
+        let peer = holders
+            .peers
+            .iter()
+            .find(|it| it.peer_id() == voter.peer_id);
         peer.map(|peer| peer.incarnation)
     };
     (holders.peers.iter()).any(|it| it.slice.get_state_at(address) == Some(ChunkState::Complete))
-        || !history.is_empty() && history.iter_configurations().all(|it| it.has_quorum(find_incarnation))
+        || !history.is_empty()
+            && history
+                .iter_configurations()
+                .all(|it| it.has_quorum(find_incarnation))
 }
 
 async fn enqueue_parked_records(writes: &Writes, ids: Vec<IdPrefix>) {
