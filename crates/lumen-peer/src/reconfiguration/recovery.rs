@@ -8,7 +8,8 @@ use lumen_core::ranges::subtract_ranges;
 use lumen_core::{AddressRange, PeerId, Timestamp};
 use lumen_net::NetError;
 use lumen_quorum::{
-    Attempt, Candidate, Fitness, HistoryMap, KnownHistories, Probe, Rule, Tally, choose_voters,
+    Attempt, Branch, Candidate, Fitness, HistoryMap, KnownHistories, Lineage, Probe, Rule, Tally,
+    choose_voters,
 };
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
@@ -77,10 +78,11 @@ impl RecoveryScope {
         let lost_ranges = tally.list_lost_ranges();
         match self {
             Self::WithoutQuorum => lost_ranges,
-            // An unfinished recovery has saved nothing.
+
             Self::WithoutHistory => {
                 let histories = tally.histories().iter();
-                let started = histories.filter(|it| it.1.iter_installed().next().is_some());
+                let started =
+                    histories.filter(|it| !it.1.branches().values().all(Branch::is_unfinished));
                 subtract_ranges(lost_ranges, started.map(|it| it.0))
             }
         }
@@ -227,7 +229,7 @@ impl Reconfiguration {
         // A concurrent recovery ends only if its runner, which is among its voters, gets the probe.
         let mut unprobed_voters = BTreeMap::new();
         for (range, history) in tally.histories().iter() {
-            let unfinished = (history.branches().values()).filter(|it| it.installed.is_none());
+            let unfinished = (history.branches().values()).filter(|it| it.is_unfinished());
             let voters = unfinished
                 .flat_map(|it| &it.proposed)
                 .flat_map(|it| it.voters());
@@ -244,7 +246,13 @@ impl Reconfiguration {
                 .probe_holders(&holders_and_runners, &ranges, tally)
                 .await?;
         }
-        let lineage_id = self.services.environment.with_rng(|rng| rng.random());
+        let id: u64 = self.services.environment.with_rng(|rng| rng.random());
+        // No operator has declared anything lost in an upgrade, so it supersedes no other origin.
+        let origin_id = if scope == RecoveryScope::WithoutHistory {
+            !id
+        } else {
+            0
+        };
         let mut proposals = HistoryMap::default();
         for range in scope.select_ranges(tally) {
             let candidates = list_candidates(holders, &probe, range);
@@ -252,7 +260,11 @@ impl Reconfiguration {
             let voters = voters.filter_map(|it| probe.identify_voter(it.peer_id, &it.machine_id));
             let configuration = probe.create_configuration(voters.collect());
             let configuration = configuration.ok_or(RecoveryError::Conflict)?;
-            proposals.merge_map(&tally.create_recovery(range, &configuration, lineage_id));
+            proposals.merge_map(&tally.create_recovery(
+                range,
+                &configuration,
+                Lineage { id, origin_id },
+            ));
         }
         let holder_ids = holders.iter().map(|holder| holder.peer_id());
         Ok(RecoveryPlan {

@@ -252,8 +252,8 @@ fn a_partition_separates_the_voters_of_two_concurrent_recoveries() {
         for side in [[0, 1], [1, 0], [3, 4], [4, 3]] {
             schedule.run_operation(LineageProbe, &side);
         }
-        let quorums = [[0, 1], [3, 4]].map(|side| schedule.has_read_quorum(&side));
-        assert_eq!(quorums, [phase_count == 3, phase_count < 3]);
+        schedule.check_read_quorum(&[0, 1], phase_count == 3);
+        schedule.check_read_quorum(&[3, 4], phase_count < 3);
         schedule.check_outcome();
     }
 }
@@ -287,12 +287,12 @@ fn a_former_holder_exposes_the_second_lineage_of_a_founder() {
         schedule.end_phase(proposal);
         (0..2).for_each(|_| schedule.run_phase(proposal, &[0, 5, 6]));
         schedule.send_histories(0, &[5, 6]);
-        assert!(schedule.has_read_quorum(&[5, 6]));
+        schedule.check_read_quorum(&[5, 6], true);
         schedule.apply_action(Action::ExchangeHistories(4, 5));
         for voters in [[5, 6], [6, 5]] {
             schedule.run_operation(LineageProbe, &voters);
         }
-        assert!(!schedule.has_read_quorum(&[5, 6]));
+        schedule.check_read_quorum(&[5, 6], false);
         schedule.check_outcome();
     }
 }
