@@ -36,7 +36,7 @@ pub(super) struct Scan {
 
 impl Scan {
     /// Becomes the union, as far as both reach.
-    fn add_records(&mut self, last_id: IdPrefix, mut records: Vec<VerifiedRecord>) {
+    pub fn add_records(&mut self, last_id: IdPrefix, mut records: Vec<VerifiedRecord>) {
         self.last_id = self.last_id.min(last_id);
         self.records.append(&mut records);
         (self.records).retain(|record| record.id().prefix() <= self.last_id);

@@ -3,14 +3,16 @@
 //! One complete holder reads the records. It may still lack a saved one, so the voters then
 //! [compare](super::comparison) their indexes with the result. The union is whole where they are a quorum.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::try_join;
 use lumen_core::{Address, AddressRange, ChunkState, PeerId};
 use lumen_net::{NetError, Priority};
-use lumen_quorum::Rule;
+use lumen_quorum::{Ballot, Rule};
 use rand::seq::SliceRandom;
 use tokio::time::timeout;
 
@@ -19,7 +21,7 @@ use super::hedging::ask_hedged;
 use super::id_summary::IdSummary;
 use super::replicas::find_possible_replicas;
 use super::request_group::{RequestGroup, TRANSFER_HEDGE_DELAY};
-use super::scan::get_last_id;
+use super::scan::{get_last_id, plan_local_scan};
 use super::scan_source::{Source, SourcePage, StepQuery};
 use super::{MAX_LISTING_COUNT, Reads};
 use crate::holder_selection::{get_hedge_delay, rank_holders};
@@ -91,24 +93,85 @@ async fn scan_holders(
         .unwrap_or_else(|| get_last_unknown_address(reads, address));
     query.scope.last_id = query.scope.last_id.min(get_last_id(last_address));
     query.ballot_range = get_inclusive_range(address, query.scope.last_id.address());
-    let create_tally = |range| reads.voting.create_tally(Rule::Read, &[range]);
-
-    let mut tally = create_tally(query.ballot_range);
+    let is_own_store_complete =
+        reads.slice.get_slice().get_state_at(address) == Some(ChunkState::Complete);
+    // The index tells the IDs of such a page.
+    let is_predictable = is_own_store_complete
+        && query.filter.is_none()
+        && query.scope.author.is_none()
+        && query.scope.select_ids(query.known_ids).is_empty();
+    if is_predictable && let Some(result) = scan_own_store(group, holders.is_some(), query).await {
+        return result;
+    }
+    let tally = reads.voting.create_tally(Rule::Read, &[query.ballot_range]);
     let first_query = StepQuery {
         known_histories: &tally.get_known_histories(),
         ..query
     };
     let ranked = (holders.as_ref()).map_or(Vec::new(), |holders| rank_holders(reads, holders));
-    let first_page = scan_complete_holder(group, ranked, first_query).await;
-    if let Some((peer_id, page)) = &first_page {
+    let uses_own_store = is_own_store_complete && !is_predictable;
+    let first_page = scan_complete_holder(group, ranked, uses_own_store, first_query).await;
+    compare_stores(group, holders.is_some(), query, first_page).await
+}
+
+/// Reads the own records while the voters compare their IDs. `None` unless the disk returns all of them.
+async fn scan_own_store(
+    group: &RequestGroup<'_>,
+    has_holders: bool,
+    mut query: StepQuery<'_>,
+) -> Option<(Scan, Vec<AddressRange>)> {
+    let reads = group.reads;
+    let (last_id, ids) = plan_local_scan(reads, query.scope, query.max_record_count).await?;
+    query.scope.last_id = last_id;
+    let reading = async {
+        let reading = Source::OwnStore.scan_records(group, query, IdSummary::List(Vec::new()));
+        let page = timeout(COMPARISON_TIMEOUT, reading)
+            .await
+            .ok()
+            .flatten()
+            .ok_or(())?;
+        let read_ids = BTreeSet::from_iter(page.records.iter().map(|it| it.id().prefix()));
+        let is_whole = (ids.iter()).all(|id| *id > page.last_id || read_ids.contains(id));
+        is_whole.then_some(page).ok_or(())
+    };
+    let planned_page = SourcePage {
+        last_id,
+        records: Vec::new(),
+        ballot: Ballot::default(),
+        candidates: None,
+    };
+    let first_page = Some((reads.identity.peer_key.peer_id(), planned_page));
+    let planned_query = StepQuery {
+        known_ids: &ids,
+        ..query
+    };
+    let comparing = compare_stores(group, has_holders, planned_query, first_page).map(Ok);
+    let (page, (mut scan, undecided_ranges)) = try_join(reading, comparing).await.ok()?;
+    scan.add_records(page.last_id, page.records);
+    Some((scan, undecided_ranges))
+}
+
+/// Adds the records of a quorum of voters to `first_page`, and also returns the ranges without one.
+async fn compare_stores(
+    group: &RequestGroup<'_>,
+    has_holders: bool,
+    mut query: StepQuery<'_>,
+    first_page: Option<(PeerId, SourcePage)>,
+) -> (Scan, Vec<AddressRange>) {
+    let (reads, address) = (group.reads, query.scope.first_id.address());
+    if let Some((_, page)) = &first_page {
         query.scope.last_id = page.last_id;
         query.ballot_range = get_inclusive_range(address, page.last_id.address());
-        tally = create_tally(query.ballot_range);
+    }
+    let mut tally = reads.voting.create_tally(Rule::Read, &[query.ballot_range]);
+    // A planned page has no ballot, so its store is asked like any other voter.
+    if let Some((peer_id, page)) = &first_page
+        && page.ballot != Ballot::default()
+    {
         tally.add_ballot(*peer_id, &page.ballot);
     }
-
     let comparison = Comparison::new(group, query, first_page).await;
-    if holders.is_some() && !comparison.compare_voters(&mut tally).await {
+    if has_holders && !comparison.compare_voters(&mut tally).await {
         let replicas = find_possible_replicas(reads, address).await;
         comparison.compare_unasked_peers(&replicas).await;
     }
@@ -132,10 +195,11 @@ fn get_last_equivalent_address(holders: &Holders, address: Address) -> Option<Ad
         .min()
 }
 
-/// Prefers the own store.
+/// With `uses_own_store`, it prefers that.
 async fn scan_complete_holder(
     group: &RequestGroup<'_>,
     mut holders: Vec<Arc<PeerRecord>>,
+    uses_own_store: bool,
     query: StepQuery<'_>,
 ) -> Option<(PeerId, SourcePage)> {
     let (reads, address) = (group.reads, query.scope.first_id.address());
@@ -151,7 +215,7 @@ async fn scan_complete_holder(
         holders.sort_by_cached_key(|holder| !reads.network.is_recent_peer(&holder.peer_id()));
         IdSummary::List(Vec::new())
     };
-    if reads.slice.get_slice().get_state_at(address) == Some(ChunkState::Complete) {
+    if uses_own_store {
         let scanning = Source::OwnStore.scan_records(group, query, summary.clone());
         if let Ok(Some(page)) = timeout(COMPARISON_TIMEOUT, scanning).await {
             return Some((reads.identity.peer_key.peer_id(), page));

@@ -40,13 +40,7 @@ pub(super) async fn scan_local_records(
 ) -> Option<ScanOutcome<Vec<Record>>> {
     let open_ballot = reads.voting.open_ballot(&[request.ballot_range]);
     let known_histories = request.known_histories.clone();
-    let selector = CandidateSelector {
-        store: reads.store.clone(),
-        omission_time: reads
-            .voting
-            .get_omission_time(reads.membership.get_timestamp_limit()),
-    };
-    let result = run_scan(reads, request, selector).await;
+    let result = run_scan(reads, request, CandidateSelector::new(reads)).await;
     let mut ballot = close_ballot(reads, open_ballot, &known_histories);
     match result {
         Ok(Ok((scan, candidates))) => {
@@ -65,6 +59,30 @@ pub(super) async fn scan_local_records(
             None
         }
     }
+}
+
+/// The last covered ID and the IDs of the first disk read of a scan without a filter. It reads only the index.
+pub(super) async fn plan_local_scan(
+    reads: &Reads,
+    scope: ScanScope,
+    max_record_count: usize,
+) -> Option<(IdPrefix, Vec<IdPrefix>)> {
+    let request = ScanRequest {
+        scope,
+        filter: None,
+        max_record_count,
+        known_ids: IdSummary::List(Vec::new()),
+        target_bytes: None,
+        ballot_range: AddressRange::EMPTY,
+        known_histories: Default::default(),
+    };
+    let selector = CandidateSelector::new(reads);
+    let plan = move || {
+        let mut scan = StoreScan::start(request, selector).ok()?;
+        let entries = scan.take_entries(scope.first_id);
+        Some((scan.last_id, entries.iter().map(|it| it.id).collect()))
+    };
+    run_index_job(reads, plan).await
 }
 
 /// Runs a job that reads only the index, so it waits for no disk.
@@ -123,6 +141,14 @@ struct CandidateSelector {
 }
 
 impl CandidateSelector {
+    fn new(reads: &Reads) -> Self {
+        let timestamp_limit = reads.membership.get_timestamp_limit();
+        Self {
+            store: reads.store.clone(),
+            omission_time: reads.voting.get_omission_time(timestamp_limit),
+        }
+    }
+
     fn is_candidate(&self, scope: &ScanScope, entry: &IndexEntry) -> bool {
         scope.contains_entry(entry)
             && (self.omission_time >= { entry.timestamp }

@@ -65,15 +65,12 @@ fn stalled_or_dead_minority_delays_no_listing() {
         let records = simulation.create_records(200, 100);
         append_records(&peers[..1], &records[..100]);
         append_records(&peers[1..], &records[1..]);
-        // The 6 pages take 480 ms in round trips. Random disk latency would add 10 to 20 ms.
-        for peer in &peers {
-            peer.process().set_disk_latency(Duration::ZERO);
-        }
         let assert_quick_listing = async |expected_count| {
             let started_at = Instant::now();
             let (ids, uncovered_ranges) = list_all_pages(&peers[5], UNFILTERED_QUERY).await;
             assert_eq!((ids.len(), uncovered_ranges), (expected_count, Vec::new()));
-            assert!(started_at.elapsed() < Duration::from_millis(500));
+            let duration = started_at.elapsed();
+            assert!(duration < Duration::from_millis(500), "{duration:?}");
         };
         stall_disks(&peers[..1]);
         assert_quick_listing(199).await;
