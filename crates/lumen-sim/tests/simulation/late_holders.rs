@@ -115,10 +115,22 @@ fn complete_includes_records_of_holders_that_appear_after_many_listings() {
 
 #[test]
 fn stalling_holder_whose_slice_keeps_growing_does_not_delay_completion() {
+    return_beside_a_growing_holder(true);
+}
+
+/// The founder's sole vote needs a ballot from every holder, which the mock never sends.
+#[test]
+#[should_panic(expected = "is_complete(&peer)")]
+fn known_issue_stalling_holder_blocks_a_founder_that_is_still_the_sole_voter() {
+    return_beside_a_growing_holder(false);
+}
+
+fn return_beside_a_growing_holder(has_voters: bool) {
     run_simulation(2, async |simulation| {
         let returning = simulation.add_peers(5).await.remove(4);
-        // The founder's sole vote would need a ballot from every holder, which the mock never sends.
-        wait_for_voters(&simulation, 5).await;
+        if has_voters {
+            wait_for_voters(&simulation, 5).await;
+        }
         let growing = StallingHolder::start_group(&simulation, 1, returning.peer_id())
             .await
             .remove(0);

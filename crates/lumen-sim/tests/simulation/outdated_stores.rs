@@ -168,21 +168,21 @@ fn list_partitioned_write_steps(peer_count: usize, writer_count: usize) -> [Step
 
 #[test]
 fn recent_images_hide_no_record_from_beyond_a_partition() {
-    // Only 5 writers save, and the 8 voters of their return tolerate one image.
-    for (writer_count, images) in [(4, 4..6), (5, 4..5)] {
-        let writers = 8 - writer_count..8;
+    // Only a majority saves, and 7 or 8 voters tolerate one image. With 3 readers, it is a majority of 7.
+    for (peer_count, writer_count, images) in [(8, 4, 4..6), (8, 5, 4..5), (7, 4, 4..5)] {
+        let writers = peer_count - writer_count..peer_count;
         #[rustfmt::skip]
         let return_steps = [
             Start(writers.clone()), Sleep(5), ShutDown(writers), Sleep(30), Restore(images.clone()), Start(images),
             Sleep(660), Probe(0..3),
         ];
-        let write_steps = list_partitioned_write_steps(8, writer_count);
+        let write_steps = list_partitioned_write_steps(peer_count, writer_count);
         let steps = [
             &[Sleep(300), TakeImage(4..6)][..],
             &write_steps,
             &return_steps,
         ];
-        Schedule::new(8, steps.concat()).assert_passes();
+        Schedule::new(peer_count, steps.concat()).assert_passes();
     }
 }
 
