@@ -32,7 +32,7 @@ const MAX_FETCH_TAG_COUNT: usize = 63;
 const MAX_RECENT_TAG_COUNT: usize = 40;
 /// Recent arrivals are fetched early only beside this many missing records each, because most of them
 /// arrive from a source too.
-const MISSING_RECORDS_PER_RECENT_TAG: usize = 100;
+const MISSING_RECORDS_PER_RECENT_TAG: usize = 200;
 /// A voter claims records after this fraction of its response time, so the nearest one gets them.
 const CLAIM_DELAY_DIVISOR: u32 = 8;
 /// With 1.5 times its voter's response time, the age at which another voter repeats a fetch.

@@ -320,7 +320,7 @@ fn check_takes_no_round_trip_after_the_transfer_or_one_for_missing_records() {
 #[test]
 fn latest_writes_are_fetched_during_a_long_transfer() {
     run_simulation(30, async |simulation| {
-        let fixture = Fixture::create(simulation, 3000).await;
+        let fixture = Fixture::create(simulation, 5000).await;
         // They reach a quorum at once, and the other holders in a later batch.
         let recent = fixture.simulation.create_records(24, 100);
         for record in recent.chunks(1) {
