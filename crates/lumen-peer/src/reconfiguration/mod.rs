@@ -118,7 +118,11 @@ async fn run_proposer_loop(reconfiguration: Arc<Reconfiguration>) {
     let mut failure_count = 0;
     loop {
         let margin = get_saturation_margin(services);
-        sleep(PLANNING_INTERVAL + margin).await;
+        // Until the founder has other voters, no write is saved and its failure ends the quorum.
+        let is_founding = services.voting.read_state(|state| {
+            (state.ledger().histories().iter()).any(|(_, history)| history.is_founding())
+        });
+        sleep(PLANNING_INTERVAL / if is_founding { 16 } else { 1 } + margin).await;
         ledger_changes.mark_unchanged();
         neighborhood_changes.mark_unchanged();
         slice_changes.mark_unchanged();

@@ -35,11 +35,16 @@ const MAX_RECENT_TAG_COUNT: usize = 40;
 const MISSING_RECORDS_PER_RECENT_TAG: usize = 200;
 /// A voter claims records after this fraction of its response time, so the nearest one gets them.
 const CLAIM_DELAY_DIVISOR: u32 = 8;
+/// A push that needs a dial arrives within this many round trips.
+const PUSH_WAIT_FACTOR: u32 = 2;
+const MAX_PUSH_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// With 1.5 times its voter's response time, the age at which another voter repeats a fetch.
 const HEDGE_MARGIN: Duration = Duration::from_millis(50);
 
 /// A voter's ballot, and the sketch of the snapshot for which it was closed.
 pub(super) struct VoterSketch {
+    /// Whether the missing records may be in flight, and no client waits for them.
+    pub waits_for_pushes: bool,
     pub ballot: Ballot,
     pub received_at: Instant,
     sketch: SetSketch,
@@ -159,6 +164,7 @@ impl Initiator<'_> {
                 was_equal: sketch.digest() == digest,
                 sketch,
                 recent_tags,
+                waits_for_pushes: false,
                 response_time: sent_at.elapsed(),
             })
         };
@@ -202,6 +208,10 @@ impl Initiator<'_> {
                 return Ok(Verdict::Unproven);
             }
             claim_delay.await;
+            if voter.waits_for_pushes {
+                sleep(PUSH_WAIT_FACTOR * voter.response_time.min(MAX_PUSH_ROUND_TRIP)).await;
+            }
+            add_arrived_records(replication, &fetches, &containment.tags);
         }
         let fetched_ids = self
             .fetch_records(&fetches, &containment.tags, voter.response_time)
@@ -297,6 +307,15 @@ impl Initiator<'_> {
         claim.tags.clear();
         Ok(())
     }
+}
+
+/// Marks the `tags` as stored whose records have arrived by a write or a push meanwhile.
+fn add_arrived_records(replication: &Replication, fetches: &Fetches, tags: &[u32]) {
+    let wall_time = replication.environment.clock.get_time();
+    let mut ids = replication.ingest.arrivals.get_recent_arrivals(wall_time);
+    ids.retain(|id| tags.contains(&compute_tag(id)) && replication.store.contains_record(id));
+    let to_state = |id| (compute_tag(&id), FetchState::Stored(id));
+    fetches.send_modify(|states| states.extend(ids.into_iter().map(to_state)));
 }
 
 /// Leaves only the tags of missing records in `containment`.

@@ -33,7 +33,12 @@ pub(crate) async fn run_collect_round(
     range: AddressRange,
     known_histories: KnownHistories,
 ) -> Result<Ballot, SyncError> {
-    let round = VotingRound::new(replication, peer, range, Purpose::Collect);
+    let mut round = VotingRound::new(replication, peer, range, Purpose::Collect);
+    if !round.is_local() {
+        let mut sketch = round.request_sketch(known_histories.clone()).await?;
+        sketch.waits_for_pushes = true;
+        round.early_sketch = Some(sketch);
+    }
     round.request_ballot(known_histories).await
 }
 

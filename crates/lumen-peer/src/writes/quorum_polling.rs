@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 use super::Writes;
 use super::grouping::{Group, OutgoingRecord, group_by_holders};
 use super::message::list_ballot_ranges;
-use super::timing::{HEDGE_DELAY, SHORT_REQUEST_TIMEOUT, TARGET_SAVE_LATENCY};
+use super::timing::{HEDGE_DELAY, SHORT_REQUEST_TIMEOUT, SLOW_SAVE_LATENCY, TARGET_SAVE_LATENCY};
 use crate::holder_selection::get_saturation_margin;
 use crate::membership::{Freshness, Holders, PeerRecord};
 
@@ -35,7 +35,7 @@ pub(super) async fn run_waiter_polling_loop(writes: Arc<Writes>) {
             true => HEDGE_DELAY,
             false => TARGET_SAVE_LATENCY.min(2 * pause),
         };
-        sleep(pause + get_saturation_margin(&writes)).await;
+        sleep(pause + get_saturation_margin(&writes).min(SLOW_SAVE_LATENCY)).await;
     }
 }
 
