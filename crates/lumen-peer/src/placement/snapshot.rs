@@ -538,3 +538,56 @@ fn clip_to_quota(
 fn compute_relief_limit(max_slice_length: u64) -> u64 {
     max_slice_length.saturating_add(max_slice_length / 4)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use lumen_core::Timestamp;
+    use lumen_net::PeerAddress;
+
+    use super::*;
+
+    const NEIGHBOR_LENGTH: u64 = RING_LENGTH / 256;
+
+    fn create_neighbor(number: u8) -> Arc<PeerRecord> {
+        let peer_id = PeerId([number; 32]);
+        let range = AddressRange::new(peer_id.position(), NEIGHBOR_LENGTH);
+        Arc::new(PeerRecord {
+            address: PeerAddress::new(peer_id, Vec::new()),
+            machine_id: number.to_string().into(),
+            version: 1,
+            max_slice_length: RING_LENGTH,
+            wire_revision: 0,
+            allowance_bytes: None,
+            target_range: range,
+            incarnation: 0,
+            started_at: Timestamp(0),
+            slice: Slice::with_state(range, ChunkState::Complete),
+        })
+    }
+
+    #[test]
+    fn first_slice_is_bounded_by_the_neighbors_slices_in_a_view_with_gaps() {
+        let snapshot = Snapshot {
+            position: 0,
+            machine_id: "own",
+            replication: 12,
+            neighborhood: &Neighborhood {
+                epoch: 0,
+                is_known: true,
+                known_range: AddressRange::FULL,
+                neighbors: (0..20).map(create_neighbor).collect(),
+                suspected_ids: BTreeSet::new(),
+                departed_ids: BTreeSet::new(),
+            },
+            is_saturated: false,
+            slice: &Slice::default(),
+            length: 0,
+            stored_length: 0,
+            max_slice_length: RING_LENGTH,
+        };
+        let target = snapshot.compute_target(&mut Sizer::default(), Duration::ZERO);
+        assert_eq!(target.length, MAX_FIRST_LENGTH_FACTOR * NEIGHBOR_LENGTH);
+    }
+}

@@ -28,6 +28,8 @@ use lumen_core::ranges::{clip_chunks, merge_ranges, subtract_ranges};
 
 /// This many records of the usual size fit a short stream, and one sketch finds them.
 pub(super) const MAX_SHORT_ROUND_COUNT_DIFFERENCE: usize = 48;
+/// The limit of P5.
+const MAX_AGREEMENT_BYTES: u64 = 16_000;
 const EXPECTED_PROBE_RESPONSE_BYTES: usize = 600;
 /// The same with a ballot for the few dozen voter histories of a slice.
 const EXPECTED_BALLOT_RESPONSE_BYTES: usize = 1800;
@@ -73,13 +75,29 @@ impl Initiator<'_> {
                 }
                 Comparison::Different { count_difference } => count_difference,
             };
-            if count_difference <= MAX_SHORT_ROUND_COUNT_DIFFERENCE
+            let probe_traffic = meter.get_traffic();
+            let outcome = if count_difference <= MAX_SHORT_ROUND_COUNT_DIFFERENCE
                 && let Some(outcome) = self.run_in_datagrams(&meter).await?
             {
-                return Ok(add_probe(outcome, Traffic::default()));
+                add_probe(outcome, Traffic::default())
+            } else {
+                let outcome = self.run_until_deadline(None, None).await?;
+                add_probe(outcome, meter.get_traffic())
+            };
+            let report = &outcome.report;
+            if report.records_sent + report.records_received == 0
+                && report.bytes_sent + report.bytes_received >= MAX_AGREEMENT_BYTES
+            {
+                let datagram_traffic = meter.get_traffic();
+                tracing::info!(
+                    count_difference,
+                    ?probe_traffic,
+                    ?datagram_traffic,
+                    ?report,
+                    "a costly round moved no record"
+                );
             }
-            let outcome = self.run_until_deadline(None, None).await?;
-            Ok(add_probe(outcome, meter.get_traffic()))
+            Ok(outcome)
         };
         self.record_result(Box::pin(rounds).await)
     }

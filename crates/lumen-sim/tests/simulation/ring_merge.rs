@@ -132,6 +132,28 @@ fn merge_completes_every_chunk_in_few_rounds() {
     });
 }
 
+#[test]
+fn side_without_a_quorum_runs_only_gossip() {
+    run_simulation(3, async |simulation| {
+        let peers = create_network(&simulation, 12).await;
+        (simulation.network()).partition_machines(0..4, Direction::Both);
+        sleep(Duration::from_secs(120)).await;
+        let count_rounds = || -> u64 {
+            let statuses = peers[..4].iter().map(|peer| peer.peer().get_status());
+            statuses.map(|status| status.sync.round_count).sum()
+        };
+        let initial_round_count = count_rounds();
+        sleep(Duration::from_mins(5)).await;
+        // Both sides count a round.
+        let rounds_per_peer = (count_rounds() - initial_round_count) / 2 / 4;
+        println!("XXX {rounds_per_peer}");
+        assert!(
+            rounds_per_peer <= 10,
+            "rounds_per_peer is {rounds_per_peer}"
+        );
+    });
+}
+
 /// The checker judges each heal by the deadline of A3, although another partition follows it.
 #[test]
 fn every_heal_restores_answers_and_saves_pending_writes() {
