@@ -17,6 +17,8 @@ use super::timing::{ATTEMPT_TIMEOUT, HEDGE_DELAY, MAX_RETRY_INTERVAL};
 
 /// After this time a parked record gets an attempt in any case, which replaces lost copies.
 const MAX_PARKING_DURATION: Duration = Duration::from_mins(5);
+/// The least time between two offers of a record to full holders, which may have got it in a round.
+const FULL_HOLDERS_RETRY_INTERVAL: Duration = Duration::from_mins(3);
 
 struct Entry {
     replicas: Arc<[Replica]>,
@@ -24,6 +26,7 @@ struct Entry {
     parked_at: Option<Instant>,
     /// How often the record has been parked.
     parking_count: u8,
+    offered_to_full_holders_at: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -40,6 +43,7 @@ impl Copies {
                 created_at: Instant::now(),
                 parked_at: None,
                 parking_count: 0,
+                offered_to_full_holders_at: None,
             });
             // Adjacent records usually have equal replicas, and then share one list.
             if entry.replicas != previous {
@@ -86,6 +90,19 @@ impl Copies {
     /// Whether an attempt has replicated the record, and not saved it.
     pub fn lacks_only_quorum(&self, id: &IdPrefix) -> bool {
         self.0.get(id).is_some_and(|entry| entry.parking_count > 0)
+    }
+
+    /// Returns whether the record may be offered to full holders now, and if so records that.
+    pub fn try_offer_to_full_holders(&mut self, id: &IdPrefix) -> bool {
+        let Some(entry) = self.0.get_mut(id) else {
+            return true;
+        };
+        let offered_at = &mut entry.offered_to_full_holders_at;
+        let is_due = offered_at.is_none_or(|it| it.elapsed() >= FULL_HOLDERS_RETRY_INTERVAL);
+        if is_due {
+            *offered_at = Some(Instant::now());
+        }
+        is_due
     }
 
     pub fn has_parked_record(&self) -> bool {

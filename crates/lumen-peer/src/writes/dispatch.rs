@@ -95,7 +95,7 @@ async fn save_group(
     // Only a fresh look-up shows that the holders are too few.
     let allows_temporary_holders = freshness == Freshness::Fresh;
     let mut ids = Vec::from_iter(records.iter().map(|record| record.id));
-    ids.retain(|id| can_replicate(writes, &holders, id.address()) || writes.has_copies(id));
+    ids.retain(|id| needs_attempt(writes, &holders, id));
     if !ids.is_empty()
         && !writes.network.is_paused()
         && (allows_temporary_holders || !holders.peers.is_empty())
@@ -130,6 +130,19 @@ async fn save_group(
         (writes.obstacles.lock()).set_obstacle(&writes.store, Some(obstacle), &ids);
     }
     records
+}
+
+/// Whether an attempt can add a replica or a vote to the record `id`.
+fn needs_attempt(writes: &Writes, holders: &Holders, id: &IdPrefix) -> bool {
+    let can_replicate = can_replicate(writes, holders, id.address());
+    if !writes.has_copies(id) {
+        return can_replicate;
+    }
+    let has_full_holders = find_obstacle(writes, holders, id.address()) == Obstacle::FullHolders;
+    let copies = &mut writes.queue.lock().copies;
+    !has_full_holders
+        || can_replicate && !copies.lacks_only_quorum(id)
+        || copies.try_offer_to_full_holders(id)
 }
 
 /// Returns the records that the attempt has saved or parked, and released.

@@ -96,8 +96,7 @@ fn peer_whose_quota_is_filled_with_replicas_saves_its_own_writes() {
 
 /// The slices that a burst of 3 quotas leaves cannot all be shortened to fit, so some holders stay full.
 #[test]
-#[should_panic]
-fn known_issue_peers_cannot_make_room_after_one_author_has_filled_the_network() {
+fn members_save_writes_after_one_author_has_filled_the_network() {
     (0..2).for_each(check_writes_after_burst);
 }
 
@@ -113,6 +112,7 @@ fn check_writes_after_burst(seed: u64) {
         }
         sleep(Duration::from_secs(120)).await;
         let status = author.peer().get_status();
+        println!("XXX PENDING {}", status.pending_write_count);
         assert!((1..750).contains(&status.pending_write_count), "{status:?}");
         assert_eq!(status.problems[0].code, "holders_full");
 
@@ -123,6 +123,10 @@ fn check_writes_after_burst(seed: u64) {
             sleep(Duration::from_secs(1)).await;
         }
         let sent_bytes = author.peer().get_status().bytes_sent - initial_bytes;
+        println!(
+            "XXX SENT {sent_bytes} {:?}",
+            author.peer().get_status().sync
+        );
         assert!(sent_bytes < QUOTA_BYTES, "sent_bytes is {sent_bytes}");
     });
 }

@@ -124,9 +124,9 @@ fn merge_completes_every_chunk_in_few_rounds() {
             .await;
         // Both sides count a round.
         let rounds_per_peer = (count_rounds() - initial_round_count) / 2 / peers.len() as u64;
-        // A catch-up and gossip take 14.
+        // The votes of one catch-up take about 10, and gossip 4.
         assert!(
-            rounds_per_peer <= 20,
+            rounds_per_peer <= 16,
             "rounds_per_peer is {rounds_per_peer}"
         );
     });
@@ -146,7 +146,6 @@ fn side_without_a_quorum_runs_only_gossip() {
         sleep(Duration::from_mins(5)).await;
         // Both sides count a round.
         let rounds_per_peer = (count_rounds() - initial_round_count) / 2 / 4;
-        println!("XXX {rounds_per_peer}");
         assert!(
             rounds_per_peer <= 10,
             "rounds_per_peer is {rounds_per_peer}"

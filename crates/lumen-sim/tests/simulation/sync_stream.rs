@@ -336,7 +336,7 @@ fn spread_to_a_full_store_withholds_only_the_votes_of_declined_records() {
             .configure(|config| config.store.quota_bytes = 1 << 20);
         let store = mock.responder.start().await.store().clone();
         while store
-            .append_bulk_replicas(&simulation.create_records(1, 4000))
+            .append_voting_replicas(&simulation.create_records(1, 4000))
             .is_ok()
         {}
         let records = simulation.create_records(1, 4000);
