@@ -412,8 +412,11 @@ impl World {
             return None;
         }
         let ranges = phase.tally.list_lost_ranges();
-        let create_histories =
-            |range, configuration: &_, id| phase.tally.create_recovery(range, configuration, id);
+        let create_histories = |range, configuration: &_, id| {
+            phase
+                .tally
+                .create_recovery(range, configuration, Lineage { id, origin_id: 0 })
+        };
         Some(Phase::Acceptance(Recovery {
             proposals: self.create_proposals(&phase, &ranges, create_histories)?,
             remaining_holders: holders.clone(),

@@ -161,11 +161,15 @@ impl Schedule {
         (receiver_indices.iter()).for_each(|it| self.apply_action(Action::MergeHistories(id, *it)));
     }
 
-    /// Whether a read through the first of these peers has a quorum among them.
-    pub fn has_read_quorum(&mut self, process_indices: &[usize]) -> bool {
+    /// Checks whether a read through the first of these peers has a quorum among them.
+    pub fn check_read_quorum(&mut self, process_indices: &[usize], is_expected: bool) {
         let id = self.start_operation(process_indices[0], OperationKind::Read);
         (0..2).for_each(|_| self.ask_peers(id, process_indices));
-        self.world.operations[&id].get_tally().unwrap().is_decided()
+        let has_quorum = self.world.operations[&id].get_tally().unwrap().is_decided();
+        assert!(
+            has_quorum == is_expected,
+            "violation: directed: has_quorum is {has_quorum} among {process_indices:?}"
+        );
     }
 
     pub fn restart_peers(&mut self, process_indices: &[usize]) {
