@@ -91,7 +91,7 @@ pub fn choose_voters(candidates: &[Candidate]) -> Vec<&Candidate> {
     let keeps_stopping_voters = !has_several_departures
         || ranked
             .iter()
-            .filter(|it| it.fitness <= Fitness::Pending)
+            .filter(|it| it.fitness <= Fitness::Pending || it.fitness == Fitness::Surplus)
             .count()
             < MIN_VOTER_COUNT;
     // A surplus voter stays until its successor has caught up.

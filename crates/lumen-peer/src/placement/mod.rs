@@ -15,8 +15,8 @@ pub use lengths::{
 };
 pub(crate) use lengths::{align_outward, compute_covering_length, measure_length_through};
 pub use sizer::{Sizer, SizingInput};
-pub(crate) use snapshot::compute_holder_rank;
 pub use snapshot::{Snapshot, Target};
+pub(crate) use snapshot::{compute_holder_rank, exceeds_quota};
 
 /// The other machines that must be complete before a range is withdrawn or a replica is deleted.
 pub const HANDOFF_MACHINE_COUNT: usize = 4;

@@ -28,6 +28,9 @@ const SUFFICIENT_COUNT_AFTER_MASS_LOSS: usize = 6;
 /// A slice that has never been complete is at most this multiple of the neighbors' median length.
 const MAX_FIRST_LENGTH_FACTOR: u64 = 4;
 
+/// A peer votes within this multiple of its required length.
+const MAX_VOTING_LENGTH_FACTOR: u64 = 2;
+
 static NO_PEERS: BTreeSet<PeerId> = BTreeSet::new();
 
 /// A peer and its neighborhood at one instant.
@@ -58,6 +61,8 @@ pub struct Snapshot<'a> {
 pub struct Target {
     /// The length that the slice should have now.
     pub length: u64,
+    /// The part of `length` in which the peer offers to vote. The rest is hysteresis, far from the other holders.
+    pub voting_length: u64,
     /// The length within which it is one of the nearest machines, without which no other can withdraw.
     pub essential_length: u64,
     /// Whether it grows further once a short delay or the grace period has passed.
@@ -145,6 +150,7 @@ impl Snapshot<'_> {
         }
         Target {
             length: target_length,
+            voting_length: target_length.min(MAX_VOTING_LENGTH_FACTOR * required_length),
             essential_length: writable_length,
             is_growth_pending: shortfall.is_undecided || repair_length > target_length,
         }
@@ -518,6 +524,11 @@ pub(crate) fn compute_holder_rank(
 ) -> (bool, u32) {
     let exceeds_quota = !get_max_range(position, max_slice_length).contains(address);
     (exceeds_quota, address.wrapping_sub(position))
+}
+
+/// Whether a slice of `slice_length` addresses is too long for its quota, by more than rounding adds.
+pub(crate) fn exceeds_quota(slice_length: u64, max_slice_length: u64) -> bool {
+    slice_length > compute_relief_limit(max_slice_length)
 }
 
 /// The longest slice that the quota of a peer at `position` allows.

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use crate::Environment;
 use crate::membership::PeerRecord;
-use crate::placement::compute_holder_rank;
+use crate::placement::{compute_holder_rank, exceeds_quota};
 use crate::voting::VoterView;
 
 /// How long an offline voter without a successor stays. One with a successor is replaced at once,
@@ -367,6 +367,10 @@ impl Planner {
             Fitness::Surplus
         } else if is_complete {
             Fitness::Ready
+        } else if !is_voter && exceeds_quota(record.slice.range().length(), record.max_slice_length)
+        {
+            // It catches up only after a withdrawal, which may itself wait for a successor.
+            Fitness::Full
         } else {
             Fitness::Pending
         };

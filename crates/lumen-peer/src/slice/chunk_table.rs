@@ -123,6 +123,17 @@ impl ChunkTable {
         (self.entries).update_range(range, |it| (it.is_lagging, it.reset_at) = (true, version));
     }
 
+    /// Advertises `range` as `Complete` wherever it has a quorum, although it still needs a catch-up.
+    pub fn promote_as_lagging(&mut self, range: AddressRange) {
+        let version = self.advance_version();
+        self.entries.update_range(range, |entry| {
+            if entry.state < ChunkState::Complete && !entry.is_quorum_missing {
+                (entry.state, entry.state_since, entry.is_lagging) =
+                    (ChunkState::Complete, version, true);
+            }
+        });
+    }
+
     /// Raises `range` to `state`, except where it was reset after `started_at`.
     pub fn promote_range(
         &mut self,

@@ -23,7 +23,7 @@ pub(super) struct SliceState {
     pub persisted: PersistedState,
     /// Whether placement has sized the slice in this membership epoch.
     pub is_sized: bool,
-    /// What placement would keep if no withdrawal had to wait.
+    /// Where this peer offers to vote. Placement would keep it even if no withdrawal had to wait.
     pub target_range: AddressRange,
     /// See [`SliceManager::get_essential_range`].
     pub essential_range: AddressRange,
@@ -38,6 +38,8 @@ pub(super) struct SliceState {
     pub max_length_reduced_at: Instant,
     /// When a record of the slice last did not fit the store.
     pub room_shortage_at: Option<Instant>,
+    /// Since when catch-up has lacked room while too few other holders are complete.
+    pub blocked_since: Option<Instant>,
     pub is_leaving: bool,
     pub is_stopping: bool,
     /// Growth waits for deletions, or this peer could vote with records that are about to be deleted.
@@ -78,6 +80,7 @@ impl SliceManager {
             max_slice_length: 0,
             max_length_reduced_at: Instant::now(),
             room_shortage_at: None,
+            blocked_since: None,
             is_leaving: false,
             is_stopping: false,
             running_deletion_count: 0,

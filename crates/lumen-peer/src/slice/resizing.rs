@@ -30,6 +30,8 @@ const MAX_WITHDRAWAL_WAIT: Duration = Duration::from_mins(1);
 /// How long after a heal catch-up omits what the slice has gained without a quorum. The returning
 /// holders appear meanwhile, and the slice usually shrinks again.
 const HEAL_SETTLING_DELAY: Duration = Duration::from_secs(3);
+/// The headroom usually lets the nearest holders catch up within this time.
+const DEADLOCK_TIMEOUT: Duration = Duration::from_mins(3);
 /// The bytes that a restarted store is assumed to lack, per byte that it has.
 const MISSING_BYTES_FACTOR: u64 = 4;
 const MAX_CATCH_UP_STEP_COUNT: u64 = 32;
@@ -265,6 +267,19 @@ fn list_ranges_beyond_room(
     .collect()
 }
 
+/// If no holder has the room to catch up, none can confirm a handoff, which is what makes room. After
+/// [`DEADLOCK_TIMEOUT`], this peer is lagging where it was complete before its restart, as it would be without one.
+fn end_catch_up_deadlock(slice: &SliceManager, state: &mut SliceState, snapshot: &Snapshot) {
+    let is_blocked = slice.store.get_bulk_room_bytes() < MAX_RECORD_BYTES as u64
+        && (state.room_shortage_at).is_some_and(|time| time.elapsed() < ROOM_SHORTAGE_DURATION)
+        && !state.table.list_unfetched_ranges().is_empty()
+        && snapshot.awaits_complete_holders(state.table.range());
+    state.blocked_since = is_blocked.then(|| state.blocked_since.unwrap_or_else(Instant::now));
+    if (state.blocked_since).is_some_and(|time| time.elapsed() >= DEADLOCK_TIMEOUT) {
+        (state.table).promote_as_lagging(round_outward(snapshot.position, snapshot.stored_length));
+    }
+}
+
 /// Returns whether the slice is settled: neither waiting to grow nor to shrink.
 fn resize_slice(slice: &SliceManager, neighborhood: &Neighborhood, elapsed: Duration) -> bool {
     let state = &mut *slice.lock_state();
@@ -294,7 +309,7 @@ fn resize_slice(slice: &SliceManager, neighborhood: &Neighborhood, elapsed: Dura
     let room_length = slice.store.get_bulk_room_bytes() as f64 / sizing.bytes_per_address;
     let relief_length = snapshot.compute_relief_length(room_length as u64);
     target.length = target.length.max(relief_length);
-    state.target_range = round_outward(snapshot.position, target.length);
+    state.target_range = round_outward(snapshot.position, target.voting_length.max(relief_length));
     state.essential_range = round_outward(
         snapshot.position,
         target.essential_length.max(relief_length),
@@ -305,6 +320,7 @@ fn resize_slice(slice: &SliceManager, neighborhood: &Neighborhood, elapsed: Dura
     };
     let (length, range, due_range) = plan_range(slice, state, &snapshot, target.length);
     slice.set_range(state, length, range);
+    end_catch_up_deadlock(slice, state, &snapshot);
     state.postponed_ranges = list_ranges_beyond_room(slice, state, &snapshot);
     if state.persisted.sizing.sizer.has_grown && state.table.is_any_quorum_missing() {
         state.quorum_missed_at = Some(Instant::now());
