@@ -91,6 +91,10 @@ fn two_stopping_voters_are_dropped_if_four_others_remain() {
         [0, 1, 2, 3]
     );
     assert_eq!(
+        choose(&[Ready, Ready, Ready, Surplus, Stopping, Stopping]),
+        [0, 1, 2, 3]
+    );
+    assert_eq!(
         choose(&[Ready, Ready, Ready, Stopping, Stopping]),
         [0, 1, 2, 3, 4]
     );
