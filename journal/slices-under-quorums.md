@@ -45,7 +45,7 @@ Two more deadlocks showed in the same tests:
 - With fewer than 4 lasting holders, the choice of voters kept a surplus voter, although placement had 4 others that ranked before it. A voter cannot withdraw, so it stayed full. Both now use one order.
 - A peer with room relieved only neighbors that advertised an allowance. One with 594 B left advertises none.
 
-**Open.** A change of voters spreads every record that the proposer has, saved or not. Full voters refuse those, the change is not installed, and the former voters cannot withdraw.
+**Open then; [room-for-votes](room-for-votes.md) continues it.** A change of voters spreads every record that the proposer has, saved or not. Full voters refuse those, the change is not installed, and the former voters cannot withdraw.
 After a burst of 3 quotas, about 1,000 to 1,100 of 1,500 writes stay pending, against under 750 at ab73845. At first each refused record also cut its address out of the install, and split the histories;
 now its whole chunk waits, and a proposer without room retries only after a change or 5 minutes.
 In that test, about 75 of 100 later writes of other authors are saved before the voters that cannot withdraw have used up their headroom. Two ways out were not built: room that only changes of voters may use, and omitting the records that a quorum of the old voters lacks, which cannot have been saved.

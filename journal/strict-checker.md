@@ -46,6 +46,9 @@ The scenario probes until answers are normal and then stops, so a healthy run do
 
 Left weak: a heal in the middle of a run is not judged by the 60 s, and two damaged disks at one address permit `lumen recover`. An only copy at an author outside its slice is not due under P2.
 
+Those were closed later: an author's copy is due, damage permits no recovery, and a full holder that never caught up confirms no deletion. A `Schedule` starts the 60 s after every step that leaves no fault.
+Seeded runs still judge only their last heal. Their partitions follow each other within 30 s, and longer pauses would change every regression seed.
+
 ## The new peer
 
 1,712 new seeds ran on five successive builds, at 12 core-seconds each. The goal of 3,000 was missed for lack of CPU time. **None had a wrong answer.** The 210 on the last build all passed. 16 failed earlier:
