@@ -27,8 +27,9 @@ So the gain is in slow start. In a short transfer under loss it is lost again, b
 
 | Option | Verdict |
 |---|---|
-| Full segments first, and 536 B after a stall | Not built. A small MTU would cost a stall of seconds for each link, and the dialer cannot see a stall of the other direction. |
-| A primary connection of 536 B, and auxiliary ones that first exchange a full segment | Chosen. It has no state to fall back from, and costs 3 kB for each link that carries a connection. |
+| Full segments first, and 536 B after a stall | Not built. Paths of 1,280 to 1,492 B are common, and each would stall. |
+| A primary connection of 536 B, and auxiliary ones that first exchange a full segment | Built first, and measured above. The exchange costs 3 kB for each link that carries a connection. A view of 8 kB exceeded the first window of 5 kB. |
+| The same with 1,160 B, and 536 B once a link has failed | Chosen. With an MTU of 1,200 B, 1.3 MB took 0.74 s. With 576 B and no ICMP, a process's first dials fail, and it took 10.5 to 10.7 s. |
 | Delivering packets out of order, with lenient loss detection in QUIC | Not built. noq discards a packet that is 129 numbers behind, which is 0.1 s of one source. |
 | Restoring the order in the link | Chosen. A reader waits for its turn, so the kernel's buffers hold what is early. |
 

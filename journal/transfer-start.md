@@ -21,8 +21,8 @@ A packet to an advertised address needs no validation elsewhere either, and an e
 megabyte cost 1.55 to 1.81 bytes per byte with 128 packets, against 1.29 to 1.40. In a download of 58 MB it gained 0.03 to 0.08 s, and about 700 packets were dropped at the downlink.
 
 **Acknowledgements, withdrawn.** One for 8 packets instead of 2 cut the link's bytes by 1.1% and its packets from 76,000 to 58,000, at equal times. But 2 of 66 process tests
-then crashed: noq 1.7 writes `ACK_FREQUENCY` without checking the packet's free space, by reading, and panics. Clusters of 3 endpoints that dial each other at once showed that within a second,
-and never in 885 clusters without the setting. The guess that it needs segmentation offload was wrong. The figures here and in [tcp-links.md](tcp-links.md) were measured with the setting.
+then crashed: noq 1.7 writes `ACK_FREQUENCY` without checking the packet's free space, and panics. With segmentation offload, a packet can be as small as the one before it: 30 B in the traces. Clusters of 3 endpoints that dial each other at once showed that within a second,
+and never in 885 clusters without the setting. Disabling the offload until the first full packet did not help. By reading, a probe timeout can repeat the frame later, and a remote `min_ack_delay` of over 25 ms causes another panic. The figures here and in [tcp-links.md](tcp-links.md) were measured with the setting.
 
 ## Under loss
 
