@@ -29,10 +29,14 @@ const MIN_LOST_BURST_BYTES: u64 = 3 * PACKET_BYTES;
 /// BBR probes for more bandwidth only every 2 to 3 s. Pacing this much faster lets the window
 /// govern instead, so that a connection takes over the share of one that has finished.
 const PACING_HEADROOM_FACTOR: f64 = 1.5;
+/// Every 5 s, BBR halves its rate for over 200 ms to drain the queue, and the connections of a catch-up
+/// do so together. The delay limit keeps that queue short, so on a path without lost bursts BBR
+/// restarts from the present window at this age.
+const BBR_LIFETIME: Duration = Duration::from_millis(4500);
 
-fn create_bbr(now: Instant, mtu: u16) -> Box<dyn Controller> {
+fn create_bbr(now: Instant, mtu: u16, window_bytes: u64) -> Box<dyn Controller> {
     let mut config = Bbr3Config::default();
-    config.initial_window(INITIAL_WINDOW_BYTES);
+    config.initial_window(window_bytes);
     Arc::new(config).build(now, mtu)
 }
 
@@ -41,7 +45,8 @@ pub(super) struct AdaptiveControllerFactory;
 impl ControllerFactory for AdaptiveControllerFactory {
     fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
         Box::new(AdaptiveController {
-            inner: create_bbr(now, mtu),
+            inner: create_bbr(now, mtu, INITIAL_WINDOW_BYTES),
+            inner_created_at: now,
             delay_limit: DelayLimit::new(now, INITIAL_WINDOW_BYTES),
             mtu,
             is_local: false,
@@ -54,6 +59,7 @@ impl ControllerFactory for AdaptiveControllerFactory {
 #[derive(Debug)]
 struct AdaptiveController {
     inner: Box<dyn Controller>,
+    inner_created_at: Instant,
     /// Applies unless the path is local.
     delay_limit: DelayLimit,
     mtu: u16,
@@ -61,6 +67,12 @@ struct AdaptiveController {
     saturated_until: Instant,
     /// The end of the [`SATURATION_PERIOD`] of a lost burst, until it has passed.
     lossy_until: Option<Instant>,
+}
+
+impl AdaptiveController {
+    fn restart_bbr(&mut self, now: Instant, window_bytes: u64) {
+        (self.inner, self.inner_created_at) = (create_bbr(now, self.mtu, window_bytes), now);
+    }
 }
 
 /// Implements notification methods by passing them to the inner controller.
@@ -116,8 +128,11 @@ impl Controller for AdaptiveController {
         self.delay_limit.finish_acknowledgement(now, in_flight);
         if !is_app_limited {
             self.saturated_until = now + SATURATION_PERIOD;
+            if self.lossy_until.is_none() && now - self.inner_created_at >= BBR_LIFETIME {
+                self.restart_bbr(now, self.window());
+            }
         } else if now >= self.saturated_until && self.window() < INITIAL_WINDOW_BYTES {
-            self.inner = create_bbr(now, self.mtu);
+            self.restart_bbr(now, INITIAL_WINDOW_BYTES);
             self.delay_limit.reset_window(now, INITIAL_WINDOW_BYTES);
         } else {
             // One call either clears BBR's expired application-limited marker or sets a new one.
@@ -223,6 +238,19 @@ mod tests {
         assert!(!has_headroom(&*controller));
         controller.on_end_acks(now + SATURATION_PERIOD, 0, false, Some(3));
         assert!(has_headroom(&*controller));
+    }
+
+    #[test]
+    fn bbr_restarts_from_its_window_unless_a_burst_was_lost() {
+        let now = Instant::now();
+        let mut controller = Arc::new(AdaptiveControllerFactory).build(now, 1200);
+        let lost_at = now + BBR_LIFETIME;
+        controller.on_congestion_event(lost_at, now, true, false, MIN_LOST_BURST_BYTES, 0);
+        let window_bytes = controller.window();
+        controller.on_end_acks(lost_at, 0, false, Some(1));
+        assert!(controller.initial_window() > window_bytes);
+        controller.on_end_acks(lost_at + SATURATION_PERIOD, 0, false, Some(2));
+        assert_eq!(controller.initial_window(), window_bytes);
     }
 
     #[test]
