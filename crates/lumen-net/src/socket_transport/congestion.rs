@@ -154,6 +154,7 @@ impl Controller for AdaptiveController {
         if is_persistent || is_ecn || lost_bytes >= MIN_LOST_BURST_BYTES {
             self.saturated_until = now + SATURATION_PERIOD;
             self.lossy_until = Some(self.saturated_until);
+            self.delay_limit.remove_lost_bytes(lost_bytes);
         }
         self.inner.on_congestion_event(
             now,
@@ -238,6 +239,16 @@ mod tests {
         assert!(!has_headroom(&*controller));
         controller.on_end_acks(now + SATURATION_PERIOD, 0, false, Some(3));
         assert!(has_headroom(&*controller));
+    }
+
+    #[test]
+    fn lost_burst_shrinks_the_window_at_once() {
+        let now = Instant::now();
+        let mut controller = Arc::new(AdaptiveControllerFactory).build(now, 1200);
+        controller.on_congestion_event(now, now, false, false, 1200, 0);
+        assert_eq!(controller.window(), INITIAL_WINDOW_BYTES);
+        controller.on_congestion_event(now, now, false, false, INITIAL_WINDOW_BYTES / 2, 1);
+        assert_eq!(controller.window(), INITIAL_WINDOW_BYTES / 2);
     }
 
     #[test]

@@ -133,6 +133,12 @@ impl DelayLimit {
         self.window_bytes = window_bytes as f64;
     }
 
+    /// A lost burst shows by how much the window exceeds the path and its queue.
+    pub fn remove_lost_bytes(&mut self, byte_count: u64) {
+        self.window_bytes = MIN_WINDOW_BYTES.max(self.window_bytes - byte_count as f64);
+        self.startup_train = None;
+    }
+
     pub fn add_acknowledged_packet(&mut self, bytes: u64, round_trip_time: Duration) {
         let sample = self.sample.get_or_insert(Sample {
             byte_count: 0,
