@@ -33,3 +33,9 @@ The price is order: a stream's batches are encoded and decoded one after another
 ## What remains
 
 Of the 115.9 B, by arithmetic: signature 63.5, occurrence ID 16, author 10, remarks 9, coordinates 7.5, timestamp 4, name and taxon ID 2.5, others 3.
+
+With real processes a record took 121 to 122 B on the link in two runs without preemption, which had [rarer acknowledgements](transfer-start.md). Those were 1.1%, so the limit is now about 123 B, and
+[preemptions](link-shares.md) make it 124 to 131. **The target of 120 B is missed.**
+
+The next step is the authors' keys, 8.5 B, which each of 16 streams repeats. A stream could send 6 B of a salted hash, and the receiver ask for the keys that no stream has delivered: about 3.9 B less (arithmetic).
+It needs two frames, batches that wait for an answer, and full keys near the end of a stream. It was not built.
