@@ -60,13 +60,24 @@ pub enum Purpose {
     Fetch,
 }
 
-/// The message of a [`Purpose::Collect`] probe. The response has a `lumen_sync::SetSketch`.
+/// The message of a [`Purpose::Collect`] probe. The response has a [`SketchResponse`].
 #[derive(Serialize, Deserialize)]
 pub struct SketchRequest {
     /// The salt of both digests.
     pub salt: u64,
     /// The initiator's root digest. A responder with an equal one omits its sums.
     pub digest: [u8; 16],
+    /// The initiator's records in the range.
+    pub record_count: u64,
+}
+
+/// Describes the responder's snapshot.
+#[derive(Serialize, Deserialize)]
+pub struct SketchResponse {
+    /// A `lumen_sync::SetSketch`.
+    pub sketch: Bytes,
+    /// The `lumen_sync::compute_tag` of the latest arrivals, if the initiator lacks far more records.
+    pub recent_tags: Vec<u32>,
 }
 
 /// Requests the records that a sketch has shown to be missing.
@@ -179,7 +190,7 @@ pub struct Batch {
     pub record_bytes: u32,
     /// How many more records the sender has queued so far. An estimate for scheduling only.
     pub remaining_count: u32,
-    /// As from `lumen_net::encode_batch`, but the batches of a stream share one table of authors.
+    /// As from the stream's `lumen_net::BatchEncoder`.
     pub encoded_records: Bytes,
 }
 

@@ -1,7 +1,7 @@
 //! The rules of a voter that affect only the time to progress, or the size of its ledger.
 
 use lumen_core::{AddressRange, IdPrefix};
-use lumen_quorum::History;
+use lumen_quorum::{History, Lineage, Rule, Tally};
 
 use crate::{LINEAGE, RANGE, create_configuration, create_history, create_map, create_state};
 
@@ -86,4 +86,31 @@ fn a_dormant_proposal_is_sent_only_to_holders_that_have_its_lineage() {
         create_map(&blocked.merge_with(&recovery))
     );
     assert!(list_updates(&recovery).is_empty());
+}
+
+#[test]
+fn an_upgrade_supersedes_a_failed_try_but_no_other_origin() {
+    let [own, other] = [2, 4].map(|id| Lineage {
+        id,
+        origin_id: id + 1,
+    });
+    let live = History::from_installed(own, create_configuration(1, [0]));
+    let configuration = create_configuration(2, 1..4);
+    for (history, is_superseded) in [
+        (History::from_recovery(other, &configuration), true),
+        (History::from_installed(other, configuration.clone()), false),
+    ] {
+        let mut state = create_state(0, &live.merge_with(&history));
+        let mut probe = Tally::new(Rule::Probe, &[RANGE], Default::default());
+        probe.add_ballot(
+            state.ledger().peer_id(),
+            &crate::create_ballot(&state, &Default::default()),
+        );
+        assert_eq!(probe.list_lost_ranges().is_empty(), is_superseded);
+        state.settle_lineages(&probe, |_| true);
+        assert_eq!(
+            *state.ledger().histories() == create_map(&live),
+            is_superseded
+        );
+    }
 }
