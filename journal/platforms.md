@@ -16,10 +16,10 @@ The differences are in `lumen_store::platform` (files) and `lumen::platform` (pr
 | Windows locks are mandatory, also against a second handle of the same process. A range beyond the end may be locked. | `LockFileEx` | The standard library locks the whole file, so no command could have read `pid` or `api-address`. lumen locks one byte at offset 2^62. |
 | `flock` on an SMB mount is mandatory too. | flock(2) (excerpt) | An export reads its locked files through the locked descriptor. Not run on a share. |
 | Windows may release a dead process's locks late. | `LockFileEx` | A restart can then fail with "another process uses the data directory". |
-| Rust's `rename` replaces an open file through `FileRenameInfoEx`. `tempfile`'s `persist` only calls `MoveFileExW`. | Their sources | `persist_file`. That call needs NTFS and Windows 10 (memory). |
+| Rust's `rename` replaces an open file through `FileRenameInfoEx`. `tempfile`'s `persist` only calls `MoveFileExW`. | Their sources | `persist_file`. That call needs NTFS and Windows 10 (memory). Wine 8 lacks it, and there a resumed export failed to replace its open partial file, as it would on a USB stick. On Windows it now renames that file away first. |
 | Virus scanners keep new files open briefly. | Memory | A refused rename or removal is repeated for 2 s. |
 | A handle for appending lacks `FILE_WRITE_DATA`, which truncation needs. | Rust's source; `SetEndOfFile` | `truncate_appended_file` opens a second handle. Exports, cursors and two import files would have failed. |
-| A file that takes a name within 15 s of its removal inherits the old creation time. | Microsoft KB 172190 (excerpt) | The import stamp has no creation time on Windows. Otherwise it would be invalid, and imports would search the ring. |
+| A file that takes a name within 15 s of its removal inherits the old creation time. | Microsoft KB 172190 (excerpt) | The import stamp has no creation time on Windows. Otherwise it would be invalid, and imports would search the ring. Open: Windows lets programs set the change time, so a backup that is restored over an unchanged stamp may leave it valid. |
 | A new file inherits its directory's access list, which outside the profile includes all users. | Memory | Each file and directory is created with a protected list. Changing the list of an existing directory was rejected: for `--data-dir D:\` it would change the whole disk. |
 | `SetEndOfFile` sets the physical size. | `SetEndOfFile` | The reserve is a plain extension. In a compressed directory it probably reserves nothing. |
 | A file that is open without `FILE_SHARE_DELETE` cannot be removed. | Seen under Wine | That replaces the lock on the directory. |
@@ -37,7 +37,7 @@ The differences are in `lumen_store::platform` (files) and `lumen::platform` (pr
 | When the console closes, Windows ends the process once the handler returns. tokio's handler never does. | tokio's source | The shutdown has the system's few seconds. A logoff ends a detached peer like a crash, which loses nothing. |
 | Windows has no SIGTERM, and console events need a shared console. Other users can only read a pipe with the default access list. | `CreateNamedPipe` (excerpt) | A connection to an inbound pipe requests the shutdown. An API endpoint would have given that power to every holder of the token, and would not work during a start. |
 | A child inherits every inheritable handle. | Rust's source | `lumen cluster up \| cat` would wait for the peers, so the standard streams are made uninheritable first. |
-| The data directory is in `%LOCALAPPDATA%`. | Memory of `dirs` | It does not roam, so no peer key is copied to a second machine. |
+| The data directory is in `%LOCALAPPDATA%`. | Seen under Wine | It does not roam, so no peer key is copied to a second machine. |
 
 ## Service
 
@@ -60,6 +60,7 @@ because an unprivileged thread cannot raise its priority again. The look-ups in 
 
 - The idle classes were rejected by reasoning, not by measurement. All threads share one allocator arena, and a direct read holds the inode's lock, which an append needs.
 - A nice value ranks threads only within one autogroup or CPU cgroup, and only some I/O schedulers use priorities. The gain for other programs was not measured.
+- `strace` of a real peer showed the scrub's `setpriority` call. Wine 8 refuses the background mode, so there the scrub kept its priority. No battery was available: the pause is tested in the simulator, and the detection on a mock `/sys`.
 - `starship-battery` links IOKit, so it has the same obstacle as `auto-launch`.
 
 ## Builds
@@ -67,7 +68,9 @@ because an unprivileged thread cannot raise its priority again. The look-ups in 
 Zig links both Linux targets against glibc 2.17, and macOS without Apple's SDK. musl would also run anywhere, but replaces the allocator that the
 [memory figures](catch-up-memory.md) rest on; it was not built. `memcpy` and its relatives still come from the system's glibc.
 
-- With one build directory for all targets, each build invalidated the macros and build scripts of the previous one. The first whole run took 73 CPU-minutes.
+- Both Linux binaries joined one ring and reached 60,002 records with the libraries of glibc 2.17, that of AArch64 on an emulated Cortex-A53 (once, by hand, on a current kernel).
+  In the same run, the Windows peer had a data directory of over 280 characters, imported an upload, exported CSV and Parquet, and left no temporary file after a kill.
+- With one build directory for all targets, each build invalidated the macros and build scripts of the previous one, so each target now has its own. A cold run of `scripts/test-platforms` takes 84 CPU-minutes.
 - A type check of the Windows target takes 13 CPU-minutes in the `dev` profile, which optimizes macros, and 4.6 with `--release` and `CFLAGS=-O0` (one cold run each).
 - Rust 1.96 warned that AArch64's carryless multiplication was not inlined into the sketch decoder. A wrapper with the target feature removes the warning; there was no processor to time it on.
 - One test of the sharded index takes 195 s under QEMU, while all unit tests of the store take 2 s under Wine. I suspected pointer authentication, and then Zig's `memcpy`. It was neither: 87% of the samples are in QEMU's own code.

@@ -296,7 +296,8 @@ fn initialize_logging(is_buffered: bool) -> anyhow::Result<Option<WorkerGuard>> 
     let output = tracing_subscriber::fmt::layer()
         .with_writer(writer)
         .log_internal_errors(false)
-        .with_ansi(std::io::stderr().is_terminal());
+        // The console of Windows 10 prints escape sequences unless a program enables them.
+        .with_ansi(cfg!(unix) && std::io::stderr().is_terminal());
     tracing_subscriber::registry()
         .with(filter)
         .with(output)

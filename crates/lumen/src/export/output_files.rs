@@ -42,6 +42,17 @@ pub(crate) fn sync_parent_directory(path: &Path) -> io::Result<()> {
     }
 }
 
+/// Renames `source` to `destination`, which this process has open. On Windows, where exFAT replaces no open
+/// file, `destination` is absent for a moment, and this fails if another export creates it then.
+pub(super) fn replace_locked_file(source: &Path, destination: &Path) -> io::Result<()> {
+    if cfg!(unix) {
+        return platform::rename_file(source, destination);
+    }
+    let obsolete_path = TempPath::try_from_path(destination.with_added_extension("lumen-tmp"))?;
+    platform::rename_file(destination, &obsolete_path)?;
+    rename_without_replacing(TempPath::try_from_path(source)?, destination)
+}
+
 /// Fails with `AlreadyExists` if `destination` exists.
 pub(crate) fn rename_without_replacing(source: TempPath, destination: &Path) -> io::Result<()> {
     (source.persist_noclobber(destination))

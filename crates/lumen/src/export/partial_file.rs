@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tempfile::TempPath;
 
 use super::cursor_file::{CursorFile, HashingWriter};
-use super::output_files::{sync_parent_directory, try_lock_at_path};
+use super::output_files::{replace_locked_file, sync_parent_directory, try_lock_at_path};
 use super::resumed_output::{ResumedOutput, read_ids};
 use super::table::Table;
 use super::{ExportQuery, ExportReport, read_from_start, rename_without_replacing};
@@ -183,7 +183,7 @@ impl PartialFile {
             sync_file(&merged_file)?;
             // The checkpoint does not describe the merged file.
             self.invalidate_checkpoint()?;
-            rename_file(&get_temporary_path(&self.output_path), &self.partial_path)?;
+            replace_locked_file(merged_file.path(), &self.partial_path)?;
             sync_parent_directory(&self.output_path)?;
             self.file = File::from_parts(merged_file.into_file(), &self.partial_path);
         }
