@@ -37,3 +37,11 @@ With one heap for all threads, 45% of the context switches of a catch-up on loop
 | mimalloc | 1.54 | 5.40 | 222 |
 
 The memory limit for this store is 94 MiB.
+
+## Result
+
+`lumen-bench roofline` on one core rose from 123,000 to 150,000 records/s, in each of three alternating runs on the loaded Zen 5. Both builds also differ by other changes to the peer, which that loop does not run.
+`peak_week` on one core then took 6.5 to 7.1 s, with 5.6 to 6.3 s of CPU time (5 runs, not alternated with the earlier ones).
+
+On an AMD EPYC without AVX-512, only the scalar change applies, and the same case takes 9.2 s (median of 15; at most 10.0 s). The roofline alone needs 4.4 s of that core.
+The rest is spread thinly. In the Zen 5's profile, the kernel has 22%, for packets, fsyncs and thread switches, the index with its fingerprints 11%, and `malloc` and copies 6%.

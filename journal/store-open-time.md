@@ -63,3 +63,21 @@ Real processes at commit 0561849; 1 million records of 400 B; a virtual disk wit
 | Directory size | 468 MB |
 
 One million own records add 16 MiB while pending and 32 MiB once saved (`--own`, three runs).
+
+## 11 million records
+
+The targets are 0.7 s with a cold cache, and 5 s without a snapshot. `store_benchmark create` and `open`, on 4 cores of an idle AMD EPYC without AVX-512, whose disk reads 4 GB/s. Three alternating runs.
+
+| Open | e0351611 | After both changes | Peak MiB before, after |
+|---|---|---|---|
+| Cold, with a snapshot of 400 MB | 0.77 to 0.92 s | 0.45 to 0.56 s | 436, 436 |
+| Cold, without one, 4.7 GB of log | 11.5 to 11.9 s | 4.9 to 5.9 s | 468, 494 |
+
+Each change affects one row.
+
+- **With a snapshot,** a third of the time went to finding each file's last record, by a second scan with a `BTreeMap` look-up per entry. The loader now does that while a leaf is in the cache.
+  Entries are also decoded and copied as arrays, not through iterators. What remains is the kernel's copy, page faults and `malloc`, on one thread. I planned threads for it, and did not need them.
+- **Without one,** up to 4 threads each parse one log file into index entries. The entries are applied in log order, and each batch is sorted and inserted in parallel. A batch grows with the index, to a sixteenth of it.
+  Threads split a batch only between shards, so the tree does not depend on their order. Short tails start no thread, which keeps simulations deterministic.
+
+The rebuild misses its target in two runs of three. The main thread is busy for 3.6 to 4.4 s of it, because the parallel steps alternate with serial accounting. In a profile, LtHash and the sketches have 30%, since a split branch hashes half of its entries again.
