@@ -28,6 +28,11 @@ impl Branch {
         self.installed.iter().chain(&self.proposed)
     }
 
+    /// Whether the branch is a recovery without an install, which has saved nothing.
+    pub fn is_unfinished(&self) -> bool {
+        self.installed.is_none() && !self.proposed.is_empty()
+    }
+
     /// Whether `configuration` is installed or proposed.
     pub fn contains(&self, configuration: &Arc<Configuration>) -> bool {
         self.installed.as_ref() == Some(configuration) || self.proposed.contains(configuration)
