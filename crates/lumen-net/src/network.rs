@@ -140,6 +140,20 @@ impl Network {
         .await
     }
 
+    /// Like [`Self::send_short_request`], if other requests make up for a loss. It is retransmitted only after
+    /// seconds, because at the start of an overload the retransmissions would multiply the queues.
+    pub async fn send_redundant_request<Request: Serialize + Sync, Response: DeserializeOwned>(
+        &self,
+        address: &PeerAddress,
+        service: Service,
+        request: &Request,
+        expected_response_bytes: usize,
+        timeout: Duration,
+    ) -> Result<Response, NetError> {
+        let (bytes, delivery) = (expected_response_bytes, Delivery::Redundant);
+        (self.exchange_messages(address, service, request, bytes, timeout, delivery)).await
+    }
+
     /// Like [`Self::send_short_request`], but it never uses a stream, and adds its traffic to `meter`.
     pub async fn send_datagram_request<Request: Serialize + Sync, Response: DeserializeOwned>(
         &self,

@@ -23,6 +23,7 @@ use crate::{
 pub(super) const MIN_RETRANSMISSION_DELAY: Duration = Duration::from_millis(400);
 /// A write waits for an fsync, and normally needs only some of its responses.
 const MIN_WRITE_RETRANSMISSION_DELAY: Duration = Duration::from_millis(800);
+const MIN_REDUNDANT_RETRANSMISSION_DELAY: Duration = Duration::from_secs(3);
 /// Later retransmissions wait up to this multiple of the first delay.
 const MAX_BACKOFF_FACTOR: u32 = 8;
 /// Beyond this, padding would cost more datagrams than the validation of the address.
@@ -33,13 +34,15 @@ const MAX_PADDED_BYTES: usize = 2 * FRAGMENT_BYTES;
 pub(crate) enum Delivery<'a> {
     /// In datagrams if the path and the sizes allow it, and otherwise on a stream.
     DatagramsOrStream,
+    /// The same, with late retransmissions.
+    Redundant,
     /// Never on a stream. The datagrams are added to `meter`.
     DatagramsOnly { meter: &'a TrafficMeter },
 }
 
 impl Delivery<'_> {
     fn allows_stream(self) -> bool {
-        matches!(self, Self::DatagramsOrStream)
+        !matches!(self, Self::DatagramsOnly { .. })
     }
 
     fn update_traffic(self, update: impl FnOnce(&mut Traffic)) {
@@ -148,6 +151,7 @@ impl<'a> Request<'a> {
         let mut registration = Registration::new(exchanges, self.key);
         self.send_under_limit(0, progress).await?;
         let min_delay = match self.service {
+            _ if matches!(self.delivery, Delivery::Redundant) => MIN_REDUNDANT_RETRANSMISSION_DELAY,
             Service::Write => MIN_WRITE_RETRANSMISSION_DELAY,
             _ => MIN_RETRANSMISSION_DELAY,
         };

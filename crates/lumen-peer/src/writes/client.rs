@@ -25,6 +25,8 @@ pub(super) struct Request<'a> {
     pub nonce: Nonce,
     pub known: KnownHistories,
     pub role: Role,
+    /// Whether the other voters, or the author's hedge, make up for a lost datagram.
+    pub is_redundant: bool,
 }
 
 impl Request<'_> {
@@ -47,14 +49,19 @@ impl Request<'_> {
         self.wait_for_backoff().await;
         let header = self.create_header(content);
         let size_factor = 1 + usize::from(matches!(self.role, Role::Coordinator { .. }));
-        let response = self.services.network.send_short_request(
-            &self.peer.address,
-            Service::Write,
-            &header,
-            size_factor * EXPECTED_RESPONSE_BYTES,
-            SHORT_REQUEST_TIMEOUT,
-        );
-        response.await
+        let (network, address) = (&self.services.network, &self.peer.address);
+        let (bytes, timeout) = (size_factor * EXPECTED_RESPONSE_BYTES, SHORT_REQUEST_TIMEOUT);
+        if self.is_redundant {
+            return (network.send_redundant_request(
+                address,
+                Service::Write,
+                &header,
+                bytes,
+                timeout,
+            ))
+            .await;
+        }
+        (network.send_short_request(address, Service::Write, &header, bytes, timeout)).await
     }
 
     /// Sends `body` and passes on the responses. A push in datagrams has neither a response nor a

@@ -93,6 +93,7 @@ pub(super) fn start_push(writes: &Arc<Writes>, holder: &Arc<PeerRecord>, body: B
             nonce: Default::default(),
             known: Default::default(),
             role: Role::Push,
+            is_redundant: false,
         };
         if let Ok(Err(error)) = timeout(ATTEMPT_TIMEOUT, request.send_body(body, drop)).await {
             report_failure(&task_writes, holder.peer_id(), &error);

@@ -90,6 +90,7 @@ impl BatchSender {
             nonce: self.nonce,
             known: (self.tally.lock().votes).get_known_histories_in(&self.ballot_ranges),
             role,
+            is_redundant: self.is_exchange_coordinator,
         }
     }
 

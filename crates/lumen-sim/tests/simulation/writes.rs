@@ -149,7 +149,9 @@ fn small_writes_of_idle_and_busy_authors_reach_all_holders_without_a_dial() {
         let initial_synced_count = count_synced_records();
         let get_author_datagram_count =
             || simulation.network().get_machine_load(peers[0].machine()).0;
-        for (interval_ms, max_author_datagrams_per_write, min_copy_count) in [(200, 15, 6), (10, 8, 5)] {
+        for (interval_ms, max_author_datagrams_per_write, min_copy_count) in
+            [(200, 15, 6), (10, 8, 5)]
+        {
             let records = simulation.create_records(100, 300);
             let (initial_counts, initial_author_count) =
                 (get_counts(), get_author_datagram_count());
@@ -161,7 +163,13 @@ fn small_writes_of_idle_and_busy_authors_reach_all_holders_without_a_dial() {
             sleep(Duration::from_secs(2)).await;
             // A quorum and a spare. The records of one batch share one spare.
             for record in &records {
-                assert!(peers[1..].iter().filter(|it| it.has_record(record.id())).count() >= min_copy_count);
+                assert!(
+                    peers[1..]
+                        .iter()
+                        .filter(|it| it.has_record(record.id()))
+                        .count()
+                        >= min_copy_count
+                );
             }
             // Pushes wait up to 15 s at the sender, and 4 s at the receiver.
             sleep(Duration::from_secs(18)).await;
