@@ -41,7 +41,7 @@ Real processes, `peak_week` with 18 holders, alternately, 4 runs per cell. The m
 | Also: forwarded sources count half toward a full downlink, and TCP writes wait 3 ms for more packets | 6.06 to 6.25 | 6.55 to 7.96 | 7.16 to 8.10 | 127 to 134 |
 | 16 sources, half for forwarded ones, earlier preemption and at most 4 parts | 6.10 to 6.16 | 6.82 to 7.52 | 7.96 to 9.10 | 129 to 142 |
 
-None was kept: more preemption costs more than it balances. In an earlier network, before BBR's restart, the unchanged scheduler took 6.11 to 6.45 s (6 runs), 6.68 to 6.93 s (4) and 6.91 to 7.72 s (8).
+In the run of 9.76 s the peer stopped reading for seconds, probably for its shared disk. None was kept: more preemption costs more than it balances. In an earlier network, before BBR's restart, the unchanged scheduler took 6.11 to 6.45 s (6 runs), 6.68 to 6.93 s (4) and 6.91 to 7.72 s (8).
 That series was meant as the same comparison, but the benchmark renames its binaries, whose names selected the variants.
 
 On TCP links, turns of 1 or 2 packets instead of 5 were slower (58 MB: 5.98 to 6.38 s against 5.83 to 5.91), and a stall filter that starts at 12 ms or is always on changed little.

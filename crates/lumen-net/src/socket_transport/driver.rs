@@ -14,7 +14,8 @@ use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::cipher::PeerCipher;
-use super::tcp::{TcpLinks, bind_listener};
+use super::tcp::TcpLinks;
+use super::tcp_setup::bind_listener;
 use super::udp::UdpPort;
 use crate::{
     Datagram, ForwardingLimits, Link, PeerAddress, Received, Router, RouterOptions, Traffic,

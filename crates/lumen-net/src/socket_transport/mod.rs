@@ -12,6 +12,7 @@ mod relay_server;
 mod send_buffer;
 mod tcp;
 mod tcp_bundle;
+mod tcp_setup;
 #[cfg(test)]
 mod tests;
 mod tls;

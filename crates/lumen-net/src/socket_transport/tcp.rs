@@ -1,44 +1,33 @@
-//! TCP links, for peers without UDP: their table, and the setup of their connections.
+//! TCP links, for peers without UDP: their table, and the task that runs each.
 
 use std::collections::HashMap;
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use socket2::Type;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::io::AsyncReadExt;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::driver::Driver;
 use super::tcp_bundle::{Bundle, BundleHandler, JOIN_MARKER, Outgoing, Token};
-use super::udp::{bind_socket, canonicalize_address};
+use super::tcp_setup::{
+    AUXILIARY_SEGMENT_BYTES, MIN_SEGMENT_BYTES, PRIMARY_SEGMENT_BYTES, SEGMENTS_PER_TURN,
+    accept_join, configure_stream, connect_stream, request_join,
+};
+use super::udp::canonicalize_address;
 use crate::Link;
 
-const LISTEN_BACKLOG: i32 = 256;
 /// A full queue drops packets, like a router.
 const SEND_QUEUE_LENGTH: usize = 1024;
 /// The time to connect, and then again to deliver the first packet that the router accepts.
 const SETUP_TIMEOUT: Duration = Duration::from_secs(4);
 /// A second attempt to connect starts after this long, because TCP repeats a lost one only after 1 s.
 const CONNECT_HEDGE_DELAY: Duration = Duration::from_millis(250);
-/// A new connection recovers from an outage sooner than TCP's exponential backoff.
-/// On Linux, a connection closes if sent bytes stay unacknowledged for this long.
-#[cfg(target_os = "linux")]
-const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(4);
-/// The TCP payload of an IPv4 packet of 1,200 bytes. A path may drop larger ones without an ICMP error.
-const PRIMARY_SEGMENT_BYTES: usize = 1160;
-/// The same for 576 bytes, once a link has failed. A view then exceeds TCP's initial window.
-const MIN_SEGMENT_BYTES: usize = 536;
-/// The same for 1,500 bytes. Auxiliary connections carry packets only after such a segment has passed.
-const AUXILIARY_SEGMENT_BYTES: usize = 1460;
-/// Two turns fit in TCP's initial window.
-const SEGMENTS_PER_TURN: usize = 4;
 const AUXILIARY_CONNECTIONS_PER_LINK: usize = 7;
 /// Exceeds the lifetime of a route.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -46,12 +35,6 @@ const MAX_OUTGOING_LINKS: usize = 256;
 /// The bound on the links of each direction that have not delivered an accepted packet.
 const MAX_PENDING_LINKS: usize = 128;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
-
-pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = bind_socket(address, Type::STREAM)?;
-    socket.listen(LISTEN_BACKLOG)?;
-    TcpListener::from_std(socket.into())
-}
 
 struct Entry {
     bundle: Arc<Bundle<LinkHandler>>,
@@ -355,79 +338,14 @@ async fn run_auxiliary(bundle: &Bundle<LinkHandler>, stream: TcpStream) -> io::R
     (bundle.run_auxiliary(stream, SEGMENTS_PER_TURN * AUXILIARY_SEGMENT_BYTES)).await
 }
 
-/// The dialer's part of the setup of an auxiliary connection. The one with `is_probe` exchanges a full
-/// segment and then sets `has_full_mtu`, for which all wait.
-async fn request_join(
-    mut stream: TcpStream,
-    token: Token,
-    is_probe: bool,
-    has_full_mtu: &watch::Sender<bool>,
-) -> io::Result<TcpStream> {
-    let mut padding = vec![0; if is_probe { AUXILIARY_SEGMENT_BYTES } else { 1 }];
-    let length = (padding.len() as u16).to_be_bytes();
-    let request = [&JOIN_MARKER.to_be_bytes()[..], &token, &length, &padding].concat();
-    stream.write_all(&request).await?;
-    stream.read_exact(&mut padding).await?;
-    if is_probe {
-        has_full_mtu.send_replace(true);
-    }
-    has_full_mtu.subscribe().wait_for(|it| *it).await.ok();
-    stream.write_u8(0).await?;
-    Ok(stream)
-}
-
-/// Echoes the padding that follows the token, and waits for the dialer's confirmation.
-async fn accept_join(mut stream: TcpStream) -> io::Result<TcpStream> {
-    let (mut buffer, length) = ([0; AUXILIARY_SEGMENT_BYTES], stream.read_u16().await?);
-    let padding = (buffer.get_mut(..length.into())).ok_or(io::ErrorKind::InvalidData)?;
-    stream.read_exact(padding).await?;
-    stream.write_all(padding).await?;
-    stream.read_u8().await?;
-    Ok(stream)
-}
-
-fn configure_stream(stream: &TcpStream) {
-    stream.set_nodelay(true).ok();
-    #[cfg(target_os = "linux")]
-    {
-        let socket = socket2::SockRef::from(stream);
-        (socket.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT))).ok();
-        // Packets then wait in the link's queue, from which the first free connection takes them.
-        (socket.set_tcp_notsent_lowat((SEGMENTS_PER_TURN * AUXILIARY_SEGMENT_BYTES) as u32)).ok();
-        // Unlike CUBIC, it keeps its rate under random loss. The system may lack it.
-        socket.set_tcp_congestion(b"bbr").ok();
-    }
-}
-
-/// Dials from the IP address that the peer listens on. On Linux, the handshake applies `segment_bytes`
-/// to both directions.
-async fn connect_stream(
-    bound_address: SocketAddr,
-    address: SocketAddr,
-    #[cfg_attr(not(target_os = "linux"), expect(unused_variables))] segment_bytes: usize,
-) -> io::Result<TcpStream> {
-    let socket = match address {
-        SocketAddr::V4(_) => TcpSocket::new_v4()?,
-        SocketAddr::V6(_) => TcpSocket::new_v6()?,
-    };
-    if !bound_address.ip().is_unspecified() {
-        socket.bind((bound_address.ip(), 0).into())?;
-    }
-    #[cfg(target_os = "linux")]
-    socket2::SockRef::from(&socket).set_tcp_mss(segment_bytes as u32)?;
-    let stream = socket.connect(address).await?;
-    configure_stream(&stream);
-    Ok(stream)
-}
-
 #[cfg(all(test, target_os = "linux"))]
 #[tokio::test]
 async fn segments_of_both_directions_fit_the_smallest_mtu_after_a_failed_link() {
-    let address = SocketAddr::from(([127, 0, 0, 1], 0));
+    let address = std::net::SocketAddr::from(([127, 0, 0, 1], 0));
     let sockets = super::Sockets::bind(address, None).await.unwrap();
     let key = lumen_core::SecretKey::from_bytes([1; 32]);
     let (driver, _) = Driver::start(sockets, &key, Default::default(), false);
-    let listener = bind_listener(address).unwrap();
+    let listener = super::tcp_setup::bind_listener(address).unwrap();
     let link = Link::TcpOutgoing(listener.local_addr().unwrap());
     for expected_bytes in [1100..=1160, 500..=536] {
         driver.send_over_tcp(link, vec![0]);
