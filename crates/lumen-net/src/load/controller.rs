@@ -53,6 +53,8 @@ const EXEMPT_RECORD_COUNT: usize = 50;
 const TIMER_DELAY_COUNT: usize = 5;
 /// A shorter delay of a timer can come from one long job.
 const MIN_TIMER_DELAY: Duration = Duration::from_millis(100);
+/// Timeouts and pauses are multiples of the queuing delay, and would otherwise last for minutes.
+const MAX_TIMER_DELAY: Duration = Duration::from_millis(400);
 /// A round trip waits for the processor at both ends, and for several turns of a process with a backlog.
 const TIMER_DELAY_FACTOR: u32 = 10;
 
@@ -222,7 +224,7 @@ impl LoadController {
             .round_trips
             .get_queuing_delay(self.now, ESTIMATE_LIFETIME);
         match timer_delay >= MIN_TIMER_DELAY {
-            true => delay.max(TIMER_DELAY_FACTOR * timer_delay),
+            true => delay.max(TIMER_DELAY_FACTOR * timer_delay.min(MAX_TIMER_DELAY)),
             false => delay,
         }
     }

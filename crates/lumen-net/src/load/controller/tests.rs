@@ -186,6 +186,9 @@ fn late_timers_are_a_queuing_delay_unless_they_are_few() {
         (200, 2000),
         (5, 2000),
         (5, 0),
+        (9000, 2000),
+        (9000, 2000),
+        (9000, 4000),
     ] {
         controller.add_timer_delay(Duration::from_millis(delay_ms));
         assert_eq!(controller.get_queuing_delay().as_millis(), expected_ms);
