@@ -8,6 +8,18 @@ takes a forwarder and hole punching: 9 packets instead of 2, for a route that is
 All figures are from real processes under `lumen-bench requests` unless stated, one run each, on a machine with a load average of 50 to 500. The new builds had no link-time optimization,
 which overstates their CPU time. [The current figures](../docs/performance/requests.md) are in the docs.
 
+| Per request, in all peers | Before: 96 peers | After | Before: 200 peers | After |
+|---|---|---|---|---|
+| Write: packets | 58 | 27 | 67 | 28 |
+| Write: CPU, ms | 20 | 17 | 21 | 16 |
+| Write: fsyncs | 34 | 21 | | 21 |
+| Write: p99, s | 0.33 | 0.34 | 0.42 | 0.55 |
+| Miss: packets | 41 | 17 | 34 | 13 |
+| Miss: CPU, ms | 8.5 | 4.8 | 5.2 | 8.0 |
+| Miss: p99, s | 0.50 | 0.42 | 0.69 | 0.67 |
+
+The runs among 200 peers subtract an idle rate that was still falling, so they understate the packets of a miss.
+
 ## Design
 
 | Decision | Reason | Rejected |
@@ -26,8 +38,9 @@ which overstates their CPU time. [The current figures](../docs/performance/reque
 and coordinators of nearly everything. Any holder as the coordinator gave 1,220.
 
 **Hedges under overload.** The queuing delay is the lower tercile over peers, so it does not show that only the voters are saturated. About 70% of the authors hedged, and a write took 59 datagrams. The hedge now follows the highest recent latency,
-and is recomputed while it waits. A coordinator no longer replaces late voters of a short write, and stops its retransmissions after the save. That gave 1,250 to 1,350.
-The same test also requires that no admitted write stays pending for 30 s. Across the variants 0 to 7 of about 1,200 did, all by timing, so that test has little margin.
+and is recomputed while it waits. A coordinator no longer replaces late voters of a short write, and stops its retransmissions after the save. That gave 1,250 to 1,450.
+The same test also requires that no admitted write stays pending for 30 s, and 3 of 6 seeds failed that. Shorter pauses before a retry changed nothing. The queues of the first seconds, 8 s long,
+were mostly the coordinators' retransmissions. With the first one after 3 s instead of 0.8 s, all 6 seeds pass and save 1,400 to 1,540. The slowest write still takes up to 29 s.
 
 **A fifth of the writes were never pushed, on real processes only.** The cost per write rose from 30 packets to 47 and 76 over 90 s, while gossip went from 13 to 67 rounds per second. The first guess was that gossip fetched records in flight,
 and the window of arrivals was widened for nothing. A log of each record that a round delivered showed 95 records that were missing at nearly all of their holders. On a tmpfs, the coordinator's own append could finish before its future was first polled.
@@ -35,9 +48,12 @@ The fan-out took that acknowledgement for the response of an earlier coordinator
 
 **The delay of a push first grew with its wait,** because it was measured from the 32nd latest arrival to now. After a burst, every push waited the whole 15 s.
 
+**Three tests passed by timing alone.** A proposer's collect fetched records whose pushes were in flight, so it now waits 2 round trips for them. A listing from the own store read each page and then asked the voters;
+it now does both at once. And a founder's disk stalled before its vote was handed over. The proposers now skip their pause of 250 ms while it is the sole voter, which shortens that window and does not close it.
+
 ## Costs
 
-- Under load a write takes 2 round trips instead of 1. The median in the home network stayed at 0.17 s, because the first one used to be forwarded.
+- Under load a write takes 2 round trips instead of 1. The median went from 0.09 to 0.17 s among 96 peers, and stayed at 0.17 s among 200.
 - For up to 19 s, a saved record is on only 6 voters, its coordinator and its author. If the coordinator dies meanwhile, gossip makes the other copies.
 - Every vote of a catch-up or a listing under load finds differences.
 - A coordinator dials every holder of a batch over 8 KiB. Imports in a large home network were not measured again.

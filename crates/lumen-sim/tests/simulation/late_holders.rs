@@ -118,10 +118,9 @@ fn stalling_holder_whose_slice_keeps_growing_does_not_delay_completion() {
     return_beside_a_growing_holder(true);
 }
 
-/// The founder's sole vote needs a ballot from every holder, which the mock never sends.
+/// The founder's sole vote needs a ballot from every holder, so its handover must precede the mock.
 #[test]
-#[should_panic(expected = "is_complete(&peer)")]
-fn known_issue_stalling_holder_blocks_a_founder_that_is_still_the_sole_voter() {
+fn stalling_holder_that_joins_a_new_ring_blocks_no_catch_up() {
     return_beside_a_growing_holder(false);
 }
 
