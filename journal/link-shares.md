@@ -57,3 +57,15 @@ On TCP links, turns of 1 or 2 packets instead of 5 were slower (58 MB: 5.98 to 6
 | The tail, in which a restarted unit needs 3 forwarded round trips | 0.4 to 1 |
 
 In the slower network, the downlink carried only about 10 MB/s for seconds, although no forwarder's uplink was full. The scratch program does not show that, and its cause is not established.
+
+## Result
+
+Real processes with 18 holders and cold files, 3 runs per cell, with the other changes to the catch-up of that time. The load average was over 400, and the build had no link-time optimization.
+
+| Case | No UDP | At 1% loss | Symmetric | At 1% loss |
+|---|---|---|---|---|
+| `overnight` | 0.98 to 1.10 s | 1.12 to 1.40 | 0.81 to 0.85 | 0.77 to **3.37** |
+| `ordinary_week` | 1.17 to 1.25 | 1.34 to 1.66 | 0.94 to 0.96 | 1.08 to 1.27 |
+| `empty_disk` | 11.93 to 13.23 | 12.86 to 13.87 | 11.15 to 11.33 | 11.39 to 11.75 |
+
+`empty_disk` took 122.5 to 123.9 B per record on the link without loss. The run of 3.37 s was not traced.
