@@ -4,7 +4,7 @@ use super::*;
 
 #[test]
 fn date_spellings_give_the_same_timestamp() {
-    let cases = r"2024-01-31 ~ 31/01/2024 ~ 1/31/2024 ~ 31.01.2024 ~ 2024/1/31 ~ 31 Jan 2024
+    let cases = r#"2024-01-31 ~ 31/01/2024 ~ 1/31/2024 ~ 31.01.2024 ~ 2024/1/31 ~ 31 Jan 2024
         January 31, 2024 ~ 31-JAN-2024 ~ 20240131 ~ 31.I.2024 ~ 2024-01-31/2024-02-02 ~ 2024-W05-3
             | @ | times 2024-01-31
         2024-01-31T18:30:00Z ~ 2024-01-31 18:30:00.0 ~ 2024-01-31T20:30+02:00 ~ 2024-01-31 13:30:00 -0500
@@ -19,8 +19,8 @@ fn date_spellings_give_the_same_timestamp() {
         01/02/2024 | @ --date-order month-first | times 2024-01-02
         2020-11-01 1:30 CST | @ --time-zone America/Chicago | times 2020-11-01T07:30:00Z
         2020-06-15 6:01:02 PM CDT | @ --time-zone America/Chicago | times 2020-06-15T23:01:02Z
-            | @ ~ @ --time-zone Europe/Brussels | error has the time zone
-        Mon Jun 15 2020 18:01:02 GMT-0500 (CDT) | @ | times 2020-06-15T23:01:02Z";
+            | @ ~ @ --time-zone Europe/Brussels | error has the time zone "CDT"
+        Mon Jun 15 2020 18:01:02 GMT-0500 (CDT) | @ | times 2020-06-15T23:01:02Z"#;
     let cases = cases.replace('@', "--timestamp-column eventDate");
     assert_template("Event Date;n\n{};1\n", &cases);
 }

@@ -26,9 +26,6 @@ impl Reconfiguration {
         &self,
         ranges: &[AddressRange],
     ) -> Result<(), RecoveryError> {
-        if self.services.store.has_disk_failed() {
-            return Ok(());
-        }
         let ranges = subtract_ranges(ranges.to_vec(), [self.slice.get_slice().range()]);
         let parts = Vec::from_iter(ranges.iter().flat_map(|it| it.split_at_zero()));
         let results = stream::iter(parts)

@@ -184,12 +184,35 @@ fn paused_peer_reports_that_it_recovered_nothing() {
     });
 }
 
-/// All holders of the records are lost, so in some ranges no online peer has a slice.
 #[test]
 fn recovery_includes_the_records_that_only_their_online_author_has() {
+    check_recovery_from_the_author(false);
+}
+
+#[test]
+fn recovery_includes_the_records_of_an_author_whose_disk_takes_no_writes() {
+    check_recovery_from_the_author(true);
+}
+
+/// All holders of the records are lost, so in some ranges no online peer has a slice.
+fn check_recovery_from_the_author(is_disk_read_only: bool) {
     run_simulation(5, async |simulation| {
         let (mut peers, records) = start_ring(&simulation, 40).await;
         let author = peers.pop().unwrap();
+        if is_disk_read_only {
+            author.disk().fail_syncs(0, u64::MAX);
+            let store = author.peer().store().clone();
+            while !store.has_disk_failed() {
+                let records = simulation.create_records(1, 100);
+                assert!(
+                    store
+                        .append_records(&records, lumen_store::Origin::Own)
+                        .is_err()
+                );
+                sleep(Duration::from_secs(1)).await;
+            }
+            sleep(Duration::from_secs(30)).await;
+        }
         let opposite_address = author.peer_id().position().wrapping_add(1 << 31);
         peers.sort_by_key(|it| {
             it.peer_id()
