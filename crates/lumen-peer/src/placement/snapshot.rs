@@ -28,6 +28,9 @@ const SUFFICIENT_COUNT_AFTER_MASS_LOSS: usize = 6;
 /// A slice that has never been complete is at most this multiple of the neighbors' median length.
 const MAX_FIRST_LENGTH_FACTOR: u64 = 4;
 
+/// A peer votes within this multiple of its required length.
+const MAX_VOTING_LENGTH_FACTOR: u64 = 2;
+
 static NO_PEERS: BTreeSet<PeerId> = BTreeSet::new();
 
 /// A peer and its neighborhood at one instant.
@@ -58,6 +61,8 @@ pub struct Snapshot<'a> {
 pub struct Target {
     /// The length that the slice should have now.
     pub length: u64,
+    /// The part of `length` in which the peer offers to vote. The rest is hysteresis, far from the other holders.
+    pub voting_length: u64,
     /// The length within which it is one of the nearest machines, without which no other can withdraw.
     pub essential_length: u64,
     /// Whether it grows further once a short delay or the grace period has passed.
@@ -145,6 +150,7 @@ impl Snapshot<'_> {
         }
         Target {
             length: target_length,
+            voting_length: target_length.min(MAX_VOTING_LENGTH_FACTOR * required_length),
             essential_length: writable_length,
             is_growth_pending: shortfall.is_undecided || repair_length > target_length,
         }
@@ -520,6 +526,11 @@ pub(crate) fn compute_holder_rank(
     (exceeds_quota, address.wrapping_sub(position))
 }
 
+/// Whether a slice of `slice_length` addresses is too long for its quota, by more than rounding adds.
+pub(crate) fn exceeds_quota(slice_length: u64, max_slice_length: u64) -> bool {
+    slice_length > compute_relief_limit(max_slice_length)
+}
+
 /// The longest slice that the quota of a peer at `position` allows.
 fn get_max_range(position: Address, max_slice_length: u64) -> AddressRange {
     round_outward(position, max_slice_length.min(RING_LENGTH))
@@ -537,4 +548,57 @@ fn clip_to_quota(
 /// The length up to which a peer with room relieves a full one.
 fn compute_relief_limit(max_slice_length: u64) -> u64 {
     max_slice_length.saturating_add(max_slice_length / 4)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use lumen_core::Timestamp;
+    use lumen_net::PeerAddress;
+
+    use super::*;
+
+    const NEIGHBOR_LENGTH: u64 = RING_LENGTH / 256;
+
+    fn create_neighbor(number: u8) -> Arc<PeerRecord> {
+        let peer_id = PeerId([number; 32]);
+        let range = AddressRange::new(peer_id.position(), NEIGHBOR_LENGTH);
+        Arc::new(PeerRecord {
+            address: PeerAddress::new(peer_id, Vec::new()),
+            machine_id: number.to_string().into(),
+            version: 1,
+            max_slice_length: RING_LENGTH,
+            wire_revision: 0,
+            allowance_bytes: None,
+            target_range: range,
+            incarnation: 0,
+            started_at: Timestamp(0),
+            slice: Slice::with_state(range, ChunkState::Complete),
+        })
+    }
+
+    #[test]
+    fn first_slice_is_bounded_by_the_neighbors_slices_in_a_view_with_gaps() {
+        let snapshot = Snapshot {
+            position: 0,
+            machine_id: "own",
+            replication: 12,
+            neighborhood: &Neighborhood {
+                epoch: 0,
+                is_known: true,
+                known_range: AddressRange::FULL,
+                neighbors: (0..20).map(create_neighbor).collect(),
+                suspected_ids: BTreeSet::new(),
+                departed_ids: BTreeSet::new(),
+            },
+            is_saturated: false,
+            slice: &Slice::default(),
+            length: 0,
+            stored_length: 0,
+            max_slice_length: RING_LENGTH,
+        };
+        let target = snapshot.compute_target(&mut Sizer::default(), Duration::ZERO);
+        assert_eq!(target.length, MAX_FIRST_LENGTH_FACTOR * NEIGHBOR_LENGTH);
+    }
 }
