@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use lumen_core::ranges::{split_at_boundaries, subtract_ranges};
 use lumen_core::{AddressRange, PeerId};
+use lumen_store::StoreError;
 use rand::RngExt;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -117,7 +118,7 @@ impl Reconfiguration {
                 steps.insert(step.clone(), None);
                 let (this, step) = (self.clone(), step.clone());
                 self.services.executor().spawn_detached(async move {
-                    let result = Box::pin(this.run_step(&step)).await;
+                    let result = Box::pin(this.run_step_until_stall(&step)).await;
                     (this.recovery_steps.lock()).insert(step.clone(), Some(result));
                     // A later `lumen recover` must not get this result.
                     sleep(2 * MAX_RESPONSE_DELAY + REQUEST_TIMEOUT).await;
@@ -135,6 +136,16 @@ impl Reconfiguration {
             }
         };
         timeout(MAX_RESPONSE_DELAY, take_result).await.ok()?
+    }
+
+    /// A step has no timeout, because it can transfer a whole slice.
+    async fn run_step_until_stall(&self, step: &RecoveryStep) -> Result<(), RecoveryError> {
+        let running = async { Ok::<_, StoreError>(self.run_step(step).await) };
+        let result = (self.replication.ingest.disk)
+            .limit_stall(RETRY_DURATION, running)
+            .await;
+        let machine_id = &self.services.config.machine_id;
+        result.map_err(|_| RecoveryError::HolderFailed(machine_id.clone()))?
     }
 
     async fn run_step(&self, step: &RecoveryStep) -> Result<(), RecoveryError> {

@@ -131,7 +131,7 @@ pub(crate) enum RoundKind {
 pub(crate) struct Replication {
     services: Arc<Services>,
     slice: Arc<SliceManager>,
-    ingest: Arc<Ingest>,
+    pub ingest: Arc<Ingest>,
     status: Mutex<ReplicationStatus>,
     activity_times: timing::ActivityTimes,
     region_counts: Mutex<statistics::RegionCounts>,

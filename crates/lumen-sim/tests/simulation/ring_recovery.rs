@@ -316,3 +316,33 @@ fn recovery_proposes_anew_once_its_voters_have_lost_their_votes() {
     let lineages = recover_with_read_errors(2000, Duration::from_hours(1));
     assert!(lineages.into_values().any(|is_installed| is_installed));
 }
+
+#[test]
+fn recovery_ends_and_names_a_holder_whose_disk_has_stalled() {
+    run_simulation(1, async |simulation| {
+        let peers = simulation.add_peers(9).await;
+        sleep(Duration::from_secs(60)).await;
+        let (survivors, lost_peers) = peers.split_at(4);
+        lost_peers.iter().for_each(SimulatedPeer::kill);
+        sleep(Duration::from_secs(60)).await;
+        let stalled = survivors[1].peer();
+        (survivors[1].process()).set_disk_latency(Duration::from_hours(100));
+        let write = stalled.write_payload("payload".into(), None, Duration::from_secs(1));
+        assert!(write.await.is_err());
+        let options = RecoveryOptions {
+            is_dry_run: false,
+            is_forced: true,
+        };
+        let recovery = survivors[0].peer();
+        let recovery = tokio::time::timeout(Duration::from_mins(5), recovery.recover_ring(options));
+        let report = recovery.await.expect("the recovery ends").unwrap();
+        let machine_name = format!("{:?}", stalled.get_status().machine_id);
+        assert!(
+            report
+                .failures
+                .iter()
+                .any(|it| it.message.contains(&machine_name)),
+            "{report:?}"
+        );
+    });
+}
