@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::future::{BoxFuture, FusedFuture, ready};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt};
+use lumen_core::ranges::{RangeSet, subtract_ranges};
 use lumen_core::{Address, AddressRange, PeerId};
 use lumen_quorum::{Ballot, KnownHistories, Tally};
 use tokio::time::{Instant, sleep};
@@ -65,6 +66,7 @@ impl Voting {
         // The voters whose early stamps have arrived since their latest request.
         let mut stamped_ids = BTreeSet::new();
         let mut request_counts = BTreeMap::<PeerId, u32>::new();
+        let mut asked_ranges = BTreeMap::<PeerId, RangeSet>::new();
         // The holders that have been asked for their stamps.
         let mut stamp_source_ids = BTreeSet::new();
         let mut all_holder_ids: Option<Vec<PeerId>> = None;
@@ -84,8 +86,12 @@ impl Voting {
                     && *request_count < MAX_REQUEST_COUNT - 1
                     && stamped_ids.contains(&peer_id)
                     && tally.is_stamp_behind(peer_id);
-                if is_outdated || *request_count < MAX_REQUEST_COUNT && running_ids.insert(peer_id)
-                {
+                // A newer history can name a voter elsewhere after an outdated one has used up its requests.
+                let asked = asked_ranges.entry(peer_id).or_default();
+                let has_requests_left = *request_count < MAX_REQUEST_COUNT
+                    || !subtract_ranges(ranges.clone(), asked.iter()).is_empty();
+                if is_outdated || has_requests_left && running_ids.insert(peer_id) {
+                    ranges.iter().for_each(|range| asked.insert(*range));
                     let delay =
                         (!is_outdated).then(|| RETRY_DELAY * request_count.saturating_sub(1));
                     let work = self.ask_voter(tally, peer_id, ranges, delay, &ask);
