@@ -54,6 +54,27 @@ The simulator counts voting requests with the transport's packets, so the first 
 
 Four loops each probed a range without a quorum on their own, and each fell back to asking every holder. A core with 40 peers saturates at about 25 packets per peer and second (arithmetic, from the first table).
 
+## Second run: 597e1ae0
+
+It has one prober per peer, polls by look-up, late timers as a sign of saturation, a bounded first slice, and the new paths of writes and catch-up. Their gains are not separated here.
+The machines were other ones, and the host stole 9% of their time under load instead of 5%.
+
+| Measure | First run | Second run |
+|---|---|---|
+| Lost records; `not_found` for saved ones | 0; 0 | 0; 0 |
+| Writes that were not on 4 machines in time | 4,048 | 1,148 |
+| Peers that had not converged at the end; rounds over 16 kB | 136; 1 | 2, which never joined; 0 |
+| From the heal until the read p99 is under 1.5 s | Over 140 s | 70 s |
+| Sent per peer: under load; in the partition | 5.4; 23 to 41 kB/s | 3.9; 20 to 25 kB/s |
+| Busy share of the cores: under load; in the partition; from 60 s after the heal | 50%; 96%; 92% | 49%; 94%; 38% |
+| Largest peer | 245 MiB | 29 MiB |
+| Write p50 and p99 before any failure, over the 10 s intervals | 0.35 to 0.36; 0.84 to 1.03 s | 0.37 to 0.44; 0.78 to 1.18 s |
+| Returns after a week: p50, p99, maximum | 1.6, 6.0, 8.9 s | 1.4, 10.2, 37.4 s |
+| Restart of all: p50, p99, maximum | 48, 77, 460 s | 45, 78, 172 s |
+
+**What stands in the way.** The cores still saturate 10 s into the partition, and during the replacement of 30 peers per second. No function has over 3% in a profile of a saturated machine, and the kernel has 40%, so only fewer packets help.
+The tail of the returns got worse. Its five slowest started within 25 s after the loss of 5% of the machines, when the median machine was 62% busy and the busiest 99%. One run each cannot say whether the code or the slower machines caused that.
+
 ## An idle peer
 
 80 real peers on loopback, without status requests: 1.0 ms of CPU and 12.6 wake-ups per second each. By `perf`, 37% is the runtime's parking and waking, and no function of lumen has over 7%; `start_probes` has 6%.

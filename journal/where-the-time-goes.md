@@ -122,3 +122,27 @@ The join took four layouts:
 The third layout is a hard case worth keeping in mind. Its medians and maxima were 1.76 and 3.30 s (`overnight`), 2.17 and 2.96 s (`ordinary_week`), and 7.89 and 10.18 s (`peak_week`), in 20 runs each.
 
 Still easier than reality: the sources read from memory, the virtual disk is fast, and all links have the same round trip.
+
+## Among 4,000 peers
+
+Real processes on 100 one-core machines with 40 peers each, one run per build; [the method](rehearsal-with-voters.md#method). This is a tenth of the full network, and a slice has about 12,000 records instead of a million.
+The run of 40,000 peers costs 15 times as much, and waits until this one is clean. About 200 peers return after a week and lack 10,000 records, while the network takes 300 writes/s and 5% of its machines die.
+
+The limit is that of `ordinary_week`, 0.46 s, if the shared core has time for 0.06 s of verification. Each moment of a catch-up counts for one step, by the peer's own log line. Times are in ms, from the opening of the store.
+
+| Step | e0351611: 50%, 90%, last | 597e1ae0: 50%, 90%, last | Its mean in the fastest 90% | In the slowest 10% | Mostly |
+|---|---|---|---|---|---|
+| Opening | 26, 55, 330 | 31, 101, 1,646 | 38 | 249 | Computing |
+| Join, and waiting for holders | 256, 463, 986 | 259, 445, 2,830 | 288 | 808 | Round trips |
+| Dial | 5, 42, 185 | 0, 8, 11,859 | 7 | 651 | Round trips |
+| Discovery | 221, 352, 692 | 246, 472, 9,911 | 264 | 1,060 | Round trips |
+| Transfer | 137, 309, 5,167 | 31, 269, 1,680 | 61 | 506 | The link |
+| Verification | 186, 339, 1,305 | 185, 392, 2,552 | 191 | 761 | Computing, or waiting for the core |
+| Append and fsync | 230, 434, 1,370 | 338, 670, 3,262 | 342 | 1,174 | The disk, or waiting for the core |
+| Checks | 304, 532, 1,083 | 116, 199, 1,319 | 133 | 302 | Round trips |
+| All | 1,466, 2,222, 8,728 | 1,292, 2,154, 35,278 | 1,305 | 5,396 | 2.8 times the limit at the median |
+
+The join's percentiles leave out the wait for holders. Before the loss, the machines spent 18% of their time in programs, 21% in the kernel, 1% waiting for the disk and 51% idle; the host stole 9%.
+
+**The last ones were last because of a fault elsewhere.** 14 of the 20 slowest started within 35 s after the machines died, against 27 of the other 181. The repairs then fill the shared cores, and every step of a catch-up takes 3 to 4 times as long, the local ones too.
+On a shared core, verification and fsync are 41% of a catch-up, against 2% on the single machine above.
