@@ -26,7 +26,7 @@ The runs among 200 peers subtract an idle rate that was still falling, so they u
 |---|---|---|
 | One fan-out, run by the author or by a coordinator | The coordinator gained hedging and repeated votes, and the delegation tree went. | A second hedge inside the old forwarding code |
 | Under load, every short write has a coordinator, which asks a quorum and one spare | It knows the voters, and its routes to them stay in use. | The author asks 6 voters itself: it does not know them, and its pushes cannot be batched, because it rarely writes twice to one holder. |
-| Without load, the author still asks all voters and pushes at once | It saves a round trip, and the capacity is idle. Fault tests require a save in one round trip beside 3 dead voters. | One mode for all loads |
+| Without load, the author still asks all voters and pushes at once | It saves a round trip, and the capacity is idle. Fault tests require a save in one round trip beside 3 dead voters. | One mode for all loads. Counting own writes fully as load: a lone author with one write per 2 s then paid a round trip for nothing, which failed a test of write latency. |
 | Pushes wait for 32 arrivals, at most 15 s | A batch then has about 3 records at any rate, and two holders differ by less than one sketch of a vote. | A fixed 15 s: at a high rate, the records in flight overflow the list that gossip leaves out. |
 | A miss asks a quorum and one spare, with no hole punching at a first contact | The same two round trips as a coordinator would take. | A coordinator for reads: its ballots would need signatures. |
 | An author votes for its own write once the others are late | With 4 voters of which one is silent, the write waited 8 s for a change of voters. | Voting always: it reads every record of an import again. |

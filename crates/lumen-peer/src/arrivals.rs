@@ -1,6 +1,7 @@
 //! The records that have just arrived. Sync rounds leave them out, and their rate sets the delay of pushes.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use lumen_core::{IdPrefix, Timestamp};
@@ -15,6 +16,7 @@ const MAX_BATCHED_ARRIVAL_AGE: Duration = Duration::from_secs(24);
 const MAX_BATCHED_ARRIVAL_COUNT: usize = 125;
 /// Short writes are frequent if this many have arrived within [`MAX_BATCHED_ARRIVAL_AGE`].
 const MIN_FREQUENT_WRITE_COUNT: usize = 6;
+const OWN_WRITE_PERIOD: usize = 3;
 /// A push waits for this many arrivals, which bounds the difference between two holders.
 const PUSH_DELAY_RECORD_COUNT: usize = 32;
 /// With the receiver's delay, this is below [`MAX_BATCHED_ARRIVAL_AGE`].
@@ -35,10 +37,19 @@ pub(crate) struct Arrivals {
     records: Mutex<VecDeque<Arrival>>,
     /// The times of the latest short writes, newest first.
     short_write_times: Mutex<VecDeque<Instant>>,
+    own_write_count: AtomicUsize,
 }
 
 impl Arrivals {
-    /// Counts a short write that this peer sends or receives.
+    /// Counts a short write that this peer sends. It shows less of the ring's load than one that it
+    /// receives, so only every [`OWN_WRITE_PERIOD`]th counts.
+    pub fn count_own_short_write(&self) {
+        if (self.own_write_count.fetch_add(1, Ordering::Relaxed)).is_multiple_of(OWN_WRITE_PERIOD) {
+            self.count_short_write();
+        }
+    }
+
+    /// Counts a short write that this peer receives.
     pub fn count_short_write(&self) {
         let mut times = self.short_write_times.lock();
         times.push_front(Instant::now());

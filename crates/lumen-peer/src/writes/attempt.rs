@@ -108,7 +108,7 @@ impl BatchSender {
             (0..self.batch.ids.len()).partition(|&index| writes.has_copies(&self.batch.ids[index]));
         let attempt_count = MAX_ATTEMPT_COUNT - writes.attempt_permits.available_permits();
         if self.batch.is_short() {
-            writes.ingest.arrivals.count_short_write();
+            writes.ingest.arrivals.count_own_short_write();
         }
         let sending = async {
             // Otherwise the fan-out from here saves a round trip, and nothing lacks the capacity for it.
