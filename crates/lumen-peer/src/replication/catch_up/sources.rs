@@ -22,6 +22,8 @@ use lumen_core::ranges::{clip_chunks, iter_complete_ranges, split_at_boundaries}
 pub(super) const MAX_SOURCE_COUNT: usize = 64;
 /// Holders are dialed until this many major ones are usable, which fills a downlink from home uplinks.
 const TARGET_SOURCE_COUNT: usize = 10;
+/// The same until the difference is known to be large. A forwarded handshake costs as much as 70 records.
+const INITIAL_SOURCE_COUNT: usize = 7;
 /// Further holders are dialed for the addresses with fewer usable sources than this.
 const MIN_SOURCES_PER_ADDRESS: usize = 2;
 /// An older dial no longer counts as a usable source.
@@ -94,7 +96,7 @@ fn is_source_needed(
     let major_sources = usable.iter().filter(|other| is_major_source(other, ranges));
     let lacks_uplinks = match demand {
         Demand::None => false,
-        Demand::Small => major_sources.count() < TARGET_SOURCE_COUNT,
+        Demand::Small => major_sources.count() < INITIAL_SOURCE_COUNT,
         // Forwarded sources share the uplinks of their forwarders.
         Demand::Large => {
             major_sources
