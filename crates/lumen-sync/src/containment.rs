@@ -3,12 +3,14 @@
 //! The message does not depend on the receiver's records, so it can be requested while those are
 //! still arriving.
 
+use std::collections::BTreeSet;
+
 use lumen_core::{AddressRange, IdPrefix, Timestamp};
 
 use crate::action::MAX_COUNT;
 use crate::bits::{BitReader, BitWriter};
 use crate::lthash::LtHash;
-use crate::sketch::{MAX_CAPACITY, decode_sketch, merge_sketch};
+use crate::sketch::{MAX_CAPACITY, decode_sketch, merge_sketch, toggle_tags};
 use crate::snapshot::Snapshot;
 use crate::tag::to_unsalted_tag;
 use crate::{IndexEntry, RegionIndex, RoundError};
@@ -108,38 +110,45 @@ impl SetSketch {
 
     /// `None` if the sets differ by 64 records or more, both with and without `omitted_ids`: own
     /// records that the other side probably lacks.
-    pub fn compare(&self, mut index: RegionIndex, omitted_ids: &[IdPrefix]) -> Option<Containment> {
-        let containment = self.compare_sets(index.clone());
+    pub fn compare(&self, index: RegionIndex, omitted_ids: &[IdPrefix]) -> Option<Containment> {
+        let containment = self.compare_sets(&index, &[]);
         if containment.is_some() || omitted_ids.is_empty() {
             return containment;
         }
-        let omitted_entries = index.remove_batch(omitted_ids);
-        let mut containment = self.compare_sets(index)?;
-        for IndexEntry { id, .. } in omitted_entries {
-            let mut tags = containment.tags.iter();
-            if let Some(tag_index) = tags.position(|tag| *tag == compute_tag(&id)) {
-                containment.tags.swap_remove(tag_index);
-                containment.hash.add_id(&id);
-            }
-        }
-        Some(containment)
+        let entries = index.get_batch(omitted_ids).into_iter().flatten();
+        let ids = (entries.map(|entry| entry.id)).filter(|id| self.range.contains(id.address()));
+        self.compare_sets(&index, &Vec::from_iter(BTreeSet::from_iter(ids)))
     }
 
-    fn compare_sets(&self, index: RegionIndex) -> Option<Containment> {
-        let own_count = index.count_range(self.range);
+    /// `omitted_ids` are distinct records of `index` in the range. Removing them would copy its leaves.
+    fn compare_sets(&self, index: &RegionIndex, omitted_ids: &[IdPrefix]) -> Option<Containment> {
+        let own_count = index.count_range(self.range) - omitted_ids.len();
         if own_count.abs_diff(self.record_count) >= self.sums.len() {
             return None;
         }
         let snapshot = Snapshot::new(index.clone(), self.range, Timestamp::MAX);
         let mut sums = compute_sums(&snapshot);
+        toggle_tags(
+            &mut sums,
+            &Vec::from_iter(omitted_ids.iter().map(compute_tag)),
+        );
         merge_sketch(&mut sums, &self.sums);
-        let tags = decode_sketch(&sums)?;
+        let mut tags = decode_sketch(&sums)?;
+        let surplus_count = (own_count + tags.len()).saturating_sub(self.record_count) / 2;
+        let mut hash = Box::new(snapshot.compute_hash());
+        for id in omitted_ids {
+            match tags.iter().position(|tag| *tag == compute_tag(id)) {
+                // The other side has this record after all.
+                Some(tag_index) => _ = tags.swap_remove(tag_index),
+                None => hash.subtract(&LtHash::from_id(id)),
+            }
+        }
         Some(Containment {
-            surplus_count: (own_count + tags.len()).saturating_sub(self.record_count) / 2,
             tags,
-            index,
+            surplus_count,
+            index: index.clone(),
             range: self.range,
-            hash: Box::new(snapshot.compute_hash()),
+            hash,
             salt: self.salt,
             expected_digest: self.digest,
         })
