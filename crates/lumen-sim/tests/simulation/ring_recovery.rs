@@ -184,12 +184,35 @@ fn paused_peer_reports_that_it_recovered_nothing() {
     });
 }
 
-/// All holders of the records are lost, so in some ranges no online peer has a slice.
 #[test]
 fn recovery_includes_the_records_that_only_their_online_author_has() {
+    check_recovery_from_the_author(false);
+}
+
+#[test]
+fn recovery_includes_the_records_of_an_author_whose_disk_takes_no_writes() {
+    check_recovery_from_the_author(true);
+}
+
+/// All holders of the records are lost, so in some ranges no online peer has a slice.
+fn check_recovery_from_the_author(is_disk_read_only: bool) {
     run_simulation(5, async |simulation| {
         let (mut peers, records) = start_ring(&simulation, 40).await;
         let author = peers.pop().unwrap();
+        if is_disk_read_only {
+            author.disk().fail_syncs(0, u64::MAX);
+            let store = author.peer().store().clone();
+            while !store.has_disk_failed() {
+                let records = simulation.create_records(1, 100);
+                assert!(
+                    store
+                        .append_records(&records, lumen_store::Origin::Own)
+                        .is_err()
+                );
+                sleep(Duration::from_secs(1)).await;
+            }
+            sleep(Duration::from_secs(30)).await;
+        }
         let opposite_address = author.peer_id().position().wrapping_add(1 << 31);
         peers.sort_by_key(|it| {
             it.peer_id()
@@ -292,4 +315,34 @@ fn failing_recovery_retries_with_the_same_lineage() {
 fn recovery_proposes_anew_once_its_voters_have_lost_their_votes() {
     let lineages = recover_with_read_errors(2000, Duration::from_hours(1));
     assert!(lineages.into_values().any(|is_installed| is_installed));
+}
+
+#[test]
+fn recovery_ends_and_names_a_holder_whose_disk_has_stalled() {
+    run_simulation(1, async |simulation| {
+        let peers = simulation.add_peers(9).await;
+        sleep(Duration::from_secs(60)).await;
+        let (survivors, lost_peers) = peers.split_at(4);
+        lost_peers.iter().for_each(SimulatedPeer::kill);
+        sleep(Duration::from_secs(60)).await;
+        let stalled = survivors[1].peer();
+        (survivors[1].process()).set_disk_latency(Duration::from_hours(100));
+        let write = stalled.write_payload("payload".into(), None, Duration::from_secs(1));
+        assert!(write.await.is_err());
+        let options = RecoveryOptions {
+            is_dry_run: false,
+            is_forced: true,
+        };
+        let recovery = survivors[0].peer();
+        let recovery = tokio::time::timeout(Duration::from_mins(5), recovery.recover_ring(options));
+        let report = recovery.await.expect("the recovery ends").unwrap();
+        let machine_name = format!("{:?}", stalled.get_status().machine_id);
+        assert!(
+            report
+                .failures
+                .iter()
+                .any(|it| it.message.contains(&machine_name)),
+            "{report:?}"
+        );
+    });
 }
