@@ -55,7 +55,7 @@ Some peers that joined under saturation had taken a third of the ring or more. B
 | 100 times the load for 20 s | Normal within 15 s | All writes saved from 10 s on, but with a **p99 of 3.2 s until 20 s**. 77% of the burst was refused as overloaded. |
 | 30% return at once, each lacking up to 10,000 records | p99 of 6 s | **13 to 24 s**, median 18 s, for 57 returns by their logs |
 
-The last run has no verdict of the checker: in its set-up, with saturated cores, one peer with an empty store did not leave within 120 s. That build lacked the bound above; the cause was not traced.
+The last run has no verdict of the checker: in its set-up, with saturated cores, one peer with an empty store did not leave within 120 s. Its slice had no quorum, and that build lacked the bound above; the cause was not traced.
 I did not profile that run. With 12 returns per core, 0.5 s of CPU time for each already makes 6 s (arithmetic), without their sources and the emulation.
 
 ## Rounds without records that cost over 16 kB
