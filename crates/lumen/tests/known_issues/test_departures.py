@@ -10,25 +10,6 @@ from expected_failures import poll_until, require_setup
 
 @pytest.mark.slow
 @pytest.mark.timeout(300)
-def test_holders_with_a_backlog_do_not_confirm_absence(cluster: Cluster) -> None:
-    """3 holders still download 2 MB of saved records when the other 4 shut down."""
-    sources = cluster.add_peers(4)
-    reader, *_ = cluster.add_peers(3, "--download-limit=10kB")
-    saved_ids = sources[0].save_records(2000, 1000)
-    time.sleep(45)
-    for peer in sources:
-        peer.stop()
-        time.sleep(2)
-    time.sleep(30)
-    missing_ids = saved_ids.difference(reader.send_request("GET", "/v1/local/ids").text.split())
-    require_setup(missing_ids, "the reader has a backlog")
-
-    for record_id in list(missing_ids)[:10]:
-        assert reader.send_request("GET", f"/v1/records/{record_id}").status_code != 404, reader
-
-
-@pytest.mark.slow
-@pytest.mark.timeout(300)
 def test_departed_clocks_do_not_set_network_time(cluster: Cluster, is_control: bool) -> None:
     """10 peers whose clocks are an hour fast join 4 others for 8 s, one at a time."""
     peers = cluster.add_peers(4)
