@@ -1,11 +1,32 @@
 """Answers after peers shut down or leave."""
 
+import os
 import time
 
 import pytest
 
 from cluster import Cluster
 from expected_failures import poll_until, require_setup
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(300)
+def test_holders_with_a_backlog_do_not_confirm_absence(cluster: Cluster) -> None:
+    """3 holders still download 2 MB of saved records when the other 4 shut down."""
+    sources = cluster.add_peers(4)
+    reader, *_ = cluster.add_peers(3, "--download-limit=10kB")
+    # A record whose quorum needs a limited voter can stay pending, and is not due.
+    saved_ids = sources[0].write_payloads(os.urandom(1000) for _ in range(2000))
+    time.sleep(45)
+    for peer in sources:
+        peer.stop()
+        time.sleep(2)
+    time.sleep(30)
+    missing_ids = saved_ids.difference(reader.send_request("GET", "/v1/local/ids").text.split())
+    require_setup(len(missing_ids) >= 10, "the reader has a backlog")
+
+    for record_id in list(missing_ids)[:10]:
+        assert reader.send_request("GET", f"/v1/records/{record_id}").status_code != 404, reader
 
 
 @pytest.mark.slow
