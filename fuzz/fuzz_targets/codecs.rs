@@ -9,8 +9,8 @@ use lumen_core::{
 };
 use lumen_fuzz::{SEPARATOR, create_records, split_parts, write_seeds};
 use lumen_net::{
-    AuthorEncoder, MAX_BATCH_BYTES, NetworkSecret, PeerAddress, RelayUrl, Ticket, TicketError,
-    decode_batch, encode_batch,
+    MAX_BATCH_BYTES, NetworkSecret, PeerAddress, RelayUrl, Ticket, TicketError, decode_batch,
+    encode_batch,
 };
 
 const TICKET_PREFIX: &str = "lumen2";
@@ -65,18 +65,20 @@ fn check_batch(batch: &[u8]) {
     );
 }
 
-/// The bytes that precede the format tag in a batch of `record_count` records of one author.
+/// The bytes that precede the sections in a first batch of `record_count` records of one author.
 fn encode_batch_prefix(record_count: u8) -> Vec<u8> {
-    let authors = vec![AUTHOR; record_count.into()];
-    let author_column = AuthorEncoder::default().encode_authors(&authors);
-    [author_column, SIGNATURE.repeat(authors.len())].concat()
+    let (record_count, key_count) = (usize::from(record_count), 1_usize);
+    let header = postcard::to_vec(&(record_count << 1, key_count)).unwrap();
+    // The last byte of each signature is in the sections.
+    let signature_starts = SIGNATURE[..SIGNATURE.len() - 1].repeat(record_count);
+    [&header[..], &AUTHOR.0, &[COLUMNS_FORMAT], &signature_starts].concat()
 }
 
 /// A batch with these uncompressed `sections`, so that mutations reach the column parser.
 fn encode_sections(record_count: u8, sections: &[u8]) -> Vec<u8> {
     [
         encode_batch_prefix(record_count),
-        postcard::to_vec(&(COLUMNS_FORMAT, sections.len())).unwrap(),
+        postcard::to_vec(&sections.len()).unwrap(),
         zstd::bulk::compress(sections, 1).unwrap(),
     ]
     .concat()
@@ -85,8 +87,7 @@ fn encode_sections(record_count: u8, sections: &[u8]) -> Vec<u8> {
 /// The inverse of [`encode_sections`].
 fn extract_sections(record_count: u8, batch: &[u8]) -> Vec<u8> {
     let contents = batch.strip_prefix(&encode_batch_prefix(record_count)[..]);
-    let ((_, byte_count), frame): ((u8, usize), _) =
-        postcard::take_from_bytes(contents.unwrap()).unwrap();
+    let (byte_count, frame): (usize, _) = postcard::take_from_bytes(contents.unwrap()).unwrap();
     zstd::bulk::decompress(frame, byte_count).unwrap()
 }
 
