@@ -58,7 +58,8 @@ pub(crate) async fn handle_stream(
     let replacement = OptionFuture::from(replacement.map(RoundRegistration::wait_for_replacement));
     let result = tokio::select! {
         biased;
-        result = serve_round(replication, &mut stream, request, &monitor) => result,
+        // Boxing keeps a stream small while it waits for its request.
+        result = Box::pin(serve_round(replication, &mut stream, request, &monitor)) => result,
         () = monitor.wait_for_deadline() => Err(NetError::Timeout.into()),
         Some(()) = replacement => Err(Refusal::Busy.into()),
     };
