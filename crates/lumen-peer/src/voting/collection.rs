@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::{BoxFuture, FusedFuture, ready};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt};
-use lumen_core::ranges::{RangeSet, subtract_ranges};
+use lumen_core::ranges::RangeSet;
 use lumen_core::{Address, AddressRange, PeerId};
 use lumen_quorum::{Ballot, KnownHistories, Tally};
 use tokio::time::{Instant, sleep};
@@ -88,8 +88,12 @@ impl Voting {
                     && tally.is_stamp_behind(peer_id);
                 // A newer history can name a voter elsewhere after an outdated one has used up its requests.
                 let asked = asked_ranges.entry(peer_id).or_default();
-                let has_requests_left = *request_count < MAX_REQUEST_COUNT
-                    || !subtract_ranges(ranges.clone(), asked.iter()).is_empty();
+                let is_new = |range: &AddressRange| {
+                    let overlaps = asked.iter_overlaps(*range);
+                    overlaps.map(|it| it.length()).sum::<u64>() < range.length()
+                };
+                let has_requests_left =
+                    *request_count < MAX_REQUEST_COUNT || ranges.iter().any(is_new);
                 if is_outdated || has_requests_left && running_ids.insert(peer_id) {
                     ranges.iter().for_each(|range| asked.insert(*range));
                     let delay =
