@@ -1,6 +1,7 @@
 //! Has other peers run the steps of `lumen recover`, and runs those that they request.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
+use std::mem::discriminant;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -149,14 +150,19 @@ impl Reconfiguration {
     }
 
     async fn run_step(&self, step: &RecoveryStep) -> Result<(), RecoveryError> {
-        let started_at = Instant::now();
+        // Each cause has its own time: unreadable records can hold up the collect, and then the spread.
+        let (mut first_try_times, mut tried_at) = (HashMap::new(), Instant::now());
         while let Err(error) = self.try_step(step).await {
             tracing::debug!(?step, %error, "a step of a recovery failed");
-            if started_at.elapsed() > RETRY_DURATION {
+            let first_try_time = first_try_times
+                .entry(discriminant(&error))
+                .or_insert(tried_at);
+            if first_try_time.elapsed() > RETRY_DURATION {
                 return Err(error);
             }
             let factor = self.services.environment.with_rng(|rng| rng.random());
             sleep(MAX_RETRY_DELAY.mul_f64(factor)).await;
+            tried_at = Instant::now();
         }
         let RecoveryStep::Restart(range) = step else {
             return Ok(());

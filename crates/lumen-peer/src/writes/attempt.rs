@@ -131,7 +131,7 @@ impl BatchSender {
         self.add_own_vote().await;
     }
 
-    /// Adds the author's vote for the replicated records that lack it. It costs a read of the records, so it
+    /// Adds the author's vote for the replicated records that lack only it. It costs a read of the records, so it
     /// is given only if the other voters are late.
     async fn add_own_vote(&self) {
         let (writes, own_id) = (&self.writes, self.writes.identity.peer_key.peer_id());
@@ -145,7 +145,14 @@ impl BatchSender {
         }
         // A vote counts only with a stamp that has the configurations of the others.
         let histories = self.tally.lock().votes.histories().clone();
-        if writes.voting.answer_merge(&histories).await {
+        if !writes.voting.answer_merge(&histories).await {
+            return;
+        }
+        // A pending write that has had this vote must be in every later one, even if it is dated in the future.
+        let open_ballot = writes.voting.open_ballot(&histories.list_ranges());
+        let ballot = writes.voting.close_ballot(open_ballot, &Default::default());
+        (self.tally.lock()).retain_decisive_indices(own_id, &ballot, &mut indices);
+        if !indices.is_empty() {
             let ids = &Vec::from_iter(indices.iter().map(|&index| self.batch.ids[index]));
             let context = (&self.nonce, &Default::default());
             let acknowledgement =

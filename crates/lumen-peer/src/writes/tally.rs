@@ -234,6 +234,21 @@ impl BatchTally {
             .collect()
     }
 
+    /// Retains those of `indices` whose records would have a quorum with `ballot` of `peer_id`.
+    pub fn retain_decisive_indices(
+        &self,
+        peer_id: PeerId,
+        ballot: &Ballot,
+        indices: &mut Vec<usize>,
+    ) {
+        let mut votes = self.votes.clone();
+        let ballot_index = votes.add_ballot(peer_id, ballot);
+        indices.retain(|&index| {
+            let is_counted = |it| it == ballot_index || self.ballots_by_record[index].contains(&it);
+            votes.has_quorum_among(self.ids[index].address(), is_counted)
+        });
+    }
+
     /// The voters whose votes the records at `indices` lack, each with the records that it has
     /// acknowledged nevertheless: its stamp was behind, or its history changed during the work.
     pub fn list_missing_voters(&self, indices: &[usize]) -> BTreeMap<PeerId, Vec<usize>> {
