@@ -1,6 +1,6 @@
 //! Has other peers run the steps of `lumen recover`, and runs those that they request.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::mem::discriminant;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +21,8 @@ use crate::voting::protocol::{RecoveryStep, Request};
 
 /// No further try starts after this time, in which membership drops a holder that has died.
 const RETRY_DURATION: Duration = Duration::from_secs(60);
+/// The same if the cause of the failures keeps changing.
+const MAX_STEP_DURATION: Duration = Duration::from_mins(3);
 /// The longest delay between two tries. It is random, so that concurrent recoveries stop colliding.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(3);
 /// How long the holders have to make the abandoned lineage dormant. They wait 20 s before they do
@@ -150,19 +152,20 @@ impl Reconfiguration {
     }
 
     async fn run_step(&self, step: &RecoveryStep) -> Result<(), RecoveryError> {
-        // Each cause has its own time: unreadable records can hold up the collect, and then the spread.
-        let (mut first_try_times, mut tried_at) = (HashMap::new(), Instant::now());
+        let started_at = Instant::now();
+        let (mut latest_cause, mut changed_at) = (None, started_at);
         while let Err(error) = self.try_step(step).await {
             tracing::debug!(?step, %error, "a step of a recovery failed");
-            let first_try_time = first_try_times
-                .entry(discriminant(&error))
-                .or_insert(tried_at);
-            if first_try_time.elapsed() > RETRY_DURATION {
+            // Another cause shows progress: unreadable records can hold up the collect, and then the spread.
+            let cause = discriminant(&error);
+            if latest_cause.replace(cause).is_some_and(|it| it != cause) {
+                changed_at = Instant::now();
+            }
+            if changed_at.elapsed() > RETRY_DURATION || started_at.elapsed() > MAX_STEP_DURATION {
                 return Err(error);
             }
             let factor = self.services.environment.with_rng(|rng| rng.random());
             sleep(MAX_RETRY_DELAY.mul_f64(factor)).await;
-            tried_at = Instant::now();
         }
         let RecoveryStep::Restart(range) = step else {
             return Ok(());
