@@ -21,7 +21,7 @@ use crate::voting::protocol::{RecoveryStep, Request};
 
 /// No further try starts after this time, in which membership drops a holder that has died.
 const RETRY_DURATION: Duration = Duration::from_secs(60);
-/// The same if the cause of the failures keeps changing.
+/// The same while the tries make progress.
 const MAX_STEP_DURATION: Duration = Duration::from_mins(3);
 /// The longest delay between two tries. It is random, so that concurrent recoveries stop colliding.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(3);
@@ -152,8 +152,31 @@ impl Reconfiguration {
     }
 
     async fn run_step(&self, step: &RecoveryStep) -> Result<(), RecoveryError> {
-        let started_at = Instant::now();
-        let (mut latest_cause, mut changed_at) = (None, started_at);
+        let deadline = Instant::now() + MAX_STEP_DURATION;
+        // The new voters can find further damage, and lose the quorum again before it is seen.
+        while Instant::now() < deadline {
+            self.retry_step(step, deadline).await?;
+            let RecoveryStep::Restart(range) = step else {
+                return Ok(());
+            };
+            let settling = async {
+                while !self.probe_range(*range).await.is_decided() {
+                    sleep(2 * POLL_INTERVAL).await;
+                }
+            };
+            if timeout(SETTLING_TIMEOUT, settling).await.is_ok() {
+                return Ok(());
+            }
+        }
+        Err(RecoveryError::Conflict)
+    }
+
+    async fn retry_step(
+        &self,
+        step: &RecoveryStep,
+        deadline: Instant,
+    ) -> Result<(), RecoveryError> {
+        let (mut latest_cause, mut changed_at) = (None, Instant::now());
         while let Err(error) = self.try_step(step).await {
             tracing::debug!(?step, %error, "a step of a recovery failed");
             // Another cause shows progress: unreadable records can hold up the collect, and then the spread.
@@ -161,21 +184,13 @@ impl Reconfiguration {
             if latest_cause.replace(cause).is_some_and(|it| it != cause) {
                 changed_at = Instant::now();
             }
-            if changed_at.elapsed() > RETRY_DURATION || started_at.elapsed() > MAX_STEP_DURATION {
+            if Instant::now() > deadline.min(changed_at + RETRY_DURATION) {
                 return Err(error);
             }
             let factor = self.services.environment.with_rng(|rng| rng.random());
             sleep(MAX_RETRY_DELAY.mul_f64(factor)).await;
         }
-        let RecoveryStep::Restart(range) = step else {
-            return Ok(());
-        };
-        let settling = async {
-            while !self.probe_range(*range).await.is_decided() {
-                sleep(2 * POLL_INTERVAL).await;
-            }
-        };
-        (timeout(SETTLING_TIMEOUT, settling).await).map_err(|_| RecoveryError::Conflict)
+        Ok(())
     }
 
     async fn try_step(&self, step: &RecoveryStep) -> Result<(), RecoveryError> {
