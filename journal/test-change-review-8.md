@@ -68,3 +68,23 @@ The reviewer read the overlapped check, the fan-out, the author's own vote, the 
 - A recovery that replaces no lineage, or several, has origin 0, which any origin may supersede. So its peers do not expose a founder's old image, unless they remember the first origin.
 
 A tester, a model, showed two wrong answers on real processes that this reading had not found: a recovery skipped an author whose disk took no writes, and a rejoined peer exposed a founder's image only after minutes. The first is fixed.
+
+## Second review: 6ecc7e53 to e3666fdb
+
+A second reviewer, a model that wrote none of the changes, read the diff of `crates`. **It built and ran nothing**, and the trace below is the author's statement.
+
+**The change to `all_holders_of_an_address_leave_at_once_and_their_successors_become_complete` is accepted.**
+
+- The old assertion was stronger than the guarantees. The last joiner was complete at 6.665 s, the save began at about 6.69 s, and that peer lacked 6 records of the same slice at 12.56 s.
+  `complete` covers only records that were saved before the range joined the slice. These fall under P2, which allows 10 minutes.
+- The new assertion is as strict for everything promised. It exempts only that peer, and only in the slice that it had before the others left. Ranges that it inherits, and all other peers, are still checked at once.
+  The exempt records must arrive within 45 s. The seed and the workload are unchanged.
+
+| Product change | Verdict |
+|---|---|
+| The author's own vote | No false `saved`. The trial ballot goes into a clone of the tally and only selects records. The counted vote still verifies the copies. The selection is repeated at each hedge delay and at the end. |
+| New ranges of a voter | Equivalent to the subtraction, because the overlaps are clipped and disjoint. The bound on requests is unchanged. |
+| Retries of a recovery step | Bounded. After 3 minutes a step starts at most one further try, and settling adds up to 60 s. Success still needs a decided probe. |
+
+One risk remains, which was not reproduced. A repeated restart repeats neither the check for a partition nor the redelivery, and can now begin 3 minutes after the first try instead of 60 s.
+If every holder's copy of a record is lost in between, that record could be `not_found` although its author is online. P3's assumptions do not exempt that case.
