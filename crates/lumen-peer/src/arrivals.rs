@@ -10,12 +10,14 @@ use tokio::time::Instant;
 
 /// A record up to this age may still be in flight to other holders, so rounds can leave it out.
 pub(crate) const MAX_ARRIVAL_AGE: Duration = Duration::from_secs(3);
-/// The same after a short write, whose pushes may wait for a batch.
+/// The same after [`MIN_BATCHING_WRITE_COUNT`] short writes, whose pushes may wait for a batch.
 const MAX_BATCHED_ARRIVAL_AGE: Duration = Duration::from_secs(24);
 /// That applies only to this many records: half of those that a round can leave out.
 const MAX_BATCHED_ARRIVAL_COUNT: usize = 125;
 /// Short writes are frequent if this many have arrived within [`MAX_BATCHED_ARRIVAL_AGE`].
 const MIN_FREQUENT_WRITE_COUNT: usize = 6;
+/// A single short write, such as the first record of a batch, delays no push, and must delay no repair.
+const MIN_BATCHING_WRITE_COUNT: usize = 2;
 const OWN_WRITE_PERIOD: usize = 3;
 /// A push waits for this many arrivals, which bounds the difference between two holders.
 const PUSH_DELAY_RECORD_COUNT: usize = 32;
@@ -83,7 +85,7 @@ impl Arrivals {
         let mut arrivals = self.records.lock();
         let now = Instant::now();
         remove_expired_arrivals(&mut arrivals, now);
-        let first_batched_index = match self.has_recent_short_writes(1) {
+        let first_batched_index = match self.has_recent_short_writes(MIN_BATCHING_WRITE_COUNT) {
             true => arrivals.len().saturating_sub(MAX_BATCHED_ARRIVAL_COUNT),
             false => arrivals.len(),
         };
