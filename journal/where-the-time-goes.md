@@ -101,6 +101,92 @@ The load average was 70 to 230 from other jobs, and the benchmark had a higher p
 - **The disk is not a step.** It has at most 2% of any case, and the last verification and fsync take 11 to 28 ms. This virtual disk took 1.6 ms for a small append and its fsync (p90: 4 ms).
 - **Opening the store is off the critical path** at this size. It ends at 150 ms, and the join, which runs beside it, at 320 ms.
 
+## After the changes: 4005f1ca
+
+The same machine, seeds and run counts, at a load average of 70 to 330. The changes have their own entries; this build has all of them together.
+
+
+### `overnight`
+
+40 runs. The limit is 0.34 s: 4 round trips, and 0.02 s of downlink. The median is 1.87 times that, and the last run 3.08 times. Durations and shares are of the fastest 90%.
+
+| Phase | Ends when | 50% ms | 90% ms | Last ms | Mean duration ms | link % | computing % | disk % | waiting % |
+|---|---|---|---|---|---|---|---|---|---|
+| start and open | the API answers | 145 | 165 | 178 | 146 | 9 | 79 | 10 | 2 |
+| join | a neighbor is known | 313 | 334 | 512 | 169 | 7 | 12 | 0 | 81 |
+| dial | the first sync message | 318 | 337 | 580 | 4 | 70 | 10 | 0 | 19 |
+| discovery | the first batch arrives | 492 | 510 | 759 | 174 | 23 | 22 | 0 | 54 |
+| transfer | the last batch arrives | 625 | 650 | 971 | 131 | 15 | 62 | 0 | 23 |
+| verify and fsync | every record is durable | 632 | 654 | 978 | 6 | 3 | 91 | 0 | 6 |
+| checks | `complete` | 639 | 723 | 1052 | 13 | 3 | 57 | 1 | 40 |
+| all | | | | | 642 | 13 | 42 | 2 | 42 |
+
+- 1.05 s, `no_udp`: +156 ms waiting in join, +58 ms waiting in checks
+- 0.98 s, `no_udp`: +114 ms waiting in join, +71 ms waiting in transfer
+- 0.95 s, `no_udp`: +160 ms waiting in join, +50 ms waiting in transfer
+- 0.74 s, `public`: +51 ms computing in checks, +40 ms waiting in checks
+
+### `ordinary_week`
+
+40 runs. The limit is 0.46 s: 4 round trips, and 0.14 s of downlink. The median is 1.78 times that, and the last run 2.61 times. Durations and shares are of the fastest 90%.
+
+| Phase | Ends when | 50% ms | 90% ms | Last ms | Mean duration ms | link % | computing % | disk % | waiting % |
+|---|---|---|---|---|---|---|---|---|---|
+| start and open | the API answers | 135 | 151 | 177 | 136 | 9 | 80 | 10 | 1 |
+| join | a neighbor is known | 318 | 341 | 546 | 183 | 7 | 11 | 0 | 82 |
+| dial | the first sync message | 320 | 341 | 553 | 2 | 73 | 11 | 3 | 13 |
+| discovery | the first batch arrives | 537 | 566 | 797 | 219 | 34 | 19 | 0 | 47 |
+| transfer | the last batch arrives | 771 | 929 | 1162 | 239 | 47 | 43 | 1 | 9 |
+| verify and fsync | every record is durable | 780 | 938 | 1175 | 11 | 7 | 91 | 1 | 1 |
+| checks | `complete` | 820 | 1067 | 1204 | 46 | 2 | 80 | 0 | 18 |
+| all | | | | | 835 | 26 | 38 | 2 | 34 |
+
+- 1.20 s, `no_udp`: +173 ms waiting in join, +48 ms waiting in transfer
+- 1.15 s, `no_udp`: +117 ms waiting in join, +70 ms computing in transfer
+- 1.10 s, `no_udp`: +109 ms waiting in join, +39 ms computing in join
+- 1.07 s, `public`: +111 ms waiting in transfer, +84 ms waiting in checks
+
+### `peak_week`
+
+10 runs. The limit is 5.38 s: 4 round trips, and 5.06 s of downlink. The median is 1.11 times that, and the last run 1.23 times. Durations and shares are of the fastest 90%.
+
+| Phase | Ends when | 50% ms | 90% ms | Last ms | Mean duration ms | link % | computing % | disk % | waiting % |
+|---|---|---|---|---|---|---|---|---|---|
+| start and open | the API answers | 93 | 115 | 131 | 97 | 11 | 72 | 11 | 6 |
+| join | a neighbor is known | 314 | 356 | 518 | 221 | 6 | 11 | 0 | 83 |
+| dial | the first sync message | 320 | 363 | 518 | 5 | 72 | 12 | 0 | 16 |
+| discovery | the first batch arrives | 579 | 633 | 799 | 256 | 48 | 17 | 0 | 35 |
+| transfer | the last batch arrives | 5964 | 6138 | 6614 | 5389 | 94 | 5 | 0 | 2 |
+| verify and fsync | every record is durable | 5964 | 6146 | 6630 | 11 | 6 | 86 | 4 | 3 |
+| checks | `complete` | 5984 | 6146 | 6644 | 9 | 6 | 67 | 0 | 27 |
+| all | | | | | 5988 | 87 | 7 | 0 | 6 |
+
+- 6.64 s, `no_udp`: +400 ms computing in transfer, +153 ms waiting in join
+
+### `empty_disk`
+
+10 runs. The limit is 10.27 s: 4 round trips, and 9.95 s of downlink. The median is 1.06 times that, and the last run 1.16 times. Durations and shares are of the fastest 90%.
+
+| Phase | Ends when | 50% ms | 90% ms | Last ms | Mean duration ms | link % | computing % | disk % | waiting % |
+|---|---|---|---|---|---|---|---|---|---|
+| start and open | the API answers | 61 | 97 | 101 | 64 | 18 | 55 | 20 | 8 |
+| join | a neighbor is known | 310 | 322 | 480 | 265 | 5 | 12 | 0 | 83 |
+| dial | the first sync message | 311 | 329 | 480 | 2 | 14 | 24 | 0 | 62 |
+| discovery | the first batch arrives | 505 | 556 | 716 | 194 | 31 | 21 | 2 | 46 |
+| transfer | the last batch arrives | 10878 | 11817 | 11882 | 10451 | 94 | 4 | 0 | 1 |
+| verify and fsync | every record is durable | 10888 | 11824 | 11908 | 22 | 0 | 56 | 44 | 0 |
+| checks | `complete` | 10925 | 11854 | 11937 | 32 | 0 | 84 | 0 | 16 |
+| all | | | | | 11029 | 90 | 5 | 0 | 4 |
+
+- 11.94 s, `symmetric`, a holder killed: +2479 ms computing in transfer, +379 ms waiting in transfer
+
+### What stands in the way now
+
+- **Round trips still bound the small cases,** at 1.9 and 1.8 times the limit. The dial and the checks have left the critical path. What remains is the start, 3 round trips to join, 2 to the first batch, and 1 or more for further records.
+- **The tail is the path without UDP.** Its join ends 0.2 s later, and each later round trip is longer.
+- **The large cases are at the link's limit,** which is busy for 87 and 90% of the time. Only fewer bytes would help.
+- **One cost rose:** the benchmark's concurrent writes now take a median of 170 ms instead of 87 ms.
+
 ## Making the benchmark as hard as a real return
 
 | Condition | How | Rejected |
