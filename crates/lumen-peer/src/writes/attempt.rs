@@ -30,6 +30,8 @@ pub(super) struct Attempt {
     sender: Arc<BatchSender>,
     /// Changes with the tally, and becomes true when the last request has ended.
     has_ended: watch::Receiver<bool>,
+    /// Whether the requests continue after the save: those of a short batch, and the offers of a small one.
+    outlasts_save: bool,
     task: Task<()>,
 }
 
@@ -61,7 +63,10 @@ impl Attempt {
             }
             sender.updates.send_replace(true);
         });
+        let batch = &sender.batch;
+        let is_repeated = || batch.ids.iter().any(|id| sender.writes.has_copies(id));
         Self {
+            outlasts_save: batch.is_short() || batch.is_small() && is_repeated(),
             sender,
             has_ended,
             task,
@@ -87,11 +92,11 @@ impl Attempt {
         self.sender.tally.lock().list_unsaved_records()
     }
 
-    /// Caches the histories, and lets the requests for a short batch reach the remaining voters.
+    /// Caches the histories, and lets the remaining requests end if they outlast the save.
     pub fn finish_attempt(mut self) {
         let writes = self.sender.writes.clone();
         (writes.voting).learn_histories(&self.sender.tally.lock().votes);
-        if self.sender.batch.is_short() && !*self.has_ended.borrow() {
+        if self.outlasts_save && !*self.has_ended.borrow() {
             writes.executor().spawn_detached(async move {
                 let _ = timeout(SLOW_SAVE_LATENCY, self.has_ended.wait_for(|it| *it)).await;
                 drop(self.task);

@@ -210,7 +210,7 @@ impl BatchSender {
                     } else {
                         silent_ids.remove(&recipient.peer.peer_id());
                     }
-                    requests.push(self.upload_records(recipient, indices).boxed());
+                    requests.push(self.upload_or_push_records(recipient, indices).boxed());
                 }
                 Some(Event::Finished(peer_id, result)) => {
                     awaited.retain(|peer| peer.peer_id() != peer_id);
@@ -229,7 +229,7 @@ impl BatchSender {
     }
 
     /// Gossip delivers the copies that a saturated coordinator omits. For a short batch it would cost more.
-    fn is_push_enabled(&self) -> bool {
+    pub(super) fn is_push_enabled(&self) -> bool {
         self.writes.config.is_push_enabled
             && (self.batch.is_short()
                 || !self.is_coordinator()

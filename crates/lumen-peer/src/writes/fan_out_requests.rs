@@ -55,6 +55,30 @@ impl BatchSender {
         indices.iter().copied().filter(is_needed).collect()
     }
 
+    /// Uploads to a `recipient` that has answered an offer. It is pushed the records of a small batch whose
+    /// save does not need that copy, because after a partition it would otherwise wait for gossip.
+    pub(super) async fn upload_or_push_records(
+        &self,
+        recipient: Recipient,
+        indices: &[usize],
+    ) -> Event {
+        let event = self.upload_records(recipient.clone(), indices).await;
+        if self.batch.is_small() && self.is_push_enabled() && !self.writes.network.is_saturated() {
+            let (holder, needed_indices) = (
+                &recipient.peer,
+                self.list_needed_indices(&recipient, indices),
+            );
+            let mut indices = indices.to_vec();
+            indices.retain(|index| {
+                !needed_indices.contains(index)
+                    && !self.tally.lock().has_copy(*index, holder.peer_id())
+            });
+            self.start_pushes(std::slice::from_ref(holder), &indices)
+                .await;
+        }
+        event
+    }
+
     pub(super) async fn offer_records(&self, recipient: Recipient, indices: &[usize]) -> Event {
         let indices = self.list_needed_indices(&recipient, indices);
         match self.send_ids(&recipient.peer, &indices).await {

@@ -252,6 +252,10 @@ impl Batch {
         self.count_bytes() <= MAX_SHORT_BATCH_BYTES
     }
 
+    pub fn is_small(&self) -> bool {
+        self.count_bytes() <= MAX_SMALL_BODY_BYTES
+    }
+
     pub fn select_records(&self, indices: &[usize]) -> Vec<Record> {
         Vec::from_iter(indices.iter().map(|&index| self.records[index].clone()))
     }
