@@ -187,6 +187,22 @@ The same machine, seeds and run counts, at a load average of 70 to 330. The chan
 - **The large cases are at the link's limit,** which is busy for 87 and 90% of the time. Only fewer bytes would help.
 - **One cost rose:** the benchmark's concurrent writes now take a median of 170 ms instead of 87 ms.
 
+## Against the release
+
+ab73845 has another wire format, so it ran in its own, easier benchmark: 8 holders, a warm cache and a join of one hop. The two alternated three times on a machine without other work, five copies at a time.
+Times are the median and the maximum, with the number of runs.
+
+| Case | ab73845, no holder killed | ab73845, a holder killed | 4005f1ca, no holder killed | 4005f1ca, a holder killed |
+|---|---|---|---|---|
+| `overnight` | 0.72, 1.26 s (40) | 17.25, 17.44 s (5) | 0.62, 1.09 s (250) | 0.62, 0.99 s (60) |
+| `ordinary_week` | 1.10, 1.18 s (5) | No run | 0.80, 1.26 s (250) | 0.81, 1.13 s (60) |
+| `peak_week` | 6.65, 9.47 s (13) | No run | 5.99, 6.72 s (55) | 6.02, 6.86 s (10) |
+| `empty_disk` | 11.90, 12.25 s (2) | No run | 10.89, 11.64 s (55) | 10.98, 12.31 s (10) |
+
+I gave the release's benchmark too little time, 190 s, so it has few runs, and a slow run that was under way then is missing. 43fbcdb and Kitsune2 were not compared.
+
+The loopback ratio to the roofline is noisy on the shared machine: 1.48 in one run and 1.16 in a later one. The roofline itself was 659,000 and 532,000 records/s in them.
+
 ## Making the benchmark as hard as a real return
 
 | Condition | How | Rejected |
