@@ -64,6 +64,6 @@ it now does both at once. And a founder's disk stalled before its vote was hande
 - **CPU.** The profile of 40 peers on one core is flat: no symbol of the peer has 2%, the kernel has over a third, and the allocator about 6%.
 - **A change of voters still copies an author's pending writes.** A vote may leave out only a record for which the store has never voted, and the same record can be submitted through two peers.
   So the proposer would have to learn from its collect which of its own pending writes every voter lacks. That was not built.
-- **A write that is saved by a retry is not pushed,** so the holders beyond its quorum wait for gossip. That is from reading.
+- **A batch over 8 KiB that is saved by a retry is not pushed,** so the holders beyond its quorum wait for gossip. [Smaller ones are](faults-of-merged-changes.md).
 - **Half of the public peers dying at once** left 9 of 210 writes pending in one run among 96 peers. Public peers are preferred as voters, so a range may have lost its quorum. It was not traced, and not run on the earlier code.
 - **Listings of the whole ring** still proceed range by range.
