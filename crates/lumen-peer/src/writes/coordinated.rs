@@ -187,6 +187,15 @@ impl BatchSender {
             (self.assign_records(indices.clone(), &coordinators[1..], remaining_count)).await;
             if self.tally.lock().lack_only_quorum(indices) {
                 request_handle.abort();
+            } else if !is_short && !is_large {
+                // A silent stream would delay the retry until its connection times out.
+                let _ = timeout(SLOW_SAVE_LATENCY, is_accepted.wait_for(|_| false)).await;
+                if !indices
+                    .iter()
+                    .all(|&index| self.tally.lock().is_replicated(index))
+                {
+                    request_handle.abort();
+                }
             }
         };
         join3(request.map(drop), hedge, lateness_check).await;
