@@ -376,10 +376,10 @@ impl Tally {
     }
 
     /// Whether `peer_id` must merge H before it is asked again: as a voter, it lacks a part of H, or
-    /// has sent no ballot while there is an initial history.
+    /// has sent no ballot while there is an initial history, unless the collect before a spread has sent that.
     pub fn is_stamp_behind(&self, peer_id: PeerId) -> bool {
         let Some(ballot) = self.find_latest_ballot(peer_id) else {
-            return !self.initial.is_empty();
+            return !self.initial.is_empty() && self.rule != Rule::Spread;
         };
         self.histories.iter().any(|(range, history)| {
             let mut voters = history.iter_configurations().flat_map(|it| it.voters());

@@ -50,8 +50,8 @@ pub(crate) struct Reconfiguration {
     slice: Arc<SliceManager>,
     replication: Arc<Replication>,
     planner: Mutex<Planner>,
-    /// Wakes the proposer after a peer has been found silent.
-    peer_excluded: Notify,
+    /// Wakes the proposer after a ping with a new result.
+    reachability_changed: Notify,
     recovery_steps: Mutex<BTreeMap<RecoveryStep, RecoveryProgress>>,
     /// The proposals of the recoveries that have failed.
     unfinished_recoveries: Mutex<BTreeMap<AddressRange, RecoveryPlan>>,
@@ -65,7 +65,7 @@ impl Reconfiguration {
     ) -> Arc<Self> {
         let reconfiguration = Arc::new(Self {
             planner: Mutex::new(Planner::new(&services.environment)),
-            peer_excluded: Notify::new(),
+            reachability_changed: Notify::new(),
             services,
             slice,
             replication,
@@ -140,7 +140,7 @@ async fn run_proposer_loop(reconfiguration: Arc<Reconfiguration>) {
                 _ = ledger_changes.changed() => {}
                 _ = neighborhood_changes.changed() => {}
                 _ = slice_changes.changed() => {}
-                () = reconfiguration.peer_excluded.notified() => {}
+                () = reconfiguration.reachability_changed.notified() => {}
                 () = sleep_until(replan_at) => {}
             }
         } else if Box::pin(reconfiguration.change_voters(&plan.changes, failure_count)).await {

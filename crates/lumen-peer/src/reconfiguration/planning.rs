@@ -20,16 +20,19 @@ use crate::voting::VoterView;
 /// How long an offline voter without a successor stays. One with a successor is replaced at once,
 /// because its return would take a proposal too.
 const OFFLINE_GRACE_PERIOD: Duration = Duration::from_secs(5);
+/// The delay while a full configuration lacks only one vote. The failures of one event then share a
+/// change, which follows membership's traffic for them.
+const SINGLE_FAILURE_DELAY: Duration = Duration::from_secs(10);
 /// Lets a burst of joins or restarts end before a change that is not urgent.
 const ROUTINE_DELAY: Duration = Duration::from_secs(2);
 /// The same under saturation, for a change that only names the new processes of restarted voters.
 const SATURATED_RENAMING_DELAY: Duration = Duration::from_mins(3);
-/// How long the proposer of an unfinished proposal has before the nearest holder takes over.
+/// How long the proposer of an unfinished proposal has before the first proposer takes over.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(5);
-/// The further delay per nearer holder that can propose, of which at most [`MAX_RANK`] count.
+/// The further delay per earlier proposer, of which at most [`MAX_RANK`] count.
 const RANK_DELAY: Duration = Duration::from_secs(4);
 const MAX_RANK: usize = 8;
-/// Shortens those delays where several voters have failed, since the nearest holder may be the next.
+/// Shortens those delays where several voters have failed, since the first proposer may be the next.
 const ENDANGERED_DELAY_DIVISOR: u32 = 5;
 /// The interval of the tries of one change doubles between these limits while no candidate changes.
 /// Full voters, for example, refuse the same records each time.
@@ -62,6 +65,8 @@ pub(super) struct Change {
     situation: Situation,
     /// The number of holders that propose before this peer.
     rank: usize,
+    /// The holder of rank 0.
+    first_proposer_id: PeerId,
     /// How long the first proposer waits. `None` if the range needs no change.
     pub delay: Option<Duration>,
 }
@@ -81,6 +86,10 @@ pub(super) struct Planner {
     offline_times: BTreeMap<PeerId, Instant>,
     exclusion_times: BTreeMap<PeerId, Instant>,
     needs: RingMap<Need>,
+    /// The peers whose latest ping has failed, while the pings go on.
+    pub unreachable_ids: BTreeSet<PeerId>,
+    /// By the latest plan: the voters of a range, and the peers to ping after one of them has failed.
+    pub watched_groups: BTreeSet<(Vec<PeerId>, Vec<PeerId>)>,
 }
 
 /// The configuration that the next one continues.
@@ -95,6 +104,8 @@ impl Planner {
             offline_times: BTreeMap::new(),
             exclusion_times: BTreeMap::new(),
             needs: RingMap::default(),
+            unreachable_ids: BTreeSet::new(),
+            watched_groups: BTreeSet::new(),
         }
     }
 
@@ -103,9 +114,16 @@ impl Planner {
         self.exclusion_times.insert(peer_id, Instant::now());
     }
 
-    /// Reports that `peer_id` answers again.
-    pub fn include_peer(&mut self, peer_id: PeerId) {
-        self.exclusion_times.remove(&peer_id);
+    /// Records the result of a ping. Returns whether it differs from the previous one.
+    pub fn record_ping(&mut self, peer_id: PeerId, is_answered: bool) -> bool {
+        if is_answered && self.unreachable_ids.remove(&peer_id) {
+            self.exclusion_times.remove(&peer_id);
+        } else if !is_answered && self.unreachable_ids.insert(peer_id) {
+            self.exclude_peer(peer_id);
+        } else {
+            return false;
+        }
+        true
     }
 
     /// Plans the complete ranges of `slice`. `margin` lengthens the delays under saturation.
@@ -121,7 +139,9 @@ impl Planner {
         let mut replan_times = self.update_timers(view, ledger);
         let complete_ranges = Vec::from_iter(iter_complete_ranges(slice.chunks()));
         let mut changes = self.list_changes(view, ledger, &complete_ranges);
-        changes.retain(|it| !view.excludes_quorum(&it.history, &view.neighborhood.suspected_ids));
+        let absent_ids = &view.neighborhood.suspected_ids | &self.unreachable_ids;
+        changes.retain(|it| !view.excludes_quorum(&it.history, &absent_ids));
+        self.watched_groups = changes.iter().filter_map(find_watched_group).collect();
         let (mut needs, mut due_indices) = (RingMap::default(), Vec::new());
         for (index, change) in changes.iter().enumerate() {
             let Some(delay) = change.delay else { continue };
@@ -260,6 +280,10 @@ impl Planner {
                     .or(has_lost_vote.then_some(Duration::ZERO));
                 let holders = peers.iter().copied().zip(positions.iter().copied());
                 let holders = holders.filter(|it| !self.is_silent(view, it.0.peer_id()));
+                let (rank, first_proposer_id) = match is_own_duty {
+                    true => (0, ledger.peer_id()),
+                    false => compute_rank(view, ledger.peer_id(), current, holders, address),
+                };
                 changes.push(Change {
                     range: part,
                     history: history.clone(),
@@ -271,10 +295,8 @@ impl Planner {
                         .map(|it| (it.peer_id, it.fitness, it.started_at)))
                     .collect(),
                     voters,
-                    rank: match is_own_duty {
-                        true => 0,
-                        false => compute_rank(view, ledger.peer_id(), holders, address),
-                    },
+                    rank,
+                    first_proposer_id,
                     delay,
                 });
             }
@@ -463,34 +485,70 @@ fn find_delay(
         None
     } else if view.is_saturated && has_same_peers(current, voters) {
         Some(SATURATED_RENAMING_DELAY)
+    } else if current.voters().len() <= MAX_VOTER_COUNT / 2 {
+        Some(Duration::ZERO)
+    } else if !candidates.iter().any(is_lost) {
+        Some(ROUTINE_DELAY)
     } else {
-        let is_urgent =
-            current.voters().len() <= MAX_VOTER_COUNT / 2 || candidates.iter().any(is_lost);
-        Some(if is_urgent {
-            Duration::ZERO
-        } else {
-            ROUTINE_DELAY
-        })
+        let is_sound = |(voter, candidate): &(&Voter, &Candidate)| {
+            let record = view.records.get(&voter.peer_id);
+            candidate.is_complete && record.is_some_and(|it| it.incarnation == voter.incarnation)
+        };
+        let sound_count = (current.voters().iter().zip(candidates)).filter(is_sound);
+        // An online voter that stops or has no room waits for the change.
+        let is_awaited = |it: &Candidate| is_lost(it) && view.records.contains_key(&it.peer_id);
+        match sound_count.count() + 1 < MAX_VOTER_COUNT || candidates.iter().any(is_awaited) {
+            true => Some(Duration::ZERO),
+            false => Some(SINGLE_FAILURE_DELAY),
+        }
     }
 }
 
-/// The number of complete holders that propose before this peer: fit ones first, and then nearer ones.
+/// The number of complete holders that propose before this peer, and the first proposer.
+///
+/// Voters with room come first, in an order that is equal at all addresses. One peer thus proposes for many
+/// adjacent ranges, which share each request and each fsync. Among the other holders, nearer ones come first.
 fn compute_rank<'a>(
     view: &VoterView,
     own_id: PeerId,
+    current: &Configuration,
     holders: impl Iterator<Item = (&'a Arc<PeerRecord>, Address)>,
     address: Address,
-) -> usize {
+) -> (usize, PeerId) {
     let get_order = |record: &PeerRecord, position: Address| {
+        let peer_id = record.peer_id();
+        let is_preferred = record.allowance_bytes.is_none()
+            && record.target_range.contains(address)
+            && current.voters().iter().any(|it| it.peer_id == peer_id);
         let is_reluctant = record.is_full() || record.target_range.is_empty();
-        (is_reluctant, address.wrapping_sub(position))
+        match is_preferred {
+            true => (u8::from(!record.address.is_public), 0, peer_id),
+            false => (
+                2 + u8::from(is_reluctant),
+                address.wrapping_sub(position),
+                peer_id,
+            ),
+        }
     };
     let own_order = get_order(&view.records[&own_id], own_id.position());
-    let precedes_self = |(record, position): &(&Arc<PeerRecord>, Address)| {
-        get_order(record, *position) < own_order
-            && record.slice.get_state_at(address) == Some(ChunkState::Complete)
-    };
-    holders.filter(precedes_self).count()
+    let earlier_orders = holders
+        .filter(|it| it.0.slice.get_state_at(address) == Some(ChunkState::Complete))
+        .map(|(record, position)| get_order(record, position))
+        .filter(|order| *order < own_order);
+    let (rank, first_order) = earlier_orders.fold((0, own_order), |(count, min_order), order| {
+        (count + 1, min_order.min(order))
+    });
+    (rank, first_order.2)
+}
+
+/// The first proposer watches the voters, and the second one the first.
+fn find_watched_group(change: &Change) -> Option<(Vec<PeerId>, Vec<PeerId>)> {
+    let voters = (change.history.iter_configurations()).flat_map(|it| it.voters());
+    let voter_ids = (change.rank <= 1).then(|| Vec::from_iter(voters.map(|it| it.peer_id)))?;
+    Some(match change.rank {
+        0 => (voter_ids.clone(), voter_ids),
+        _ => (voter_ids, vec![change.first_proposer_id]),
+    })
 }
 
 /// Selects the due changes, and those that can share their attempt. Adjacent ranges with the same next
@@ -508,9 +566,9 @@ fn select_maximal_runs(changes: &[Change], due_indices: &[usize]) -> Vec<bool> {
     for run in changes.chunk_by(is_joined) {
         let indices = is_selected.len()..is_selected.len() + run.len();
         let is_due = due_indices.iter().any(|index| indices.contains(index))
-            || run
-                .iter()
-                .any(|it| it.rank == 0 && it.delay.is_some_and(|it| it < TAKEOVER_DELAY));
+            || run.iter().any(|it| {
+                it.rank == 0 && it.delay.is_some() && it.history.find_greatest_proposal().is_none()
+            });
         is_selected.extend(indices.map(|_| is_due));
     }
     is_selected

@@ -119,27 +119,31 @@ impl Reconfiguration {
     ) -> (Probe, Vec<AddressRange>) {
         let voting = &self.services.voting;
         let mut tally = voting.create_tally(Rule::Probe, ranges);
-        let mut addresses = BTreeMap::<PeerId, Address>::new();
+        let mut voter_ranges = BTreeMap::<PeerId, RangeSet>::new();
         for change in changes {
             let voters = change
                 .history
                 .iter_configurations()
                 .flat_map(|it| it.voters());
             let peer_ids = (voters.map(|it| it.peer_id)).chain(change.voters.iter().map(|it| it.0));
-            addresses.extend(peer_ids.map(|peer_id| (peer_id, change.range.start())));
+            peer_ids.for_each(|id| voter_ranges.entry(id).or_default().insert(change.range));
         }
         // The plan has a quorum without them, and each would cost all retransmissions.
         let neighborhood = self.services.membership.get_neighborhood();
-        let first_ids = BTreeSet::from_iter(addresses.keys().copied());
-        addresses.retain(|peer_id, _| !neighborhood.suspected_ids.contains(peer_id));
-        let known = &tally.get_known_histories();
-        let mut requests = FuturesUnordered::from_iter(addresses.into_iter().map(
-            |(peer_id, address)| async move {
-                let peer = voting.find_voter(peer_id, address).await?;
-                let reply = voting.probe_peer(&peer, ranges.to_vec(), epoch, known.clone());
-                Some((peer_id, reply.await?))
-            },
-        ));
+        let first_ids = BTreeSet::from_iter(voter_ranges.keys().copied());
+        voter_ranges.retain(|peer_id, _| !neighborhood.suspected_ids.contains(peer_id));
+        let send_probe = |(peer_id, ranges): (PeerId, RangeSet)| {
+            let ranges = ranges.list_ranges();
+            let known = tally.get_known_histories_in(&ranges);
+            async move {
+                let peer = voting.find_voter(peer_id, ranges[0].start()).await?;
+                Some((
+                    peer_id,
+                    voting.probe_peer(&peer, ranges, epoch, known).await?,
+                ))
+            }
+        };
+        let mut requests = FuturesUnordered::from_iter(voter_ranges.into_iter().map(send_probe));
         let deadline = Instant::now() + PROBE_GRACE_PERIOD + get_saturation_margin(&self.services);
         let mut probe = Probe::new(epoch);
         loop {
@@ -194,7 +198,7 @@ impl Reconfiguration {
             );
         }
         let installed = voting.update_state(|state| attempt.install_proposals(state));
-        let histories = installed.clone();
+        let (histories, view) = (installed.clone(), voting.get_view());
         self.services.executor().spawn_detached(async move {
             let ranges = histories.list_ranges();
             let holders = voting.list_holders(&ranges, Freshness::Cached).await;
@@ -219,7 +223,9 @@ impl Reconfiguration {
                     .map(|it| it.peer_id),
             );
             let (voters, others): (Vec<_>, Vec<_>) = peers
-                .filter(|_| !ranges.is_empty())
+                .filter(|it| {
+                    !ranges.is_empty() && !view.as_ref().is_some_and(|view| view.is_absent(it.0))
+                })
                 .partition(|it| voter_ids.contains(&it.0));
             let mut first_requests =
                 FuturesUnordered::from_iter(voters.into_iter().map(send_histories));

@@ -2,16 +2,16 @@
 //!
 //! Membership needs up to 20 s for each failure, in which fast churn can use up a quorum.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use lumen_core::PeerId;
-use lumen_quorum::Ledger;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Reconfiguration;
+use super::planning::Planner;
 use crate::voting::VoterView;
 
 /// Also the timeout of a ping.
@@ -19,64 +19,60 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// How long the checks last after a failure.
 const CHECK_DURATION: Duration = Duration::from_secs(12);
 
+#[derive(Default)]
+struct Checks {
+    /// The watched voters that had failed at the previous check.
+    failed_ids: BTreeSet<PeerId>,
+    deadlines: BTreeMap<PeerId, Instant>,
+}
+
+impl Checks {
+    /// Starts the checks of the groups with a new failure, and returns the peers to ping now.
+    fn select_peers(&mut self, planner: &Planner, view: &VoterView) -> Vec<PeerId> {
+        let previous_ids = std::mem::take(&mut self.failed_ids);
+        for (voter_ids, checked_ids) in &planner.watched_groups {
+            let mut failed_ids = voter_ids.iter().filter(|id| planner.has_failed(view, **id));
+            self.failed_ids.extend(failed_ids.clone());
+            if failed_ids.any(|id| !previous_ids.contains(id)) {
+                let deadline = Instant::now() + CHECK_DURATION;
+                (self.deadlines).extend(checked_ids.iter().map(|id| (*id, deadline)));
+            }
+        }
+        let peer_ids = (self.deadlines.keys()).filter(|id| !planner.has_failed(view, **id));
+        // A peer that answers again after a short partition must not be replaced.
+        let peer_ids = peer_ids.chain(&planner.unreachable_ids).copied();
+        Vec::from_iter(peer_ids.filter(|id| {
+            view.records.contains_key(id) && !view.neighborhood.suspected_ids.contains(id)
+        }))
+    }
+}
+
 pub(super) async fn run_check_loop(reconfiguration: Arc<Reconfiguration>) {
-    let services = &reconfiguration.services;
+    let (services, planner) = (&reconfiguration.services, &reconfiguration.planner);
     let mut neighborhood_changes = services.membership.watch_neighborhood();
-    let (mut failed_ids, mut silent_ids) = (BTreeSet::<PeerId>::new(), BTreeSet::new());
-    let mut check_until = Instant::now();
+    let mut checks = Checks::default();
     loop {
-        if Instant::now() >= check_until {
+        (checks.deadlines).retain(|_, deadline| Instant::now() < *deadline);
+        if checks.deadlines.is_empty() {
+            if !std::mem::take(&mut planner.lock().unreachable_ids).is_empty() {
+                reconfiguration.reachability_changed.notify_one();
+            }
             let _ = neighborhood_changes.changed().await;
         }
         let next_check_at = Instant::now() + CHECK_INTERVAL;
         if let Some(view) = services.voting.get_view().filter(|it| !it.is_saturated) {
-            let mut peer_ids =
-                (services.voting).read_state(|it| list_checked_peers(&view, it.ledger()));
-            let previous_ids = std::mem::take(&mut failed_ids);
-            failed_ids.extend(
-                peer_ids
-                    .iter()
-                    .filter(|id| reconfiguration.planner.lock().has_failed(&view, **id)),
-            );
-            if !failed_ids.is_subset(&previous_ids) {
-                check_until = Instant::now() + CHECK_DURATION;
-            }
-            // A peer that answers again after a short partition must not be replaced.
-            peer_ids.retain(|id| !failed_ids.contains(id) && Instant::now() < check_until);
-            silent_ids.retain(|id| view.records.contains_key(id));
-            peer_ids.extend(&silent_ids);
+            let mut peer_ids = checks.select_peers(&planner.lock(), &view);
+            peer_ids.retain(|id| *id != services.identity.peer_key.peer_id());
             let pings = peer_ids.iter().map(|id| {
-                timeout(
-                    CHECK_INTERVAL,
-                    services.membership.ping_peer(&view.records[id]),
-                )
+                let ping = services.membership.ping_peer(&view.records[id]);
+                timeout(CHECK_INTERVAL, ping)
             });
             for (peer_id, result) in peer_ids.iter().zip(join_all(pings).await) {
-                if result != Ok(true) && silent_ids.insert(*peer_id) {
-                    reconfiguration.planner.lock().exclude_peer(*peer_id);
-                    reconfiguration.peer_excluded.notify_one();
-                } else if result == Ok(true) && silent_ids.remove(peer_id) {
-                    reconfiguration.planner.lock().include_peer(*peer_id);
+                if planner.lock().record_ping(*peer_id, result == Ok(true)) {
+                    reconfiguration.reachability_changed.notify_one();
                 }
-            }
-            if Instant::now() >= check_until {
-                silent_ids.clear();
             }
         }
         sleep_until(next_check_at).await;
     }
-}
-
-/// The other voters of the addresses for which this peer is the first or the second proposer, and the first one.
-fn list_checked_peers(view: &VoterView, ledger: &Ledger) -> BTreeSet<PeerId> {
-    let own_id = ledger.peer_id();
-    let neighbors = view.neighborhood.neighbors.iter().map(|it| it.peer_id());
-    let next_id = neighbors.min_by_key(|id| id.position().wrapping_sub(own_id.position()));
-    let histories =
-        (next_id.iter().chain([&own_id])).map(|id| ledger.histories().get(id.position()));
-    let voters = histories
-        .flat_map(|it| it.iter_configurations())
-        .flat_map(|it| it.voters());
-    let peer_ids = voters.map(|it| it.peer_id).chain(next_id);
-    peer_ids.filter(|id| *id != own_id).collect()
 }

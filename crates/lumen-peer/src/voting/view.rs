@@ -71,6 +71,11 @@ impl VoterView {
             && self.neighborhood.known_range.contains(peer_id.position())
     }
 
+    /// Whether the peer is offline or suspected, so that a request would cost all retransmissions.
+    pub fn is_absent(&self, peer_id: PeerId) -> bool {
+        self.is_offline(peer_id) || self.neighborhood.suspected_ids.contains(&peer_id)
+    }
+
     /// Like [`Self::suggests_branch_quorum`], for all lineages.
     pub fn suggests_quorum(&self, history: &History) -> bool {
         !history.is_empty()
