@@ -42,7 +42,7 @@ fn check_filter(filter: &Filter, payloads: &[&[u8]]) {
     let received: Filter = postcard::from_bytes(&postcard::to_vec(filter).unwrap()).unwrap();
     assert_eq!(received, *filter);
     for payload in payloads {
-        assert!(!filter.matches_payload(payload) || Members::from_payload(payload).is_some());
+        assert!(!filter.matches_payload(payload, 0) || Members::from_payload(payload).is_some());
     }
 }
 
@@ -52,7 +52,7 @@ fn check_columns(text: &str, payloads: &[&[u8]]) {
     };
     let mut inference = TypeInference::default();
     for payload in payloads {
-        let projected = columns.project_payload(payload);
+        let projected = columns.project_payload(payload, 0);
         let members = Members::from_payload(&projected).unwrap();
         assert_eq!(members.0.len(), columns.iter_declarations().count());
         for (_, value) in &members.0 {

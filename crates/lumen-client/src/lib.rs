@@ -233,11 +233,7 @@ impl Client {
         pending: bool,
     ) -> Result<RecordPage<Record>, ClientError> {
         if ids.is_empty() {
-            return Ok(RecordPage {
-                records: Vec::new(),
-                uncovered_ranges: Vec::new(),
-                next_cursor: None,
-            });
+            return Ok(RecordPage::new(Vec::new(), None));
         }
         let request =
             self.build_request(Method::POST, &format!("/v1/write-lookup?pending={pending}"));

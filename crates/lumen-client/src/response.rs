@@ -8,7 +8,8 @@ use hyper::{Response, StatusCode};
 use lumen_core::{AddressRange, Record, split_record_stream};
 
 use crate::types::{
-    ErrorDetail, ErrorResponse, NEXT_CURSOR_HEADER, RecordPage, UNCOVERED_RANGES_HEADER,
+    ErrorDetail, ErrorResponse, MISSING_COUNTS_HEADER, NEXT_CURSOR_HEADER, RecordPage,
+    UNCOVERED_RANGES_HEADER,
 };
 
 /// Why a request failed.
@@ -108,6 +109,7 @@ pub(super) fn parse_page_headers<R>(
         uncovered_ranges: serde_json::from_str(
             get_header(UNCOVERED_RANGES_HEADER)?.unwrap_or_default(),
         )?,
+        missing_counts: serde_json::from_str(get_header(MISSING_COUNTS_HEADER)?.unwrap_or("{}"))?,
         next_cursor: get_header(NEXT_CURSOR_HEADER)?
             .map(str::parse)
             .transpose()?,

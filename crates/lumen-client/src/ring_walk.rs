@@ -304,6 +304,7 @@ async fn join_short_pages<F: Future<Output = Result<RecordPage<Record>, ClientEr
     {
         let mut next_page = request_page(cursor).await?;
         page.records.append(&mut next_page.records);
+        page.add_missing_counts(&mut next_page.missing_counts);
         page = RecordPage {
             records: page.records,
             ..next_page
@@ -363,6 +364,7 @@ mod tests {
                 uncovered_ranges: Vec::from_iter(
                     is_uncovered.then(|| AddressRange::new(address, 1)),
                 ),
+                missing_counts: Default::default(),
                 next_cursor: get_cursor_after(address).filter(|_| address < last_address),
             })
         };

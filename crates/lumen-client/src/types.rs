@@ -1,5 +1,6 @@
 //! The request and response bodies that the API and its client share.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -27,6 +28,8 @@ pub const OWN_AUTHOR: &str = "me";
 pub const NEXT_CURSOR_HEADER: &str = "lumen-next-cursor";
 /// The header with the uncovered ranges as a JSON array, when a page is binary.
 pub const UNCOVERED_RANGES_HEADER: &str = "lumen-uncovered-ranges";
+/// The header with `missing_counts` as a JSON object in ASCII, when a page is binary and has a filter.
+pub const MISSING_COUNTS_HEADER: &str = "lumen-missing-counts";
 /// The header with the ID of an import that has been recorded.
 pub const IMPORT_ID_HEADER: &str = "lumen-import-id";
 
@@ -154,7 +157,7 @@ pub struct ListParameters {
     #[serde(default, rename = "where")]
     #[param(required = false)]
     pub equalities: Vec<String>,
-    /// `FIELD=MIN..MAX`, inclusive. One bound may be omitted.
+    /// `FIELD=MIN..MAX` with numbers or dates, inclusive. One bound may be omitted.
     #[serde(default, rename = "range")]
     #[param(required = false)]
     pub ranges: Vec<String>,
@@ -251,8 +254,39 @@ pub struct RecordPage<R> {
     pub records: Vec<R>,
     /// The ranges of this page in which records may be missing.
     pub uncovered_ranges: Vec<AddressRange>,
+    /// For each filtered field, how many of the records that this page passed have no usable value.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub missing_counts: BTreeMap<String, u64>,
     /// The `cursor` of the next page; null after the last page.
     pub next_cursor: Option<IdPrefix>,
+}
+
+impl<R> RecordPage<R> {
+    /// A page without a filter or an uncovered range.
+    pub fn new(records: Vec<R>, next_cursor: Option<IdPrefix>) -> Self {
+        Self {
+            records,
+            uncovered_ranges: Vec::new(),
+            missing_counts: BTreeMap::new(),
+            next_cursor,
+        }
+    }
+
+    /// The same page with other `records`.
+    pub fn replace_records<T>(&self, records: Vec<T>) -> RecordPage<T> {
+        RecordPage {
+            uncovered_ranges: self.uncovered_ranges.clone(),
+            missing_counts: self.missing_counts.clone(),
+            ..RecordPage::new(records, self.next_cursor)
+        }
+    }
+
+    /// Adds the `missing_counts` of this page to `totals`.
+    pub fn add_missing_counts(&self, totals: &mut BTreeMap<String, u64>) {
+        for (name, count) in &self.missing_counts {
+            *totals.entry(name.clone()).or_default() += count;
+        }
+    }
 }
 
 /// The response of `GET /v1/invite`.

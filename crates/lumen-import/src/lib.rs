@@ -9,7 +9,6 @@ mod columns;
 mod comparison;
 mod coordinates;
 mod datasets;
-mod dates;
 mod files;
 mod formats;
 mod json_filter;

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use clap::ValueEnum;
+pub use lumen_query::dates::DateOrder;
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Map, Value};
 
@@ -234,16 +235,6 @@ impl ImportFormat {
             Self::Xlsx => "an XLSX workbook",
         }
     }
-}
-
-/// The order of day and month in a numeric date that ends with the year.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
-#[serde(rename_all = "kebab-case")]
-pub enum DateOrder {
-    /// 31/01/2024
-    DayFirst,
-    /// 01/31/2024
-    MonthFirst,
 }
 
 /// The treatment of rows without a date.

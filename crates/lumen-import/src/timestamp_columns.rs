@@ -10,10 +10,12 @@ use jiff::tz::TimeZone;
 use lumen_query::Members;
 
 use super::columns::Column;
-use super::dates::{has_unknown_year, parse_timestamp, parse_zone, split_time, strip_interval_end};
 use super::json_filter::{is_nested, visit_cells};
 use super::vocabulary::{has_listed_word, is_listed, is_missing_value, split_words};
 use super::{DateOrder, QuestionKind};
+use lumen_query::dates::{
+    has_unknown_year, parse_timestamp, parse_zone, split_time, strip_interval_end,
+};
 
 /// What a column contributes, in the order of the joined text.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

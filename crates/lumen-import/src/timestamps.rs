@@ -4,15 +4,15 @@ use anyhow::{Context, bail, ensure};
 use jiff::tz::TimeZone;
 use lumen_core::Timestamp;
 
-use super::dates::{
-    DATE_ORDERS, DateError, apply_date_format, is_date, parse_timestamp,
-    parse_unambiguous_timestamp,
-};
 use super::locations::RowLocations;
 use super::timestamp_columns::{TimestampColumn, join_cells, parse_columns};
 use super::vocabulary::has_listed_word;
 use super::{
     DateOrder, ImportOptions, Question, QuestionKind, UndatedRows, format_count, format_names,
+};
+use lumen_query::dates::{
+    DATE_ORDERS, DateError, apply_date_format, is_date, parse_timestamp,
+    parse_unambiguous_timestamp,
 };
 
 /// The date in such a column is not that of the observation.

@@ -5,8 +5,9 @@ use std::borrow::Cow;
 use serde::Serialize;
 use serde_json::value::RawValue;
 
+use crate::date_span::visit_members;
 use crate::decimal::Decimal;
-use crate::field::{Field, LATITUDE_ALIAS, LONGITUDE_ALIAS};
+use crate::field::{DATE_ALIAS, Field, LATITUDE_ALIAS, LONGITUDE_ALIAS};
 use crate::inference::is_placeholder;
 use crate::{Members, QueryError, encode_object, get_cell_text, parse_finite_number};
 
@@ -80,11 +81,15 @@ impl Column {
         let (text, declared_type) = (text.rsplit_once(':'))
             .and_then(|(field, name)| Some((field, Some(ColumnType::from_name(name.trim())?))))
             .unwrap_or((text, None));
-        let is_coordinate = [LATITUDE_ALIAS, LONGITUDE_ALIAS].contains(&text.trim());
+        let default_type = match text.trim() {
+            LATITUDE_ALIAS | LONGITUDE_ALIAS => Some(ColumnType::Number),
+            DATE_ALIAS => Some(ColumnType::Text),
+            _ => None,
+        };
         Ok(Self {
             name: Field::get_column_name(text).into(),
             field: Field::parse(text)?,
-            declared_type: declared_type.or(is_coordinate.then_some(ColumnType::Number)),
+            declared_type: declared_type.or(default_type),
         })
     }
 
@@ -147,9 +152,11 @@ impl Columns {
 
     /// A JSON object with one member per column: the first value of its field that is not blank, or
     /// null if it has none or that value lacks the declared type.
-    pub fn project_payload(&self, payload: &[u8]) -> Vec<u8> {
-        let members = Members::from_payload(payload).unwrap_or(Members(Vec::new()));
-        let columns = self.0.iter();
-        encode_object(columns.map(|column| (column.name.as_str(), column.project_value(&members))))
+    pub fn project_payload(&self, payload: &[u8], timestamp_us: i64) -> Vec<u8> {
+        let adds_date = self.0.iter().any(|column| column.field.has_date_alias());
+        visit_members(payload, timestamp_us, adds_date, |members| {
+            let columns = self.0.iter();
+            encode_object(columns.map(|column| (&*column.name, column.project_value(members))))
+        })
     }
 }

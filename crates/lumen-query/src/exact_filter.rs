@@ -1,16 +1,20 @@
 //! The filter that decides a result. The reader applies it to the records that holders select.
 
 use std::cell::LazyCell;
+use std::collections::BTreeMap;
 
 use serde_json::value::RawValue;
 
+use crate::date_span::visit_members;
 use crate::decimal::Decimal;
 use crate::field::{Field, find_in_members, parse_array};
 use crate::filter::{
     Condition, MAX_FILTER_VALUE_COUNT, Predicate, normalize_text, starts_with_words,
 };
 use crate::number::{is_code, is_json_number, parse_quantity};
-use crate::{Filter, Members, QueryError, get_cell_text, parse_finite_number};
+use crate::{
+    DateSpan, Filter, Members, MissingCounts, QueryError, get_cell_text, parse_finite_number,
+};
 
 /// An array below this path is a position of a GeoJSON line or polygon, and no list of alternatives.
 const GEOJSON_COORDINATE_PREFIX: &str = "geometry.coordinates.";
@@ -53,6 +57,7 @@ pub(crate) enum ExactPredicate {
         min: Decimal,
         max: Decimal,
     },
+    InDateSpan(DateSpan),
 }
 
 impl ExactPredicate {
@@ -84,6 +89,7 @@ impl ExactPredicate {
                 min: min.rounded,
                 max: max.rounded,
             }],
+            Self::InDateSpan(bounds) => vec![Predicate::InDateSpan(*bounds)],
         }
     }
 }
@@ -129,19 +135,19 @@ pub(crate) struct ExactCondition {
 }
 
 impl ExactCondition {
-    fn matches_members(&self, members: &Members) -> bool {
+    fn matches_members(&self, members: &Members, timestamp_us: i64) -> bool {
         self.field.0.iter().any(|path| {
             let map_value = |value| {
                 let elements =
                     parse_array(value).filter(|_| !path.starts_with(GEOJSON_COORDINATE_PREFIX));
                 let mut values = elements.unwrap_or_else(|| vec![value]).into_iter();
-                values.find(|value| self.matches_scalar(value))
+                values.find(|value| self.matches_scalar(value, timestamp_us))
             };
             find_in_members(members, path, &map_value).is_some()
         })
     }
 
-    fn matches_scalar(&self, value: &RawValue) -> bool {
+    fn matches_scalar(&self, value: &RawValue, timestamp_us: i64) -> bool {
         let text = get_cell_text(value);
         let cell = LazyCell::new(|| ComparedValue::parse(&text));
         let number = LazyCell::new(|| Decimal::parse(&text));
@@ -160,6 +166,8 @@ impl ExactCondition {
             ExactPredicate::InRange { min, max } => number
                 .as_ref()
                 .is_some_and(|number| (min..=max).contains(&number)),
+            ExactPredicate::InDateSpan(bounds) => DateSpan::parse(&text, timestamp_us)
+                .is_some_and(|days| days.is_within(*bounds) == Some(true)),
         })
     }
 }
@@ -195,11 +203,13 @@ impl ExactFilter {
             }))
         };
         Filter::new(build_conditions(1))?;
-        // Holders enforce the same limits on the expanded form. With fewer conditions, they select more.
+        // Holders enforce the same limits on the expanded form. Without its values, a condition selects more.
         let mut conditions = build_conditions(usize::MAX);
         while Filter::new(conditions.clone()).is_err() {
-            conditions.sort_by_key(|condition| condition.predicates.len());
-            conditions.pop();
+            let largest = (conditions.iter_mut())
+                .filter(|condition| condition.predicates != [Predicate::IsPresent])
+                .max_by_key(|condition| condition.predicates.len());
+            largest.expect("the names fit").predicates = vec![Predicate::IsPresent];
         }
         let holder_filter = Filter::new(conditions)?;
         Ok(Self {
@@ -214,24 +224,30 @@ impl ExactFilter {
     }
 
     /// Whether `payload` is a JSON object that matches in every field. A missing field does not match.
-    pub fn matches_payload(&self, payload: &[u8]) -> bool {
-        Members::from_payload(payload).is_some_and(|members| {
-            self.groups
-                .iter()
-                .all(|group| matches_group(group, &members))
+    pub fn matches_payload(&self, payload: &[u8], timestamp_us: i64) -> bool {
+        let adds_date = self.holder_filter.has_date_alias();
+        visit_members(payload, timestamp_us, adds_date, |members| {
+            (self.groups.iter()).all(|group| matches_group(group, members, timestamp_us))
         })
+    }
+
+    /// The name of each filtered field, with its count among the `counts` of the holder filter.
+    pub fn name_missing_counts(&self, counts: &MissingCounts) -> BTreeMap<String, u64> {
+        let names = self.groups.iter().map(|group| group[0].field.format_name());
+        let counts = counts.0.iter().map(|&count| count.into());
+        names.zip(counts.chain(std::iter::repeat(0))).collect()
     }
 }
 
 /// The spellings are alternatives, unless several are separate members, such as `n` and `N`.
-fn matches_group(group: &[ExactCondition], members: &Members) -> bool {
+fn matches_group(group: &[ExactCondition], members: &Members, timestamp_us: i64) -> bool {
     let mut exactly_named = group.iter().filter(|condition| {
         (members.0.iter()).any(|(name, _)| condition.field.0.iter().any(|path| path == name))
     });
     match exactly_named.clone().count() {
         0 | 1 => group
             .iter()
-            .any(|condition| condition.matches_members(members)),
-        _ => exactly_named.all(|condition| condition.matches_members(members)),
+            .any(|condition| condition.matches_members(members, timestamp_us)),
+        _ => exactly_named.all(|condition| condition.matches_members(members, timestamp_us)),
     }
 }

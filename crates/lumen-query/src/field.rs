@@ -12,6 +12,8 @@ const MAX_PATH_BYTES: usize = 256;
 pub(crate) const SPECIES_ALIAS: &str = "@species";
 pub(crate) const LATITUDE_ALIAS: &str = "@latitude";
 pub(crate) const LONGITUDE_ALIAS: &str = "@longitude";
+/// It stays a path, whose member [`visit_members`](crate::date_span::visit_members) adds.
+pub(crate) const DATE_ALIAS: &str = "@date";
 
 /// The usual names of three fields, in the order in which a column prefers them.
 const ALIASES: [(&str, &str); 3] = [
@@ -50,8 +52,19 @@ impl Field {
     /// The name of the column that `text` selects: its first path, or its first alias without `@`.
     pub fn get_column_name(text: &str) -> &str {
         let path = text.split('|').next().unwrap_or(text).trim();
-        let is_alias = ALIASES.iter().any(|(alias, _)| *alias == path);
+        let is_alias = path == DATE_ALIAS || ALIASES.iter().any(|(alias, _)| *alias == path);
         &path[usize::from(is_alias)..]
+    }
+
+    /// The name by which a user knows the field: its alias, or else its paths.
+    pub fn format_name(&self) -> String {
+        let paths = self.0.join("|");
+        let alias = ALIASES.iter().find(|(_, other)| *other == paths);
+        alias.map_or(paths, |(alias, _)| alias.to_string())
+    }
+
+    pub fn has_date_alias(&self) -> bool {
+        self.0.iter().any(|path| path == DATE_ALIAS)
     }
 
     /// Whether both have the same paths, ignoring ASCII case, spaces and underscores.

@@ -2,16 +2,18 @@
 //!
 //! Their evaluation is part of the wire version: a reader discards a page with a record that it would not select.
 
-use std::cell::LazyCell;
+use std::cell::{Cell, LazyCell};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use unicode_normalization::UnicodeNormalization;
 
+use crate::date_span::visit_members;
 use crate::field::{Field, parse_array};
+use crate::inference::is_placeholder;
 use crate::number::parse_quantity;
-use crate::{Members, QueryError, get_cell_text, parse_finite_number};
+use crate::{DateSpan, Members, QueryError, get_cell_text, parse_finite_number};
 
 /// The most field names in a filter, with aliases expanded.
 pub const MAX_FILTER_PATH_COUNT: usize = 64;
@@ -29,6 +31,10 @@ pub(crate) enum Predicate {
     StartsWithWords(String),
     /// The value is a number from `min` to `max`, inclusive.
     InRange { min: f64, max: f64 },
+    /// All days of the value are among these.
+    InDateSpan(DateSpan),
+    /// The value is not blank.
+    IsPresent,
 }
 
 impl Predicate {
@@ -41,15 +47,15 @@ impl Predicate {
     fn get_text(&self) -> &str {
         match self {
             Self::Equals { text, .. } | Self::StartsWithWords(text) => text,
-            Self::InRange { .. } => "",
+            _ => "",
         }
     }
 
     fn has_finite_numbers(&self) -> bool {
         match self {
             Self::Equals { quantity, .. } => quantity.is_none_or(f64::is_finite),
-            Self::StartsWithWords(_) => true,
             Self::InRange { min, max } => min.is_finite() && max.is_finite(),
+            _ => true,
         }
     }
 }
@@ -62,27 +68,55 @@ pub(crate) struct Condition {
 }
 
 impl Condition {
-    fn matches_value(&self, value: &RawValue) -> bool {
-        match parse_array(value) {
-            Some(elements) => elements.iter().any(|element| self.matches_scalar(element)),
-            None => self.matches_scalar(value),
-        }
+    /// `None` if the payload has no value that the predicates can decide.
+    fn evaluate(&self, members: &Members, timestamp_us: i64) -> Option<bool> {
+        let result = Cell::new(None);
+        let matches_scalar = |value: &RawValue| {
+            result.set(result.get().max(self.evaluate_scalar(value, timestamp_us)));
+            result.get() == Some(true)
+        };
+        self.field.find_value(members, &|value| {
+            match parse_array(value) {
+                Some(elements) => elements.into_iter().any(matches_scalar),
+                None => matches_scalar(value),
+            }
+            .then_some(())
+        });
+        result.get()
     }
 
-    fn matches_scalar(&self, value: &RawValue) -> bool {
+    fn evaluate_scalar(&self, value: &RawValue, timestamp_us: i64) -> Option<bool> {
         let cell = get_cell_text(value);
         let normalized = LazyCell::new(|| normalize_text(&cell));
         let cell_quantity = LazyCell::new(|| parse_quantity(&normalized));
         let number = LazyCell::new(|| parse_finite_number(&cell));
-        self.predicates.iter().any(|predicate| match predicate {
+        let days = LazyCell::new(|| DateSpan::parse(&cell, timestamp_us));
+        let is_present = !cell.trim().is_empty();
+        let decide =
+            |matches: bool| (matches || is_present && !is_placeholder(&cell)).then_some(matches);
+        let results = self.predicates.iter().map(|predicate| match predicate {
             Predicate::Equals { text, quantity } => {
-                *normalized == *text || (quantity.is_some() && *cell_quantity == *quantity)
+                decide(*normalized == *text || (quantity.is_some() && *cell_quantity == *quantity))
             }
-            Predicate::StartsWithWords(words) => starts_with_words(&normalized, words),
-            Predicate::InRange { min, max } => {
-                number.is_some_and(|number| (*min..=*max).contains(&number))
-            }
-        })
+            Predicate::StartsWithWords(words) => decide(starts_with_words(&normalized, words)),
+            Predicate::InRange { min, max } => number.map(|number| (*min..=*max).contains(&number)),
+            Predicate::InDateSpan(bounds) => days.as_ref()?.is_within(*bounds),
+            Predicate::IsPresent => decide(is_present),
+        });
+        results.max().flatten()
+    }
+}
+
+/// For each condition of a [`Filter`], the number of records without a value that it can decide.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MissingCounts(pub Vec<u32>);
+
+impl MissingCounts {
+    /// Replaces each count by `combine` of it and that of `other`. An absent count is 0.
+    pub fn merge(&mut self, other: &Self, combine: fn(u32, u32) -> u32) {
+        let length = other.0.len().min(MAX_FILTER_PATH_COUNT);
+        self.0.resize(self.0.len().max(length), 0);
+        std::iter::zip(&mut self.0, &other.0).for_each(|(own, other)| *own = combine(*own, *other));
     }
 }
 
@@ -126,29 +160,35 @@ impl Filter {
         Ok(Self(conditions.into()))
     }
 
-    /// A filter that matches no payload.
-    pub fn create_unsatisfiable() -> Self {
-        Self(Arc::new([Condition {
-            field: Field(vec!["a".into()]),
-            predicates: Vec::new(),
-        }]))
-    }
-
-    /// This filter without the conditions that have a range, so it matches at least the same payloads.
-    pub fn omit_range_conditions(&self) -> Self {
-        let is_range = |predicate: &Predicate| matches!(predicate, Predicate::InRange { .. });
-        let conditions = (self.0.iter()).filter(|it| !it.predicates.iter().any(is_range));
-        Self(conditions.cloned().collect())
-    }
-
     /// Whether `payload` is a JSON object that satisfies every condition. A missing field satisfies none.
-    pub fn matches_payload(&self, payload: &[u8]) -> bool {
-        Members::from_payload(payload).is_some_and(|members| {
-            self.0.iter().all(|condition| {
-                let map_value = |value| condition.matches_value(value).then_some(());
-                condition.field.find_value(&members, &map_value).is_some()
-            })
+    /// The record's `timestamp_us` only decides the order of day and month in a date.
+    pub fn matches_payload(&self, payload: &[u8], timestamp_us: i64) -> bool {
+        self.match_and_count(payload, timestamp_us, &mut MissingCounts::default())
+    }
+
+    /// Like [`Self::matches_payload`], and adds the fields that `payload` lacks to `counts`.
+    pub fn match_and_count(
+        &self,
+        payload: &[u8],
+        timestamp_us: i64,
+        counts: &mut MissingCounts,
+    ) -> bool {
+        visit_members(payload, timestamp_us, self.has_date_alias(), |members| {
+            let mut matches = true;
+            for (index, condition) in self.0.iter().enumerate() {
+                let result = condition.evaluate(members, timestamp_us);
+                if result.is_none() {
+                    counts.0.resize(self.0.len(), 0);
+                    counts.0[index] += 1;
+                }
+                matches &= result == Some(true);
+            }
+            matches
         })
+    }
+
+    pub(crate) fn has_date_alias(&self) -> bool {
+        self.0.iter().any(|it| it.field.has_date_alias())
     }
 }
 

@@ -11,11 +11,13 @@
 //!     ..Default::default()
 //! };
 //! let filter = options.build_filter()?.expect("the options are not empty");
-//! assert!(filter.matches_payload(br#"{"lon":"3,53","lat":"50,75","species":"Vanessa atalanta"}"#));
+//! assert!(filter.matches_payload(br#"{"lon":"3,53","lat":"50,75","species":"Vanessa atalanta"}"#, 0));
 //! # Ok::<(), lumen_query::QueryError>(())
 //! ```
 
 mod columns;
+mod date_span;
+pub mod dates;
 mod decimal;
 mod exact_filter;
 mod field;
@@ -23,14 +25,19 @@ mod filter;
 mod inference;
 mod members;
 mod number;
+mod observation;
 mod options;
 
 pub use columns::{Cell, ColumnType, Columns, MAX_COLUMN_COUNT};
+pub use date_span::DateSpan;
 pub use exact_filter::ExactFilter;
-pub use filter::{Filter, MAX_FILTER_PATH_COUNT, MAX_FILTER_TEXT_BYTES, MAX_FILTER_VALUE_COUNT};
+pub use filter::{
+    Filter, MAX_FILTER_PATH_COUNT, MAX_FILTER_TEXT_BYTES, MAX_FILTER_VALUE_COUNT, MissingCounts,
+};
 pub use inference::{TypeHint, TypeInference};
 pub use members::{Members, encode_object, get_cell_text};
 pub use number::{parse_finite_number, parse_number};
+pub use observation::Observation;
 pub use options::FilterOptions;
 
 /// An invalid filter or column choice. The message names the input and its correction.

@@ -1,12 +1,13 @@
 //! The text in which users state a filter.
 
+use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 
 use crate::decimal::Decimal;
 use crate::exact_filter::{ComparedValue, ExactCondition, ExactPredicate, fold_case};
 use crate::field::{Field, LATITUDE_ALIAS, LONGITUDE_ALIAS, SPECIES_ALIAS};
 use crate::filter::normalize_text;
-use crate::{ExactFilter, Filter, MAX_FILTER_VALUE_COUNT, QueryError};
+use crate::{DateSpan, ExactFilter, Filter, MAX_FILTER_VALUE_COUNT, QueryError};
 
 /// A filter as the command line and the HTTP API take it. A record must match each field that is
 /// named, with any of the values or ranges given for that field.
@@ -18,7 +19,7 @@ pub struct FilterOptions {
     pub area: Option<String>,
     /// `FIELD=VALUE`.
     pub equalities: Vec<String>,
-    /// `FIELD=MIN..MAX`, inclusive. One bound may be omitted.
+    /// `FIELD=MIN..MAX` with numbers or dates, inclusive. One bound may be omitted.
     pub ranges: Vec<String>,
 }
 
@@ -77,6 +78,9 @@ fn add_option(
         (ExactPredicate::InRange { min, max }, ExactPredicate::InRange { min: from, max: to }) => {
             min <= to && from <= max
         }
+        (ExactPredicate::InDateSpan(days), ExactPredicate::InDateSpan(other_days)) => {
+            days.overlaps(*other_days)
+        }
         _ => false,
     };
     let overlaps_condition =
@@ -129,22 +133,54 @@ fn split_assignment<'a>(text: &'a str, usage: &str) -> Result<(Field, &'a str), 
 }
 
 fn parse_equality(text: &str) -> Result<(Field, ExactPredicate), QueryError> {
-    let usage = "expected FIELD=VALUE; to compare numbers, use range FIELD=MIN..MAX";
+    let usage = "expected FIELD=VALUE; to compare numbers or dates, use range FIELD=MIN..MAX";
     let (field, value) = split_assignment(text, usage)?;
     check_option(!value.is_empty(), "the value is empty")?;
-    check_option(parse_bounds(value).is_none(), usage)?;
+    check_option(
+        parse_bounds(value).is_none() && parse_date_bounds(value).is_none(),
+        usage,
+    )?;
+    if field.has_date_alias() {
+        let days = parse_iso_date(value).ok_or_else(|| {
+            QueryError("expected a date such as 2024, 2024-05 or 2024-05-31".into())
+        })?;
+        return Ok((field, ExactPredicate::InDateSpan(days)));
+    }
     Ok((field, ExactPredicate::Equals(ComparedValue::parse(value))))
 }
 
 fn parse_range(text: &str) -> Result<(Field, ExactPredicate), QueryError> {
-    let usage = "expected FIELD=MIN..MAX, FIELD=MIN.. or FIELD=..MAX, with numbers as bounds";
+    let usage = "expected FIELD=MIN..MAX, FIELD=MIN.. or FIELD=..MAX, with numbers or dates such as 2024-05-31 as bounds";
     let (field, value) = split_assignment(text, usage)?;
-    let (min, max) = parse_bounds(value).ok_or_else(|| QueryError(usage.into()))?;
+    let Some((min, max)) = parse_bounds(value).filter(|_| !field.has_date_alias()) else {
+        let days = parse_date_bounds(value).ok_or_else(|| QueryError(usage.into()))?;
+        check_option(days.first <= days.last, "MIN is after MAX")?;
+        return Ok((field, ExactPredicate::InDateSpan(days)));
+    };
     check_option(
         min <= max,
         "MIN is above MAX; to cross the antimeridian, use area",
     )?;
     Ok((field, ExactPredicate::InRange { min, max }))
+}
+
+/// Accepts only `YYYY`, `YYYY-MM` and `YYYY-MM-DD`, so that no bound is ambiguous or has an ignored time.
+fn parse_iso_date(text: &str) -> Option<DateSpan> {
+    DateSpan::parse(text, 0).filter(|days| days.to_string() == text.trim() && !text.contains('/'))
+}
+
+fn parse_date_bounds(text: &str) -> Option<DateSpan> {
+    let (min, max) = text.split_once("..").filter(|_| text != "..")?;
+    Some(DateSpan {
+        first: match min {
+            "" => Date::MIN,
+            _ => parse_iso_date(min)?.first,
+        },
+        last: match max {
+            "" => Date::MAX,
+            _ => parse_iso_date(max)?.last,
+        },
+    })
 }
 
 fn parse_bounds(text: &str) -> Option<(Decimal, Decimal)> {

@@ -16,13 +16,13 @@ fn assert_matches(options: serde_json::Value, matching: &[&str], others: &[&str]
         assert!(
             filter
                 .get_holder_filter()
-                .matches_payload(payload.as_bytes()),
+                .matches_payload(payload.as_bytes(), 0),
             "holder: {payload}"
         );
-        assert!(filter.matches_payload(payload.as_bytes()), "{payload}");
+        assert!(filter.matches_payload(payload.as_bytes(), 0), "{payload}");
     }
     for payload in others {
-        assert!(!filter.matches_payload(payload.as_bytes()), "{payload}");
+        assert!(!filter.matches_payload(payload.as_bytes(), 0), "{payload}");
     }
 }
 
@@ -193,7 +193,7 @@ fn misfit_of_a_typed_column_is_null_despite_an_alternative() {
         (r#"{"a":" ","b":7}"#, r#"{"a":7}"#),
     ] {
         assert_eq!(
-            columns.project_payload(payload.as_bytes()),
+            columns.project_payload(payload.as_bytes(), 0),
             expected.as_bytes()
         );
     }
@@ -216,26 +216,10 @@ fn typographic_spaces_group_digits() {
 }
 
 #[test]
-fn filter_without_ranges_keeps_its_other_conditions() {
-    let options = FilterOptions {
-        species: vec!["Ardea".into()],
-        ranges: vec!["n=500..".into()],
-        ..Default::default()
-    };
-    let filter = options
-        .build_filter()
-        .unwrap()
-        .unwrap()
-        .omit_range_conditions();
-    assert!(filter.matches_payload(br#"{"species":"Ardea","n":"many"}"#));
-    assert!(!filter.matches_payload(br#"{"species":"Dero","n":600}"#));
-}
-
-#[test]
 fn escaped_comma_is_part_of_a_column_name() {
     let columns = Columns::parse(&[r"Length\, mm:integer,n".into()])
         .unwrap()
         .unwrap();
-    let payload = columns.project_payload(br#"{"n":1,"Length, mm":"7"}"#);
+    let payload = columns.project_payload(br#"{"n":1,"Length, mm":"7"}"#, 0);
     assert_eq!(payload, br#"{"Length, mm":7,"n":1}"#);
 }

@@ -25,13 +25,13 @@ fn assert_matches(options: &[&str], matching: &[&str], others: &[&str]) {
         assert!(
             filter
                 .get_holder_filter()
-                .matches_payload(payload.as_bytes()),
+                .matches_payload(payload.as_bytes(), 0),
             "{payload}"
         );
-        assert!(filter.matches_payload(payload.as_bytes()), "{payload}");
+        assert!(filter.matches_payload(payload.as_bytes(), 0), "{payload}");
     }
     for payload in others {
-        assert!(!filter.matches_payload(payload.as_bytes()), "{payload}");
+        assert!(!filter.matches_payload(payload.as_bytes(), 0), "{payload}");
     }
 }
 
@@ -99,7 +99,7 @@ fn missing_fields_and_other_payloads_never_match() {
     assert_matches(&["range x=0.."], &[], &others);
     assert_matches(&["where x.y.z=1"], &[], &others);
     let filter = build_filter(&["where x=1"]).unwrap();
-    assert!(!filter.matches_payload(b"{\"x\":1,\"y\":\"\xff\"}"));
+    assert!(!filter.matches_payload(b"{\"x\":1,\"y\":\"\xff\"}", 0));
 }
 
 #[test]
@@ -176,7 +176,7 @@ fn invalid_options_name_their_cause() {
         (&["range year=2000"], "MIN..MAX"),
         (&["range year=.."], "MIN..MAX"),
         (&["range x=1...5"], "MIN..MAX"),
-        (&["range date=2020-01-01..2021-01-01"], "numbers as bounds"),
+        (&["range date=01/01/2020..01/01/2021"], "as bounds"),
         (&["range lon=170..-170"], "use area"),
         (&["range year=2000..", "range year=..2010"], "overlaps"),
         (&["area 2,5,49,5,6,4,51,5"], "WEST,SOUTH,EAST,NORTH"),
@@ -211,7 +211,7 @@ fn columns_take_the_first_value_that_is_not_blank() {
     let fields = ["@species", "n|count", "place.name"].map(String::from);
     let columns = Columns::parse(&fields).unwrap().unwrap();
     let project_payload =
-        |payload: &str| String::from_utf8(columns.project_payload(payload.as_bytes())).unwrap();
+        |payload: &str| String::from_utf8(columns.project_payload(payload.as_bytes(), 0)).unwrap();
     assert_eq!(
         project_payload(r#"{"species":"","scientificName":"Pica","Count":2.50,"x":1}"#),
         r#"{"species":"Pica","n":2.50,"place.name":null}"#
@@ -231,7 +231,7 @@ fn declared_types_convert_values() {
     let payload =
         br#"{"latitude":"NA","lat":"50,75","n":"2,000000","m":2.6,"id":7,"dwc:ok":"TRUE"}"#;
     assert_eq!(
-        String::from_utf8(columns.project_payload(payload)).unwrap(),
+        String::from_utf8(columns.project_payload(payload, 0)).unwrap(),
         r#"{"latitude":50.75,"n":2,"m":null,"id":"7","dwc:ok":true}"#
     );
 }

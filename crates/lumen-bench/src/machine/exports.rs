@@ -46,9 +46,9 @@ pub(super) async fn run_exports(machine: &Machine) -> anyhow::Result<()> {
                 since_us: Some(plan.get_min_export_timestamp().0),
                 ..ExportSelection::default()
             },
-            columns: Vec::new(),
             cursor_path: Some(next_cursor_path.clone()),
             format: ExportFormat::Records,
+            ..ExportQuery::default()
         };
         let (output_path, progress) = (directory.path().join("output"), ProgressBar::hidden());
         let export = export_to_file(&client, &query, &output_path, &progress);

@@ -13,7 +13,7 @@ use super::{Comparison, ImportPlan};
 use crate::SOURCE_COLUMN;
 use crate::columns::{Column, hash_characters, is_separator};
 use crate::datasets::{NO_TAG, Owners};
-use crate::dates::has_date_shape;
+use lumen_query::dates::has_date_shape;
 
 /// Fewer sampled records can resemble new rows by chance.
 const MIN_MATCH_COUNT: usize = 3;

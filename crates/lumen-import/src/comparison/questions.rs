@@ -9,8 +9,8 @@ use super::copy_hint::SimilarDataset;
 use super::history::EarlierVersion;
 use super::published_rows::{MAX_EXAMPLE_COUNT, format_values};
 use super::{Comparison, ImportPlan};
-use crate::dates::is_date;
 use crate::{ChoiceAction, ImportFormat, Question, QuestionKind, SOURCE_COLUMN, format_count};
+use lumen_query::dates::is_date;
 
 /// A file that contains all of a longer earlier file is that file, renamed or moved.
 const MAX_COINCIDENT_DATED_ROWS: usize = 2;

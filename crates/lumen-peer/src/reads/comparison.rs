@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lumen_core::{Address, IdPrefix, PeerId, VerifiedRecord};
+use lumen_query::MissingCounts;
 use lumen_quorum::{Ballot, KnownHistories, Tally};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -32,9 +33,26 @@ const MIN_EMPTY_PAGE_LENGTH: Address = 1 << 16;
 pub(super) struct Scan {
     pub last_id: IdPrefix,
     pub records: Vec<VerifiedRecord>,
+    /// For each store that has read records: the last ID that it covered, and its counts up to that.
+    missing_counts: Vec<(IdPrefix, MissingCounts)>,
 }
 
 impl Scan {
+    /// The highest count of any store, so that no record counts twice. `None` if only counts that
+    /// reach beyond `last_id` are known.
+    pub fn get_missing_counts(&self) -> Option<MissingCounts> {
+        let mut counts = MissingCounts::default();
+        let mut is_known = false;
+        for (last_id, store_counts) in &self.missing_counts {
+            if *last_id == self.last_id {
+                counts.merge(store_counts, u32::max);
+                is_known = true;
+            }
+        }
+        let is_zero = (self.missing_counts.iter()).all(|(_, counts)| counts.0.is_empty());
+        (is_known || is_zero).then_some(counts)
+    }
+
     /// Becomes the union, as far as both reach.
     pub fn add_records(&mut self, last_id: IdPrefix, mut records: Vec<VerifiedRecord>) {
         self.last_id = self.last_id.min(last_id);
@@ -91,11 +109,14 @@ impl<'a> Comparison<'a> {
         let mut scan = Scan {
             last_id: query.scope.last_id,
             records: Vec::new(),
+            missing_counts: Vec::new(),
         };
         let (mut merged_ids, mut candidates) = (BTreeSet::new(), None);
         if let Some((peer_id, page)) = first_page {
             merged_ids.insert(peer_id);
             scan.add_records(page.last_id, page.records);
+            scan.missing_counts
+                .push((page.last_id, page.missing_counts));
             candidates = page.candidates;
         }
         let digest = match &candidates {
@@ -231,14 +252,29 @@ impl<'a> Comparison<'a> {
             known_ids: &known_ids,
             ..query
         };
-        let summary = match &self.candidates {
-            Some(candidates) => candidates.clone(),
-            None if is_unchanged => {
-                return source.resolve_mismatch(self.group, query, mismatch).await;
+        let page = match &self.candidates {
+            Some(candidates) => match source
+                .request_page(self.group, query, candidates.clone())
+                .await?
+            {
+                // The store has read only the records that the first one lacks.
+                Ok(page) => {
+                    let (last_id, mut counts) = self.scan.lock().missing_counts[0].clone();
+                    counts.merge(&page.missing_counts, u32::saturating_add);
+                    self.scan.lock().missing_counts.push((last_id, counts));
+                    return Some(page);
+                }
+                Err(mismatch) => source.resolve_mismatch(self.group, query, mismatch).await?,
+            },
+            None if is_unchanged => source.resolve_mismatch(self.group, query, mismatch).await?,
+            None => {
+                let digest = query.summarize_known_ids(self.group.reads, IdSummary::create_digest);
+                source.scan_records(self.group, query, digest.await).await?
             }
-            None => (query.summarize_known_ids(self.group.reads, IdSummary::create_digest)).await,
         };
-        source.scan_records(self.group, query, summary).await
+        let counts = (page.last_id, page.missing_counts.clone());
+        self.scan.lock().missing_counts.push(counts);
+        Some(page)
     }
 
     /// Whether `page` adds no record, and ends in the first half of a range that a complete holder

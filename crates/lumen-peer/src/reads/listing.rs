@@ -38,6 +38,7 @@ pub(crate) async fn list_records(
     let mut page = RecordPage {
         records: Vec::new(),
         uncovered_ranges: Vec::new(),
+        missing_counts: Default::default(),
         next_cursor: (query.cursor <= last_id).then_some(query.cursor),
     };
     let mut page_bytes = 0;
@@ -49,7 +50,7 @@ pub(crate) async fn list_records(
         let Some(first_id) = page.next_cursor.filter(|_| !is_full) else {
             break;
         };
-        let step_query = StepQuery {
+        let mut step_query = StepQuery {
             scope: ScanScope {
                 first_id,
                 last_id,
@@ -64,13 +65,23 @@ pub(crate) async fn list_records(
             ballot_range: AddressRange::FULL,
             known_histories: &KnownHistories::default(),
         };
-        let (mut scan, undecided_ranges) = run_step(reads, step_query).await;
-        // The author tags of a few other records are equal.
-        (scan.records).retain(|record| query.author.is_none_or(|author| record.author() == author));
-        if scan.records.len() > max_record_count {
-            scan.last_id = scan.records[max_record_count - 1].id().prefix();
-            scan.records.truncate(max_record_count);
-        }
+        let (mut scan, undecided_ranges, missing_counts) = loop {
+            let (mut scan, undecided_ranges) = run_step(reads, step_query).await;
+            // The author tags of a few other records are equal.
+            (scan.records)
+                .retain(|record| query.author.is_none_or(|author| record.author() == author));
+            if scan.records.len() > max_record_count {
+                scan.last_id = scan.records[max_record_count - 1].id().prefix();
+                scan.records.truncate(max_record_count);
+            }
+            match scan.get_missing_counts() {
+                Some(counts) => break (scan, undecided_ranges, counts),
+                // The next step would count some records again, so this one is repeated up to its end.
+                None => step_query.scope.last_id = scan.last_id,
+            }
+        };
+        page.missing_counts
+            .merge(&missing_counts, u32::saturating_add);
         append_ranges(
             &mut page.uncovered_ranges,
             undecided_ranges,

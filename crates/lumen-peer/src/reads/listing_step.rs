@@ -139,6 +139,7 @@ async fn scan_own_store(
         records: Vec::new(),
         ballot: Ballot::default(),
         candidates: None,
+        missing_counts: Default::default(),
     };
     let first_page = Some((reads.identity.peer_key.peer_id(), planned_page));
     let planned_query = StepQuery {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lumen_core::{AddressRange, IdPrefix, PublicKey, Record, RecordId, Timestamp};
 use lumen_net::MAX_BATCH_BYTES;
-use lumen_query::Filter;
+use lumen_query::{Filter, MissingCounts};
 use lumen_quorum::{Ballot, KnownHistories};
 use lumen_store::compute_author_tag;
 use lumen_sync::IndexEntry;
@@ -144,6 +144,8 @@ pub struct ScanPage {
     pub ballot: Ballot,
     /// With a filter: the candidates up to `last_id`, which no other holder then needs to read.
     pub candidates: Option<IdSummary>,
+    /// With a filter: how many of the records that the scan read lack each of its fields.
+    pub missing_counts: MissingCounts,
 }
 
 /// The holder could not decode the sketch of the known IDs, and has read nothing.

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use lumen_core::{
     Address, AddressRange, IdPrefix, MAX_FUTURE_OFFSET, PublicKey, Timestamp, VerifiedRecord,
 };
-use lumen_query::Filter;
+use lumen_query::{Filter, MissingCounts};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
@@ -106,6 +106,8 @@ pub struct RecordPage {
     /// Ranges passed by this page in which no quorum of voters has confirmed that it is whole.
     /// `records` may still have some of their records.
     pub uncovered_ranges: Vec<AddressRange>,
+    /// How many of the records that this page passed lack each field of the filter.
+    pub missing_counts: MissingCounts,
     /// `None` after the last page. A page can be empty and still have a cursor.
     pub next_cursor: Option<IdPrefix>,
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lumen_core::{Address, AddressRange, IdPrefix, Record, Timestamp};
 use lumen_net::MAX_BATCH_BYTES;
-use lumen_query::Filter;
+use lumen_query::{Filter, MissingCounts};
 use lumen_store::{Store, StoreError};
 use lumen_sync::{IndexEntry, RegionIndex};
 use tokio::time::Instant;
@@ -50,6 +50,7 @@ pub(super) async fn scan_local_records(
                 last_id: scan.last_id,
                 ballot,
                 candidates,
+                missing_counts: scan.missing_counts,
             };
             Some(ScanOutcome::Page(page, scan.records))
         }
@@ -174,6 +175,7 @@ struct StoreScan {
     selector: CandidateSelector,
     scope: ScanScope,
     filter: Option<Filter>,
+    missing_counts: MissingCounts,
     known_ids: Vec<IdPrefix>,
     /// The candidates that were damaged or deleted when they were read, in ID order.
     missing_ids: Vec<IdPrefix>,
@@ -221,6 +223,7 @@ impl StoreScan {
             selector,
             scope: ScanScope { last_id, ..scope },
             filter: request.filter,
+            missing_counts: MissingCounts::default(),
             known_ids: known_ids.unwrap_or_default(),
             missing_ids: Vec::new(),
             records: Vec::new(),
@@ -285,8 +288,10 @@ impl StoreScan {
             (self.missing_ids).extend(ids.filter(|id| !read_ids.contains(id)));
         }
         if let Some(filter) = &self.filter {
-            let discarded =
-                records.extract_if(.., |record| !filter.matches_payload(record.payload()));
+            let discarded = records.extract_if(.., |record| {
+                let counts = &mut self.missing_counts;
+                !filter.match_and_count(record.payload(), record.timestamp().0, counts)
+            });
             self.discarded_bytes += discarded.map(|record| record.bytes().len()).sum::<usize>();
             // Copies release the allocations that these records share with the omitted ones.
             let copy_record =

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use lumen_core::{AddressRange, IdPrefix, RecordId, VerifiedRecord};
 use lumen_net::decode_batch;
-use lumen_query::Filter;
+use lumen_query::{Filter, MissingCounts};
 use lumen_quorum::{Ballot, KnownHistories};
 
 use super::id_summary::{IdSummary, MAX_LISTED_ID_COUNT};
@@ -60,6 +60,7 @@ pub(super) struct SourcePage {
     pub ballot: Ballot,
     /// See [`ScanPage::candidates`](super::message::ScanPage::candidates).
     pub candidates: Option<IdSummary>,
+    pub missing_counts: MissingCounts,
 }
 
 /// A store that a listing scans.
@@ -170,6 +171,7 @@ impl<'a> Source<'a> {
             records,
             ballot,
             candidates: (page.candidates).filter(|it| needs_candidates && it.is_within_limit()),
+            missing_counts: page.missing_counts,
         }))
     }
 
@@ -227,7 +229,8 @@ async fn verify_new_records(
         return Some(records);
     };
     let check_payloads = move || {
-        let is_valid = (records.iter()).all(|record| filter.matches_payload(record.payload()));
+        let is_valid =
+            (records.iter()).all(|it| filter.matches_payload(it.payload(), it.timestamp().0));
         is_valid.then_some(records)
     };
     reads.executor().run_compute_job(check_payloads).await

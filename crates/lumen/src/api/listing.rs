@@ -1,12 +1,14 @@
 //! Handlers that list the network's records.
 
+use std::sync::Arc;
+
 use axum::Json;
 use axum::body::Body;
 use axum::extract::RawQuery;
 use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
-use lumen_core::{Address, AddressRange, IdPrefix, Timestamp};
-use lumen_peer::reads::{self, ListQuery, MAX_KNOWN_ID_COUNT};
+use lumen_core::{Address, IdPrefix, Record, Timestamp};
+use lumen_peer::reads::{ListQuery, MAX_KNOWN_ID_COUNT};
 use lumen_query::{Columns, ExactFilter, FilterOptions};
 use serde_json::value::RawValue;
 
@@ -126,7 +128,7 @@ fn parse_query(
 
 async fn read_page(
     state: &ApiState,
-    query: ListQuery,
+    mut query: ListQuery,
     layout: PageLayout,
     headers: &HeaderMap,
 ) -> Result<Response, ApiError> {
@@ -140,79 +142,65 @@ async fn read_page(
         let message = "columns do not apply to a record stream, because a signature covers the whole payload; accept JSON or Parquet";
         return Err(ApiError::InvalidRequest(message.into()));
     };
-    let mut page = state.peer.list_records(query).await?;
-    let job = move || {
-        if let Some(filter) = &layout.filter {
-            page.records
-                .retain(|record| filter.matches_payload(record.payload()));
+    let layout = Arc::new(layout);
+    loop {
+        let (page, layout) = (
+            state.peer.list_records(query.clone()).await?,
+            layout.clone(),
+        );
+        let job = move || {
+            let filter = layout.filter.as_ref();
+            let (mut records, mut column_bytes) = (Vec::new(), 0);
+            for (index, record) in page.records.iter().enumerate() {
+                let (payload, timestamp_us) = (record.payload(), record.timestamp().0);
+                // Many columns can repeat one large field, so the size of the records is no bound.
+                if column_bytes >= TARGET_COLUMN_BYTES {
+                    return Err(index);
+                }
+                if filter.is_none_or(|filter| filter.matches_payload(payload, timestamp_us)) {
+                    column_bytes += (layout.columns.as_ref())
+                        .map_or(0, |it| it.project_payload(payload, timestamp_us).len());
+                    records.push(&**record);
+                }
+            }
+            let missing_counts = filter.map(|it| it.name_missing_counts(&page.missing_counts));
+            let page = RecordPage {
+                records,
+                uncovered_ranges: page.uncovered_ranges,
+                missing_counts: missing_counts.unwrap_or_default(),
+                next_cursor: page.next_cursor,
+            };
+            Ok(encode_page(&page, &layout))
+        };
+        match state.executor.run_compute_job(job).await {
+            Ok(response) => return Ok(response),
+            // Only the holders can count the missing values of a shorter page.
+            Err(record_count) => query.max_record_count = record_count,
         }
-        if let Some(columns) = &layout.columns {
-            truncate_page(&mut page, columns);
-        }
-        encode_page(page, layout)
+    }
+}
+
+fn encode_json_page(page: &RecordPage<&Record>, layout: &PageLayout) -> Response {
+    let records = page.records.iter().copied();
+    let Some(columns) = &layout.columns else {
+        let records = records.map(DecodedRecord::from).collect();
+        return Json(page.replace_records(records)).into_response();
     };
-    Ok(state.executor.run_compute_job(job).await)
-}
-
-/// Many `columns` can repeat one large field, so their size is not bounded by that of the records.
-fn truncate_page(page: &mut reads::RecordPage, columns: &Columns) {
-    let mut column_bytes = 0;
-    for (index, record) in page.records.iter().enumerate() {
-        if column_bytes >= TARGET_COLUMN_BYTES {
-            let passed_range = AddressRange::new(0, u64::from(record.address()) + 1);
-            let ranges = page.uncovered_ranges.iter();
-            page.uncovered_ranges = ranges
-                .flat_map(|range| range.intersect(passed_range))
-                .collect();
-            page.next_cursor = Some(record.id().prefix());
-            return page.records.truncate(index);
-        }
-        column_bytes += columns.project_payload(record.payload()).len();
-    }
-}
-
-fn encode_json_page(page: reads::RecordPage, PageLayout { columns, .. }: PageLayout) -> Response {
-    fn build_response(
-        records: impl Iterator<Item: serde::Serialize>,
-        page: &reads::RecordPage,
-    ) -> Response {
-        Json(RecordPage {
-            records: records.collect(),
-            uncovered_ranges: page.uncovered_ranges.clone(),
-            next_cursor: page.next_cursor,
-        })
-        .into_response()
-    }
-    let records = page.records.iter().map(|record| &**record);
     let encode_row = |record| -> serde_json::Result<Box<RawValue>> {
         let mut line = Vec::new();
-        write_json_line(&mut line, record, columns.as_ref())?;
+        write_json_line(&mut line, record, Some(columns))?;
         serde_json::from_slice(&line)
     };
-    match columns {
-        Some(_) => build_response(
-            records.map(|record| encode_row(record).expect("a row is JSON")),
-            &page,
-        ),
-        None => build_response(records.map(DecodedRecord::from), &page),
-    }
+    let rows = records.map(|record| encode_row(record).expect("a row is JSON"));
+    Json(page.replace_records(rows.collect())).into_response()
 }
 
-fn encode_stream_page(page: reads::RecordPage, _: PageLayout) -> Response {
-    let records = page.records.iter().map(|record| &**record);
-    encode_record_stream(records, &page.uncovered_ranges, page.next_cursor)
+fn encode_stream_page(page: &RecordPage<&Record>, _: &PageLayout) -> Response {
+    encode_record_stream(page)
 }
 
-fn encode_parquet_page(page: reads::RecordPage, layout: PageLayout) -> Response {
-    let body = export::encode_parquet_page(
-        page.records.iter().map(|record| &**record),
-        layout.columns,
-        layout.copies_text,
-    );
-    encode_binary_page(
-        PARQUET_MEDIA_TYPE,
-        body,
-        &page.uncovered_ranges,
-        page.next_cursor,
-    )
+fn encode_parquet_page(page: &RecordPage<&Record>, layout: &PageLayout) -> Response {
+    let records = page.records.iter().copied();
+    let body = export::encode_parquet_page(records, layout.columns.clone(), layout.copies_text);
+    encode_binary_page(PARQUET_MEDIA_TYPE, body, page)
 }

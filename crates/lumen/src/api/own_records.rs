@@ -14,8 +14,8 @@ use super::error::ApiError;
 use super::extract::{Parameters, read_body};
 use super::reads::{encode_binary_page, encode_record_stream};
 use super::{
-    ErrorResponse, IdSum, MAX_PAGE_RECORDS, SharedState, WriteListParameters, WriteSession,
-    decode_id_prefixes,
+    ErrorResponse, IdSum, MAX_PAGE_RECORDS, RecordPage, SharedState, WriteListParameters,
+    WriteSession, decode_id_prefixes,
 };
 
 const PAGE_BYTES: usize = 4 << 20;
@@ -83,11 +83,11 @@ pub(super) async fn list_write_ids(
         let mut ids = iter_writes(&store, &index, &parameters).map(|entry| entry.id.0);
         let page = Vec::from_iter(ids.by_ref().take(PAGE_BYTES / size_of::<IdPrefix>()));
         let next_cursor = ids.next().map(IdPrefix);
+        let body = page.into_flattened();
         encode_binary_page(
             "application/octet-stream",
-            page.into_flattened(),
-            &[],
-            next_cursor,
+            body,
+            &RecordPage::<()>::new(Vec::new(), next_cursor),
         )
     };
     state.executor.run_compute_job(job).await
@@ -184,7 +184,7 @@ fn read_page(
     matches: impl Iterator<Item = IndexEntry>,
 ) -> Result<Response, StoreError> {
     let (records, next_cursor) = read_page_records(store, matches)?;
-    Ok(encode_record_stream(&records, &[], next_cursor))
+    Ok(encode_record_stream(&RecordPage::new(records, next_cursor)))
 }
 
 /// Returns the first of `matches`, which are in ID order, and the ID of the next one.

@@ -1,17 +1,19 @@
 //! Handlers that read records.
 
+use std::borrow::Borrow;
+
 use axum::Json;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
-use lumen_core::{AddressRange, IdPrefix, Record, append_to_record_stream};
+use lumen_core::{Record, append_to_record_stream};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::error::ApiError;
 use super::extract::{IdSegment, Parameters, accepts_media_type};
 use super::{
-    DecodedRecord, ErrorResponse, NEXT_CURSOR_HEADER, RECORD_STREAM_MEDIA_TYPE, SharedState,
-    UNCOVERED_RANGES_HEADER,
+    DecodedRecord, ErrorResponse, MISSING_COUNTS_HEADER, NEXT_CURSOR_HEADER,
+    RECORD_STREAM_MEDIA_TYPE, RecordPage, SharedState, UNCOVERED_RANGES_HEADER,
 };
 
 #[derive(Deserialize, IntoParams)]
@@ -54,36 +56,39 @@ pub(super) async fn read_record(
     })
 }
 
-pub(super) fn encode_record_stream<'a>(
-    records: impl IntoIterator<Item = &'a Record>,
-    uncovered_ranges: &[AddressRange],
-    next_cursor: Option<IdPrefix>,
-) -> Response {
+pub(super) fn encode_record_stream<R: Borrow<Record>>(page: &RecordPage<R>) -> Response {
     let mut stream = Vec::new();
-    for record in records {
-        append_to_record_stream(&mut stream, record.bytes());
+    for record in &page.records {
+        append_to_record_stream(&mut stream, record.borrow().bytes());
     }
-    encode_binary_page(
-        RECORD_STREAM_MEDIA_TYPE,
-        stream,
-        uncovered_ranges,
-        next_cursor,
-    )
+    encode_binary_page(RECORD_STREAM_MEDIA_TYPE, stream, page)
 }
 
-pub(super) fn encode_binary_page(
+/// `body` has the records of `page`, and the headers have its other fields.
+pub(super) fn encode_binary_page<R>(
     media_type: &'static str,
     body: Vec<u8>,
-    uncovered_ranges: &[AddressRange],
-    next_cursor: Option<IdPrefix>,
+    page: &RecordPage<R>,
 ) -> Response {
+    let missing_counts = (!page.missing_counts.is_empty()).then(|| {
+        let json = serde_json::json!(page.missing_counts).to_string();
+        let escape_unit = |unit: u16| match unit {
+            0x20..0x7f => char::from(unit as u8).to_string(),
+            _ => format!("\\u{unit:04x}"),
+        };
+        [(
+            MISSING_COUNTS_HEADER,
+            String::from_iter(json.encode_utf16().map(escape_unit)),
+        )]
+    });
     (
         [(header::CONTENT_TYPE, media_type)],
         [(
             UNCOVERED_RANGES_HEADER,
-            serde_json::json!(uncovered_ranges).to_string(),
+            serde_json::json!(page.uncovered_ranges).to_string(),
         )],
-        next_cursor.map(|cursor| [(NEXT_CURSOR_HEADER, cursor.to_string())]),
+        (page.next_cursor).map(|cursor| [(NEXT_CURSOR_HEADER, cursor.to_string())]),
+        missing_counts,
         body,
     )
         .into_response()

@@ -47,11 +47,8 @@ pub(super) async fn search_writes(
         let matches = records
             .iter()
             .filter(|record| has_words(record.payload(), &text));
-        Ok::<_, StoreError>(RecordPage {
-            records: matches.map(DecodedRecord::from).collect(),
-            uncovered_ranges: Vec::new(),
-            next_cursor,
-        })
+        let records = matches.map(DecodedRecord::from).collect();
+        Ok::<_, StoreError>(RecordPage::new(records, next_cursor))
     };
     Ok(Json(state.executor.run_disk_job(job).await?))
 }

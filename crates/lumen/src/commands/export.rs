@@ -30,7 +30,8 @@ fn parse_author(text: &str) -> Result<Author, String> {
 
 #[derive(clap::Args)]
 pub(super) struct Arguments {
-    /// The earliest timestamp, inclusive, as in 2024-05-17 (UTC) or 2024-05-17T06:30:00+02:00
+    /// The earliest record timestamp, inclusive, as in 2024-05-17 (UTC) or 2024-05-17T06:30:00+02:00.
+    /// That can be the time of publication; for the observation's date, use --range @date=MIN..MAX
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     since: Option<jiff::Timestamp>,
     /// The latest timestamp, exclusive
@@ -48,15 +49,21 @@ pub(super) struct Arguments {
     /// A value of a payload field; repeat for further fields, or for alternatives in one field
     #[arg(long = "where", value_name = "FIELD=VALUE")]
     equalities: Vec<String>,
-    /// An inclusive numeric range of a payload field; one bound may be omitted
+    /// An inclusive range of numbers or dates, as in @date=2024-05-01..2024-05-31; one bound may be omitted
     #[arg(long = "range", value_name = "FIELD=MIN..MAX")]
     ranges: Vec<String>,
-    /// The fields to write, as in @species,@latitude,@longitude,year:integer [default: all]
+    /// The fields to write, as in @species,@date,@latitude,@longitude,year:integer [default: all]
     #[arg(long, value_name = "FIELD[:TYPE],...")]
     columns: Vec<String>,
     /// Omit the records that earlier exports with this file wrote, and add the new ones to it
     #[arg(long, value_name = "FILE")]
     cursor: Option<PathBuf>,
+    /// Also write the query, the time, the count and the IDs to this new file, to cite the download
+    #[arg(long, value_name = "FILE")]
+    manifest: Option<PathBuf>,
+    /// Export exactly the records of this manifest, and name those that were withdrawn since
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["since", "until", "author", "species", "area", "equalities", "ranges", "cursor"])]
+    from_manifest: Option<PathBuf>,
     /// The output format [default: the extension of --output, otherwise jsonl]
     #[arg(long)]
     format: Option<ExportFormat>,
@@ -94,6 +101,8 @@ pub(super) async fn run_command(
         },
         columns: arguments.columns,
         cursor_path: arguments.cursor,
+        manifest_path: arguments.manifest,
+        source_manifest_path: arguments.from_manifest,
         format: arguments
             .format
             .or_else(parse_extension)
@@ -107,9 +116,10 @@ pub(super) async fn run_command(
         .exit();
     }
     let is_terminal = std::io::IsTerminal::is_terminal(&std::io::stdout());
+    let is_binary = matches!(query.format, ExportFormat::Parquet | ExportFormat::Dwca);
     anyhow::ensure!(
-        !(is_terminal && output.is_none() && query.format == ExportFormat::Parquet),
-        "Parquet is binary: pass --output FILE, or redirect stdout"
+        !(is_terminal && output.is_none() && is_binary),
+        "the format is binary: pass --output FILE, or redirect stdout"
     );
     let client = context.create_client()?;
     query.selection.author = match arguments.author {
@@ -149,6 +159,22 @@ pub(super) async fn run_command(
             "note: a misspelled field matches nothing. For alternatives, repeat --species or --where instead of using commas."
         );
     }
+    for (field, count) in &report.missing_counts {
+        let consequence = if *count > 0 {
+            ", so they cannot match"
+        } else {
+            ""
+        };
+        eprintln!(
+            "note: {count} records in the scope have no usable value for {field:?}{consequence}."
+        );
+    }
+    for id in &report.absent_ids {
+        eprintln!("absent: record {id} of the manifest does not exist in this network.");
+    }
+    for id in &report.unavailable_ids {
+        eprintln!("incomplete: too few holders answered for record {id} of the manifest.");
+    }
     for &range in &report.uncovered_ranges {
         eprintln!(
             "incomplete: the range {} is uncovered. Too few of its holders answered, or they suspect a partition, so records may be missing.",
@@ -158,9 +184,13 @@ pub(super) async fn run_command(
     if query.cursor_path.is_some() && !report.uncovered_ranges.is_empty() {
         eprintln!("Keep the output. The next export with this cursor writes the missing records.");
     }
-    Ok(if report.uncovered_ranges.is_empty() {
-        Outcome::Success
-    } else {
-        Outcome::Incomplete
-    })
+    Ok(
+        if !report.uncovered_ranges.is_empty() || !report.unavailable_ids.is_empty() {
+            Outcome::Incomplete
+        } else if !report.absent_ids.is_empty() {
+            Outcome::NotFound
+        } else {
+            Outcome::Success
+        },
+    )
 }

@@ -4,37 +4,23 @@ use std::borrow::Cow;
 use std::io::{BufRead, Write};
 
 use bytes::Bytes;
-use rayon::prelude::*;
 
+use super::encoding::format_timestamp;
 use super::table::{JOB_BYTES, Table};
 
 const FORMULA_PREFIXES: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
-const JOBS_PER_BATCH: usize = 16;
 
-/// This thread reads and writes while others encode.
 pub(super) fn write_table(
     table: &Table,
-    mut records: impl BufRead,
+    records: impl BufRead,
     output: &mut impl Write,
 ) -> anyhow::Result<()> {
     let mut header = create_writer();
     let columns = table.build_header(escape_formula).columns;
     header.write_record(columns.iter().map(|(name, _)| name))?;
-    let mut contents = vec![Ok(header.into_inner()?)];
-    let mut jobs = table.read_jobs(&mut records, JOBS_PER_BATCH)?;
-    while !contents.is_empty() {
-        let finished_contents = std::mem::take(&mut contents);
-        jobs = rayon::in_place_scope(|scope| {
-            let encode_job = |entries| encode_rows(table, entries);
-            let contents = &mut contents;
-            scope.spawn(move |_| *contents = jobs.into_par_iter().map(encode_job).collect());
-            for content in finished_contents {
-                output.write_all(&content?)?;
-            }
-            table.read_jobs(&mut records, JOBS_PER_BATCH)
-        })?;
-    }
-    Ok(())
+    output.write_all(&header.into_inner()?)?;
+    let encode_job = |entries| encode_rows(table, entries);
+    table.encode_in_parallel(records, encode_job, |content| output.write_all(&content))
 }
 
 fn create_writer() -> csv::Writer<Vec<u8>> {
@@ -45,10 +31,6 @@ fn create_writer() -> csv::Writer<Vec<u8>> {
 }
 
 fn encode_rows(table: &Table, entries: Vec<Bytes>) -> anyhow::Result<Vec<u8>> {
-    let format_timestamp = |timestamp_us: i64| {
-        jiff::Timestamp::from_microsecond(timestamp_us)
-            .map_or_else(|_| timestamp_us.to_string(), |time| time.to_string())
-    };
     let mut writer = create_writer();
     for entry in entries {
         table.visit_row(entry, format_timestamp, |row| {

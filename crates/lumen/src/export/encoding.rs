@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use anyhow::Context;
 use base64::prelude::{BASE64_STANDARD, Engine};
-use lumen_core::{IdPrefix, PublicKey, Record, RecordId};
+use lumen_core::{PublicKey, Record, RecordId};
 use lumen_query::Columns;
 use serde::Serialize;
 use serde_json::value::RawValue;
@@ -25,7 +25,9 @@ struct JsonLine<'a> {
 /// The chosen `columns` of the payload, or else all of it.
 pub(super) fn project_payload<'a>(record: &'a Record, columns: Option<&Columns>) -> Cow<'a, [u8]> {
     columns.map_or(record.payload().into(), |columns| {
-        columns.project_payload(record.payload()).into()
+        columns
+            .project_payload(record.payload(), record.timestamp().0)
+            .into()
     })
 }
 
@@ -50,22 +52,30 @@ pub(crate) fn write_json_line(
     let start = output.len();
     serde_json::to_writer(&mut *output, &line)?;
     // In valid JSON, a line terminator can only be whitespace between tokens.
-    for byte in &mut output[start..] {
-        *byte = if matches!(byte, b'\r' | b'\n') {
-            b' '
-        } else {
-            *byte
-        };
-    }
+    replace_separators(&mut output[start..], b"\r\n");
     output.push(b'\n');
     Ok(())
 }
 
+/// Replaces each of `separators` by a space.
+pub(super) fn replace_separators<const N: usize>(text: &mut [u8], separators: &[u8; N]) {
+    for byte in text {
+        let is_separator = separators.iter().any(|separator| separator == byte);
+        *byte = if is_separator { b' ' } else { *byte };
+    }
+}
+
+/// RFC 3339 in UTC, or the number if it is out of range.
+pub(super) fn format_timestamp(timestamp_us: i64) -> String {
+    jiff::Timestamp::from_microsecond(timestamp_us)
+        .map_or_else(|_| timestamp_us.to_string(), |time| time.to_string())
+}
+
 /// Reads the ID of a line that [`write_json_line`] wrote.
-pub(super) fn parse_line_id(line: &str) -> anyhow::Result<IdPrefix> {
+pub(super) fn parse_line_id(line: &str) -> anyhow::Result<RecordId> {
     let digits = line
         .strip_prefix("{\"id\":\"")
-        .and_then(|text| text.get(..2 * size_of::<IdPrefix>()));
+        .and_then(|text| text.get(..2 * size_of::<RecordId>()));
     Ok(digits
         .context("a line does not start with an ID")?
         .parse()?)

@@ -2,20 +2,25 @@
 
 mod csv_table;
 mod cursor_file;
+mod darwin_core;
 mod encoding;
+mod geojson;
+mod manifest;
 mod output_files;
+mod page_source;
 mod parquet_table;
 mod partial_file;
 mod query;
 mod resumed_output;
 mod table;
 
+use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, BufWriter, Seek, Write};
 use std::path::Path;
 
 use fs_err::File;
 use indicatif::ProgressBar;
-use lumen_core::{AddressRange, RING_LENGTH, Record};
+use lumen_core::{AddressRange, RING_LENGTH, Record, RecordId};
 use lumen_net::Ticket;
 use lumen_query::Columns;
 use lumen_store::add_path_to_error;
@@ -23,7 +28,9 @@ use serde::{Deserialize, Serialize};
 
 use self::cursor_file::CursorFile;
 pub(crate) use self::encoding::write_json_line;
+use self::manifest::NewManifest;
 pub(crate) use self::output_files::{rename_without_replacing, sync_parent_directory};
+use self::page_source::PageSource;
 use self::partial_file::PartialFile;
 pub use self::query::{ExportFormat, ExportQuery, ExportSelection};
 use self::resumed_output::read_entries;
@@ -40,6 +47,15 @@ pub struct ExportReport {
     pub record_count: u64,
     /// The ranges in which records may be missing.
     pub uncovered_ranges: Vec<AddressRange>,
+    /// For each filtered field, the number of records in the scope that have no usable value.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub missing_counts: BTreeMap<String, u64>,
+    /// The records of the source manifest that do not exist in this network.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub absent_ids: Vec<RecordId>,
+    /// The records of the source manifest for which too few holders answered.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unavailable_ids: Vec<RecordId>,
 }
 
 /// Exports to `output`. Writes block.
@@ -50,15 +66,22 @@ pub async fn export_to_stream(
     progress: &ProgressBar,
 ) -> anyhow::Result<ExportReport> {
     query.refuse_cursor()?;
+    let (query, source_manifest) = &mut query.apply_source_manifest()?;
     let columns = query.parse_columns()?;
+    let mut manifest = NewManifest::start(query, &fetch_network_id(client).await?)?;
     let mut output = BufWriter::new(output);
     output.write_all(&query.format.encode_header())?;
     let mut table = Table::new(query.format, columns.clone())
         .map(|table| create_temporary_file().map(|file| (table, file)))
         .transpose()?;
     let mut report = ExportReport::default();
-    let mut walk = query.selection.start_walk(client);
-    while let Some(page) = walk.read_page().await? {
+    let mut source = PageSource::start(client, query, source_manifest.take()).await?;
+    while let Some(page) = source.read_page(&mut report).await? {
+        if let Some(manifest) = &mut manifest {
+            page.records
+                .iter()
+                .for_each(|record| manifest.add_id(record.id()));
+        }
         let content = encode_page(&page, query.format, columns.as_ref(), &mut report, progress)?;
         match &mut table {
             Some((table, file)) => {
@@ -76,6 +99,7 @@ pub async fn export_to_stream(
     }
     output.write_all(&query.encode_footer(&report))?;
     output.flush()?;
+    manifest.map(|it| it.commit(&report)).transpose()?;
     Ok(report)
 }
 
@@ -87,22 +111,25 @@ pub async fn export_to_file(
     path: &Path,
     progress: &ProgressBar,
 ) -> anyhow::Result<ExportReport> {
+    let (query, source_manifest) = &mut query.apply_source_manifest()?;
     let columns = query.parse_columns()?;
-    query.check_cursor_path(path)?;
+    query.check_paths(path)?;
+    let network_id = fetch_network_id(client).await?;
+    let mut manifest = NewManifest::start(query, &network_id)?;
     let cursor_file = (query.cursor_path.as_ref())
         .map(|path| CursorFile::open(path, &query.selection))
         .transpose()?;
-    let mut file = PartialFile::open(path, query, fetch_network_id(client).await?)?;
+    let mut file = PartialFile::open(path, query, network_id)?;
     let mut table = Table::new(query.format, columns.clone());
     let mut report = ExportReport::default();
-    let mut walk = query.selection.start_walk(client);
+    let mut source = PageSource::start(client, query, source_manifest.take()).await?;
     let resumed_ids = file.start_resumption(cursor_file.as_ref())?;
     let is_resumed = resumed_ids.is_some();
-    walk.skip_known_ids(resumed_ids.into_iter().flatten());
+    source.skip_known_ids(resumed_ids.into_iter().flatten())?;
     if let Some(cursor_file) = &cursor_file {
-        walk.skip_known_ids(cursor_file.read_ids()?);
+        source.skip_known_ids(cursor_file.read_ids()?)?;
     }
-    while let Some(page) = walk.read_page().await? {
+    while let Some(page) = source.read_page(&mut report).await? {
         if let Some(table) = table.as_mut().filter(|_| !is_resumed) {
             page.records
                 .iter()
@@ -116,9 +143,15 @@ pub async fn export_to_file(
     }
     if let Some(cursor_file) = &cursor_file {
         let entries = read_entries(read_from_start(&file.file)?, query.format);
-        cursor_file.prepare_update(entries.map(|entry| Ok(entry?.0)))?;
+        cursor_file.prepare_update(entries.map(|entry| Ok(entry?.0.prefix())))?;
+    }
+    if let Some(manifest) = &mut manifest {
+        for entry in read_entries(read_from_start(&file.file)?, query.format) {
+            manifest.add_id(entry?.0);
+        }
     }
     file.finish_output(table.as_ref(), &report)?;
+    manifest.map(|it| it.commit(&report)).transpose()?;
     cursor_file.map(CursorFile::commit_update).transpose()?;
     table.iter().for_each(warn_of_blank_columns);
     Ok(report)
@@ -166,6 +199,7 @@ fn encode_page(
         }
     }
     report.record_count += page.records.len() as u64;
+    page.add_missing_counts(&mut report.missing_counts);
     for &range in &page.uncovered_ranges {
         let adjacent = report
             .uncovered_ranges

@@ -292,7 +292,7 @@ fn read_checkpoint(
     );
     ensure!(
         checkpoint.query == *query,
-        "it was started with another --since, --until, --author, filter, --columns, --cursor or --format"
+        "it was started with another --since, --until, --author, filter, --columns, --cursor, manifest or --format"
     );
     ensure!(
         (checkpoint.network_id.as_ref()).is_none_or(|id| id == network_id),
@@ -330,10 +330,8 @@ mod tests {
             let directory = tempfile::tempdir()?;
             let path = directory.path().join("output");
             let query = ExportQuery {
-                selection: Default::default(),
-                columns: Vec::new(),
-                cursor_path: None,
                 format,
+                ..ExportQuery::default()
             };
             let file = PartialFile::open(&path, &query, String::new())?;
             std::fs::write(&path, "notes")?;

@@ -1,28 +1,37 @@
 //! What to export, and in which form.
 
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use lumen_core::PublicKey;
 use lumen_query::{Columns, FilterOptions};
 use serde::{Deserialize, Serialize};
 
 use super::ExportReport;
+use super::encoding::format_timestamp;
+use super::manifest::Manifest;
 use crate::backup_marker::{BACKUP_VERSION, BackupMarker};
 use crate::client::Client;
 use crate::client::types::ListParameters;
 use crate::ring_walk::{Listing, RingWalk};
 
 /// The format of an export.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum ExportFormat {
     /// One JSON object per record
+    #[default]
     Jsonl,
     /// A table with one column per payload field
     Csv,
     /// The same table with typed columns
     Parquet,
+    /// A Darwin Core Archive of occurrences
+    #[value(alias = "zip")]
+    Dwca,
+    /// A GeoJSON feature collection with a point for each record that has coordinates
+    Geojson,
     /// The signed records as a record stream, for programs
     Records,
     /// The signed records between a header and a trailer: an exact backup that `import` restores
@@ -30,6 +39,15 @@ pub enum ExportFormat {
 }
 
 impl ExportFormat {
+    /// Whether the output is written after the walk, from a stream of all records.
+    pub(super) fn is_table(self) -> bool {
+        self != Self::Jsonl && !self.is_signed()
+    }
+
+    fn is_signed(self) -> bool {
+        matches!(self, Self::Records | Self::Backup)
+    }
+
     /// The bytes before the first encoded page.
     pub(super) fn encode_header(self) -> Vec<u8> {
         self.encode_marker(BackupMarker::Header {
@@ -82,13 +100,9 @@ impl ExportSelection {
 
     /// The options of `lumen export` that make this selection.
     pub(super) fn describe_options(&self) -> String {
-        let format_time = |time_us: i64| {
-            jiff::Timestamp::from_microsecond(time_us)
-                .map_or(time_us.to_string(), |time| time.to_string())
-        };
         let options = [
-            ("since", Vec::from_iter(self.since_us.map(format_time))),
-            ("until", Vec::from_iter(self.until_us.map(format_time))),
+            ("since", Vec::from_iter(self.since_us.map(format_timestamp))),
+            ("until", Vec::from_iter(self.until_us.map(format_timestamp))),
             (
                 "author",
                 Vec::from_iter(self.author.map(|key| key.to_string())),
@@ -111,7 +125,7 @@ impl ExportSelection {
 }
 
 /// What to export.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ExportQuery {
     /// The records.
     #[serde(flatten)]
@@ -121,11 +135,30 @@ pub struct ExportQuery {
     pub columns: Vec<String>,
     /// The file that lists the records of earlier runs, which this one omits.
     pub cursor_path: Option<PathBuf>,
+    /// The manifest to create.
+    pub manifest_path: Option<PathBuf>,
+    /// The manifest whose records are the only ones to export.
+    pub source_manifest_path: Option<PathBuf>,
     /// The format of the output.
     pub format: ExportFormat,
 }
 
 impl ExportQuery {
+    /// This query with the selection of its source manifest, and with the columns unless it has its own.
+    pub(super) fn apply_source_manifest(&self) -> anyhow::Result<(Self, Option<Manifest>)> {
+        let manifest = (self.source_manifest_path.as_deref())
+            .map(Manifest::read)
+            .transpose()?;
+        let mut query = self.clone();
+        if let Some(manifest) = &manifest {
+            query.selection = manifest.query.clone();
+            if query.columns.is_empty() && !query.format.is_signed() {
+                query.columns = manifest.columns.clone();
+            }
+        }
+        Ok((query, manifest))
+    }
+
     /// The bytes after the last encoded page.
     pub(super) fn encode_footer(&self, report: &ExportReport) -> Vec<u8> {
         let mut footer = Vec::new();
@@ -170,36 +203,31 @@ impl ExportQuery {
     pub(super) fn parse_columns(&self) -> anyhow::Result<Option<Columns>> {
         self.selection.filter.build_filter()?;
         ensure!(
-            self.columns.is_empty()
-                || !matches!(self.format, ExportFormat::Records | ExportFormat::Backup),
+            self.columns.is_empty() || !self.format.is_signed(),
             "--columns does not apply to the formats records and backup, because a signature covers the whole payload"
         );
         Ok(Columns::parse(&self.columns)?)
     }
 
-    /// Refuses a cursor that would replace the output or one of its temporary files.
-    pub(super) fn check_cursor_path(&self, output_path: &Path) -> anyhow::Result<()> {
-        let Some(cursor_path) = &self.cursor_path else {
-            return Ok(());
-        };
+    /// Refuses a cursor or a manifest that would replace another file of the export.
+    pub(super) fn check_paths(&self, output_path: &Path) -> anyhow::Result<()> {
         let resolve_path = |path: &Path| {
             let path = std::path::absolute(path).ok()?;
             Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?))
         };
-        let [cursor_paths, output_paths] = [
-            (&**cursor_path, &["", "next"][..]),
-            (output_path, &["", "partial", "checkpoint", "lumen-tmp"]),
-        ]
-        .map(|(path, extensions)| {
-            let paths = extensions
-                .iter()
-                .map(|extension| path.with_added_extension(extension));
-            Vec::from_iter(paths.filter_map(|path| resolve_path(&path)))
-        });
-        ensure!(
-            !cursor_paths.iter().any(|path| output_paths.contains(path)),
-            "--cursor and --output must be different files"
-        );
+        let output_extensions = ["", "partial", "checkpoint", "lumen-tmp", "withdrawn"];
+        let mut options = HashMap::new();
+        for (option, path, extensions) in [
+            ("--output", Some(output_path), &output_extensions[..]),
+            ("--cursor", self.cursor_path.as_deref(), &["", "next"]),
+            ("--manifest", self.manifest_path.as_deref(), &[""]),
+        ] {
+            let mut paths =
+                (extensions.iter()).filter_map(|it| resolve_path(&path?.with_added_extension(it)));
+            if let Some(other) = paths.find_map(|path| options.insert(path, option)) {
+                bail!("{option} and {other} must be different files");
+            }
+        }
         Ok(())
     }
 }

@@ -18,7 +18,7 @@ use crate::record_file::{read_entry, write_entry};
 use crate::ring_walk::IdSource;
 
 /// A record's ID, and its bytes in the partial file.
-type Entry = (IdPrefix, Vec<u8>);
+type Entry = (RecordId, Vec<u8>);
 
 /// The entries of a partial file that are not merged yet.
 pub(super) struct ResumedOutput {
@@ -57,7 +57,7 @@ impl ResumedOutput {
         let mut record_count = 0;
         for entry in read_entries(content, self.format) {
             let (id, bytes) = entry?;
-            record_count += self.copy_entries(Some(id), output)?;
+            record_count += self.copy_entries(Some(id.prefix()), output)?;
             output.write_all(&bytes)?;
         }
         Ok(record_count + self.copy_entries(next_id, output)?)
@@ -69,12 +69,12 @@ impl ResumedOutput {
         end_id: Option<IdPrefix>,
         output: &mut impl io::Write,
     ) -> io::Result<u64> {
-        let is_beyond_end = |(id, _): &Entry| end_id.is_some_and(|end_id| *id >= end_id);
+        let is_beyond_end = |(id, _): &Entry| end_id.is_some_and(|end_id| id.prefix() >= end_id);
         let mut record_count = 0;
         while let Some(entry) =
             (self.entries).next_if(|entry| !entry.as_ref().is_ok_and(is_beyond_end))
         {
-            let (id, bytes) = entry?;
+            let (id, bytes) = entry.map(|(id, bytes)| (id.prefix(), bytes))?;
             let mut last_cursor_id = None;
             while let Some(cursor_id) =
                 (self.cursor_ids).next_if(|next| !next.as_ref().is_ok_and(|next| *next > id))
@@ -96,7 +96,7 @@ pub(super) fn read_ids(
     format: ExportFormat,
 ) -> io::Result<impl Iterator<Item = io::Result<IdPrefix>> + use<>> {
     let entries = read_entries(BufReader::new(PositionedReader::new(file)?), format);
-    Ok(entries.map(|entry| Ok(entry?.0)))
+    Ok(entries.map(|entry| Ok(entry?.0.prefix())))
 }
 
 /// Splits the encoded pages of an export into their records.
@@ -117,7 +117,7 @@ pub(super) fn read_entries(
             if BackupMarker::from_entry(&entry).is_none() {
                 let mut bytes = Vec::new();
                 write_entry(&mut bytes, &entry)?;
-                return Ok(Some((RecordId::from_record_bytes(&entry).prefix(), bytes)));
+                return Ok(Some((RecordId::from_record_bytes(&entry), bytes)));
             }
         }
         Ok(None)

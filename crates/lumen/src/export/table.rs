@@ -8,10 +8,11 @@ use bytes::Bytes;
 use indexmap::IndexMap;
 use lumen_core::{Record, append_to_record_stream};
 use lumen_query::{ColumnType, Columns, Members, TypeInference};
+use rayon::prelude::*;
 
 use super::encoding::encode_opaque_payload;
 use super::parquet_table::{self, Destination};
-use super::{ExportFormat, csv_table};
+use super::{ExportFormat, csv_table, darwin_core, geojson};
 use crate::record_file::read_entry;
 pub(super) use lumen_client::export_columns::{METADATA_COLUMNS, OPAQUE_COLUMNS};
 
@@ -24,6 +25,7 @@ const MAX_PARQUET_COLUMN_COUNT: usize = 1024;
 const MAX_COLUMN_NAME_BYTES: usize = 1024;
 /// The approximate size of the rows that one thread encodes at a time.
 pub(super) const JOB_BYTES: usize = 256 << 10;
+const JOBS_PER_BATCH: usize = 16;
 /// Two quotes and a separator.
 const EMPTY_CELL_BYTES: usize = 3;
 
@@ -33,9 +35,9 @@ struct Column {
     inference: TypeInference,
 }
 
-/// The columns of a CSV or Parquet file.
+/// The columns of a format that has rows.
 pub(super) struct Table {
-    is_parquet: bool,
+    format: ExportFormat,
     choice: Option<Columns>,
     /// The chosen columns, or else the payload fields in the order of their first occurrence.
     columns: IndexMap<String, Column, foldhash::fast::RandomState>,
@@ -97,8 +99,8 @@ impl Table {
             (name.into(), column)
         });
         let columns = columns.collect();
-        matches!(format, ExportFormat::Csv | ExportFormat::Parquet).then_some(Self {
-            is_parquet: format == ExportFormat::Parquet,
+        format.is_table().then_some(Self {
+            format,
             columns,
             choice,
             row_count: 0,
@@ -116,13 +118,21 @@ impl Table {
     /// Adds the columns and types of `record`.
     pub fn add_record(&mut self, record: &Record) {
         self.row_count += 1;
-        let max_column_count = match self.is_parquet {
+        let is_parquet = self.format == ExportFormat::Parquet;
+        let max_column_count = match is_parquet {
             true => MAX_PARQUET_COLUMN_COUNT,
             false => MAX_CSV_COLUMN_COUNT,
         };
-        let infers_types = self.is_parquet || self.choice.is_some();
+        let infers_types = is_parquet || self.choice.is_some();
+        if self.format == ExportFormat::Geojson && !infers_types {
+            return;
+        }
         let payload = self.project_payload(record);
-        let members = Members::from_payload(&payload).map_or(Vec::new(), |members| members.0);
+        let members = match self.format {
+            ExportFormat::Dwca => geojson::list_properties(&payload),
+            _ => Members::from_payload(&payload),
+        };
+        let members = members.map_or(Vec::new(), |members| members.0);
         for (index, (name, value)) in members.into_iter().enumerate() {
             let has_capacity =
                 self.columns.len() < max_column_count && name.len() <= MAX_COLUMN_NAME_BYTES;
@@ -150,10 +160,43 @@ impl Table {
         records: impl BufRead,
         output: &mut (impl Write + Send),
     ) -> anyhow::Result<()> {
-        match self.is_parquet {
-            true => parquet_table::write_table(self, records, output, Destination::File),
-            false => csv_table::write_table(self, records, output),
+        match self.format {
+            ExportFormat::Parquet => {
+                parquet_table::write_table(self, records, output, Destination::File)
+            }
+            ExportFormat::Dwca => darwin_core::write_archive(self, records, output),
+            ExportFormat::Geojson => geojson::write_collection(self, records, output),
+            _ => csv_table::write_table(self, records, output),
         }
+    }
+
+    /// Passes the encoded jobs of `records` to `write_job`, in order. This thread reads and writes
+    /// while others encode.
+    pub(super) fn encode_in_parallel(
+        &self,
+        mut records: impl BufRead,
+        encode_job: impl Fn(Vec<Bytes>) -> anyhow::Result<Vec<u8>> + Sync,
+        mut write_job: impl FnMut(Vec<u8>) -> std::io::Result<()>,
+    ) -> anyhow::Result<()> {
+        let mut contents: Vec<anyhow::Result<_>> = Vec::new();
+        let mut jobs = self.read_jobs(&mut records, JOBS_PER_BATCH)?;
+        while !(jobs.is_empty() && contents.is_empty()) {
+            let finished_contents = std::mem::take(&mut contents);
+            jobs = rayon::in_place_scope(|scope| {
+                let (contents, encode_job) = (&mut contents, &encode_job);
+                scope.spawn(move |_| *contents = jobs.into_par_iter().map(encode_job).collect());
+                for content in finished_contents {
+                    write_job(content?)?;
+                }
+                self.read_jobs(&mut records, JOBS_PER_BATCH)
+            })?;
+        }
+        Ok(())
+    }
+
+    /// The names of the fields.
+    pub(super) fn iter_field_names(&self) -> impl Iterator<Item = &str> {
+        self.columns.keys().map(String::as_str)
     }
 
     /// The name and type of each column, metadata included.
@@ -164,7 +207,7 @@ impl Table {
             .take(self.count_metadata_columns());
         let mut header = Header {
             columns: Vec::new(),
-            ignores_case: self.is_parquet,
+            ignores_case: self.format == ExportFormat::Parquet,
             keys: HashSet::new(),
         };
         metadata.for_each(|&name| header.append_column(name.into(), ColumnType::Text));
@@ -251,12 +294,12 @@ impl Table {
         }
     }
 
-    fn project_payload<'a>(&self, record: &'a Record) -> Cow<'a, [u8]> {
+    pub(super) fn project_payload<'a>(&self, record: &'a Record) -> Cow<'a, [u8]> {
         super::encoding::project_payload(record, self.choice.as_ref())
     }
 
     /// Most payloads have their fields in the same order, so `likely_index` saves hashing the name.
-    fn find_column(&self, name: &str, likely_index: usize) -> Option<usize> {
+    pub(super) fn find_column(&self, name: &str, likely_index: usize) -> Option<usize> {
         match self.columns.get_index(likely_index) {
             Some((column, _)) if column == name => Some(likely_index),
             _ => self.columns.get_index_of(name),

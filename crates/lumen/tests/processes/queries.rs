@@ -1,6 +1,7 @@
 //! Filters, columns, Parquet and incremental exports, through the command line and the HTTP API.
 
 mod export_resumption;
+mod formats;
 mod requests;
 
 use std::collections::BTreeSet;

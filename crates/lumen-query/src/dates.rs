@@ -6,9 +6,19 @@ use std::ops::RangeInclusive;
 use jiff::civil::{Date, DateTime, Time};
 use jiff::fmt::strtime::BrokenDownTime;
 use jiff::tz::TimeZone;
+use serde::{Deserialize, Serialize};
 
-use super::DateOrder;
+/// The order of day and month in a numeric date that ends with the year.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum DateOrder {
+    /// 31/01/2024
+    DayFirst,
+    /// 01/31/2024
+    MonthFirst,
+}
 
+/// Both orders, indexed by their discriminants.
 pub const DATE_ORDERS: [DateOrder; 2] = [DateOrder::DayFirst, DateOrder::MonthFirst];
 /// Date formats apply to the parts from [`split_date`], joined by spaces.
 const YEAR_FIRST_FORMATS: [&str; 3] = ["%Y %m %d", "%Y %b %d", "%Y %B %d"];
@@ -25,8 +35,10 @@ const DATE_SEPARATORS: [char; 3] = ['-', '/', '.'];
 /// Each stands for one unknown digit.
 const UNKNOWN_DIGITS: [char; 5] = ['?', 'X', 'x', 'u', '_'];
 
+/// Why a text is no timestamp.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DateError<'a> {
+    /// It has no supported form, or its date does not exist.
     Malformed,
     /// The date and time are valid, but this text after them names no single zone.
     UnknownZone(&'a str),
@@ -138,7 +150,7 @@ fn is_meridiem(word: &str) -> bool {
 /// Also returns the text after the time.
 fn parse_local_time(text: &str, order: DateOrder) -> Option<(DateTime, &str)> {
     let (date_text, time, zone_text) = split_time(text)?;
-    let (date, is_day_known) = parse_partial_date(date_text, order)?;
+    let ([date, _], is_day_known) = parse_partial_date(date_text, order)?;
     let time = time.filter(|_| is_day_known).unwrap_or(Time::midnight());
     Some((date.to_datetime(time), zone_text))
 }
@@ -215,8 +227,8 @@ pub fn has_unknown_year(text: &str) -> bool {
     text == "00000000" || split_date(text).iter().take(3).any(is_unknown)
 }
 
-/// Returns the first day that `text` can mean, and whether it has no placeholder.
-fn parse_partial_date(text: &str, order: DateOrder) -> Option<(Date, bool)> {
+/// Returns the first and last day that `text` can mean, and whether it has no placeholder.
+pub(crate) fn parse_partial_date(text: &str, order: DateOrder) -> Option<([Date; 2], bool)> {
     let mut parts = split_date(text);
     if parts.len() == 4 && is_weekday(parts[0]) {
         parts.remove(0);
@@ -234,7 +246,7 @@ fn parse_partial_date(text: &str, order: DateOrder) -> Option<(Date, bool)> {
         // One dot makes a decimal number, such as a spreadsheet's serial date.
         [_, _] if text.replace(',', ".").parse::<f64>().is_ok() => return None,
         [year, day] if is_year(year) && day.len() == 3 && day.chars().all(is_digit) => {
-            return Some((Date::strptime("%Y-%j", text).ok()?, true));
+            return Some(([Date::strptime("%Y-%j", text).ok()?; 2], true));
         }
         // As in `1987---14` and `14//1987`.
         [first, last] if separator_count > 1 => parts = vec![first, "?", last],
@@ -243,6 +255,7 @@ fn parse_partial_date(text: &str, order: DateOrder) -> Option<(Date, bool)> {
         [year, ..] if is_year(year) && !text.starts_with(year) => return None,
         _ => {}
     }
+    let given_part_count = parts.len();
     if is_year(parts.first()?) && parts.len() < 3 {
         parts.resize(3, "1");
     }
@@ -264,19 +277,27 @@ fn parse_partial_date(text: &str, order: DateOrder) -> Option<(Date, bool)> {
     let is_partial =
         |part: &&str| is_unknown_part(part) || is_year(part) && part.ends_with(UNKNOWN_DIGITS);
     if !parts.iter().any(is_partial) {
-        return Some((parse_with_substitute("")?, true));
+        let date = parse_with_substitute("")?;
+        let last_day = match given_part_count {
+            1 => date.last_of_year(),
+            2 => date.last_of_month(),
+            _ => date,
+        };
+        return Some(([date, last_day], true));
     }
     // The fields that differ between two substitutes are unknown. Months 1 and 3 have every day.
     let (date, other_date) = (parse_with_substitute("1")?, parse_with_substitute("3")?);
-    let start = if date.year() != other_date.year() {
-        // A digit that is 1 in `date` and 3 in `other_date` becomes 0.
-        Date::new(date.year() - (other_date.year() - date.year()) / 2, 1, 1).ok()?
+    let days = if date.year() != other_date.year() {
+        // A digit that is 1 in `date` and 3 in `other_date` becomes 0 and 9.
+        let step = (other_date.year() - date.year()) / 2;
+        let first_day = Date::new(date.year() - step, 1, 1).ok()?;
+        [first_day, Date::new(date.year() + 8 * step, 12, 31).ok()?]
     } else if date.month() != other_date.month() {
-        date.first_of_year()
+        [date.first_of_year(), date.last_of_year()]
     } else {
-        date.first_of_month()
+        [date.first_of_month(), date.last_of_month()]
     };
-    Some((start, false))
+    Some((days, false))
 }
 
 fn parse_date(parts: &[Cow<str>], order: DateOrder) -> Option<Date> {

@@ -1,0 +1,111 @@
+//! `@date`, ranges of dates, and the counts of missing values.
+
+use lumen_query::{Columns, ExactFilter, FilterOptions, MissingCounts, QueryError};
+
+const MAY_3_2024_US: i64 = 1_714_694_400_000_000;
+
+fn build_filter(ranges: &[&str], equalities: &[&str]) -> Result<ExactFilter, QueryError> {
+    let options = FilterOptions {
+        ranges: ranges.iter().map(|&text| text.into()).collect(),
+        equalities: equalities.iter().map(|&text| text.into()).collect(),
+        ..Default::default()
+    };
+    Ok(options.build_exact_filter()?.unwrap())
+}
+
+/// `None` if the payload counts as lacking a value.
+fn evaluate_filter(filter: &ExactFilter, payload: &str) -> Option<bool> {
+    let mut counts = MissingCounts::default();
+    let matches = (filter.get_holder_filter()).match_and_count(payload.as_bytes(), 0, &mut counts);
+    assert_eq!(filter.matches_payload(payload.as_bytes(), 0), matches);
+    counts.0.is_empty().then_some(matches)
+}
+
+#[test]
+fn date_column_is_iso_8601_for_each_usual_spelling() {
+    let columns = Columns::parse(&["@date".into()]).unwrap().unwrap();
+    for (members, expected) in [
+        (r#""eventDate":"2024-05-31T23:30:00-05:00""#, "2024-05-31"),
+        (r#""OBSERVATION DATE":"5/31/2024""#, "2024-05-31"),
+        (r#""Datum":"06.05.2024 10:00""#, "2024-05-06"),
+        (r#""observed_on":"14.VI.1987""#, "1987-06-14"),
+        (r#""date":"03/05/2024""#, "2024-05-03"),
+        (r#""date":"05/03/2024""#, "2024-05-03"),
+        (r#""date":"07/06/2024""#, "2024-06-07/2024-07-06"),
+        (r#""date":"1987-06-00""#, "1987-06"),
+        (r#""date":"198X""#, "1980-01-01/1989-12-31"),
+        (r#""date":20240531"#, "2024-05-31"),
+        (r#""eventDate":"2024-05-30/06-02""#, "2024-05-30/2024-06-02"),
+        (r#""eventDate":"2024-05-30T06:00/08:00""#, "2024-05-30"),
+        (r#""eventDate":"2007/2008""#, "2007-01-01/2008-12-31"),
+        (r#""eventDate":"","year":"2024.0","month":5"#, "2024-05"),
+        (r#""year":2024,"month":"May","day":"3""#, "2024-05-03"),
+        (r#""year":2024,"month":"NA","day":3"#, "2024"),
+        (r#""properties":{"date":"2024-02"}"#, "2024-02"),
+        (r#""date":"0000-06-14","@date":"2024""#, ""),
+        (r#""modified":"2024-05-31","date":"spring""#, ""),
+    ] {
+        let row = columns.project_payload(format!("{{{members}}}").as_bytes(), MAY_3_2024_US);
+        let row: serde_json::Value = serde_json::from_slice(&row).unwrap();
+        assert_eq!(row["date"].as_str().unwrap_or(""), expected, "{members}");
+    }
+}
+
+#[test]
+fn date_matches_if_all_its_days_are_within_the_bounds() {
+    for filter in [
+        build_filter(&["@date=2024-05-01..2024-05-31"], &[]),
+        build_filter(&["date=2024-05..2024-05"], &[]),
+        build_filter(&[], &["@date=2024-05"]),
+    ] {
+        let filter = filter.unwrap();
+        for (date, expected) in [
+            ("2024-05-01", Some(true)),
+            ("31/05/2024 23:59", Some(true)),
+            ("2024-05", Some(true)),
+            ("2024-06-01", Some(false)),
+            ("2023", Some(false)),
+            ("2024", None),
+            ("2024-05-30/06-02", None),
+            ("05/06/2024", None),
+            ("", None),
+        ] {
+            let payload = format!(r#"{{"date":"{date}"}}"#);
+            assert_eq!(evaluate_filter(&filter, &payload), expected, "{date}");
+        }
+    }
+    let filter = build_filter(&["@date=2020.."], &[]).unwrap();
+    assert_eq!(evaluate_filter(&filter, r#"{"year":2020}"#), Some(true));
+}
+
+#[test]
+fn ambiguous_or_reversed_bounds_are_refused() {
+    for range in [
+        "@date=01/05/2024..",
+        "@date=2024-06..2024-05",
+        "@date=2024-02-30..",
+        "@date=..2024-05-01T10:00",
+        "@date=5..7",
+    ] {
+        assert!(build_filter(&[range], &[]).is_err(), "{range}");
+    }
+    assert!(build_filter(&["@date=2020..", "@date=..2024"], &[]).is_err());
+    assert!(build_filter(&[], &["eventDate=2024-05-01..2024-05-31"]).is_err());
+}
+
+#[test]
+fn each_field_has_its_own_count_of_missing_values() {
+    let filter = build_filter(&["@latitude=50..51"], &["order=Odonata"]).unwrap();
+    let mut counts = MissingCounts::default();
+    for payload in [
+        r#"{"order":"Odonata","lat":"50,5"}"#,
+        r#"{"order":"Diptera","lat":"50°45'N"}"#,
+        r#"{"order":"NA","lat":7}"#,
+        r#"{"Orde":"Odonata","lat":7}"#,
+        "text",
+    ] {
+        (filter.get_holder_filter()).match_and_count(payload.as_bytes(), 0, &mut counts);
+    }
+    let expected = [("@latitude".into(), 2), ("order".into(), 3)];
+    assert_eq!(filter.name_missing_counts(&counts), expected.into());
+}

@@ -1,0 +1,109 @@
+//! The pages of an export: those of a walk of the ring, or the records of a manifest.
+
+use std::collections::VecDeque;
+use std::io;
+
+use futures::{StreamExt, stream};
+use lumen_core::{IdPrefix, RING_LENGTH, Record, RecordId};
+
+use super::manifest::Manifest;
+use super::{ExportQuery, ExportReport};
+use crate::client::types::RecordPage;
+use crate::client::{Client, retry_while_overloaded};
+use crate::ring_walk::RingWalk;
+
+/// A walk passes about this many records in the time of one read by ID.
+const WALKED_RECORDS_PER_READ: u64 = 20;
+const READS_PER_PAGE: usize = 2000;
+const CONCURRENT_READ_COUNT: usize = 64;
+
+pub(super) struct PageSource {
+    client: Client,
+    /// `None` if reading each record of the manifest takes less time.
+    walk: Option<RingWalk>,
+    /// With a manifest, its ascending IDs that no page has passed.
+    expected_ids: Option<VecDeque<RecordId>>,
+    is_finished: bool,
+}
+
+impl PageSource {
+    pub async fn start(
+        client: &Client,
+        query: &ExportQuery,
+        manifest: Option<Manifest>,
+    ) -> anyhow::Result<Self> {
+        let mut walk = Some(query.selection.start_walk(client));
+        if let Some(manifest) = &manifest {
+            let status = client.get_status().await?;
+            let archive_count = status.record_count * (RING_LENGTH / status.slice.length().max(1));
+            walk.take_if(|_| manifest.ids.len() as u64 * WALKED_RECORDS_PER_READ < archive_count);
+        }
+        Ok(Self {
+            client: client.clone(),
+            walk,
+            expected_ids: manifest.map(|manifest| manifest.ids.into()),
+            is_finished: false,
+        })
+    }
+
+    /// Makes the pages omit the records with the ascending `ids`.
+    pub fn skip_known_ids(
+        &mut self,
+        ids: impl Iterator<Item = io::Result<IdPrefix>> + Send + 'static,
+    ) -> io::Result<()> {
+        let Some(expected_ids) = &mut self.expected_ids else {
+            let walk = self.walk.as_mut().expect("only a manifest has no walk");
+            walk.skip_known_ids(ids);
+            return Ok(());
+        };
+        let ids: Vec<_> = ids.collect::<io::Result<_>>()?;
+        expected_ids.retain(|id| ids.binary_search(&id.prefix()).is_err());
+        if let Some(walk) = &mut self.walk {
+            walk.skip_known_ids(ids.into_iter().map(Ok));
+        }
+        Ok(())
+    }
+
+    /// Adds the records of the manifest that the page lacks to `report`.
+    pub async fn read_page(
+        &mut self,
+        report: &mut ExportReport,
+    ) -> anyhow::Result<Option<RecordPage<Record>>> {
+        let page = match &mut self.walk {
+            Some(walk) => walk.read_page().await?,
+            None => None,
+        };
+        let Some(expected_ids) = self.expected_ids.as_mut().filter(|_| !self.is_finished) else {
+            return Ok(page);
+        };
+        let (mut records, next_cursor) = match page {
+            Some(page) => (page.records, page.next_cursor),
+            None => (
+                Vec::new(),
+                expected_ids.get(READS_PER_PAGE).map(|id| id.prefix()),
+            ),
+        };
+        self.is_finished = next_cursor.is_none();
+        let is_passed = |id: &RecordId| next_cursor.is_none_or(|cursor| id.prefix() < cursor);
+        let mut ids = Vec::from_iter(expected_ids.drain(..expected_ids.partition_point(is_passed)));
+        records.retain(|record| ids.binary_search(&record.id()).is_ok());
+        ids.retain(|id| records.binary_search_by_key(id, Record::id).is_err());
+        let client = &self.client;
+        let read_record = async |id| (id, retry_while_overloaded(|| client.read_record(id)).await);
+        let mut results = stream::iter(ids)
+            .map(read_record)
+            .buffered(CONCURRENT_READ_COUNT);
+        while let Some((id, result)) = results.next().await {
+            match result {
+                Ok(Some(record)) => records.push(Record::clone(&record)),
+                Ok(None) => report.absent_ids.push(id),
+                Err(error) if error.code() == Some("unavailable") => {
+                    report.unavailable_ids.push(id)
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        records.sort_by_key(Record::id);
+        Ok(Some(RecordPage::new(records, next_cursor)))
+    }
+}
