@@ -38,6 +38,9 @@ impl Link {
         counts[class].frame_count += 1;
         counts[class].datagram_count += datagram_count;
         counts[TRANSPORT_CLASS].datagram_count += transport_count;
+        if let Some(kinds) = self.endpoints[sender].network.packet_kinds.get() {
+            (kinds.lock()).add_stream_packets(class, datagram_count + transport_count);
+        }
         datagram_count + transport_count
     }
 }

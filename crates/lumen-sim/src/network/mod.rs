@@ -12,6 +12,7 @@ mod link;
 mod link_costs;
 mod nat;
 mod packet;
+mod packet_kinds;
 mod probes;
 mod processor;
 mod routing;
@@ -23,7 +24,7 @@ mod transport;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::task::Waker;
 use std::time::Duration;
 
@@ -31,6 +32,8 @@ use crossbeam_utils::sync::{ShardedLock, ShardedLockReadGuard, ShardedLockWriteG
 pub(crate) use endpoint::Endpoint;
 use lumen_core::PeerId;
 pub use nat::{HostKind, MAPPING_TIMEOUT};
+pub(crate) use packet_kinds::PACKET_ROLE_NAMES;
+use packet_kinds::PacketKinds;
 use parking_lot::Mutex;
 use processor::Processor;
 pub use processor::{MessageCounts, TRAFFIC_CLASS_NAMES};
@@ -108,6 +111,8 @@ pub struct SimulatedNetwork {
     state: ShardedLock<NetworkState>,
     shards: Vec<Arc<Shard>>,
     handshake_count: AtomicU64,
+    /// Set by the first call of [`Self::take_packet_kinds`].
+    packet_kinds: OnceLock<Mutex<PacketKinds>>,
 }
 
 /// Payload bytes by link ID and stream.
@@ -141,6 +146,7 @@ impl SimulatedNetwork {
                 shards.map(|(runtime, index)| Shard::start(runtime, seed ^ index)),
             ),
             handshake_count: AtomicU64::new(0),
+            packet_kinds: OnceLock::new(),
         })
     }
 
@@ -257,6 +263,11 @@ impl SimulatedNetwork {
             }
         }
         totals
+    }
+
+    /// The packets since the previous call, by kind and [`PACKET_ROLE_NAMES`].
+    pub(crate) fn take_packet_kinds(&self) -> BTreeMap<String, [u64; PACKET_ROLE_NAMES.len()]> {
+        (self.packet_kinds.get_or_init(Mutex::default).lock()).take_counts()
     }
 
     /// Limits the sum of the datagrams that `machine` sends and receives. The excess is queued.

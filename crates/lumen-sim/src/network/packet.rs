@@ -20,6 +20,9 @@ impl Endpoint {
         let now = Instant::now();
         self.state.lock().traffic.bytes_sent += packet.len() as u64;
         self.shard.message_counts.lock()[class].datagram_count += 1;
+        if let Some(kinds) = self.network.packet_kinds.get() {
+            kinds.lock().add_packet(&packet);
+        }
         let Some(queuing_delay) = self.enqueue_packet(now) else {
             return;
         };

@@ -5,8 +5,15 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// The stream kinds by wire code, then everything else: handshakes, drains, closes, keep-alives.
-pub const TRAFFIC_CLASS_NAMES: [&str; 6] =
-    ["membership", "sync", "slice", "write", "read", "transport"];
+pub const TRAFFIC_CLASS_NAMES: [&str; 7] = [
+    "membership",
+    "sync",
+    "slice",
+    "write",
+    "read",
+    "voting",
+    "transport",
+];
 pub(super) const TRANSPORT_CLASS: usize = TRAFFIC_CLASS_NAMES.len() - 1;
 
 /// What one traffic class has sent.

@@ -76,6 +76,10 @@ pub struct LoadTest {
     /// The number of peers that are killed under load and restart 20 s later, besides the churn.
     #[arg(long, default_value_t = 300)]
     pub returns: usize,
+    /// Print the packets per peer and second of each row by message. `voting#2` is the third variant
+    /// of that service's request.
+    #[arg(long)]
+    pub packet_kinds: bool,
     /// The number of threads. With more than one, the seed does not replay the run.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     pub jobs: u8,
@@ -111,7 +115,7 @@ impl LoadTest {
                 biased;
                 () = run.run_phases() => {}
                 () = run.cluster.observer.sample_periodically() => {}
-                () = run.metrics.print_timeline() => {}
+                () = run.metrics.print_timeline(self.packet_kinds) => {}
             }
             simulation.take_history()
         };

@@ -8,6 +8,7 @@ use lumen_core::{ChunkState, RING_LENGTH};
 use lumen_peer::PeerStatus;
 use tokio::time::{Instant, sleep};
 
+use crate::network::PACKET_ROLE_NAMES;
 use crate::{MessageCounts, Simulation, TRAFFIC_CLASS_NAMES};
 
 const ROW_INTERVAL: Duration = Duration::from_secs(10);
@@ -171,7 +172,7 @@ impl<'a> Metrics<'a> {
     }
 
     /// Prints a row every 10 s. The first 12 columns are those of `lumen-bench check`.
-    pub async fn print_timeline(&self) {
+    pub async fn print_timeline(&self, has_packet_kinds: bool) {
         println!(
             "# time_s peers min_coverage mean_coverage saved unsaved p50_s p99_s answered unavailable p50_s p99_s wall_s queue_p50_s queue_max_s"
         );
@@ -197,6 +198,20 @@ impl<'a> Metrics<'a> {
                 backlogs[backlogs.len() / 2].as_secs_f64(),
                 backlogs[backlogs.len() - 1].as_secs_f64()
             );
+            if has_packet_kinds {
+                self.print_packet_kinds(ROW_INTERVAL.as_secs_f64() * peers.len() as f64);
+            }
+        }
+    }
+
+    fn print_packet_kinds(&self, peer_seconds: f64) {
+        let kinds = self.simulation.network().take_packet_kinds();
+        let get_rate = |counts: &[u64]| counts.iter().sum::<u64>() as f64 / peer_seconds;
+        let total_rate: f64 = kinds.values().map(|counts| get_rate(counts)).sum();
+        println!("#   {total_rate:6.2} packets/s per peer: {PACKET_ROLE_NAMES:?}");
+        for (kind, counts) in kinds.iter().filter(|(_, counts)| get_rate(*counts) >= 0.05) {
+            let rates = counts.map(|count| get_rate(&[count]));
+            println!("#     {:6.2} {kind:20} {rates:5.2?}", get_rate(counts));
         }
     }
 }
