@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use lumen::workload::WEEK;
 use lumen_core::{AddressRange, Timestamp};
+use lumen_sim::checker::Observation;
 use rand::RngExt;
 use tokio::sync::{Barrier, OnceCell};
 
@@ -26,6 +27,8 @@ use crate::summary::RecordTable;
 const CONTACTS_FILE: &str = "contacts.state";
 const SLICE_FILE: &str = "slice.state";
 const VOTERS_FILE: &str = "voters.state";
+/// While the network is being replaced, all contacts of a ticket can leave before it is used.
+const INVITATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// The nice value of the threads that scan the archive while the network forms.
 const SCAN_PRIORITY: i32 = 19;
 
@@ -118,7 +121,7 @@ impl Loader {
                 let mut rng =
                     machine.create_rng(&format!("replacement {}", peer.get_network_index()));
                 let delay = join_time.mul_f64(rng.random());
-                replace_peer(peer, replacement_start.saturating_add(delay)).await?;
+                replace_peer(peer, replacement_start.saturating_add(delay), stop_time).await?;
             }
         }
         peer.observe_until(stop_time).await?;
@@ -157,11 +160,29 @@ impl Loader {
     }
 }
 
-/// At `time`, lets `peer` leave and starts a new peer at another address in its slot.
-async fn replace_peer(peer: &mut ObservedPeer<'_>, time: Timestamp) -> anyhow::Result<()> {
+/// At `time`, lets `peer` leave and starts a new peer at another address in its slot. If that has
+/// not joined in time, and before `deadline`, another one gets a new invitation.
+async fn replace_peer(
+    peer: &mut ObservedPeer<'_>,
+    time: Timestamp,
+    deadline: Timestamp,
+) -> anyhow::Result<()> {
     peer.observe_until(time).await?;
-    peer.retire_process().await?;
-    peer.destroy_disk()?;
-    peer.move_host()?;
-    peer.start_process().await
+    if let Err(error) = peer.retire_process().await {
+        let message = format!("peer {}: {error:#}", peer.get_network_index());
+        peer.record_observation(|_| Observation::PeerFailed { message })?;
+        peer.kill_process()?;
+    }
+    loop {
+        peer.destroy_disk()?;
+        peer.move_host()?;
+        peer.start_process().await?;
+        let join_deadline = get_true_time().saturating_add(INVITATION_TIMEOUT);
+        peer.observe_until(join_deadline.min(deadline)).await?;
+        if join_deadline >= deadline || !peer.get_slice_range().is_empty() {
+            return Ok(());
+        }
+        eprintln!("peer {} needs a new invitation", peer.get_network_index());
+        peer.kill_process()?;
+    }
 }

@@ -13,6 +13,7 @@ mod writes;
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -59,11 +60,10 @@ pub struct Arguments {
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = resolve_address,
         required_unless_present = "listen")]
     machines: Vec<SocketAddr>,
-    /// Let packets to one machine share a datagram of up to 32 kB, at most this many from one host to
-    /// another. It saves CPU time but needs a large MTU. With 1, a lost
-    /// datagram still costs each pair of hosts at most one packet
-    #[arg(long = "bundle-packets", value_name = "COUNT", default_value_t = 0)]
-    max_flow_packet_count: usize,
+    /// Let the first COUNT machines forward all packets between machines, which saves the others
+    /// CPU time. Give each a core per 10 machines that it serves. It must be equal on all
+    #[arg(long = "hubs", value_name = "COUNT")]
+    hub_count: Option<NonZeroUsize>,
     /// Emulate no network, and give the first peer this UDP address. The others use the following
     /// ports; port 0 picks free ones
     #[arg(long, value_name = "IP:PORT", conflicts_with_all = ["machines", "relay_count"])]
@@ -172,7 +172,16 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
-    runtime.block_on(Machine::open(arguments, network)?.run_plan())?;
+    let is_hub =
+        (arguments.hub_count).is_some_and(|it| it.get() > arguments.machine_index as usize);
+    let shutdown_time = arguments.plan.get_convergence_time(SHUTDOWN_FRACTION);
+    if let Err(error) = runtime.block_on(Machine::open(arguments, network)?.run_plan()) {
+        if is_hub {
+            eprintln!("This hub only forwards packets from now on: {error:#}");
+            runtime.block_on(sleep_until(shutdown_time));
+        }
+        return Err(error);
+    }
     write_summary(&history_directory)
 }
 
@@ -190,13 +199,13 @@ fn start_network(arguments: &Arguments) -> anyhow::Result<Option<Network>> {
     );
     namespace::acquire_root()?;
     let port = arguments.machines[machine_index].port();
-    let tunnel = Tunnel {
-        socket: UdpSocket::bind((Ipv4Addr::UNSPECIFIED, port))
+    let tunnel = Tunnel::new(
+        UdpSocket::bind((Ipv4Addr::UNSPECIFIED, port))
             .with_context(|| format!("cannot bind port {port} of --machines"))?,
-        machine_addresses: arguments.machines.clone(),
-        partitions: arguments.schedule.list_partitions(&arguments.plan),
-        max_flow_packet_count: arguments.max_flow_packet_count,
-    };
+        arguments.machines.clone(),
+        arguments.hub_count.map_or(machine_count, usize::from),
+        arguments.schedule.list_partitions(&arguments.plan),
+    );
     let peer_count = usize::from(arguments.peer_count);
     let plan = AddressPlan::new(machine_index, machine_count, peer_count + MAX_RELAY_COUNT)?;
     let mut network = Network::start(plan, Some(tunnel))?;

@@ -1,7 +1,7 @@
 //! The Internet between the hosts: it moves IP packets between their TUN devices.
 //!
 //! Each packet passes the sender's uplink queue, a fixed delay and the receiver's downlink queue.
-//! A packet for another machine's host passes through a UDP tunnel after the delay.
+//! A packet for another machine's host passes through a UDP tunnel during the delay.
 
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
@@ -14,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use tun_rs::SyncDevice;
 
 use super::addresses::AddressPlan;
-use super::tunnel::{MAX_DATAGRAM_BYTES, Tunnel, append_packet, iter_packets};
+use super::tunnel::{MAX_DATAGRAM_BYTES, Tunnel, iter_packets};
 
 pub(super) const MTU: usize = 1500;
 const UDP_PROTOCOL: u8 = 17;
@@ -26,8 +26,8 @@ const ONE_WAY_DELAY: Duration = Duration::from_millis(40);
 pub const ROUND_TRIP_TIME: Duration = ONE_WAY_DELAY.saturating_mul(2);
 /// A packet may be this early, which saves the sleep for its passage through an idle downlink.
 const TIMER_TOLERANCE: Duration = Duration::from_micros(200);
-/// Bounds the search for packets that can share a datagram of the tunnel.
-const MAX_BUNDLE_CANDIDATE_COUNT: usize = 64;
+/// With a tunnel, a packet may be this early or late, so that one wake-up delivers several.
+const SHARED_CORE_JITTER: Duration = Duration::from_millis(2);
 /// The nice value of the shaper's threads, so that busy peers do not add to the delay.
 const THREAD_PRIORITY: i32 = -15;
 
@@ -129,62 +129,20 @@ impl Header {
 }
 
 enum NextHop {
-    /// The tunnel to the machine with this index.
-    Tunnel(usize),
     Downlink(Header),
     Device(Arc<SyncDevice>),
 }
 
-/// The due time and a sequence number.
-type PacketKey = (Instant, u64);
-
 struct State {
     /// By host index.
     hosts: BTreeMap<usize, (Link, Arc<SyncDevice>)>,
-    packets: BTreeMap<PacketKey, (Vec<u8>, NextHop)>,
-    /// The packets that wait for the tunnel, by the index of their destination's machine.
-    tunnel_queues: BTreeMap<usize, BTreeMap<PacketKey, Header>>,
+    /// By due time and sequence number.
+    packets: BTreeMap<(Instant, u64), (Vec<u8>, NextHop)>,
     next_sequence_number: u64,
     /// Each packet from or to one of these addresses counts once in `captured_bytes`.
     captured_addresses: Vec<Ipv4Addr>,
     captured_bytes: u64,
     rng: ChaCha8Rng,
-}
-
-impl State {
-    /// Takes `first_packet`, which is due, and later ones from the queue of `machine_index`.
-    fn build_datagram(
-        &mut self,
-        tunnel: &Tunnel,
-        machine_index: usize,
-        first_packet: &[u8],
-    ) -> Vec<u8> {
-        let queue = self.tunnel_queues.entry(machine_index).or_default();
-        let ((first_due_at, _), first_header) = queue.pop_first().expect("the packet was queued");
-        let mut datagram = Vec::new();
-        append_packet(&mut datagram, Duration::ZERO, first_packet);
-        if tunnel.max_flow_packet_count == 0 {
-            return datagram;
-        }
-        let get_flow = |header: &Header| (header.source, header.destination);
-        let mut packet_counts = BTreeMap::from([(get_flow(&first_header), 1)]);
-        let mut appended_keys = Vec::new();
-        for (key, header) in queue.iter().take(MAX_BUNDLE_CANDIDATE_COUNT) {
-            let packet_count = packet_counts.entry(get_flow(header)).or_default();
-            *packet_count += 1;
-            if *packet_count <= tunnel.max_flow_packet_count {
-                if !append_packet(&mut datagram, key.0 - first_due_at, &self.packets[key].0) {
-                    break;
-                }
-                appended_keys.push(*key);
-            }
-        }
-        for key in appended_keys {
-            queue.remove(&key);
-            self.packets.remove(&key);
-        }
-        datagram
-    }
 }
 
 /// Runs for the rest of the process.
@@ -203,7 +161,6 @@ impl Shaper {
             state: Mutex::new(State {
                 hosts: BTreeMap::new(),
                 packets: BTreeMap::new(),
-                tunnel_queues: BTreeMap::new(),
                 next_sequence_number: 0,
                 captured_addresses: Vec::new(),
                 captured_bytes: 0,
@@ -211,8 +168,11 @@ impl Shaper {
             }),
             packet_added: Condvar::new(),
         });
-        shaper.spawn_thread(Self::deliver_packets);
-        shaper.spawn_thread(Self::receive_from_tunnel);
+        shaper.spawn_thread("downlinks", Self::deliver_packets);
+        shaper.spawn_thread("tunnel-receiver", Self::receive_from_tunnel);
+        shaper.spawn_thread("tunnel-sender", |it| {
+            it.tunnel.iter().for_each(Tunnel::send_batches)
+        });
         shaper
     }
 
@@ -220,7 +180,9 @@ impl Shaper {
         let device = Arc::new(device);
         let host = (link, device.clone());
         self.state.lock().hosts.insert(host_index, host);
-        self.spawn_thread(move |shaper| shaper.receive_from_host(host_index, &device));
+        self.spawn_thread("uplink", move |shaper| {
+            shaper.receive_from_host(host_index, &device)
+        });
     }
 
     pub fn with_link<T>(&self, host_index: usize, access: impl FnOnce(&mut Link) -> T) -> T {
@@ -238,14 +200,17 @@ impl Shaper {
         std::mem::take(&mut self.state.lock().captured_bytes)
     }
 
-    fn spawn_thread(self: &Arc<Self>, run_loop: impl FnOnce(&Self) + Send + 'static) {
+    fn spawn_thread(self: &Arc<Self>, name: &str, run_loop: impl FnOnce(&Self) + Send + 'static) {
         let shaper = self.clone();
-        std::thread::spawn(move || {
-            // Only root may raise a priority.
-            let thread_id = Some(rustix::thread::gettid());
-            let _ = rustix::process::setpriority_process(thread_id, THREAD_PRIORITY);
-            run_loop(&shaper);
-        });
+        let thread = std::thread::Builder::new()
+            .name(name.into())
+            .spawn(move || {
+                // Only root may raise a priority.
+                let thread_id = Some(rustix::thread::gettid());
+                let _ = rustix::process::setpriority_process(thread_id, THREAD_PRIORITY);
+                run_loop(&shaper);
+            });
+        thread.expect("a thread can be started");
     }
 
     fn receive_from_host(&self, host_index: usize, device: &SyncDevice) {
@@ -276,20 +241,23 @@ impl Shaper {
                 continue;
             }
             if let Some(departure) = link.uplink.enqueue_packet(Instant::now(), length) {
-                let due_at = departure + ONE_WAY_DELAY;
-                let remote_index = (self.plan.find_host(header.destination))
-                    .map(|(machine_index, _)| machine_index)
-                    .filter(|index| *index != self.plan.machine_index);
-                let hop = remote_index.map_or(NextHop::Downlink(header), NextHop::Tunnel);
-                let key = self.schedule_packet(state, due_at, packet.to_vec(), hop);
-                if let Some(index) = remote_index {
-                    state
-                        .tunnel_queues
-                        .entry(index)
-                        .or_default()
-                        .insert(key, header);
+                self.route_packet(state, departure + ONE_WAY_DELAY, packet, header);
+            }
+        }
+    }
+
+    /// Passes on a packet that reaches the downlink of its destination at `due_at`.
+    fn route_packet(&self, state: &mut State, due_at: Instant, packet: &[u8], header: Header) {
+        let find_machine = |address| self.plan.find_host(address).map(|(index, _)| index);
+        let own_index = self.plan.machine_index;
+        match (&self.tunnel, find_machine(header.destination)) {
+            (Some(tunnel), Some(destination)) if destination != own_index => {
+                let is_own = find_machine(header.source) == Some(own_index);
+                if !(is_own && tunnel.is_blocked(own_index, destination)) {
+                    tunnel.queue_packet(own_index, destination, due_at, packet);
                 }
             }
+            _ => self.schedule_packet(state, due_at, packet.to_vec(), NextHop::Downlink(header)),
         }
     }
 
@@ -300,30 +268,23 @@ impl Shaper {
             let (mut state, now) = (self.state.lock(), Instant::now());
             for (delay, packet) in iter_packets(&buffer[..length]) {
                 if let Some(header) = Header::parse_packet(packet) {
-                    let hop = NextHop::Downlink(header);
-                    self.schedule_packet(&mut state, now + delay, packet.to_vec(), hop);
+                    self.route_packet(&mut state, now + delay, packet, header);
                 }
             }
         }
     }
 
-    fn schedule_packet(
-        &self,
-        state: &mut State,
-        due_at: Instant,
-        packet: Vec<u8>,
-        hop: NextHop,
-    ) -> PacketKey {
+    fn schedule_packet(&self, state: &mut State, due_at: Instant, packet: Vec<u8>, hop: NextHop) {
         let key = (due_at, state.next_sequence_number);
         state.next_sequence_number += 1;
         state.packets.insert(key, (packet, hop));
         if state.packets.keys().next() == Some(&key) {
             self.packet_added.notify_one();
         }
-        key
     }
 
     fn deliver_packets(&self) {
+        let jitter = (self.tunnel.as_ref()).map_or(Duration::ZERO, |_| SHARED_CORE_JITTER);
         let mut state = self.state.lock();
         loop {
             let Some(entry) = state.packets.first_entry() else {
@@ -331,18 +292,11 @@ impl Shaper {
                 continue;
             };
             let (due_at, _) = *entry.key();
-            if due_at > Instant::now() + TIMER_TOLERANCE {
-                self.packet_added.wait_until(&mut state, due_at);
+            if due_at > Instant::now() + TIMER_TOLERANCE.max(jitter) {
+                self.packet_added.wait_until(&mut state, due_at + jitter);
                 continue;
             }
             match entry.remove() {
-                (packet, NextHop::Tunnel(machine_index)) => {
-                    let tunnel = self.tunnel.as_ref().expect("another machine has a tunnel");
-                    let datagram = state.build_datagram(tunnel, machine_index, &packet);
-                    MutexGuard::unlocked(&mut state, || {
-                        tunnel.send_datagram(self.plan.machine_index, machine_index, &datagram);
-                    });
-                }
                 (packet, NextHop::Downlink(header)) => {
                     self.enter_downlink(&mut state, due_at, packet, header);
                 }
