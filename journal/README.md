@@ -8,7 +8,7 @@ time, so its mechanisms and figures may have been replaced. The [manual](../docs
 | Reconciliation | [region-index](region-index.md), [discovery-sketches](discovery-sketches.md), [discovery-dense-differences](discovery-dense-differences.md), [discovery-fixed-cost](discovery-fixed-cost.md), [discovery-results](discovery-results.md), [round-cost-under-loss](round-cost-under-loss.md), [short-streams](short-streams.md) |
 | Catch-up | [where-the-time-goes](where-the-time-goes.md), [baseline](baseline.md), [catch-up-scheduling](catch-up-scheduling.md), [catch-up-round-trips](catch-up-round-trips.md), [overlapped-check](overlapped-check.md), [join-round-trips](join-round-trips.md), [catch-up-pipeline](catch-up-pipeline.md), [catch-up-memory](catch-up-memory.md), [batch-columns](batch-columns.md), [stream-dictionaries](stream-dictionaries.md), [batch-verification](batch-verification.md), [batch-hashing](batch-hashing.md), [pacing-headroom](pacing-headroom.md), [source-latency](source-latency.md), [mass-returns](mass-returns.md), [kitsune2-comparison](kitsune2-comparison.md), [all-public-catch-up](all-public-catch-up.md) |
 | Voter quorums | [voter-quorums](voter-quorums.md), [voter-changes](voter-changes.md), [lineage-origins](lineage-origins.md), [rehearsal-with-voters](rehearsal-with-voters.md), [catch-up-under-quorums](catch-up-under-quorums.md), [quorum-fault-test](quorum-fault-test.md), [catch-up-and-write-fault-test](catch-up-and-write-fault-test.md) |
-| Completeness | [completeness-state-machine](completeness-state-machine.md), [lagging-stores](lagging-stores.md), [catch-up-completeness](catch-up-completeness.md), [completeness-and-absence](completeness-and-absence.md), [outdated-stores](outdated-stores.md), [store-lineage](store-lineage.md), [handoff-announcements](handoff-announcements.md) |
+| Inferred completeness, **replaced** by [voter quorums](voter-quorums.md) | [completeness-state-machine](completeness-state-machine.md), [lagging-stores](lagging-stores.md), [catch-up-completeness](catch-up-completeness.md), [completeness-and-absence](completeness-and-absence.md), [outdated-stores](outdated-stores.md), [store-lineage](store-lineage.md), [handoff-announcements](handoff-announcements.md) |
 | Placement and repair | [slices-under-quorums](slices-under-quorums.md), [saturation-collapse](saturation-collapse.md), [room-for-votes](room-for-votes.md), [slices-and-handoff](slices-and-handoff.md), [slice-hysteresis](slice-hysteresis.md), [repair-queue](repair-queue.md), [author-audit](author-audit.md), [full-network](full-network.md), [fault-recovery](fault-recovery.md) |
 | Writes, reads and load | [write-path](write-path.md), [direct-writes](direct-writes.md), [write-obstacles](write-obstacles.md), [quorum-writes](quorum-writes.md), [cheap-requests](cheap-requests.md), [faults-of-merged-changes](faults-of-merged-changes.md), [read-path](read-path.md), [quorum-reads](quorum-reads.md), [load-controller](load-controller.md), [overload](overload.md) |
 | Membership and time | [neighborhood](neighborhood.md), [skip-graph](skip-graph.md), [routing](routing.md), [rejoining](rejoining.md), [join-cost](join-cost.md), [probe-scheduler](probe-scheduler.md), [evicted-contacts](evicted-contacts.md), [ring-merge](ring-merge.md), [second-ring](second-ring.md), [network-time](network-time.md), [network-time-votes](network-time-votes.md), [suspend](suspend.md) |
@@ -21,4 +21,4 @@ time, so its mechanisms and figures may have been replaced. The [manual](../docs
 | Independent checks, in order | [independent-check](independent-check.md), [final-check](final-check.md), [third-check](third-check.md), [fourth-check](fourth-check.md), [fifth-check](fifth-check.md), [sixth-check](sixth-check.md), [seventh-check](seventh-check.md) |
 | Reviews | [code-review](code-review.md), [ci-time](ci-time.md), [checker-review](checker-review.md), [caveat-review](caveat-review.md), [cryptography-review](cryptography-review.md), [transport-review](transport-review.md), [import-review](import-review.md), [import-fault-test](import-fault-test.md), [test-change-review](test-change-review.md), [test-change-review-2](test-change-review-2.md), [test-change-review-3](test-change-review-3.md), [test-change-review-4](test-change-review-4.md), [test-change-review-5](test-change-review-5.md), [test-change-review-6](test-change-review-6.md), [test-change-review-7](test-change-review-7.md), [test-change-review-8](test-change-review-8.md), [exception-review](exception-review.md), [exception-review-2](exception-review-2.md), [transport-review-2](transport-review-2.md), [release-0.2.0-user-check](release-0.2.0-user-check.md) |
 
-Each `bug-*.md` file records one bug: who found it, how it showed, its cause, its fix, its test and its cost.
+Each file in [bugs](bugs) records one bug: who found it, how it showed, its cause, its fix, its test and its cost.

@@ -12,7 +12,7 @@ announcements, and the reader's tally. Reads and listings each used a different 
 
 ## Design
 
-[docs/completeness.md](../docs/completeness.md) has the result. The step that made it small was to see catch-up and recovery as one rule. A returning peer has
+docs/completeness.md has the result. The step that made it small was to see catch-up and recovery as one rule. A returning peer has
 an *open claim*: a time and the holders of that time. Either a complete holder continues it, or its holders must all come back. A store's own absence, a
 new store, a whole-network outage and a fork are then the same case.
 

@@ -7,12 +7,12 @@ promise forces the answer in one of them. The arguments in the second table are 
 
 | Argument | Verdict |
 |---|---|
-| [Evidence beyond the view](bug-evidence-from-other-ranges.md) | Holds. A list of all peers would not help either, because the writers can be cut off from both survivors. |
-| [A fast clock under 0.2.0](bug-claims-ordered-by-wall-clock.md) | Holds only if nothing was saved between the image and the member's stop. It compares only `slice.state`. Otherwise the member has an old record that peer 0 lacks, which run A excludes. That part is a **bug**. |
-| [Idle `partial` holders](bug-idle-partial-holders-veto-absence.md) | Holds. The veto is required, and breaks no bound while 3 machines are missing. An event for writes would not help, so its expected-failure test asks for an unsafe answer. |
-| [A catch-up after 2 losses](bug-catch-up-omits-last-replicas.md) | Holds only if no source has had a round with the stalling holder since the losses. Reads use such rounds, and catch-up does not: a **bug**. The written promises do not conflict, since `complete` assumes 3 online replicas. Waiting is the safer choice, and breaks the bound of 30 s. |
+| [Evidence beyond the view](bugs/evidence-from-other-ranges.md) | Holds. A list of all peers would not help either, because the writers can be cut off from both survivors. |
+| [A fast clock under 0.2.0](bugs/claims-ordered-by-wall-clock.md) | Holds only if nothing was saved between the image and the member's stop. It compares only `slice.state`. Otherwise the member has an old record that peer 0 lacks, which run A excludes. That part is a **bug**. |
+| [Idle `partial` holders](bugs/idle-partial-holders-veto-absence.md) | Holds. The veto is required, and breaks no bound while 3 machines are missing. An event for writes would not help, so its expected-failure test asks for an unsafe answer. |
+| [A catch-up after 2 losses](bugs/catch-up-omits-last-replicas.md) | Holds only if no source has had a round with the stalling holder since the losses. Reads use such rounds, and catch-up does not: a **bug**. The written promises do not conflict, since `complete` assumes 3 online replicas. Waiting is the safer choice, and breaks the bound of 30 s. |
 | The same file, an image from the last minutes | Holds for an image from just before the last acknowledgement. An older one could be exposed by a counter that rounds pass on, so most of the 7 minutes is a **bug**. |
-| [An author's only copy](bug-author-only-copy.md) | Does not hold. The author is reachable, and a reader could ask every peer. That is too costly among 40,000 peers, and cheap in a ring that fits one view. A **bug**: `Miss::is_exempt` never allowed it, and it is removed from the exception. |
+| [An author's only copy](bugs/author-only-copy.md) | Does not hold. The author is reachable, and a reader could ask every peer. That is too costly among 40,000 peers, and cheap in a ring that fits one view. A **bug**: `Miss::is_exempt` never allowed it, and it is removed from the exception. |
 
 ## The cases of the exception
 
@@ -46,7 +46,7 @@ Another model compared the changed rule with the manual, and agrees.
 | Allowance | Outcome |
 |---|---|
 | A returned `partial` holder is no evidence | Removed: `Miss::has_missing_partial_quorum`, in both. |
-| Evidence ends when its witness departs | Removed in both. The model then found [a remaining case](bug-witness-departs-before-check.md). |
+| Evidence ends when its witness departs | Removed in both. The model then found [a remaining case](bugs/witness-departs-before-check.md). |
 | Two silent copies are unreachable after a loss | Removed from the model. The checker never allowed it. |
 | A loss is evident only from half of the machines, and only to a reader that saw it | Kept. The history has neither the reader's view nor which departures were announced. |
 | 2 minutes after a heal or a return, also for the reader's neighbors; 3 s for a restarted copy | Kept: no fix has shortened these times. |
@@ -62,7 +62,7 @@ The model detects each of the three fixes when it is disabled, and passes with i
 
 | Finding | Outcome |
 |---|---|
-| `5,2,2,1:Slowness+FounderImage` violated the property of `complete` | [Fixed](bug-catch-up-trusts-outdated-checks.md) |
-| A witness departs before its check; no neighbor outside the range is asked | [Fixed](bug-witness-departs-before-check.md) |
-| An image from the last 7 or 15 minutes | [Fixed](bug-old-images-end-separation.md) if a round has shown a longer log |
-| A catch-up after 2 losses ignores its source's rounds | [Fixed](bug-catch-up-omits-last-replicas.md) |
+| `5,2,2,1:Slowness+FounderImage` violated the property of `complete` | [Fixed](bugs/catch-up-trusts-outdated-checks.md) |
+| A witness departs before its check; no neighbor outside the range is asked | [Fixed](bugs/witness-departs-before-check.md) |
+| An image from the last 7 or 15 minutes | [Fixed](bugs/old-images-end-separation.md) if a round has shown a longer log |
+| A catch-up after 2 losses ignores its source's rounds | [Fixed](bugs/catch-up-omits-last-replicas.md) |

@@ -5,7 +5,7 @@ This replaces the similarity rules of [import-duplicates](import-duplicates.md),
 ## Problem
 
 About 5,000 lines guessed whether a row that differs from every published one was one of them, respelled. The README listed nine ways in which
-they omitted or repeated rows, and most `bug-import-*` entries are fixes that caused the next fault. The guess had no ground truth: `17` beside
+they omitted or repeated rows, and most `bugs/import-*` entries are fixes that caused the next fault. The guess had no ground truth: `17` beside
 `17.3` is a rounding in one file and a second reading in another. An import also forgot what the volunteer had kept back, so next week's
 file published the dropped column.
 

@@ -65,7 +65,7 @@ Nine in ten of these were refused as overloaded. Admission reacted to real delay
 ### Not a violation for the checker: 132 peers stay `partial`
 
 Machines 0 and 15 were destroyed 59 s before all machines lost power. Ordinary churn replaced a peer on machine 12 at 510 s and one on machine 1 at 558 s. All four were
-still among the last holders, and [a short outage](../docs/completeness.md#outages) tolerates 2 machines. At the end, all 132 named machines 0 and 15 in `possible_loss`, and 119 also
+still among the last holders, and a short outage tolerates 2 machines. At the end, all 132 named machines 0 and 15 in `possible_loss`, and 119 also
 named 1 or 12. Why the other 13 stayed `partial` was not determined; an erased store counts as missing without being named, and the test erased 4 after the outage.
 
 This is the documented behavior, and ends with `lumen recover`, which the schedule does not run. But no record was missing, and `ea79528` recovered by itself. Meanwhile no miss is confirmed, and

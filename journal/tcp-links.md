@@ -5,7 +5,7 @@
 The 5% of peers without UDP set the p99 of a catch-up. With real processes on emulated home links (one run each, a loaded machine), such a peer took 2.0 s for `ordinary_week`
 against 1.1 s behind a port-restricted NAT, 3.8 s at 1% loss, and 9.6 s against 6.8 s for `peak_week`. Release 0.2.0 took 29 s for that at 1% loss. There were three causes:
 
-- Every segment had 536 B, [for the sake of small MTUs](bug-tcp-links-need-a-full-mtu.md). Headers took 10% of the link, and TCP's first window was 5 kB.
+- Every segment had 536 B, [for the sake of small MTUs](bugs/tcp-links-need-a-full-mtu.md). Headers took 10% of the link, and TCP's first window was 5 kB.
 - CUBIC carries 1.22 segments per round trip and root of the loss rate: 0.08 MB/s for each link at 1% loss (arithmetic).
 - A TCP retransmission stalls every later packet. QUIC's [delay limit](source-latency.md) took that for a queue, and shrank its window.
 

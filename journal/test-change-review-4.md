@@ -7,7 +7,7 @@ name a run. Of the successors of the deleted Python process tests, only the name
 
 | Change | What was lost | Outcome |
 |---|---|---|
-| `leave_waits_for_the_fourth_copy_…` draws its record opposite the author's slice | Failing disks among the slice's other holders. The former test was run, and fails. | It hid [a bug](bug-failing-disks-block-leave.md), which has its own test. The new version is as strict about the fourth copy. |
+| `leave_waits_for_the_fourth_copy_…` draws its record opposite the author's slice | Failing disks among the slice's other holders. The former test was run, and fails. | It hid [a bug](bugs/failing-disks-block-leave.md), which has its own test. The new version is as strict about the fourth copy. |
 | `holders_that_refused_a_record_…` has 3 appended replicas and smaller quotas | A real save, after which the full peers withdraw. The former test was run: it gives no wrong answer, and rightly awaits a last holder that it does not restart. | Restored with that holder: `holders_that_withdrew_for_lack_of_room_…` |
 | `stalled_handoff_is_quiet_…` limits the source's quota | The source need not end empty. | Accepted: its slice can grow. It has no record outside it, and 4 replicas of each are required. |
 | The page's recent records after large ones | It required all 60 rows or a button, and requires a notice. | Accepted: the omission is stated. The list still ends at 2 MiB. |

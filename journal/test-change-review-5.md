@@ -8,7 +8,7 @@ Measurements are the authors'. The simulator's checker did not change.
 | Change | Was the former test wrong? | What was lost |
 |---|---|---|
 | Model: `resolve_reported_completion` | Yes. It flagged a miss after all last holders had returned, which the exception allows. | The rule is wider than its comment. `contacted` includes rounds from before the report, and it reads the source's present disk instead of the fetched one. A reachable copy and a false `complete` still fail. |
-| `failing_holders_of_a_saved_record_…` is an ordinary test | It was an expected failure. | It [failed after the fix](bug-failing-disks-block-leave.md), and passes since the timing changed. No test shows that **open bug**. |
+| `failing_holders_of_a_saved_record_…` is an ordinary test | It was an expected failure. | It [failed after the fix](bugs/failing-disks-block-leave.md), and passes since the timing changed. No test shows that **open bug**. |
 | `cost_of_each_query_follows_its_result`: 131.2 kB instead of 96 | No. Asking authors raised the cost from 70.6 to 96.3 kB. | The slack stays 36%. But the test has no online author, who would send 320 kB (arithmetic). In small rings, an incremental listing's cost follows the archive, and this test cannot show it. |
 | `background_work_yields_to_writes_…`: under 15 listing steps | No. A fix for slow exports exceeded it. | Listings need not rank below maintenance or catch-up, which the test's name and `Priority` still say. |
 | `formatted_number_keeps_its_meaning` drops `"R"0` | No. It conflicts with the fix for `P12`. | Such an amount is the text `R12`, which a range omits. The case has no successor. |

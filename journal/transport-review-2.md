@@ -47,11 +47,11 @@ Added by the developer.
 
 | Finding | Outcome |
 |---|---|
-| 1 | [Fixed](bug-forwarded-port-is-not-public.md). |
-| 2 | [Fixed](bug-moved-peer-keeps-address.md). |
-| 3 | [Fixed for relays with IPv4 addresses](bug-two-relay-ticket-unreadable.md), open for host names and IPv6. |
-| 4 | [Fixed](bug-substitute-port-ticket-expires.md). |
+| 1 | [Fixed](bugs/forwarded-port-is-not-public.md). |
+| 2 | [Fixed](bugs/moved-peer-keeps-address.md). |
+| 3 | [Fixed for relays with IPv4 addresses](bugs/two-relay-ticket-unreadable.md), open for host names and IPv6. |
+| 4 | [Fixed](bugs/substitute-port-ticket-expires.md). |
 | 5, 7, 8 | Unchanged, and not reproduced. |
 | 6 | Open, and not reproduced. It needs the network's secret, with which `Introduce` and `DelegateDialBack` also direct packets. |
-| 9 | Fixed: the option may fail, because [the router fragments](bug-small-mtu.md) in that case. No test refuses the option. |
+| 9 | Fixed: the option may fail, because [the router fragments](bugs/small-mtu.md) in that case. No test refuses the option. |
 | 10 | Open, and not reproduced. By reading, the next packet takes an advertised route again. |

@@ -2,7 +2,7 @@
 
 ## Problem
 
-An author must answer `GET /v1/writes/{id}` after its disk has lost bytes. Twelve `bug-*.md` files each fixed one combination of damage, by adding state:
+An author must answer `GET /v1/writes/{id}` after its disk has lost bytes. Twelve notes in `bugs/` each fixed one combination of damage, by adding state:
 
 | State | Purpose |
 |---|---|
