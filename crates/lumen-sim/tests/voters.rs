@@ -272,6 +272,45 @@ fn most_voters_with_slow_disks_can_shut_down_at_once() {
     }
 }
 
+/// Too few holders remain for 4 voters, while other peers of the ring stay.
+#[test]
+fn all_but_two_holders_of_an_address_can_shut_down_at_once() {
+    for (seed, replication) in [(1, 5), (2, 5), (3, 12)] {
+        run_simulation(seed, async |simulation| {
+            simulation.set_replication(replication);
+            start_ring(&simulation, 40).await;
+            let mut holders = simulation.get_peers();
+            holders.retain(|peer| peer.peer().get_status().slice.contains(0));
+            holders.sort_by_key(|peer| peer.peer_id().position().wrapping_neg());
+            futures::future::join_all(holders[2..].iter().map(SimulatedPeer::shut_down)).await;
+            let voters = list_voters(&simulation, 0);
+            let online_count = voters.iter().filter(|it| it.is_online()).count();
+            assert!(2 * online_count > voters.len(), "{online_count} of {}", voters.len());
+        });
+    }
+}
+
+/// Each epoch of an address costs every voter a probe, a proposal and an install, with an fsync each.
+#[test]
+fn ranges_of_a_dead_voter_change_in_few_attempts() {
+    run_simulation(8, async |simulation| {
+        start_ring(&simulation, 60).await;
+        let voters = list_voters(&simulation, 0);
+        let count_fsyncs = || -> u64 {
+            let peers = simulation.get_peers().into_iter();
+            peers.map(|peer| peer.disk().get_sync_count()).sum()
+        };
+        let initial_count = count_fsyncs();
+        sleep(Duration::from_secs(45)).await;
+        let idle_count = count_fsyncs() - initial_count;
+        voters[0].kill();
+        sleep(Duration::from_secs(45)).await;
+        assert!(!list_voter_ids(&simulation).contains(&voters[0].peer_id()));
+        let fsync_count = count_fsyncs() - initial_count - idle_count;
+        assert!(fsync_count < idle_count + 1, "{fsync_count}, {idle_count}");
+    });
+}
+
 fn flip_record_byte(peer: &SimulatedPeer, record: &VerifiedRecord) {
     let files = peer.disk().read_files();
     let (name, content) = files.iter().find(|it| it.0.ends_with(".log")).unwrap();

@@ -82,25 +82,25 @@ impl Reconfiguration {
     /// Asks to be replaced as a voter, and waits briefly wherever the others can do without it.
     pub async fn hand_over_votes(&self) {
         self.slice.set_stopping();
-        let has_successor = || {
+        let awaits_change = || {
             let view = self.services.voting.get_view();
             let ledger = self.services.voting.get_ledger();
-            view.is_some_and(|view| self.planner.lock().has_successor(&view, &ledger))
+            view.is_some_and(|view| self.planner.lock().awaits_change(&view, &ledger))
         };
         let margin = get_saturation_margin(&self.services);
         let deadline = Instant::now() + HANDOVER_TIMEOUT + 8 * margin;
         let is_quorum_at_risk = || {
             let view = self.services.voting.get_view();
-            view.is_some_and(|view| {
-                planning::is_quorum_at_risk(&view, &self.services.voting.get_ledger())
-            })
+            let ledger = self.services.voting.get_ledger();
+            let named = (ledger.histories()).clip_to_ranges(&ledger.list_named_ranges());
+            view.is_some_and(|view| named.iter().any(|it| planning::is_quorum_at_risk(&view, it.1)))
         };
         let handover = async {
             // Voters that stop at the same time learn of each other meanwhile.
             if !(self.services.membership.get_neighborhood().neighbors).is_empty() {
                 sleep(PLANNING_INTERVAL + margin / 4).await;
             }
-            while has_successor() && (Instant::now() < deadline || is_quorum_at_risk()) {
+            while awaits_change() && (Instant::now() < deadline || is_quorum_at_risk()) {
                 sleep(PLANNING_INTERVAL / 4).await;
             }
         };

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use crate::Environment;
 use crate::membership::PeerRecord;
-use crate::placement::{compute_holder_rank, exceeds_quota};
+use crate::placement::{MIN_WRITABLE_MACHINE_COUNT, compute_holder_rank, exceeds_quota};
 use crate::voting::VoterView;
 
 /// How long an offline voter without a successor stays. One with a successor is replaced at once,
@@ -198,12 +198,18 @@ impl Planner {
         }
     }
 
-    /// Whether the next voters of some range that names this peer omit it.
-    pub fn has_successor(&self, view: &VoterView, ledger: &Ledger) -> bool {
+    /// Whether a change is due in a range that names this peer, whose next voters omit it, or whose
+    /// present ones need it for that change.
+    pub fn awaits_change(&self, view: &VoterView, ledger: &Ledger) -> bool {
         let changes = self.list_changes(view, ledger, &ledger.list_named_ranges());
+        let is_staying = |id| (view.records.get(&id)).is_some_and(|it| !it.target_range.is_empty());
         changes.iter().any(|change| {
+            let next_ids = change.voters.iter().map(|it| it.0);
+            let restores_quorum = is_quorum_at_risk(view, &change.history)
+                && change.delay.is_some()
+                && 2 * next_ids.clone().filter(|id| is_staying(*id)).count() > next_ids.len();
             view.suggests_quorum(&change.history)
-                && change.voters.iter().all(|it| it.0 != ledger.peer_id())
+                && (restores_quorum || next_ids.clone().all(|id| id != ledger.peer_id()))
         })
     }
 
@@ -239,6 +245,8 @@ impl Planner {
         ranges: &[AddressRange],
     ) -> Vec<Change> {
         let mut changes = Vec::new();
+        let staying_peers = (view.records.values()).filter(|it| !it.target_range.is_empty());
+        let is_ring_stopping = staying_peers.count() < MIN_WRITABLE_MACHINE_COUNT;
         for (range, history) in ranges
             .iter()
             .flat_map(|it| ledger.histories().iter_parts(*it))
@@ -270,10 +278,9 @@ impl Planner {
             for part in split_at_boundaries(range, boundaries) {
                 let address = part.start();
                 let candidates = self.list_candidates(view, current, &peers, address);
-                let mut voters = Vec::from_iter(
-                    (choose_voters(&candidates).iter())
-                        .map(|it| (it.peer_id, it.machine_id.clone())),
-                );
+                let chosen = limit_departing_voters(choose_voters(&candidates), is_ring_stopping);
+                let mut voters =
+                    Vec::from_iter(chosen.iter().map(|it| (it.peer_id, it.machine_id.clone())));
                 voters.sort_unstable();
                 let has_lost_vote = is_own_duty && !history.is_founding();
                 let delay = find_delay(view, history, current, &candidates, &voters)
@@ -411,19 +418,28 @@ impl Planner {
     }
 }
 
-/// Whether a configuration that names this peer has no quorum without the voters that are stopping.
-pub(super) fn is_quorum_at_risk(view: &VoterView, ledger: &Ledger) -> bool {
+/// Whether a configuration of `history` has no quorum without the voters that are stopping.
+pub(super) fn is_quorum_at_risk(view: &VoterView, history: &History) -> bool {
     let find_incarnation = |voter: &Voter| {
         let record = view.records.get(&voter.peer_id);
         record
             .filter(|it| !it.target_range.is_empty())
             .map(|it| it.incarnation)
     };
-    let histories = ledger
-        .histories()
-        .clip_to_ranges(&ledger.list_named_ranges());
-    let mut configurations = histories.iter().flat_map(|it| it.1.iter_configurations());
-    configurations.any(|it| !it.has_quorum(find_incarnation))
+    (history.iter_configurations()).any(|it| !it.has_quorum(find_incarnation))
+}
+
+/// Drops departing voters from the end of `voters` until the others are a majority. Three voters must all
+/// return after a restart, so a ring that is stopping keeps more.
+fn limit_departing_voters(mut voters: Vec<&Candidate>, is_ring_stopping: bool) -> Vec<&Candidate> {
+    let is_departing = |it: &Candidate| matches!(it.fitness, Fitness::Stopping | Fitness::Offline);
+    let staying_count = voters.iter().take_while(|it| !is_departing(it)).count();
+    if staying_count >= 2 + usize::from(is_ring_stopping)
+        && voters[staying_count..].iter().all(|it| is_departing(it))
+    {
+        voters.truncate(2 * staying_count - 1);
+    }
+    voters
 }
 
 /// The part of `range` from `address` on; all of it if `address` lies outside.
