@@ -84,7 +84,7 @@ fn verify_signature(record: Record) -> Result<VerifiedRecord, RecordError> {
 /// Checks the cofactored ZIP-215 equation `8 * sum(z * (R + k * A - s * B)) = 0`, in which the terms
 /// of each author `A` are combined.
 ///
-/// The 128-bit coefficients `z` derive from a hash of every record in the batch, so a sender cannot
+/// The 127-bit coefficients `z` derive from a hash of every record in the batch, so a sender cannot
 /// choose records that cancel each other. `ed25519_zebra::batch` checks the same equation, but its
 /// allocation per author makes the threads contend for the heap.
 fn check_batch_equation<'a>(records: impl Iterator<Item = &'a Record>) -> bool {
@@ -115,7 +115,8 @@ fn compute_batch_terms(mut records: Vec<&Record>) -> Option<Vec<Term>> {
             if !is_canonical_scalar(&s_bytes) {
                 return None;
             }
-            let coefficient = rng.random::<u128>();
+            // Its 16 signed digits then have no carry. The curve itself has 126 bits of security.
+            let coefficient = rng.random::<u128>() >> 1;
             let challenge = Scalar::from_bytes_mod_order_wide(&challenge);
             challenge_sum.add_product(coefficient, challenge.as_bytes());
             response_sum.add_product(coefficient, &s_bytes);

@@ -8,15 +8,14 @@ pub(super) fn is_supported() -> bool {
     is_x86_feature_detected!("avx512bw")
 }
 
-/// Passes the messages of at most `max_bytes` to `hash_group`, and the rest to `hash_message`.
+/// Passes full groups of `messages` to `hash_group`, and the rest to `hash_message`.
 pub(super) fn hash_in_groups<'a, const LANES: usize, Hash: Copy>(
     messages: &[&'a [u8]],
-    max_bytes: usize,
     hash_group: impl Fn([&'a [u8]; LANES]) -> [Hash; LANES],
     hash_message: impl Fn(&[u8]) -> Hash,
 ) -> Vec<Hash> {
     let lengths = messages.iter().map(|message| message.len());
-    let mut order = Vec::from_iter(lengths.zip(0..).filter(|(length, _)| *length <= max_bytes));
+    let mut order = Vec::from_iter(lengths.zip(0..));
     // A group takes as long as its longest message.
     order.sort_unstable();
     let mut hashes = vec![None; messages.len()];

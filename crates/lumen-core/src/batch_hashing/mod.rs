@@ -1,9 +1,8 @@
-//! Hashes many short messages at once, with one message per AVX-512 lane.
+//! Hashes many short messages at once, with one message per SIMD lane.
 //!
 //! The `sha2` and `blake3` crates vectorize only within a message, which gains little for a record.
 //! They hash whatever the lanes do not take. `journal/batch-hashing.md` has the measurements.
 
-#[cfg(target_arch = "x86_64")]
 mod blake3_lanes;
 #[cfg(target_arch = "x86_64")]
 mod lanes;
@@ -12,26 +11,16 @@ mod sha512_lanes;
 
 use sha2::{Digest, Sha512};
 
-/// Gives the BLAKE3 hash of each of `messages`.
-pub(crate) fn compute_blake3_hashes(messages: &[&[u8]]) -> Vec<[u8; 32]> {
-    let hash_message = |message: &[u8]| blake3::hash(message).into();
-    #[cfg(target_arch = "x86_64")]
-    if lanes::is_supported() {
-        // SAFETY: the CPU has the feature that the function enables.
-        let hash_group = |group| unsafe { blake3_lanes::hash_group(group) };
-        return lanes::hash_in_groups(messages, blake3::CHUNK_LEN, hash_group, hash_message);
-    }
-    messages.iter().copied().map(hash_message).collect()
-}
+pub(crate) use self::blake3_lanes::compute_blake3_hashes;
 
 /// Gives the SHA-512 hash of each of `messages`.
 pub(crate) fn compute_sha512_hashes(messages: &[&[u8]]) -> Vec<[u8; 64]> {
     let hash_message = |message: &[u8]| Sha512::digest(message).into();
     #[cfg(target_arch = "x86_64")]
     if lanes::is_supported() {
-        // SAFETY: as above.
+        // SAFETY: the CPU has the feature that the function enables.
         let hash_group = |group| unsafe { sha512_lanes::hash_group(group) };
-        return lanes::hash_in_groups(messages, usize::MAX, hash_group, hash_message);
+        return lanes::hash_in_groups(messages, hash_group, hash_message);
     }
     messages.iter().copied().map(hash_message).collect()
 }

@@ -1,6 +1,6 @@
 //! The curve arithmetic of a batch equation, and the choice of its instructions at run time.
 
-#[cfg(target_arch = "x86_64")]
+#[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
 mod lanes;
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
@@ -12,21 +12,23 @@ pub(crate) type Term = (Scalar, CompressedEdwardsY);
 
 /// Whether every point decodes under ZIP-215 and the cofactor times the sum of `terms` is the identity.
 pub fn is_small_order_sum(terms: &[Term]) -> bool {
-    #[cfg(target_arch = "x86_64")]
+    #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
     {
-        use lanes::{avx2, ifma};
         const COFACTOR_BITS: usize = 3;
         // With fewer terms, the fixed cost of the buckets exceeds the gain.
-        const MIN_IFMA_TERM_COUNT: usize = 48;
-        const MIN_AVX2_TERM_COUNT: usize = 160;
+        #[cfg(target_arch = "x86_64")]
+        const MIN_IFMA_TERM_COUNT: usize = 32;
+        const MIN_FMA_TERM_COUNT: usize = 96;
 
-        if terms.len() >= MIN_IFMA_TERM_COUNT && ifma::is_supported() {
+        #[cfg(target_arch = "x86_64")]
+        if terms.len() >= MIN_IFMA_TERM_COUNT && lanes::ifma::is_supported() {
             // SAFETY: the CPU has the feature that the function enables.
-            return unsafe { ifma::is_identity_multiple(terms, COFACTOR_BITS) } == Some(true);
+            return unsafe { lanes::ifma::is_identity_multiple(terms, COFACTOR_BITS) }
+                == Some(true);
         }
-        if terms.len() >= MIN_AVX2_TERM_COUNT && avx2::is_supported() {
+        if terms.len() >= MIN_FMA_TERM_COUNT && lanes::fma::is_supported() {
             // SAFETY: as above.
-            return unsafe { avx2::is_identity_multiple(terms, COFACTOR_BITS) } == Some(true);
+            return unsafe { lanes::fma::is_identity_multiple(terms, COFACTOR_BITS) } == Some(true);
         }
     }
     compute_portable_sum(terms).is_some_and(|sum| sum.is_small_order())

@@ -10,9 +10,17 @@ pub(super) type Limbs = [u64; LIMB_COUNT];
 pub(super) type LaneMask = u8;
 
 /// One element in each of `LANES` lanes.
+///
+/// A sum need not be reduced. If the factors of a product are sums of m and n other results, then
+/// m n may be at most 12.
 pub(super) trait Field<const LANES: usize>: Copy {
     const ALL_LANES: LaneMask = LaneMask::MAX >> (8 - LANES);
 
+    /// One element in the form that is the cheapest to join.
+    type Lane: Copy;
+
+    fn join_lanes(lanes: [&Self::Lane; LANES]) -> Self;
+    fn split_lanes(self) -> [Self::Lane; LANES];
     fn from_lanes(lanes: [&Limbs; LANES]) -> Self;
     fn to_lanes(self) -> [Limbs; LANES];
     fn add(&self, other: &Self) -> Self;
@@ -46,9 +54,9 @@ pub(super) trait Field<const LANES: usize>: Copy {
         Self::from_lanes(lanes.each_ref())
     }
 
-    /// Raises to (p - 5) / 8 = 2^252 - 3.
+    /// Raises to (p - 5) / 8 = 2^252 - 3. Each step waits for the previous one, so two chains overlap.
     #[inline(always)]
-    fn raise_to_root_exponent(&self) -> Self {
+    fn raise_to_root_exponent(mut pair: [Self; 2]) -> [Self; 2] {
         /// A number of squarings, and the index of the earlier power that then multiplies. The powers
         /// are 2^n - 1 for n = 1, 2, 4, 5, 10, 20, 25, 50, 100, 125 and 250, and the result.
         const STEPS: [(u32, usize); 11] = [
@@ -64,16 +72,17 @@ pub(super) trait Field<const LANES: usize>: Copy {
             (125, 9),
             (2, 0),
         ];
-        let mut powers = [*self; STEPS.len()];
-        let mut power = *self;
+        let mut powers = [pair; STEPS.len()];
         for (index, (square_count, factor_index)) in STEPS.into_iter().enumerate() {
-            powers[index] = power;
+            powers[index] = pair;
             for _ in 0..square_count {
-                power = power.square();
+                pair = [pair[0].square(), pair[1].square()];
             }
-            power = power.multiply(&powers[factor_index]);
+            for (power, factor) in pair.iter_mut().zip(&powers[factor_index]) {
+                *power = power.multiply(factor);
+            }
         }
-        power
+        pair
     }
 
     fn find_zero_lanes(&self) -> LaneMask {
@@ -114,13 +123,13 @@ fn to_canonical_limbs(limbs: Limbs) -> Limbs {
 /// Implements [`Field`] for a module's private `Elements` by its inherent methods, which need
 /// `$feature`, and defines the only function through which other modules use that type.
 macro_rules! implement_field {
-    ($feature:tt) => {
+    ($is_detected:ident, $($feature:tt),*) => {
         pub(in super::super) fn is_supported() -> bool {
-            is_x86_feature_detected!($feature)
+            $(std::arch::$is_detected!($feature))&&*
         }
 
         /// See [`super::is_identity_multiple`].
-        #[target_feature(enable = $feature)]
+        $(#[target_feature(enable = $feature)])*
         pub(in super::super) fn is_identity_multiple(
             terms: &[super::Term],
             exponent: usize,
@@ -129,7 +138,11 @@ macro_rules! implement_field {
         }
 
         impl super::field::Field<LANE_COUNT> for Elements {
+            type Lane = Lane;
+
             implement_field! {
+                join_lanes(lanes: [&Lane; LANE_COUNT]) -> Self;
+                split_lanes(self: Self) -> [Lane; LANE_COUNT];
                 from_lanes(lanes: [&Limbs; LANE_COUNT]) -> Self;
                 to_lanes(self: Self) -> [Limbs; LANE_COUNT];
                 add(self: &Self, other: &Self) -> Self;
@@ -142,6 +155,7 @@ macro_rules! implement_field {
     };
     ($($method:ident($($argument:ident: $argument_type:ty),*) -> $output:ty;)*) => {$(
         #[inline(always)]
+        #[allow(unused_unsafe, reason = "only intrinsics need the features")]
         fn $method($($argument: $argument_type),*) -> $output {
             // SAFETY: only `is_identity_multiple`, which requires the feature, uses this type.
             unsafe { Elements::$method($($argument),*) }

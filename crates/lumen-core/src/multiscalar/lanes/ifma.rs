@@ -7,11 +7,13 @@ use super::field::{self, LIMB_BITS, LIMB_COUNT, LaneMask, Limbs, implement_field
 const LANE_COUNT: usize = 8;
 const LIMB_MASK: i64 = field::LIMB_MASK as i64;
 
+type Lane = Limbs;
+
 /// Every operation takes and returns limbs within the bound of [`Limbs`], so they fit the 52-bit multiplier.
 #[derive(Clone, Copy)]
 struct Elements([__m512i; LIMB_COUNT]);
 
-implement_field!("avx512ifma");
+implement_field!(is_x86_feature_detected, "avx512ifma");
 
 impl Elements {
     #[inline]
@@ -29,6 +31,18 @@ impl Elements {
     fn to_lanes(self) -> [Limbs; LANE_COUNT] {
         let limbs: [[u64; LANE_COUNT]; LIMB_COUNT] = bytemuck::cast(self.0);
         std::array::from_fn(|lane| std::array::from_fn(|index| limbs[index][lane]))
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    fn join_lanes(lanes: [&Lane; LANE_COUNT]) -> Self {
+        Self::from_lanes(lanes)
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    fn split_lanes(self) -> [Lane; LANE_COUNT] {
+        self.to_lanes()
     }
 
     /// Restores the bound on `limbs`, which may use all 64 bits.

@@ -1,5 +1,6 @@
 //! Several independent points of the curve -x^2 + y^2 = 1 + d x^2 y^2.
 
+use super::Term;
 use super::field::{Field, LaneMask, Limbs, to_lane_mask};
 
 /// d = -121665 / 121666.
@@ -20,7 +21,7 @@ const SQUARE_ROOT_OF_MINUS_ONE: Limbs = [
 ];
 
 /// y + x, y - x and 2 d x y of one affine point.
-pub(super) struct AffinePoint([Limbs; 3]);
+pub(super) type AffinePoint<Lane> = [Lane; 3];
 
 /// One point per lane, in extended coordinates: the affine point is (x / z, y / z), and t = x y / z.
 #[derive(Clone, Copy)]
@@ -32,44 +33,80 @@ pub(super) struct Points<const LANES: usize, F> {
 }
 
 /// Decodes points under ZIP-215: y may exceed p, and x = 0 may have either sign. `None` if any y
-/// is not on the curve.
+/// is not on the curve. The last point is repeated until all lanes are used.
 #[inline(always)]
 pub(super) fn decompress_points<const LANES: usize, F: Field<LANES>>(
-    encodings: &[[u8; 32]; LANES],
-) -> Option<[AffinePoint; LANES]> {
-    let (one, curve_d) = (F::from_integer(1), F::from_limbs(&CURVE_D));
-    let y = F::from_bytes(encodings);
-    // x^2 = u / v, and the candidate root is u v^3 (u v^7)^((p - 5) / 8): RFC 8032, section 5.1.3.
-    let y_squared = y.square();
-    let u = y_squared.subtract(&one);
-    let v = y_squared.multiply(&curve_d).add(&one);
-    let v_squared = v.square();
-    let u_v_cubed = u.multiply(&v).multiply(&v_squared);
-    let mut x = u_v_cubed
-        .multiply(&v_squared.square())
-        .raise_to_root_exponent()
-        .multiply(&u_v_cubed);
-    let v_x_squared = v.multiply(&x.square());
-    let root_lanes = v_x_squared.subtract(&u).find_zero_lanes();
-    let negated_square_lanes = v_x_squared.add(&u).find_zero_lanes();
-    if root_lanes | negated_square_lanes != F::ALL_LANES {
-        return None;
+    terms: &[Term],
+) -> Option<Vec<AffinePoint<F::Lane>>> {
+    let mut points = Vec::with_capacity(terms.len().next_multiple_of(2 * LANES));
+    for chunk in terms.chunks(2 * LANES) {
+        let get_encoding = |index: usize| chunk[index.min(chunk.len() - 1)].1.0;
+        let first = Decompression::<LANES, F>::new(std::array::from_fn(get_encoding));
+        let second = Decompression::new(std::array::from_fn(|it| get_encoding(LANES + it)));
+        let powers = F::raise_to_root_exponent([first.base, second.base]);
+        for (decompression, power) in [first, second].iter().zip(&powers) {
+            points.extend(decompression.compute_points(power)?);
+        }
     }
-    x.replace_lanes(
-        negated_square_lanes,
-        &x.multiply(&F::from_limbs(&SQUARE_ROOT_OF_MINUS_ONE)),
-    );
-    let sign_lanes = to_lane_mask(encodings.map(|bytes| bytes[31] >> 7 == 1));
-    x.replace_lanes(
-        x.find_odd_lanes() ^ sign_lanes,
-        &F::from_integer(0).subtract(&x),
-    );
+    Some(points)
+}
 
-    let scaled_product = x.multiply(&y).multiply(&curve_d.add(&curve_d));
-    let coordinates = [y.add(&x), y.subtract(&x), scaled_product].map(F::to_lanes);
-    Some(std::array::from_fn(|lane| {
-        AffinePoint(coordinates.each_ref().map(|lanes| lanes[lane]))
-    }))
+/// x^2 = u / v, and the candidate root is u v^3 (u v^7)^((p - 5) / 8): RFC 8032, section 5.1.3.
+struct Decompression<const LANES: usize, F> {
+    sign_lanes: LaneMask,
+    y: F,
+    u: F,
+    v: F,
+    u_v_cubed: F,
+    /// u v^7.
+    base: F,
+}
+
+impl<const LANES: usize, F: Field<LANES>> Decompression<LANES, F> {
+    #[inline(always)]
+    fn new(encodings: [[u8; 32]; LANES]) -> Self {
+        let (one, y) = (F::from_integer(1), F::from_bytes(&encodings));
+        let y_squared = y.square();
+        let u = y_squared.subtract(&one);
+        let v = y_squared.multiply(&F::from_limbs(&CURVE_D)).add(&one);
+        let v_squared = v.square();
+        let u_v_cubed = u.multiply(&v).multiply(&v_squared);
+        Self {
+            sign_lanes: to_lane_mask(encodings.map(|bytes| bytes[31] >> 7 == 1)),
+            base: u_v_cubed.multiply(&v_squared.square()),
+            y,
+            u,
+            v,
+            u_v_cubed,
+        }
+    }
+
+    /// `power` is `base` to the root exponent.
+    #[inline(always)]
+    fn compute_points(&self, power: &F) -> Option<[AffinePoint<F::Lane>; LANES]> {
+        let Self { y, u, v, .. } = self;
+        let mut x = power.multiply(&self.u_v_cubed);
+        let v_x_squared = v.multiply(&x.square());
+        let root_lanes = v_x_squared.subtract(u).find_zero_lanes();
+        let negated_square_lanes = v_x_squared.add(u).find_zero_lanes();
+        if root_lanes | negated_square_lanes != F::ALL_LANES {
+            return None;
+        }
+        x.replace_lanes(
+            negated_square_lanes,
+            &x.multiply(&F::from_limbs(&SQUARE_ROOT_OF_MINUS_ONE)),
+        );
+        x.replace_lanes(
+            x.find_odd_lanes() ^ self.sign_lanes,
+            &F::from_integer(0).subtract(&x),
+        );
+        let curve_d = F::from_limbs(&CURVE_D);
+        let scaled_product = x.multiply(y).multiply(&curve_d.add(&curve_d));
+        let coordinates = [y.add(&x), y.subtract(&x), scaled_product].map(F::split_lanes);
+        Some(std::array::from_fn(|lane| {
+            coordinates.each_ref().map(|lanes| lanes[lane])
+        }))
+    }
 }
 
 impl<const LANES: usize, F: Field<LANES>> Points<LANES, F> {
@@ -84,13 +121,26 @@ impl<const LANES: usize, F: Field<LANES>> Points<LANES, F> {
         }
     }
 
-    /// Adds one of `points` to each lane.
+    /// Adds one of `points` to each lane, or subtracts it in `negated_lanes`.
     #[inline(always)]
-    pub fn add_affine(&self, points: [&AffinePoint; LANES]) -> Self {
+    pub fn add_affine(
+        &self,
+        points: [&AffinePoint<F::Lane>; LANES],
+        negated_lanes: LaneMask,
+    ) -> Self {
+        let mut coordinates = [[&points[0][0]; LANES]; 3];
+        for (lane, point) in points.iter().enumerate() {
+            let sum_index = usize::from(negated_lanes >> lane & 1);
+            coordinates[0][lane] = &point[sum_index];
+            coordinates[1][lane] = &point[1 - sum_index];
+            coordinates[2][lane] = &point[2];
+        }
+        let mut scaled_t = F::join_lanes(coordinates[2]);
+        scaled_t.replace_lanes(negated_lanes, &F::from_integer(0).subtract(&scaled_t));
         self.add_prepared(
-            &F::from_lanes(points.map(|point| &point.0[0])),
-            &F::from_lanes(points.map(|point| &point.0[1])),
-            &F::from_lanes(points.map(|point| &point.0[2])),
+            &F::join_lanes(coordinates[0]),
+            &F::join_lanes(coordinates[1]),
+            &scaled_t,
             &self.z,
         )
     }

@@ -23,7 +23,8 @@ fn check_verdict(terms: &[Term], exponent: usize, expected: Option<bool>) {
     // SAFETY: each function runs only if the CPU has the feature that it enables.
     let verdicts = unsafe {
         [
-            avx2::is_supported().then(|| avx2::is_identity_multiple(terms, exponent)),
+            fma::is_supported().then(|| fma::is_identity_multiple(terms, exponent)),
+            #[cfg(target_arch = "x86_64")]
             ifma::is_supported().then(|| ifma::is_identity_multiple(terms, exponent)),
         ]
     };
@@ -39,7 +40,7 @@ fn draw_term(rng: &mut ChaCha8Rng) -> Term {
     let scalar = match rng.random_range(0..8) {
         0 => Scalar::from(rng.random_range(0..3_u8)),
         1 => -Scalar::ONE,
-        2 => Scalar::from(u128::MAX),
+        2 => Scalar::from_bytes_mod_order([rng.random_range(0x7f..=0x81); 32]),
         3..6 => Scalar::from(rng.random::<u128>()),
         _ => Scalar::from_bytes_mod_order(rng.random()),
     };
