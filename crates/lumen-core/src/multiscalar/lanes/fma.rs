@@ -3,7 +3,7 @@
 //! No operation loses a bit: the low part that rounding drops from a product is recovered by a
 //! second FMA.
 
-use super::field::{self, LIMB_BITS, LIMB_MASK, LaneMask, Limbs, implement_field};
+use super::field::{LIMB_BITS, LIMB_MASK, LaneMask, Limbs, implement_field};
 use super::float_vector::{LANE_COUNT, Vector};
 
 const LIMB_COUNT: usize = 6;
@@ -227,7 +227,7 @@ fn binomial_identity_holds_at_the_limb_bounds() {
 /// Every combination of signs, with limbs near their bound and with random low bits.
 #[test]
 fn products_of_the_longest_sums_are_exact() {
-    use field::Field;
+    use super::field::Field;
     use rand::{RngExt, SeedableRng};
 
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(0);
