@@ -270,6 +270,11 @@ impl Network {
         self.state.is_connected(peer_id) || self.state.exchanges.is_recent_sender(peer_id)
     }
 
+    /// When the latest datagram of `peer_id` arrived, if that was in the last 30 s.
+    pub fn get_arrival_time(&self, peer_id: &PeerId) -> Option<tokio::time::Instant> {
+        self.state.exchanges.get_arrival_time(peer_id)
+    }
+
     /// The peers that satisfy [`Self::is_recent_peer`], in ID order.
     pub fn get_recent_peers(&self) -> Vec<PeerId> {
         let mut peer_ids = self.get_connected_peers();

@@ -115,6 +115,10 @@ impl Exchanges {
         self.senders.lock().contains(peer_id)
     }
 
+    pub fn get_arrival_time(&self, peer_id: &PeerId) -> Option<Instant> {
+        self.senders.lock().get_arrival_time(peer_id)
+    }
+
     pub fn list_recent_senders(&self) -> Vec<PeerId> {
         self.senders.lock().list_peers()
     }

@@ -28,6 +28,10 @@ impl RecentSenders {
         self.0.contains_key(peer_id)
     }
 
+    pub fn get_arrival_time(&self, peer_id: &PeerId) -> Option<Instant> {
+        self.0.get(peer_id).map(|sender| sender.received_at)
+    }
+
     pub fn list_peers(&self) -> Vec<PeerId> {
         self.0.keys().copied().collect()
     }

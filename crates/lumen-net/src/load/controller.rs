@@ -64,8 +64,10 @@ const TIMER_DELAY_FACTOR: u32 = 10;
 pub enum Priority {
     /// The look-up and the attempt for one group of admitted records.
     Write,
-    /// A client's write request, from its admission to its response. It costs a token per record.
+    /// A client's write request, from its admission until it lacks at most its quorum. It costs a token per record.
     Request,
+    /// The poll for the quorum of one group of pending records.
+    Poll,
     /// A round that the own slice needs to become complete.
     CatchUp,
     /// A join, a repair or gossip round, or a probe of an absent peer.
@@ -75,9 +77,10 @@ pub enum Priority {
 }
 
 impl Priority {
-    pub(super) const ALL: [Self; 5] = [
+    pub(super) const ALL: [Self; 6] = [
         Self::Write,
         Self::Request,
+        Self::Poll,
         Self::CatchUp,
         Self::Maintenance,
         Self::Listing,
@@ -87,7 +90,7 @@ impl Priority {
     fn get_target_seconds(self) -> f64 {
         match self {
             Self::Write | Self::Request => 0.25,
-            Self::CatchUp => 0.125,
+            Self::Poll | Self::CatchUp => 0.125,
             Self::Maintenance | Self::Listing => 0.0625,
         }
     }
@@ -99,7 +102,7 @@ impl Priority {
             Self::Write => 2.0,
             Self::Request => 1.0,
             Self::CatchUp => 32.0,
-            Self::Maintenance | Self::Listing => 16.0,
+            Self::Poll | Self::Maintenance | Self::Listing => 16.0,
         }
     }
 }
@@ -325,7 +328,7 @@ impl LoadController {
                 self.variable_peak_seconds * self.write_attribution
             }
             // A transfer keeps the disk and the link busy by design, and its checks follow at once.
-            Priority::CatchUp => self.get_queuing_delay().as_secs_f64(),
+            Priority::Poll | Priority::CatchUp => self.get_queuing_delay().as_secs_f64(),
             Priority::Maintenance | Priority::Listing => self.peak_seconds,
         }
     }

@@ -109,18 +109,18 @@ impl BatchSender {
     /// A record that has reached other peers before is offered by its ID. Any other is sent at once.
     async fn send_batch(&self) {
         let writes = &*self.writes;
-        let (resent_indices, new_indices): (Vec<_>, Vec<_>) =
-            (0..self.batch.ids.len()).partition(|&index| writes.has_copies(&self.batch.ids[index]));
+        let is_short = self.batch.is_short();
+        // An offer of a short batch costs as many datagrams as the batch, and a round trip more.
+        let skips_offer = is_short && (writes.is_busy() || self.holders.lock().is_empty());
+        let (resent_indices, new_indices): (Vec<_>, Vec<_>) = (0..self.batch.ids.len())
+            .partition(|&index| !skips_offer && writes.has_copies(&self.batch.ids[index]));
         let attempt_count = MAX_ATTEMPT_COUNT - writes.attempt_permits.available_permits();
-        if self.batch.is_short() {
+        if is_short {
             writes.ingest.arrivals.count_own_short_write();
         }
         let sending = async {
             // Otherwise the fan-out from here saves a round trip, and nothing lacks the capacity for it.
-            if !self.batch.is_short()
-                || writes.is_busy()
-                || attempt_count > MAX_DIRECT_ATTEMPT_COUNT
-            {
+            if !is_short || writes.is_busy() || attempt_count > MAX_DIRECT_ATTEMPT_COUNT {
                 Box::pin(self.send_through_coordinators(new_indices)).await;
             } else {
                 self.send_directly(&new_indices, Delivery::First).await;

@@ -97,7 +97,12 @@ impl BatchSender {
                 requests.push(request.boxed());
             }
         }
-        requests.push(async move { self.send_directly(&indices, Delivery::First).await }.boxed());
+        let is_repeated = |&index: &usize| self.writes.lacks_only_quorum(&self.batch.ids[index]);
+        let delivery = match !coordinators.is_empty() && indices.iter().any(is_repeated) {
+            true => Delivery::Repeated,
+            false => Delivery::First,
+        };
+        requests.push(async move { self.send_directly(&indices, delivery).await }.boxed());
         join_all(requests).map(drop).boxed()
     }
 

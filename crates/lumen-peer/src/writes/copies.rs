@@ -17,6 +17,7 @@ use super::timing::{ATTEMPT_TIMEOUT, HEDGE_DELAY, MAX_RETRY_INTERVAL};
 
 /// After this time a parked record gets an attempt in any case, which replaces lost copies.
 const MAX_PARKING_DURATION: Duration = Duration::from_mins(5);
+const MAX_POLL_PAUSE: Duration = Duration::from_secs(5);
 /// The least time between two offers of a record to full holders, which may have got it in a round.
 const FULL_HOLDERS_RETRY_INTERVAL: Duration = Duration::from_mins(3);
 
@@ -26,6 +27,8 @@ struct Entry {
     parked_at: Option<Instant>,
     /// How often the record has been parked.
     parking_count: u8,
+    /// When a poll for a waiting client last found no quorum.
+    polled_at: Option<Instant>,
     offered_to_full_holders_at: Option<Instant>,
 }
 
@@ -43,6 +46,7 @@ impl Copies {
                 created_at: Instant::now(),
                 parked_at: None,
                 parking_count: 0,
+                polled_at: None,
                 offered_to_full_holders_at: None,
             });
             // Adjacent records usually have equal replicas, and then share one list.
@@ -116,6 +120,21 @@ impl Copies {
             let delay = HEDGE_DELAY * ((1 << entry.parking_count.clamp(1, 8)) / 2 - 1);
             (entry.parked_at).is_some_and(|time| time.elapsed() >= delay.min(MAX_RETRY_INTERVAL))
         })
+    }
+
+    /// Whether the record may be polled for a waiting client. The pause is half of its age.
+    pub fn is_poll_due(&self, id: &IdPrefix) -> bool {
+        self.0.get(id).is_some_and(|entry| {
+            entry.polled_at.is_none_or(|time| {
+                time.elapsed() >= MAX_POLL_PAUSE.min((time - entry.created_at) / 2)
+            })
+        })
+    }
+
+    pub fn mark_polled(&mut self, id: &IdPrefix) {
+        if let Some(entry) = self.0.get_mut(id) {
+            entry.polled_at = Some(Instant::now());
+        }
     }
 
     /// Whether the record needs an attempt even without a quorum.

@@ -6,13 +6,16 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use lumen_core::{AddressRange, IdPrefix};
+use lumen_net::Priority;
 use lumen_store::{Store, StoreError};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use super::attempt::Attempt;
 use super::eligibility::{can_replicate, find_obstacle, list_temporary_holders};
-use super::grouping::{Group, MAX_GROUP_BYTES, OutgoingRecord, group_by_holders, read_batch};
+use super::grouping::{
+    Group, MAX_GROUP_BYTES, OutgoingRecord, choose_batch_size, group_by_holders, read_batch,
+};
 use super::message::MAX_SHORT_BATCH_BYTES;
 use super::obstacles::Obstacle;
 use super::tally::Receipt;
@@ -22,7 +25,6 @@ use crate::holder_selection::get_saturation_margin;
 use crate::membership::{Freshness, Holders, PeerRecord};
 
 const MAX_PAGE_COUNT: usize = 256;
-const MAX_SHORT_PAGE_BYTES: usize = 16 << 10;
 /// The pause after a page, for each earlier page still in flight. An idle peer sends at once; a
 /// busy one collects concurrent writes into one request.
 const BATCHING_DELAY_PER_PAGE: Duration = Duration::from_millis(4);
@@ -48,18 +50,21 @@ pub(super) async fn run_dispatch_loop(writes: Arc<Writes>) {
 }
 
 async fn save_page(writes: &Arc<Writes>, mut unsaved: Vec<OutgoingRecord>) {
-    // A small backlog of single writes costs less in short batches than the dials for streams do.
-    let page_bytes: usize = unsaved.iter().map(|record| record.byte_count).sum();
-    let max_group_bytes = match writes.is_busy() && page_bytes <= MAX_SHORT_PAGE_BYTES {
-        true => MAX_SHORT_BATCH_BYTES,
+    let max_group_bytes = match writes.is_busy() {
+        true => choose_batch_size(&unsaved),
         false => MAX_GROUP_BYTES,
     };
     for freshness in [Freshness::Cached, Freshness::Fresh] {
-        unsaved = group_by_holders(writes, unsaved, freshness, max_group_bytes)
-            .map(|group| save_group(writes, group, freshness))
-            .buffer_unordered(MAX_ATTEMPT_COUNT)
-            .concat()
-            .await;
+        unsaved = group_by_holders(
+            writes,
+            unsaved,
+            (freshness, Priority::Write),
+            max_group_bytes,
+        )
+        .map(|group| save_group(writes, group, freshness))
+        .buffer_unordered(MAX_ATTEMPT_COUNT)
+        .concat()
+        .await;
         if unsaved.is_empty() {
             return;
         }

@@ -163,7 +163,6 @@ impl BatchSender {
             let is_silent = |peer: &Arc<PeerRecord>| silent_ids.contains(&peer.peer_id());
             let can_park = delivery == Delivery::First
                 && !self.is_coordinator()
-                && !writes.network.is_saturated()
                 && awaited.is_empty()
                 // Such a holder is late because it has asked for a delay.
                 && !(silent_ids.iter()).any(|id| writes.network.write_backoffs().is_avoided(id))

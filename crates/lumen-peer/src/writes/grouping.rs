@@ -9,12 +9,13 @@ use lumen_net::{LoadPermit, Priority};
 use lumen_store::StoreError;
 use tokio::time::Instant;
 
-use super::message::{Batch, MAX_REQUEST_RECORD_COUNT};
+use super::message::{Batch, MAX_REQUEST_RECORD_COUNT, MAX_SHORT_BATCH_BYTES};
 use crate::membership::{Freshness, Holders};
 use crate::services::Services;
 
 /// The size of the records of one group. A coordinator on a home link sends that to 9 voters in 0.5 s.
 pub(super) const MAX_GROUP_BYTES: usize = 128 << 10;
+const MAX_SHORT_BACKLOG_BYTES: usize = 16 << 10;
 /// The most concurrent look-ups of one [`group_by_holders`] call.
 const MAX_LOOKUP_COUNT: usize = 32;
 /// After this many failed look-ups, one call gives up on its remaining records.
@@ -46,15 +47,11 @@ pub(super) struct Group {
 pub(super) fn group_by_holders(
     services: &Services,
     records: Vec<OutgoingRecord>,
-    freshness: Freshness,
+    (freshness, priority): (Freshness, Priority),
     max_group_bytes: usize,
 ) -> impl Stream<Item = Group> + Send {
     let find_holders = move |run: Vec<OutgoingRecord>| async move {
-        let permit = services
-            .network
-            .load()
-            .acquire_permit(Priority::Write)
-            .await;
+        let permit = services.network.load().acquire_permit(priority).await;
         let started_at = Instant::now();
         let address = run[run.len() / 2].id.address();
         let holders = services
@@ -105,6 +102,15 @@ pub(super) fn group_by_holders(
         },
     );
     groups.flatten()
+}
+
+/// A small backlog of single writes costs less in short batches than the dials for streams do.
+pub(super) fn choose_batch_size(records: &[OutgoingRecord]) -> usize {
+    let byte_count: usize = records.iter().map(|record| record.byte_count).sum();
+    match byte_count <= MAX_SHORT_BACKLOG_BYTES {
+        true => MAX_SHORT_BATCH_BYTES,
+        false => MAX_GROUP_BYTES,
+    }
 }
 
 /// Divides `records` into parts that each fit one request.

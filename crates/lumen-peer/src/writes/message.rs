@@ -21,7 +21,7 @@ const MAX_BALLOT_RANGE_COUNT: usize = 8;
 /// Larger bodies are compressed and decompressed on a compute thread.
 pub(super) const MAX_INLINE_BODY_BYTES: usize = 16 << 10;
 /// A body up to this size costs less than a handshake.
-const MAX_SMALL_BODY_BYTES: usize = 8 << 10;
+pub(super) const MAX_SMALL_BODY_BYTES: usize = 8 << 10;
 /// A batch up to this size fits in 3 datagrams.
 pub(super) const MAX_SHORT_BATCH_BYTES: usize = 2400;
 const ACKNOWLEDGEMENT_CONTEXT: &[u8] = b"lumen-acknowledgement-v2";

@@ -4,7 +4,7 @@
 //! `fan_out` sends it to the voters, where `replica` stores it and signs an acknowledgement, which `tally`
 //! counts. The other holders get it by `pushes`. The author runs the fan-out itself, or has one holder
 //! run it (`coordinated` and `coordinator`). A record that lacks only its quorum stays in `copies` until
-//! `quorum_polling` finds one.
+//! `quorum_polling` finds one. One that lacks its copies for long goes to `stalled_records`.
 
 mod allowances;
 mod attempt;
@@ -20,7 +20,6 @@ mod grouping;
 mod late_holders;
 mod losses;
 pub mod message;
-mod minority;
 mod obstacles;
 mod pushes;
 mod queue;
@@ -30,6 +29,7 @@ mod replica;
 mod sender;
 mod signing_clock;
 mod slow_receivers;
+mod stalled_records;
 mod submission;
 mod tally;
 mod timing;
@@ -164,6 +164,7 @@ pub(crate) struct Writes {
     queue_changed: Notify,
     /// Signals that the outbox may hold records that are neither queued nor in flight.
     retry_needed: Notify,
+    copy_deadlines: stalled_records::CopyDeadlines,
     push_queues: PushQueues,
     push_buffer: PushBuffer,
     allowances: Mutex<Allowances>,
@@ -196,6 +197,7 @@ impl Writes {
             queue: Mutex::default(),
             queue_changed: Notify::new(),
             retry_needed: Notify::new(),
+            copy_deadlines: Default::default(),
             push_queues: PushQueues::default(),
             push_buffer: PushBuffer::default(),
             allowances: Mutex::default(),
@@ -243,6 +245,10 @@ impl Writes {
         self.store.was_write_saved(id) || !self.queue.lock().copies.get_replicas(id).is_empty()
     }
 
+    fn lacks_only_quorum(&self, id: &IdPrefix) -> bool {
+        self.queue.lock().copies.lacks_only_quorum(id)
+    }
+
     /// Whether short writes are frequent enough to trade their latency for packets and fsyncs.
     fn is_busy(&self) -> bool {
         self.ingest.arrivals.has_frequent_short_writes()
@@ -277,7 +283,8 @@ pub(crate) fn start_tasks(writes: &Arc<Writes>) {
     executor.spawn_detached(dispatch::run_retry_loop(writes.clone()));
     executor.spawn_detached(quorum_polling::run_waiter_polling_loop(writes.clone()));
     executor.spawn_detached(quorum_polling::run_full_polling_loop(writes.clone()));
-    executor.spawn_detached(minority::run_minority_loop(writes.clone()));
+    executor.spawn_detached(stalled_records::run_deadline_loop(writes.clone()));
+    executor.spawn_detached(stalled_records::run_minority_loop(writes.clone()));
     executor.spawn_detached(pushes::run_push_sending_loop(writes.clone()));
     executor.spawn_detached(replica::run_push_loop(writes.clone()));
 }

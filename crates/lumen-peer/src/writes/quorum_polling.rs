@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use lumen_core::{Address, AddressRange, ChunkState, IdPrefix};
+use lumen_core::{Address, AddressRange, ChunkState, IdPrefix, RING_LENGTH};
+use lumen_net::Priority;
 use lumen_quorum::{History, Rule, Voter};
 use lumen_store::Store;
 use tokio::time::{sleep, timeout};
@@ -19,8 +20,9 @@ use super::timing::{HEDGE_DELAY, SHORT_REQUEST_TIMEOUT, SLOW_SAVE_LATENCY, TARGE
 use crate::holder_selection::get_saturation_margin;
 use crate::membership::{Freshness, Holders, PeerRecord};
 
-/// The pause between the polls for all records.
+/// The pause between the polls for two parts of the ring.
 const FULL_POLL_INTERVAL: Duration = Duration::from_secs(10);
+const PART_COUNT: usize = 4;
 const MAX_CONCURRENT_POLL_COUNT: usize = 32;
 
 /// Polls for the records that a client waits for. The first polls do not outwait a dead voter, because
@@ -29,8 +31,11 @@ pub(super) async fn run_waiter_polling_loop(writes: Arc<Writes>) {
     let mut pause = HEDGE_DELAY;
     loop {
         (writes.wait_for_queue(|queue| queue.copies.has_parked_record().then_some(()))).await;
-        let ids = writes.queue.lock().list_awaited_ids();
-        let has_progressed = poll_voters(&writes, ids, Freshness::Cached, 3 * pause).await;
+        let mut ids = writes.queue.lock().list_awaited_ids();
+        // Like a coordinator, the longer pauses trade latency for packets.
+        ids.retain(|id| !writes.is_busy() || writes.queue.lock().copies.is_poll_due(id));
+        let has_progressed = poll_voters(&writes, ids.clone(), Freshness::Cached, 3 * pause).await;
+        (ids.iter()).for_each(|id| writes.queue.lock().copies.mark_polled(id));
         pause = match has_progressed {
             true => HEDGE_DELAY,
             false => TARGET_SAVE_LATENCY.min(2 * pause),
@@ -39,21 +44,31 @@ pub(super) async fn run_waiter_polling_loop(writes: Arc<Writes>) {
     }
 }
 
-/// Polls for all records. Its look-ups also refresh the cache for the other loop.
+/// Polls for one part of the records after another, and for all once a part has found a quorum. Its
+/// look-ups also refresh the cache for the other loop.
 pub(super) async fn run_full_polling_loop(writes: Arc<Writes>) {
-    loop {
+    for round in 0.. {
         (writes.wait_for_queue(|queue| queue.copies.iter_ids().next())).await;
         sleep(FULL_POLL_INTERVAL + get_saturation_margin(&writes)).await;
-        let ids = {
+        let (mut ids, awaited_ids) = {
             let queue = &mut *writes.queue.lock();
             let awaited_ids = queue.list_awaited_ids();
             // Damage can remove a record from the outbox, and a resubmission enters it only at its timeout.
             queue.copies.retain_records(|id| {
                 writes.store.is_write_pending(id) || awaited_ids.binary_search(id).is_ok()
             });
-            queue.copies.iter_ids().collect()
+            (Vec::from_iter(queue.copies.iter_ids()), awaited_ids)
         };
-        poll_voters(&writes, ids, Freshness::Fresh, SHORT_REQUEST_TIMEOUT).await;
+        let polls_all = ids.len() <= PART_COUNT;
+        let part = Vec::from_iter(ids.extract_if(.., |id| {
+            let part_index = u64::from(id.address()) * PART_COUNT as u64 / RING_LENGTH;
+            polls_all
+                || part_index == round % PART_COUNT as u64
+                || awaited_ids.binary_search(id).is_ok()
+        }));
+        if poll_voters(&writes, part, Freshness::Fresh, SHORT_REQUEST_TIMEOUT).await {
+            poll_voters(&writes, ids, Freshness::Fresh, SHORT_REQUEST_TIMEOUT).await;
+        }
     }
 }
 
@@ -74,8 +89,7 @@ async fn poll_voters(
     // The size does not matter to a poll.
     let create_record = |id| OutgoingRecord { id, byte_count: 0 };
     let records = ids.into_iter().map(create_record).collect();
-    // The groups hold permits that attempts need, so nothing is queued before they are gone.
-    let ready_ids = group_by_holders(writes, records, freshness, usize::MAX)
+    let ready_ids = group_by_holders(writes, records, (freshness, Priority::Poll), usize::MAX)
         .map(|group| select_ids_with_quorum(writes, group, poll_timeout))
         .buffer_unordered(MAX_CONCURRENT_POLL_COUNT)
         .concat()

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lumen_core::{IdPrefix, RecordId, Timestamp, VerifiedRecord};
+use lumen_net::LoadPermit;
 use lumen_store::{Replica, StoreError};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
@@ -75,7 +76,7 @@ async fn save_records(
         return Err(FULL_QUEUE_ERROR);
     }
     let count_backlog = || writes.queue.lock().get_first_submission_count();
-    let _load_permit = (writes.network.load())
+    let load_permit = (writes.network.load())
         .admit_request(
             records.len(),
             (timeout.total / 4).min(2 * SLOW_SAVE_LATENCY),
@@ -96,6 +97,7 @@ async fn save_records(
         .await?;
     drop(append_guard);
     waiters.remove_if(|waiter| ingested[waiter.result_index].is_err());
+    (writes.copy_deadlines).add_request(started_at, waiters.list_records());
     let mut results: Vec<WriteResult> = ingested
         .into_iter()
         .zip(records)
@@ -109,7 +111,7 @@ async fn save_records(
         .collect();
     let remaining_time = timeout.total.saturating_sub(started_at.elapsed());
     let is_quorum_overdue = || started_at.elapsed() >= timeout.without_quorum;
-    let waiting = waiters.wait_until_saved(&mut results, is_quorum_overdue);
+    let waiting = waiters.wait_until_saved(&mut results, load_permit, is_quorum_overdue);
     let _ = tokio::time::timeout(remaining_time, waiting).await;
     for waiter in &mut waiters.remaining {
         if let Ok(replicas) = waiter.receiver.try_recv() {
@@ -143,6 +145,15 @@ struct Waiter {
     byte_count: usize,
     key: WaiterKey,
     receiver: oneshot::Receiver<Vec<Replica>>,
+}
+
+impl Waiter {
+    fn get_record(&self) -> OutgoingRecord {
+        OutgoingRecord {
+            id: self.key.0,
+            byte_count: self.byte_count,
+        }
+    }
 }
 
 /// The unsaved records of one request. Dropping it leaves them to the retry loop.
@@ -183,6 +194,10 @@ impl<'a> Waiters<'a> {
         });
     }
 
+    fn list_records(&self) -> Vec<OutgoingRecord> {
+        self.remaining.iter().map(Waiter::get_record).collect()
+    }
+
     fn lack_only_quorum(&self) -> bool {
         let queue = self.writes.queue.lock();
         (self.remaining.iter())
@@ -193,24 +208,23 @@ impl<'a> Waiters<'a> {
     async fn wait_until_saved(
         &mut self,
         results: &mut [WriteResult],
+        mut load_permit: Option<LoadPermit>,
         is_quorum_overdue: impl Fn() -> bool,
     ) {
         let mut interval = ROUND_TRIP_TIME;
         let mut enqueue_record: fn(&mut SendQueue, OutgoingRecord) = SendQueue::enqueue_record;
-        while !(self.remaining.is_empty() || is_quorum_overdue() && self.lack_only_quorum()) {
+        while !self.remaining.is_empty() {
+            if self.lack_only_quorum() {
+                if is_quorum_overdue() {
+                    return;
+                }
+                // The wait for a quorum is no load, and must not delay the next request.
+                drop(load_permit.take());
+            }
             self.writes.update_queue(|queue| {
-                for &Waiter {
-                    key, byte_count, ..
-                } in &self.remaining
-                {
-                    if queue.has_waiter(&key) {
-                        enqueue_record(
-                            queue,
-                            OutgoingRecord {
-                                id: key.0,
-                                byte_count,
-                            },
-                        );
+                for waiter in &self.remaining {
+                    if queue.has_waiter(&waiter.key) {
+                        enqueue_record(queue, waiter.get_record());
                     }
                 }
             });

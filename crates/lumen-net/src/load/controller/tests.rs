@@ -68,12 +68,13 @@ fn background_work_yields_to_writes_in_the_order_of_its_priority() {
     let [
         write_count,
         request_count,
+        poll_count,
         catch_up_count,
         maintenance_count,
         listing_count,
     ] = counts;
     assert!(write_count > 900 && request_count > 900, "{counts:?}");
-    assert!(listing_count < 15, "{counts:?}");
+    assert!(listing_count < 15 && poll_count < 30, "{counts:?}");
     assert!(
         catch_up_count < 30 && catch_up_count > maintenance_count,
         "{counts:?}"

@@ -1,0 +1,184 @@
+//! Copies the records that have lacked their copies for long to any peers that respond.
+//!
+//! After a partition, look-ups and attempts wait for one dead peer after another, and under saturation
+//! also for the load controller. So this uses no look-up, no holder and no permit.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use lumen_core::{AddressRange, IdPrefix};
+use lumen_store::Store;
+use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::dispatch::{RETRY_PAGE_RECORD_COUNT, run_attempt};
+use super::eligibility::{accepts_temporary_records, has_enough_machines};
+use super::grouping::{OutgoingRecord, choose_batch_size, split_by_size};
+use super::message::MAX_SMALL_BODY_BYTES;
+use super::timing::{SLOW_SAVE_LATENCY, TARGET_SAVE_LATENCY};
+use super::{REPLICA_COUNT, Writes};
+use crate::membership::{Holders, PeerRecord};
+
+/// The ages at which a record of a small request is copied. The last leaves a saturated round trip until 30 s.
+const COPY_AGES: [Duration; 3] = [
+    Duration::from_secs(10),
+    Duration::from_secs(16),
+    Duration::from_secs(22),
+];
+const CHECK_INTERVAL: Duration = SLOW_SAVE_LATENCY;
+/// A neighbor counts as responsive for this long after its latest datagram.
+const MAX_SILENCE: Duration = Duration::from_secs(6);
+/// The number of neighbors that are pinged if too few are responsive.
+const PING_COUNT: usize = 12;
+/// One check lists about this many records at most.
+const MAX_RECORD_COUNT: usize = 1 << 14;
+const MAX_CONCURRENT_BATCH_COUNT: usize = 8;
+
+/// The records of recent small requests, with each of their [`COPY_AGES`] as a time. A large request has
+/// none, because it is more likely to wait for the own uplink.
+#[derive(Default)]
+pub(super) struct CopyDeadlines(Mutex<BTreeSet<(Instant, OutgoingRecord)>>);
+
+impl CopyDeadlines {
+    pub fn add_request(&self, started_at: Instant, records: Vec<OutgoingRecord>) {
+        if records.iter().map(|it| it.byte_count).sum::<usize>() <= MAX_SMALL_BODY_BYTES {
+            let list_deadlines = |record| COPY_AGES.map(|age| (started_at + age, record));
+            (self.0.lock()).extend(records.into_iter().flat_map(list_deadlines));
+        }
+    }
+
+    /// Removes the deadlines of the records that fail `is_kept`, and those that have passed.
+    /// Returns the kept records of the latter.
+    fn take_due_records(&self, is_kept: impl Fn(&IdPrefix) -> bool) -> Vec<OutgoingRecord> {
+        let (deadlines, now) = (&mut *self.0.lock(), Instant::now());
+        deadlines.retain(|(_, record)| is_kept(&record.id));
+        let due = deadlines.extract_if(.., |(time, _)| *time <= now);
+        Vec::from_iter(BTreeSet::from_iter(due.map(|(_, record)| record)))
+    }
+
+    fn list_ids(&self) -> BTreeSet<IdPrefix> {
+        self.0.lock().iter().map(|(_, record)| record.id).collect()
+    }
+}
+
+/// Copies the records of small requests at their deadlines.
+pub(super) async fn run_deadline_loop(writes: Arc<Writes>) {
+    let deadlines = &writes.copy_deadlines;
+    loop {
+        (writes.wait_for_queue(|_| (!deadlines.0.lock().is_empty()).then_some(()))).await;
+        sleep(CHECK_INTERVAL).await;
+        let records = deadlines.take_due_records(|id| lacks_copies(&writes, id));
+        if !records.is_empty() && is_online(&writes) {
+            let task_writes = writes.clone();
+            (writes.executor())
+                .spawn_detached(async move { copy_records(&task_writes, records).await });
+        }
+    }
+}
+
+/// Copies any other record that lacks its copies at two consecutive checks, if at most half of the
+/// known peers respond.
+pub(super) async fn run_minority_loop(writes: Arc<Writes>) {
+    let mut previous = Vec::new();
+    loop {
+        if previous.is_empty() {
+            (writes.wait_for_queue(|queue| (queue.get_record_count() > 0).then_some(()))).await;
+        }
+        sleep(CHECK_INTERVAL).await;
+        let mut records = list_unreplicated_records(&writes);
+        let scheduled_ids = writes.copy_deadlines.list_ids();
+        records.retain(|record| !scheduled_ids.contains(&record.id));
+        let is_stalled = records.iter().any(|it| previous.binary_search(it).is_ok());
+        previous = records;
+        if is_stalled
+            && is_online(&writes)
+            && !writes.network.is_saturated()
+            && writes.membership.is_in_minority().await
+        {
+            copy_records(&writes, list_unreplicated_records(&writes)).await;
+        }
+    }
+}
+
+fn is_online(writes: &Writes) -> bool {
+    writes.membership.get_neighborhood().is_known && !writes.network.is_paused()
+}
+
+fn lacks_copies(writes: &Writes, id: &IdPrefix) -> bool {
+    writes.store.is_write_pending(id)
+        && writes.queue.lock().copies.get_replicas(id).len() < REPLICA_COUNT
+}
+
+/// The pending records that lack copies and that other peers would accept, in ID order.
+fn list_unreplicated_records(writes: &Writes) -> Vec<OutgoingRecord> {
+    let timestamp_limit = writes.membership.get_timestamp_limit();
+    let (mut records, mut cursor) = (Vec::new(), None);
+    while records.len() < MAX_RECORD_COUNT {
+        let entries = (writes.store).list_pending_writes(cursor, RETRY_PAGE_RECORD_COUNT);
+        let Some(last_entry) = entries.last() else {
+            break;
+        };
+        cursor = Some(last_entry.id);
+        let copies = &writes.queue.lock().copies;
+        let entries = entries.iter().filter(|entry| {
+            let (id, timestamp) = (entry.id, entry.timestamp);
+            timestamp <= timestamp_limit && copies.get_replicas(&id).len() < REPLICA_COUNT
+        });
+        records.extend(entries.map(|entry| OutgoingRecord {
+            id: entry.id,
+            byte_count: Store::get_size_bound(entry),
+        }));
+    }
+    records
+}
+
+/// The peers to copy to. The neighbors that have just sent a datagram are first, and cost no ping.
+async fn find_recipients(writes: &Writes) -> Vec<Arc<PeerRecord>> {
+    let mut peers = writes.membership.get_neighborhood().neighbors.clone();
+    let get_arrival_time = |peer: &PeerRecord| writes.network.get_arrival_time(&peer.peer_id());
+    let are_responsive = |peers: &[Arc<PeerRecord>]| {
+        let responsive = (peers.iter())
+            .filter(|peer| get_arrival_time(peer).is_some_and(|it| it.elapsed() <= MAX_SILENCE));
+        has_enough_machines(writes, responsive.cloned())
+    };
+    if !are_responsive(&peers) {
+        let sample =
+            (writes.environment).with_rng(|rng| Vec::from_iter(peers.sample(rng, PING_COUNT)));
+        let pings = join_all(sample.into_iter().map(|it| writes.membership.ping_peer(it)));
+        let _ = timeout(TARGET_SAVE_LATENCY, pings).await;
+    }
+    if !are_responsive(&peers) && !writes.network.is_saturated() {
+        return writes.membership.find_responsive_peers().await;
+    }
+    peers.sort_by_cached_key(|peer| Reverse(get_arrival_time(peer)));
+    peers
+}
+
+async fn copy_records(writes: &Arc<Writes>, records: Vec<OutgoingRecord>) {
+    let mut peers = find_recipients(writes).await;
+    peers.retain(|peer| accepts_temporary_records(peer));
+    if !has_enough_machines(writes, peers.iter().cloned()) {
+        return;
+    }
+    let holders = &Holders {
+        range: AddressRange::EMPTY,
+        peers: Vec::new(),
+    };
+    let peers = &peers;
+    let send_batch = |records: Vec<OutgoingRecord>| async move {
+        let mut ids = Vec::from_iter(records.iter().map(|record| record.id));
+        ids.retain(|id| lacks_copies(writes, id));
+        if !ids.is_empty() {
+            run_attempt(writes, holders, peers.clone(), ids).await;
+        }
+    };
+    let max_batch_bytes = choose_batch_size(&records);
+    stream::iter(split_by_size(records, max_batch_bytes))
+        .for_each_concurrent(MAX_CONCURRENT_BATCH_COUNT, send_batch)
+        .await;
+}
