@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use lumen_core::{Address, AddressRange, PeerId};
 use lumen_net::NetError;
@@ -14,6 +15,7 @@ use super::timing::{REFRESH_INTERVAL, REQUEST_TIMEOUT};
 use super::{Membership, PeerRecord};
 
 const MAX_QUERY_COUNT: usize = 32;
+const MAX_RECENT_AGE: Duration = Duration::from_secs(10);
 /// The bound on the peer records in the cache, about 3 MB.
 const MAX_CACHED_RECORDS: usize = 12_000;
 /// Look-ups share one search if their addresses lie in the same cell of about this fraction of the
@@ -47,6 +49,8 @@ impl Holders {
 pub enum Freshness {
     /// A cached result is acceptable.
     Cached,
+    /// A result of the last 10 s is acceptable.
+    Recent,
     /// Bypass the cache, as after a refusal by a cached holder.
     Fresh,
 }
@@ -141,7 +145,11 @@ impl Membership {
         address: Address,
         freshness: Freshness,
     ) -> Result<Arc<Holders>, NetError> {
-        let min_time = (freshness == Freshness::Fresh).then(Instant::now);
+        let min_time = match freshness {
+            Freshness::Cached => None,
+            Freshness::Recent => Instant::now().checked_sub(MAX_RECENT_AGE),
+            Freshness::Fresh => Some(Instant::now()),
+        };
         let neighborhood = self.wait_until_known().await;
         if neighborhood.known_range.contains(address) {
             let own_record = self.get_own_record();
@@ -171,6 +179,11 @@ impl Membership {
         let holders = Holders::from_records(range, records.iter());
         self.cache.lock().insert_result(holders.clone());
         Ok(holders)
+    }
+
+    /// Drops the cached look-ups of `address`, which have turned out to lack a holder.
+    pub fn invalidate_holders(&self, address: Address) {
+        (self.cache.lock().results).retain(|(_, holders)| !holders.range.contains(address));
     }
 
     /// Finds the record of an online peer, within 8 s.

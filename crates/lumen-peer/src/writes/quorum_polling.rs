@@ -22,7 +22,7 @@ use crate::membership::{Freshness, Holders, PeerRecord};
 
 /// The pause between the polls for two parts of the ring.
 const FULL_POLL_INTERVAL: Duration = Duration::from_secs(10);
-const PART_COUNT: usize = 4;
+const PART_COUNT: u64 = 4;
 const MAX_CONCURRENT_POLL_COUNT: usize = 32;
 
 /// Polls for the records that a client waits for. The first polls do not outwait a dead voter, because
@@ -34,7 +34,7 @@ pub(super) async fn run_waiter_polling_loop(writes: Arc<Writes>) {
         let mut ids = writes.queue.lock().list_awaited_ids();
         // Like a coordinator, the longer pauses trade latency for packets.
         ids.retain(|id| !writes.is_busy() || writes.queue.lock().copies.is_poll_due(id));
-        let has_progressed = poll_voters(&writes, ids.clone(), Freshness::Cached, 3 * pause).await;
+        let has_progressed = poll_voters(&writes, ids.clone(), Freshness::Recent, 3 * pause).await;
         (ids.iter()).for_each(|id| writes.queue.lock().copies.mark_polled(id));
         pause = match has_progressed {
             true => HEDGE_DELAY,
@@ -44,29 +44,25 @@ pub(super) async fn run_waiter_polling_loop(writes: Arc<Writes>) {
     }
 }
 
-/// Polls for one part of the records after another, and for all once a part has found a quorum. Its
-/// look-ups also refresh the cache for the other loop.
+/// Polls for one part of the records after another, and for all once a part has found a quorum.
 pub(super) async fn run_full_polling_loop(writes: Arc<Writes>) {
     for round in 0.. {
         (writes.wait_for_queue(|queue| queue.copies.iter_ids().next())).await;
         sleep(FULL_POLL_INTERVAL + get_saturation_margin(&writes)).await;
-        let (mut ids, awaited_ids) = {
+        let mut ids = {
             let queue = &mut *writes.queue.lock();
             let awaited_ids = queue.list_awaited_ids();
             // Damage can remove a record from the outbox, and a resubmission enters it only at its timeout.
             queue.copies.retain_records(|id| {
                 writes.store.is_write_pending(id) || awaited_ids.binary_search(id).is_ok()
             });
-            (Vec::from_iter(queue.copies.iter_ids()), awaited_ids)
+            Vec::from_iter(queue.copies.iter_ids())
         };
-        let polls_all = ids.len() <= PART_COUNT;
-        let part = Vec::from_iter(ids.extract_if(.., |id| {
-            let part_index = u64::from(id.address()) * PART_COUNT as u64 / RING_LENGTH;
-            polls_all
-                || part_index == round % PART_COUNT as u64
-                || awaited_ids.binary_search(id).is_ok()
-        }));
-        if poll_voters(&writes, part, Freshness::Fresh, SHORT_REQUEST_TIMEOUT).await {
+        let polls_all = ids.len() <= PART_COUNT as usize;
+        let get_part_index = |id: &IdPrefix| u64::from(id.address()) * PART_COUNT / RING_LENGTH;
+        let is_in_part = |id: &mut IdPrefix| polls_all || get_part_index(id) == round % PART_COUNT;
+        let part = Vec::from_iter(ids.extract_if(.., is_in_part));
+        if !part.is_empty() && poll_voters(&writes, part, Freshness::Fresh, SHORT_REQUEST_TIMEOUT).await {
             poll_voters(&writes, ids, Freshness::Fresh, SHORT_REQUEST_TIMEOUT).await;
         }
     }

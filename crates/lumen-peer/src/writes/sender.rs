@@ -111,6 +111,9 @@ impl BatchSender {
                     peer.peer_id() == replica.peer_id && peer.machine_id == replica.machine_id
                 });
             let indices = acknowledgement.select_indices(request_indices);
+            if !is_known && let Some(&index) = indices.first() {
+                (self.writes.membership).invalidate_holders(self.batch.ids[index].address());
+            }
             if is_known
                 && self.is_current()
                 && !self.is_finished()
