@@ -25,9 +25,11 @@ pub(super) fn has_room(services: &Services, peer: &PeerRecord) -> bool {
     })
 }
 
-/// Whether `peer` would keep a record outside its slice: it has room, and is not leaving.
-pub(super) fn accepts_temporary_records(peer: &PeerRecord) -> bool {
-    peer.allowance_bytes.is_none() && !peer.target_range.is_empty()
+/// Retains the `peers` that have room for a record outside their slices. Those that leave, or whose
+/// disks fail, go last.
+pub(super) fn retain_temporary_holders(peers: &mut Vec<Arc<PeerRecord>>) {
+    peers.retain(|peer| peer.allowance_bytes.is_none());
+    peers.sort_by_key(|peer| peer.target_range.is_empty());
 }
 
 /// The known peers that would keep a record outside their slices, nearest to `address` first.
@@ -39,9 +41,10 @@ pub(super) fn list_temporary_holders(
     let neighborhood = services.membership.get_neighborhood();
     let mut peer_ids = BTreeSet::from([services.identity.peer_key.peer_id()]);
     let peers = (holders.peers.iter().chain(&neighborhood.neighbors))
-        .filter(|peer| accepts_temporary_records(peer) && peer_ids.insert(peer.peer_id()));
+        .filter(|peer| peer_ids.insert(peer.peer_id()));
     let mut peers = Vec::from_iter(peers.cloned());
     peers.sort_by_key(|peer| get_ring_distance(address, peer.position()));
+    retain_temporary_holders(&mut peers);
     peers
 }
 

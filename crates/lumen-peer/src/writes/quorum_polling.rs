@@ -62,7 +62,9 @@ pub(super) async fn run_full_polling_loop(writes: Arc<Writes>) {
         let get_part_index = |id: &IdPrefix| u64::from(id.address()) * PART_COUNT / RING_LENGTH;
         let is_in_part = |id: &mut IdPrefix| polls_all || get_part_index(id) == round % PART_COUNT;
         let part = Vec::from_iter(ids.extract_if(.., is_in_part));
-        if !part.is_empty() && poll_voters(&writes, part, Freshness::Fresh, SHORT_REQUEST_TIMEOUT).await {
+        if !part.is_empty()
+            && poll_voters(&writes, part, Freshness::Fresh, SHORT_REQUEST_TIMEOUT).await
+        {
             poll_voters(&writes, ids, Freshness::Fresh, SHORT_REQUEST_TIMEOUT).await;
         }
     }

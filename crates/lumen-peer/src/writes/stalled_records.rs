@@ -17,7 +17,7 @@ use rand::seq::IndexedRandom;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::dispatch::{RETRY_PAGE_RECORD_COUNT, run_attempt};
-use super::eligibility::{accepts_temporary_records, has_enough_machines};
+use super::eligibility::{has_enough_machines, retain_temporary_holders};
 use super::grouping::{OutgoingRecord, choose_batch_size, split_by_size};
 use super::message::MAX_SMALL_BODY_BYTES;
 use super::timing::{SLOW_SAVE_LATENCY, TARGET_SAVE_LATENCY};
@@ -161,7 +161,7 @@ async fn find_recipients(writes: &Writes) -> Vec<Arc<PeerRecord>> {
 
 async fn copy_records(writes: &Arc<Writes>, records: Vec<OutgoingRecord>) {
     let mut peers = find_recipients(writes).await;
-    peers.retain(|peer| accepts_temporary_records(peer));
+    retain_temporary_holders(&mut peers);
     if !has_enough_machines(writes, peers.iter().cloned()) {
         return;
     }

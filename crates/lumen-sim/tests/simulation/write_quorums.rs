@@ -5,7 +5,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use lumen_core::{AddressRange, VerifiedRecord};
 use lumen_peer::writes::{WriteStatus, WriteTimeout};
-use lumen_sim::{Direction, LinkProfile, PacketFaults, SimulatedPeer, Simulation, WRITE_TIMEOUT, run_simulation};
+use lumen_sim::{
+    Direction, LinkProfile, PacketFaults, SimulatedPeer, Simulation, WRITE_TIMEOUT, run_simulation,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::writes::{
@@ -168,7 +170,7 @@ fn single_writes_reach_four_machines_if_a_partition_coincides_with_a_queuing_del
     run_simulation(6, async |simulation| {
         simulation.set_replication(5);
         let peers = start_ring(&simulation, 40).await;
-        let (simulation, authors) = (&simulation, &peers[..4]);
+        let (simulation, authors) = (&simulation, &peers[..20]);
         (simulation.network()).set_packet_faults(PacketFaults {
             jitter: Duration::from_secs(2),
             ..PacketFaults::default()
@@ -177,10 +179,10 @@ fn single_writes_reach_four_machines_if_a_partition_coincides_with_a_queuing_del
         (simulation.network()).partition_machines(0..20, Direction::Both);
         let write_record = async |index: usize| {
             sleep(Duration::from_millis(250) * index as u32).await;
-            let (author, records) = (&authors[index % 4], simulation.create_records(1, 300));
+            let (author, records) = (&authors[index % 20], simulation.create_records(1, 300));
             write_replicated_records(simulation, author, &records, WRITE_TIMEOUT).await;
         };
-        join_all((0..60).map(write_record)).await;
+        join_all((0..40).map(write_record)).await;
     });
 }
 
