@@ -187,6 +187,27 @@ fn single_writes_reach_four_machines_if_a_partition_coincides_with_a_queuing_del
 }
 
 #[test]
+fn leaving_peers_keep_copies_if_too_few_others_are_reachable() {
+    run_simulation(8, async |simulation| {
+        simulation.set_replication(5);
+        let peers = start_ring(&simulation, 20).await;
+        peers[0]
+            .save_records(&simulation.create_records(200, 300))
+            .await;
+        (simulation.network()).partition_machines(0..4, Direction::Both);
+        let leave = |index: usize| {
+            peers[index].call_peer(async |peer| peer.leave_network(5 * MINUTE).await)
+        };
+        let write_records = async {
+            sleep(MINUTE).await;
+            let records = simulation.create_records(20, 300);
+            write_replicated_records(&simulation, &peers[0], &records, WRITE_TIMEOUT).await;
+        };
+        tokio::join!(biased; leave(1), leave(2), write_records);
+    });
+}
+
+#[test]
 fn dead_voters_delay_no_small_write_and_no_large_one_for_long() {
     run_simulation(4, async |simulation| {
         let peers = start_ring(&simulation, 9).await;
