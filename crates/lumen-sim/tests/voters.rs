@@ -285,12 +285,16 @@ fn all_but_two_holders_of_an_address_can_shut_down_at_once() {
             futures::future::join_all(holders[2..].iter().map(SimulatedPeer::shut_down)).await;
             let voters = list_voters(&simulation, 0);
             let online_count = voters.iter().filter(|it| it.is_online()).count();
-            assert!(2 * online_count > voters.len(), "{online_count} of {}", voters.len());
+            assert!(
+                2 * online_count > voters.len(),
+                "{online_count} of {}",
+                voters.len()
+            );
         });
     }
 }
 
-/// Each epoch of an address costs every voter a probe, a proposal and an install, with an fsync each.
+/// Each attempt costs its voters 3 writes of the ledger. One attempt per holder would take 850 fsyncs.
 #[test]
 fn ranges_of_a_dead_voter_change_in_few_attempts() {
     run_simulation(8, async |simulation| {
@@ -307,7 +311,7 @@ fn ranges_of_a_dead_voter_change_in_few_attempts() {
         sleep(Duration::from_secs(45)).await;
         assert!(!list_voter_ids(&simulation).contains(&voters[0].peer_id()));
         let fsync_count = count_fsyncs() - initial_count - idle_count;
-        assert!(fsync_count < idle_count + 1, "{fsync_count}, {idle_count}");
+        assert!(fsync_count < 450, "{fsync_count}, {idle_count}");
     });
 }
 

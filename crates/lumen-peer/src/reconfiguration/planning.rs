@@ -522,7 +522,7 @@ fn find_delay(
 
 /// The number of complete holders that propose before this peer, and the first proposer.
 ///
-/// Voters with room come first, in an order that is equal at all addresses. One peer thus proposes for many
+/// Voters come first, in an order that is equal at all addresses. One peer thus proposes for many
 /// adjacent ranges, which share each request and each fsync. Among the other holders, nearer ones come first.
 fn compute_rank<'a>(
     view: &VoterView,
@@ -531,9 +531,13 @@ fn compute_rank<'a>(
     holders: impl Iterator<Item = (&'a Arc<PeerRecord>, Address)>,
     address: Address,
 ) -> (usize, PeerId) {
+    // Beside full voters, a proposer with many pending writes would spread them in vain.
+    let have_voters_room = (current.voters().iter())
+        .filter_map(|it| view.records.get(&it.peer_id))
+        .all(|it| it.allowance_bytes.is_none());
     let get_order = |record: &PeerRecord, position: Address| {
         let peer_id = record.peer_id();
-        let is_preferred = record.allowance_bytes.is_none()
+        let is_preferred = have_voters_room
             && record.target_range.contains(address)
             && current.voters().iter().any(|it| it.peer_id == peer_id);
         let is_reluctant = record.is_full() || record.target_range.is_empty();

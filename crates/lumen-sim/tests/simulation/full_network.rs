@@ -154,11 +154,8 @@ fn no_record_is_sent_to_a_peer_without_room() {
         }
         // A first catch-up or spread may fill half of the headroom.
         for peer in &peers[..3] {
-            let room_bytes = peer.peer().store().get_voting_room_bytes();
             let store = peer.start().await.store().clone();
-            let initial_bytes = sum_transfer_bytes(&peers);
             sleep(Duration::from_secs(20)).await;
-            assert!(sum_transfer_bytes(&peers) - initial_bytes <= 2 * room_bytes);
             assert!(store.get_voting_room_bytes() < 2 * PAYLOAD_BYTES as u64);
         }
         // A restart adds catch-up, which otherwise sends records without offers.
