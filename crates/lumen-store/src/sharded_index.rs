@@ -9,6 +9,9 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::parallel::{MIN_PARALLEL_ENTRY_COUNT, get_thread_count, map_in_parallel};
 
+/// One thread builds the index of this many entries at a time, which is one full shard.
+const BULK_PART_LENGTH: usize = 1 << 16;
+
 struct Shard {
     /// The lowest ID that belongs here. Lower IDs than any shard's belong to the first.
     start: IdPrefix,
@@ -41,6 +44,28 @@ impl From<RegionIndex> for ShardedIndex {
 }
 
 impl ShardedIndex {
+    /// Of the `entries` with one ID, the last is kept. Their memory is released as the index grows.
+    pub fn from_sorted_entries(mut entries: Vec<IndexEntry>) -> Self {
+        entries.dedup_by(|next, kept| (next.id == kept.id).then(|| *kept = *next).is_some());
+        let (entry_count, mut indexes) = (entries.len().into(), Vec::new());
+        while !entries.is_empty() {
+            let parts = entries.rchunks(BULK_PART_LENGTH).take(get_thread_count());
+            indexes.extend(map_in_parallel(parts, |part| {
+                let mut index = RegionIndex::default();
+                index.insert_batch(part);
+                index
+            }));
+            let length = BULK_PART_LENGTH * get_thread_count();
+            entries.truncate(entries.len().saturating_sub(length));
+            entries.shrink_to_fit();
+        }
+        Self {
+            entry_count,
+            shards: create_shards(indexes.into_iter().rev()).into(),
+            snapshot: Mutex::default(),
+        }
+    }
+
     pub fn len(&self) -> usize {
         self.entry_count.load(Ordering::Relaxed)
     }
@@ -248,6 +273,25 @@ mod tests {
         });
         assert!(index.shards.read().len() > 3);
         assert_holds_exactly(index, &create_entries(0..200_000));
+    }
+
+    #[test]
+    fn bulk_load_keeps_the_last_entry_of_each_id() {
+        let entries = create_entries(0..200_000);
+        let add_earlier_copy = |entry: &IndexEntry| {
+            [
+                IndexEntry {
+                    author_tag: 1,
+                    ..*entry
+                },
+                *entry,
+            ]
+        };
+        let copies = entries.iter().flat_map(add_earlier_copy);
+        let index = ShardedIndex::from_sorted_entries(copies.collect());
+        assert_holds_exactly(&index, &entries);
+        assert_eq!(index.insert_batch(&create_entries(200_000..203_000)), []);
+        assert_holds_exactly(&index, &create_entries(0..203_000));
     }
 
     #[test]

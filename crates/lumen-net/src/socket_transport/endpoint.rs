@@ -11,6 +11,7 @@ use noq::{
     ClientConfig, Connection, Endpoint, EndpointConfig, ServerConfig, TokioRuntime,
     TransportConfig, ValidationTokenConfig, VarInt,
 };
+use noq_proto::RandomConnectionIdGenerator;
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 
@@ -37,6 +38,8 @@ const STREAM_WINDOWS_PER_SECOND: u64 = 8;
 /// so the greater of these two bounds keeps its burst within half a second's allowance.
 const BURST_WINDOW_BYTES: u64 = 50_000;
 const BURST_WINDOWS_PER_SECOND: u64 = 64;
+/// Half of the default, which saves 0.5% of a transfer. The endpoint never reuses an ID that is in use.
+const CONNECTION_ID_BYTES: usize = 4;
 const MAX_STREAMS_PER_CONNECTION: u32 = 128;
 const IDLE_TIMEOUT_MS: u32 = 15_000;
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
@@ -67,6 +70,8 @@ pub(super) fn create_endpoint(
     let mut config = EndpointConfig::default();
     // That bit tells QUIC packets from the router's.
     config.grease_quic_bit(false);
+    let create_generator = || Box::new(RandomConnectionIdGenerator::new(CONNECTION_ID_BYTES)) as _;
+    config.cid_generator(Arc::new(create_generator));
     let (socket, runtime) = (Box::new(socket), Arc::new(TokioRuntime));
     let endpoint = Endpoint::new_with_abstract_socket(config, Some(server), socket, runtime)?;
     endpoint.set_default_client_config(client);

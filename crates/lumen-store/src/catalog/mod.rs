@@ -214,7 +214,8 @@ impl Catalog {
         self.applied_bytes += frame_bytes;
         self.staged_entries.extend_from_slice(entries);
         let batch_length = MIN_STAGED_ENTRY_COUNT.max(self.index.len() / STAGED_ENTRY_DIVISOR);
-        if self.staged_entries.len() >= batch_length {
+        // An empty index is built faster from all entries at once.
+        if self.staged_entries.len() >= batch_length && self.index.len() > 0 {
             self.index_staged_records();
         }
     }
@@ -232,7 +233,11 @@ impl Catalog {
         let mut entries = std::mem::take(&mut self.staged_entries);
         sort_entries(&mut entries);
         self.applied_id_count += entries.len() as u64;
-        let mut replaced = self.index.insert_batch(&entries).into_iter().peekable();
+        let is_bulk_load = entries.len() >= MIN_STAGED_ENTRY_COUNT
+            && self.index.len() == 0
+            && Arc::get_mut(&mut self.index).is_some();
+        let inserted = if is_bulk_load { &[] } else { &entries[..] };
+        let mut replaced = self.index.insert_batch(inserted).into_iter().peekable();
         for same_id in entries.chunk_by(|left, right| left.id == right.id) {
             let replaced_entry = replaced.next_if(|entry| entry.id == same_id[0].id);
             let mut previous = replaced_entry.as_ref().map(Location::from_entry);
@@ -240,6 +245,9 @@ impl Catalog {
                 let location = Location::from_entry(entry);
                 self.account_for_record(entry.id, location, previous.replace(location));
             }
+        }
+        if is_bulk_load {
+            self.index = Arc::new(ShardedIndex::from_sorted_entries(entries));
         }
     }
 
