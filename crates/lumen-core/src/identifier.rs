@@ -7,6 +7,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::Address;
+use crate::retraction::compute_retraction_id;
 
 /// The text is not the hexadecimal form of an identifier.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -85,7 +86,7 @@ macro_rules! define_identifier {
 }
 
 define_identifier!(
-    /// The BLAKE3 hash of a whole record.
+    /// The BLAKE3 hash of a whole record. That of a retraction starts with its target's address.
     RecordId,
     32
 );
@@ -112,7 +113,7 @@ fn read_address<const LENGTH: usize>(bytes: &[u8; LENGTH]) -> Address {
 impl RecordId {
     /// Hashes the bytes of a whole record.
     pub fn from_record_bytes(record_bytes: &[u8]) -> Self {
-        Self(*blake3::hash(record_bytes).as_bytes())
+        compute_retraction_id(record_bytes).unwrap_or_else(|| Self(blake3::hash(record_bytes).into()))
     }
 
     /// The record's address on the ring.

@@ -9,6 +9,7 @@ mod problem;
 pub mod ranges;
 mod record;
 mod record_stream;
+mod retraction;
 mod ring_map;
 mod slice;
 mod timestamp;
@@ -24,6 +25,7 @@ pub use record::{
     MAX_PAYLOAD_BYTES, MAX_RECORD_BYTES, MIN_RECORD_BYTES, RECORD_VERSION, Record, RecordError,
 };
 pub use record_stream::{RecordStreamError, append_to_record_stream, split_record_stream};
+pub use retraction::{RETRACTION_BYTES, RETRACTION_VERSION, Retraction};
 pub use ring_map::RingMap;
 pub use slice::{Chunk, ChunkState, Slice};
 pub use timestamp::{MAX_FUTURE_OFFSET, Timestamp};

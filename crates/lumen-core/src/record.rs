@@ -3,9 +3,10 @@
 use bytes::{Buf, Bytes};
 
 use crate::batch_hashing::compute_blake3_hashes;
-use crate::{Address, PublicKey, RecordId, SecretKey, Signature, Timestamp};
+use crate::retraction::{self, compute_retraction_id};
+use crate::{Address, PublicKey, RETRACTION_VERSION, RecordId, Retraction, SecretKey, Signature, Timestamp};
 
-/// The first byte of every record.
+/// The first byte of every record but a retraction.
 pub const RECORD_VERSION: u8 = 1;
 /// The largest payload.
 pub const MAX_PAYLOAD_BYTES: usize = 65_536;
@@ -26,7 +27,7 @@ pub enum RecordError {
     /// The record has this many bytes, too few for its fixed fields.
     #[error("the record has {0} bytes, but the minimum is {MIN_RECORD_BYTES}")]
     Truncated(usize),
-    /// The first byte is not [`RECORD_VERSION`].
+    /// The first byte is not [`RECORD_VERSION`], and the record is no retraction.
     #[error("the record has version {0}, but only version {RECORD_VERSION} is supported")]
     UnknownVersion(u8),
     /// The payload has this many bytes, more than [`MAX_PAYLOAD_BYTES`].
@@ -46,6 +47,9 @@ pub enum RecordError {
         /// The latest admissible timestamp.
         timestamp_limit: Timestamp,
     },
+    /// The peer has a retraction that withdraws the record.
+    #[error("the record's author has withdrawn it")]
+    Withdrawn,
 }
 
 impl RecordError {
@@ -56,6 +60,7 @@ impl RecordError {
             Self::PayloadTooLarge(_) => "record_too_large",
             Self::InvalidSignature => "invalid_signature",
             Self::FutureTimestamp { .. } => "future_timestamp",
+            Self::Withdrawn => "withdrawn",
         }
     }
 }
@@ -82,14 +87,17 @@ impl Record {
         let hashes =
             compute_blake3_hashes(&Vec::from_iter(encoded_records.iter().map(|it| &it[..])));
         (encoded_records.into_iter().zip(hashes))
-            .map(|(bytes, hash)| Self::decode_with_id(bytes, RecordId(hash)))
+            .map(|(bytes, hash)| {
+                let id = compute_retraction_id(&bytes).unwrap_or(RecordId(hash));
+                Self::decode_with_id(bytes, id)
+            })
             .collect()
     }
 
     fn decode_with_id(bytes: Bytes, id: RecordId) -> Result<Self, RecordError> {
         let timestamp = Self::read_timestamp(&bytes).ok_or(RecordError::Truncated(bytes.len()))?;
         check_payload_length(bytes.len() - MIN_RECORD_BYTES)?;
-        if bytes[0] != RECORD_VERSION {
+        if bytes[0] != RECORD_VERSION && Retraction::from_record_bytes(&bytes).is_none() {
             return Err(RecordError::UnknownVersion(bytes[0]));
         }
         Ok(Self {
@@ -111,18 +119,23 @@ impl Record {
         Some(PublicKey(*bytes.get(AUTHOR_OFFSET..)?.first_chunk()?))
     }
 
+    pub(crate) fn read_payload(bytes: &[u8]) -> &[u8] {
+        &bytes[PAYLOAD_OFFSET..bytes.len() - SIGNATURE_BYTES]
+    }
+
     pub(crate) fn sign(
+        version: u8,
         key: &SecretKey,
         timestamp: Timestamp,
         payload: &[u8],
     ) -> Result<Self, RecordError> {
         check_payload_length(payload.len())?;
         let mut bytes = Vec::with_capacity(MIN_RECORD_BYTES + payload.len());
-        bytes.push(RECORD_VERSION);
+        bytes.push(version);
         bytes.extend_from_slice(&key.public_key().0);
         bytes.extend_from_slice(&timestamp.0.to_be_bytes());
         bytes.extend_from_slice(payload);
-        let signature = key.sign_message(SIGNATURE_CONTEXT, &bytes);
+        let signature = key.sign_message(get_signature_context(version), &bytes);
         bytes.extend_from_slice(signature.0.as_flattened());
         Self::decode(bytes.into())
     }
@@ -154,7 +167,7 @@ impl Record {
 
     /// The opaque payload.
     pub fn payload(&self) -> &[u8] {
-        &self.signed_bytes()[PAYLOAD_OFFSET..]
+        Self::read_payload(&self.bytes)
     }
 
     /// The author's signature.
@@ -175,6 +188,10 @@ impl Record {
         Ok(())
     }
 
+    pub(crate) fn signature_context(&self) -> &'static [u8] {
+        get_signature_context(self.bytes[0])
+    }
+
     pub(crate) fn signed_bytes(&self) -> &[u8] {
         &self.bytes[..self.bytes.len() - SIGNATURE_BYTES]
     }
@@ -183,6 +200,13 @@ impl Record {
         *self.bytes[offset..]
             .first_chunk()
             .expect("decode checked the record length")
+    }
+}
+
+fn get_signature_context(version: u8) -> &'static [u8] {
+    match version {
+        RETRACTION_VERSION => retraction::SIGNATURE_CONTEXT,
+        _ => SIGNATURE_CONTEXT,
     }
 }
 

@@ -12,7 +12,7 @@ use rand_chacha::ChaCha12Rng;
 use crate::batch_hashing::compute_sha512_hashes;
 use crate::multiscalar::{Term, is_small_order_sum};
 use crate::record::SIGNATURE_CONTEXT;
-use crate::{Record, RecordError, SecretKey, Timestamp};
+use crate::{RECORD_VERSION, RETRACTION_VERSION, Record, RecordError, Retraction, SecretKey, Timestamp};
 
 /// The messages of this many typical records are copied for hashing, and stay in the cache.
 const HASHED_RECORD_COUNT: usize = 128;
@@ -28,7 +28,14 @@ impl VerifiedRecord {
         timestamp: Timestamp,
         payload: &[u8],
     ) -> Result<Self, RecordError> {
-        Record::sign(key, timestamp, payload).map(Self)
+        Record::sign(RECORD_VERSION, key, timestamp, payload).map(Self)
+    }
+
+    /// Creates and signs a retraction. It has an effect only with the key and the timestamp of its target.
+    pub fn sign_retraction(key: &SecretKey, target_timestamp: Timestamp, retraction: Retraction) -> Self {
+        let payload = retraction.encode_payload();
+        let result = Record::sign(RETRACTION_VERSION, key, target_timestamp, &payload);
+        Self(result.expect("the payload has at most 64 bytes"))
     }
 
     /// Decodes `bytes` and verifies the signature.
@@ -73,7 +80,7 @@ pub fn verify_batch(
 fn verify_signature(record: Record) -> Result<VerifiedRecord, RecordError> {
     if record
         .author()
-        .verify_message(SIGNATURE_CONTEXT, record.signed_bytes(), record.signature())
+        .verify_message(record.signature_context(), record.signed_bytes(), record.signature())
     {
         Ok(VerifiedRecord(record))
     } else {
@@ -136,7 +143,7 @@ fn compute_challenges(records: &[&Record]) -> Vec<[u8; 64]> {
         for part in [
             &r_bytes,
             &record.author().0,
-            SIGNATURE_CONTEXT,
+            record.signature_context(),
             record.signed_bytes(),
         ] {
             buffer.extend_from_slice(part);

@@ -125,7 +125,8 @@ impl Store {
 fn extract_live_entry(catalog: &Catalog, file_number: u32, mut frame: Frame) -> Option<LogEntry> {
     let position = Some((file_number, frame.offset));
     let is_live = match &mut frame.entry {
-        // An own record leaves the index only as damaged, so an intact frame restores it.
+        LogEntry::Record { id, .. } if catalog.is_write_withdrawn(id) => false,
+        // Any other own record leaves the index only as damaged, so an intact frame restores it.
         LogEntry::Record {
             id,
             origin: Origin::Own,

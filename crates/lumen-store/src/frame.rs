@@ -29,6 +29,10 @@ pub(crate) const MAX_IDS_PER_FRAME: usize = 256;
 const KIND_REPLICA: u8 = 1;
 const KIND_OWN: u8 = 2;
 const KIND_CONTROL: u8 = 3;
+const KIND_ERASED: u8 = 4;
+
+/// The header of a record's frame and the start of its body, which has only bytes of the ID.
+pub(crate) type FramePrefix = [u8; RECORD_OVERHEAD_BYTES as usize];
 
 /// A log entry and its position in a log file.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -82,7 +86,8 @@ pub enum ControlEntry {
         ids: Vec<IdPrefix>,
         /// The peers that acknowledged them.
         replicas: Vec<Replica>,
-        /// The time of the save. `Timestamp::MIN` returns the records to the outbox instead.
+        /// The time of the save. `Timestamp::MIN` returns the records to the outbox instead, and the
+        /// next value removes them as withdrawn.
         saved_at: Timestamp,
     },
     /// Compaction has copied the live frames of a file, so its absence is not damage.
@@ -90,6 +95,8 @@ pub enum ControlEntry {
         /// The compacted file.
         file_number: u32,
     },
+    /// What remains of a record's frame that was overwritten.
+    Erased,
 }
 
 impl LogEntry {
@@ -133,21 +140,39 @@ pub(crate) fn encode_frame(
         }
     };
     escape_body(output, body_start);
-    let (header, body) = output[start..].split_at_mut(HEADER_BYTES);
-    let length = HEADER_BYTES + body.len();
+    let length = output.len() - start;
     assert!(
         length <= MAX_FRAME_BYTES,
         "frame length {length} exceeds the limit"
     );
-    let mut descriptor = (body.len() as u32).to_le_bytes();
-    descriptor[3] = kind;
-    let checksum = compute_checksum(file_number, offset, descriptor, body);
-    header[MARKER.len()..].copy_from_slice([descriptor, checksum].as_flattened());
+    write_header(&mut output[start..], kind, file_number, offset);
     Frame {
         offset,
         length: length as u64,
         entry,
     }
+}
+
+fn write_header(frame: &mut [u8], kind: u8, file_number: u32, offset: u64) {
+    let (header, body) = frame.split_at_mut(HEADER_BYTES);
+    let mut descriptor = (body.len() as u32).to_le_bytes();
+    descriptor[3] = kind;
+    let checksum = compute_checksum(file_number, offset, descriptor, body);
+    header[MARKER.len()..].copy_from_slice([descriptor, checksum].as_flattened());
+}
+
+/// The frame that overwrites the one with `prefix`. It has the same length, and zeros after the prefix.
+pub(crate) fn encode_erased_frame(prefix: &FramePrefix, file_number: u32, offset: u64) -> Vec<u8> {
+    let mut frame = prefix.to_vec();
+    frame.resize(read_frame_length(prefix).unwrap_or(0).max(prefix.len()), 0);
+    write_header(&mut frame, KIND_ERASED, file_number, offset);
+    frame
+}
+
+/// Whether `buffer` has those bytes of `prefix` that an erasure does not change.
+pub(crate) fn is_same_frame(prefix: &FramePrefix, buffer: &[u8]) -> bool {
+    read_frame_length(buffer) == read_frame_length(prefix)
+        && buffer.get(HEADER_BYTES..prefix.len()) == Some(&prefix[HEADER_BYTES..])
 }
 
 /// Decodes the frame at `buffer[start..]`, which was read from `offset` in the file `file_number`.
@@ -175,6 +200,7 @@ pub(crate) fn decode_frame(
         KIND_REPLICA => decode_record_entry(body, Origin::Replica)?,
         KIND_OWN => decode_record_entry(body, Origin::Own)?,
         KIND_CONTROL => LogEntry::Control(postcard::from_bytes(&body).ok()?),
+        KIND_ERASED => LogEntry::Control(ControlEntry::Erased),
         _ => return None,
     };
     Some(Frame {

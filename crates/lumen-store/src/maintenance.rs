@@ -22,6 +22,9 @@ const REPLAY_BYTES_PER_ID: u64 = 1024;
 /// The other files of the directory are measured once in this many maintenance calls.
 const MEASUREMENT_INTERVAL_CALLS: u64 = 32;
 
+/// The index is searched for withdrawn records in the first maintenance call, and then once in this many.
+const LEFTOVER_SEARCH_INTERVAL_CALLS: u64 = 128;
+
 /// Counters of the catalog at one moment.
 #[derive(Clone, Copy, Default)]
 struct Progress {
@@ -74,7 +77,8 @@ impl MaintenanceState {
 }
 
 impl Store {
-    /// Blocks. Writes an index snapshot and compacts one log file, where due. Call about once a second.
+    /// Blocks. Compacts one log file, erases obsolete records and writes an index snapshot, where due.
+    /// Call about once a second.
     pub fn run_maintenance(&self) -> Result<(), StoreError> {
         let mut state = self.maintenance.lock();
         state.call_count += 1;
@@ -91,17 +95,22 @@ impl Store {
                 Ordering::Relaxed,
             );
         }
+        let removal_result = match state.call_count % LEFTOVER_SEARCH_INTERVAL_CALLS {
+            1 => self.remove_leftover_targets(),
+            _ => Ok(()),
+        };
         let compaction_result = self.retry_with_reserve(|| self.run_compaction(&mut state));
         if let Ok(true) = compaction_result {
             self.update_reserve(0);
         }
+        let erasure_result = self.erase_obsolete_records();
         self.update_disk_capacity();
         self.update_admission_quota();
         if self.check_snapshot_due(&mut state) {
             self.retry_with_reserve(|| self.replace_snapshot(&mut state))?;
         }
         retry_result?;
-        compaction_result.and(flag_result)
+        (compaction_result.and(flag_result)).and(removal_result.and(erasure_result))
     }
 
     /// Blocks. Writes an index snapshot now, as before a clean exit.
@@ -147,11 +156,15 @@ impl Store {
     fn replace_snapshot(&self, state: &mut MaintenanceState) -> Result<(), StoreError> {
         // Recovery discards a snapshot that does not list an existing file.
         self.remove_obsolete_file(state)?;
+        self.erase_obsolete_records()?;
         // The writer's lock excludes a partly applied commit.
         let mut writer = self.lock_writer();
         writer.finish_failed_commit(&self.catalog)?;
         let serialization_guard = self.snapshot_serialization.lock();
-        let catalog = self.catalog.read().clone();
+        let mut catalog = self.catalog.read().clone();
+        for (_, file) in catalog.files.iter_mut() {
+            file.is_stale |= !file.obsolete_records.is_empty();
+        }
         // Recovery does not find the damage that a snapshot has applied.
         writer.sync_damage_flag(&self.catalog)?;
         drop(writer);

@@ -79,6 +79,9 @@ impl Store {
     pub fn get_write_state(&self, id: &IdPrefix) -> Result<Option<WriteState>, StoreError> {
         loop {
             let catalog = self.catalog.read();
+            if catalog.is_write_withdrawn(id) {
+                return Ok(Some(WriteState::Withdrawn));
+            }
             let Some(location) = catalog.get_receipt_location(id) else {
                 return Ok(catalog.outbox.get(id).map(|()| WriteState::Pending));
             };

@@ -3,7 +3,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use lumen_core::IdPrefix;
+use lumen_core::{Address, IdPrefix};
 use lumen_sync::{IndexEntry, RegionIndex};
 use parking_lot::{Mutex, RwLock};
 
@@ -74,6 +74,23 @@ impl ShardedIndex {
         let mut entries = vec![None; ids.len()];
         for (position, entry) in positions.into_iter().zip(sorted_entries) {
             entries[position] = entry;
+        }
+        entries
+    }
+
+    /// All entries at `addresses`, in ID order.
+    pub fn list_entries_at(&self, mut addresses: Vec<Address>) -> Vec<IndexEntry> {
+        addresses.sort_unstable();
+        addresses.dedup();
+        let (shards, mut entries, mut rest) = (self.shards.read(), Vec::new(), &addresses[..]);
+        for (index, shard) in shards.iter().enumerate() {
+            // The entries of one address can lie in several shards.
+            let last = (shards.get(index + 1)).map_or(Address::MAX, |next| next.start.address());
+            if rest.first().is_some_and(|it| *it <= last) {
+                let count = rest.partition_point(|it| *it <= last);
+                (shard.index.read()).collect_entries_at(&rest[..count], &mut entries);
+                rest = &rest[count - usize::from(rest[count - 1] == last)..];
+            }
         }
         entries
     }

@@ -9,6 +9,7 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Catalog;
+use crate::erasure::finish_erasure;
 use crate::id_locks::IdLocks;
 use crate::indexing::IndexingBacklog;
 use crate::location::Location;
@@ -18,6 +19,7 @@ use crate::quota::measure_other_files;
 use crate::recovery::recover_store;
 use crate::reserve::{ReserveState, reallocate_reserve};
 use crate::sharded_index::ShardedIndex;
+use crate::withdrawal::WITHDRAWAL_TIME;
 use crate::write_migration::remove_migrated_files;
 use crate::writer::LogWriter;
 use crate::writes::{AppendFailure, AppendQueue};
@@ -26,7 +28,7 @@ use crate::{FileSystem, StoreError, StoreOptions};
 /// How a record reached this peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Origin {
-    /// From a client of this peer. Never deleted, and in the outbox until marked saved.
+    /// From a client of this peer. Deleted only by a retraction, and in the outbox until marked saved.
     Own,
     /// From another peer.
     Replica,
@@ -54,6 +56,8 @@ pub enum WriteState {
         /// The time passed to [`Store::mark_saved`].
         saved_at: Timestamp,
     },
+    /// Removed by a retraction.
+    Withdrawn,
 }
 
 /// The sizes and the health of a store.
@@ -144,7 +148,11 @@ impl Store {
         let log_files = LogFiles::new(file_system.clone());
         // A store opens without its reserve.
         let _ = reallocate_reserve(&*file_system);
-        let recovery = recover_store(&log_files, is_from_earlier_release)?;
+        if let Err(error) = finish_erasure(&file_system) {
+            tracing::warn!(%error, "an interrupted erasure was not finished");
+        }
+        let mut recovery = recover_store(&log_files, is_from_earlier_release)?;
+        recovery.catalog.count_withdrawn_writes();
         let store = Self {
             is_new: recovery.catalog.files.next_file_number() == 0,
             initial_log_end: recovery.catalog.get_log_end(),
@@ -265,7 +273,7 @@ impl Store {
         let receipts = self.catalog.read().receipts.clone();
         receipts
             .iter_after(after)
-            .filter(|(_, receipt)| period.contains(&receipt.saved_at))
+            .filter(|(_, receipt)| receipt.saved_at != WITHDRAWAL_TIME && period.contains(&receipt.saved_at))
             .map(|(id, _)| id)
             .take(limit)
             .collect()
@@ -280,6 +288,7 @@ impl Store {
             // The last byte spreads the records of one batch over the ring.
             let key = (receipt.saved_at, id.0[15], id);
             if receipt.saved_at >= since
+ && receipt.saved_at != WITHDRAWAL_TIME
                 && (latest.len() < max_count || latest.first() < Some(&key))
             {
                 latest.insert(key);
@@ -326,7 +335,8 @@ impl Store {
         let append_error = self.get_append_failure().map(|failure| failure.message);
         let catalog = self.catalog.read();
         // Each indexed own record is either in the outbox or has a receipt, which outlives it.
-        let write_count = (catalog.outbox.len() + catalog.receipts.len()) as u64;
+        let write_count =
+            (catalog.outbox.len() + catalog.receipts.len()) as u64 - catalog.withdrawn_write_count;
         StoreStatistics {
             record_count: catalog.index.len() as u64,
             own_record_count: catalog.totals.own_record_count,

@@ -11,6 +11,7 @@ use crate::frame::{ControlEntry, LogEntry, MAX_IDS_PER_FRAME};
 use crate::group_commit::GroupCommit;
 use crate::location::Location;
 use crate::quota::{MAX_RECORD_COST_BYTES, get_record_cost};
+use crate::withdrawal::WITHDRAWAL_TIME;
 use crate::{Origin, Replica, Store, StoreError};
 
 /// An append of at least this many replicas is part of a bulk transfer.
@@ -30,8 +31,8 @@ pub(crate) type AppendQueue = GroupCommit<AppendRequest, AppendResponse>;
 pub(crate) enum RequestEntry {
     /// A record that is neither indexed nor has a receipt.
     Absent { entry: LogEntry, cost_bytes: u64 },
-    /// A record that occurs earlier in the same request.
-    Repeated,
+    /// A record that is withdrawn, or occurs earlier in the same request.
+    Skipped,
     /// Any other entry. A deletion can remove such a record until the writer is locked.
     Unresolved(LogEntry),
 }
@@ -62,7 +63,8 @@ impl Store {
     /// Blocks until every record, duplicates included, is durable and indexed; concurrent calls
     /// share an fsync. Returns whether each record was new. `Origin::Own` also converts a stored
     /// replica to an own, pending record. A stored copy is read from the disk, and replaced unless it
-    /// is intact. After an I/O error, any of the records may be stored.
+    /// is intact. A withdrawn record counts as a duplicate, and a retraction removes the record that it
+    /// withdraws. After an I/O error, any of the records may be stored.
     pub fn append_records(
         &self,
         records: &[VerifiedRecord],
@@ -95,9 +97,15 @@ impl Store {
         if is_bulk {
             drop(self.snapshot_serialization.lock());
         }
-        let ids: Vec<_> = records.iter().map(|record| record.id().prefix()).collect();
-        let (id_guard, first_flags) = self.id_locks.lock_ids(&ids);
-        let absent_flags = self.find_absent_ids(&ids);
+        let mut ids: Vec<_> = records.iter().map(|record| record.id().prefix()).collect();
+        // A concurrent append of a target then ends before its retraction is stored, or finds it.
+        ids.extend((records.iter()).filter_map(|record| Some(record.retraction()?.target.prefix())));
+        let (id_guard, mut first_flags) = self.id_locks.lock_ids(&ids);
+        let ids = &ids[..records.len()];
+        let absent_flags = self.find_absent_ids(ids);
+        for (is_first, retraction) in first_flags.iter_mut().zip(self.find_retractions(records)?) {
+            *is_first &= retraction.is_none();
+        }
         let duplicates = (0..ids.len())
             .filter(|&index| first_flags[index] && !absent_flags[index])
             .filter(|&index| self.contains_record(&ids[index]));
@@ -107,7 +115,7 @@ impl Store {
             let (id, bytes) = (ids[index], record.bytes().clone());
             let entry = LogEntry::Record { id, origin, bytes };
             match (first_flags[index], absent_flags[index]) {
-                (false, _) => RequestEntry::Repeated,
+                (false, _) => RequestEntry::Skipped,
                 (true, false) => RequestEntry::Unresolved(entry),
                 (true, true) => RequestEntry::Absent {
                     entry,
@@ -138,6 +146,10 @@ impl Store {
                 });
             }
         }
+        let result = result.and_then(|new_flags| {
+            self.remove_targets(&records.iter().map(|it| &**it).collect())?;
+            Ok(new_flags)
+        });
         if is_bulk {
             self.limit_tail_length();
         }
@@ -167,7 +179,10 @@ impl Store {
             let own_ids: Vec<_> = ids
                 .iter()
                 .copied()
-                .filter(|id| catalog.is_own_record(id))
+                .filter(|id| match saved_at {
+                    WITHDRAWAL_TIME => catalog.is_known_write(id),
+                    _ => catalog.is_own_record(id),
+                })
                 .collect();
             entries.extend(own_ids.chunks(MAX_IDS_PER_FRAME).map(|ids| {
                 LogEntry::Control(ControlEntry::Receipt {
@@ -327,7 +342,7 @@ impl Group<'_> {
         let mut new_flags = vec![false; request.len()];
         for (entry, is_new) in request.into_iter().zip(&mut new_flags) {
             let entry = match entry {
-                RequestEntry::Repeated => continue,
+                RequestEntry::Skipped => continue,
                 RequestEntry::Absent { entry, cost_bytes } => {
                     *is_new = true;
                     request_cost_bytes += cost_bytes;

@@ -6,7 +6,7 @@ mod fields;
 mod sections;
 
 use bytes::Bytes;
-use lumen_core::{MAX_RECORD_BYTES, MIN_RECORD_BYTES, PublicKey, RECORD_VERSION, Record};
+use lumen_core::{MAX_RECORD_BYTES, MIN_RECORD_BYTES, PublicKey, RECORD_VERSION, RETRACTION_VERSION, Record};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,8 @@ const MAX_FIELD_DICTIONARY_BYTES: usize = 512 << 10;
 enum Format {
     Rows,
     Columns,
+    /// Precedes the layout if any record is a retraction: one bit per record, least significant first.
+    Retractions(Vec<u8>),
 }
 
 /// Encodes records of at most [`MAX_BATCH_BYTES`] in total, keeping their order.
@@ -108,6 +110,12 @@ impl Context {
             &(header, new_keys.len() / size_of::<PublicKey>()),
         );
         output.extend_from_slice(new_keys);
+        let is_retraction = |record: &&Record| record.retraction().is_some();
+        if records.iter().any(is_retraction) {
+            let add_bit = |byte, record| byte << 1 | u8::from(is_retraction(record));
+            let bitmap = records.chunks(8).map(|it| it.iter().rev().fold(0, add_bit));
+            append_value(&mut output, &Format::Retractions(bitmap.collect()));
+        }
         let mut previous_timestamp = 0;
         let deltas = records.iter().map(|record| {
             let timestamp = record.timestamp().0;
@@ -154,7 +162,12 @@ impl Context {
         }
         let new_keys = take_bytes(&mut input, new_key_count * size_of::<PublicKey>())?;
         let new_keys = new_keys.chunks(size_of::<PublicKey>());
-        let records = match take_value(&mut input)? {
+        let (retractions, format) = match take_value(&mut input)? {
+            Format::Retractions(bitmap) => (bitmap, take_value(&mut input)?),
+            format => (Vec::new(), format),
+        };
+        let mut records = match format {
+            Format::Retractions(_) => return Err(describe_violation("the layout is missing".into())),
             Format::Rows => {
                 let (mut references, mut deltas, mut bodies) = (Vec::new(), Vec::new(), Vec::new());
                 for _ in 0..record_count {
@@ -197,6 +210,11 @@ impl Context {
                 records
             }
         };
+        for (byte, records) in retractions.into_iter().zip(records.chunks_mut(8)) {
+            for (_, record) in (0..).zip(records).filter(|(bit, _)| byte >> bit & 1 == 1) {
+                *record = [&[RETRACTION_VERSION], &record[1..]].concat().into();
+            }
+        }
         self.finish_batch();
         Ok(records)
     }

@@ -94,8 +94,7 @@ impl Catalog {
             )
         });
         for (id, _) in damaged.collect::<Vec<_>>() {
-            self.receipts.remove(&id);
-            self.files.release_reference(file_number, 0);
+            self.remove_receipt(&id, 0);
             if self.is_own_record(&id) {
                 self.outbox.insert(id, ());
             } else {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::unreadable::{ReadFailure, UnreadableGaps};
-use crate::location::MAX_FILE_NUMBER;
+use crate::location::{Location, MAX_FILE_NUMBER};
 
 /// Above every length and counter of a real file, and low enough that no sum of them overflows.
 const MAX_COUNTER_VALUE: u64 = 1 << 40;
@@ -23,6 +23,9 @@ pub(crate) struct FileState {
     pub is_stale: bool,
     /// The bytes of the required tombstone frames, by the number of the file that they name.
     tombstone_bytes: BTreeMap<u32, u64>,
+    /// The records that await their erasure. A snapshot marks the file as stale instead.
+    #[serde(skip)]
+    pub obsolete_records: Vec<Location>,
     #[serde(skip)]
     pub read_failure: Option<ReadFailure>,
     /// A snapshot has these in a separate section.
@@ -120,6 +123,10 @@ impl FileTable {
 
     pub fn add_garbage(&mut self, file_number: u32, garbage_bytes: u64) {
         self.update_file(file_number, |file| file.garbage_bytes += garbage_bytes);
+    }
+
+    pub fn add_obsolete_record(&mut self, location: Location) {
+        self.update_file(location.file_number(), |file| file.obsolete_records.push(location));
     }
 
     pub fn mark_stale(&mut self, file_number: u32) {

@@ -21,6 +21,7 @@ use crate::location::Location;
 use crate::own_writes::{LostWrites, REVOCATION_TIME, Revocations};
 use crate::parallel::{MIN_PARALLEL_ENTRY_COUNT, get_thread_count, map_in_parallel};
 use crate::sharded_index::ShardedIndex;
+use crate::withdrawal::WITHDRAWAL_TIME;
 
 /// Replay inserts records in batches of this size, or of a fraction of the index if that is larger.
 /// Larger batches insert faster, and take more memory.
@@ -63,6 +64,8 @@ pub(crate) struct Catalog {
     pub outbox: IdMap<()>,
     /// An entry outlives damage to its record, so the record is an own record when it returns.
     pub receipts: IdMap<ReceiptEntry>,
+    /// The number of `receipts` that mark a withdrawal. Not part of a snapshot.
+    pub withdrawn_write_count: u64,
     pub lost_writes: LostWrites,
     pub revocations: Revocations,
     pub files: FileTable,
@@ -202,6 +205,7 @@ impl Catalog {
                 self.files.add_garbage(file_number, frame.length);
             }
             ControlEntry::FileHeader { .. }
+            | ControlEntry::Erased
             | ControlEntry::Commit
             | ControlEntry::CommitAfterTornWrite => {
                 self.files.add_garbage(file_number, frame.length);
@@ -249,7 +253,13 @@ impl Catalog {
             self.release_record(&id, previous);
             if location.origin() == Origin::Replica {
                 self.files.mark_stale(previous.file_number());
+            } else if previous != location {
+                self.files.add_obsolete_record(previous);
             }
+        }
+        // The store has accepted the record, so it has no retraction by the author.
+        if location.origin() == Origin::Own && self.is_write_withdrawn(&id) {
+            self.remove_receipt(&id, 0);
         }
         if location.origin() == Origin::Own && self.receipts.get(&id).is_none() {
             self.outbox.insert(id, ());
@@ -266,9 +276,25 @@ impl Catalog {
             .release_reference(location.file_number(), location.record_frame_bytes());
     }
 
-    fn remove_records(&mut self, ids: &[IdPrefix]) {
-        for entry in self.index.remove_batch(ids) {
-            self.release_record(&entry.id, Location::from_entry(&entry));
+    fn remove_records(&mut self, ids: &[IdPrefix]) -> Vec<IndexEntry> {
+        let entries = self.index.remove_batch(ids);
+        for entry in &entries {
+            self.release_record(&entry.id, Location::from_entry(entry));
+        }
+        entries
+    }
+
+    fn remove_obsolete_records(&mut self, ids: &[IdPrefix]) {
+        for entry in self.remove_records(ids) {
+            self.files.add_obsolete_record(Location::from_entry(&entry));
+        }
+    }
+
+    fn remove_receipt(&mut self, id: &IdPrefix, garbage_bytes: u64) {
+        if let Some(receipt) = self.receipts.remove(id) {
+            (self.files).release_reference(receipt.location.file_number(), garbage_bytes);
+            let withdrawn_count = u64::from(receipt.saved_at == WITHDRAWAL_TIME);
+            self.withdrawn_write_count = self.withdrawn_write_count.saturating_sub(withdrawn_count);
         }
     }
 
@@ -284,23 +310,30 @@ impl Catalog {
             .filter(is_deleted)
             .map(|(id, _)| *id)
             .collect();
-        self.remove_records(&ids);
+        self.remove_obsolete_records(&ids);
     }
 
     /// Compaction can move a record past its receipt, so the records need not be indexed yet.
     fn apply_receipt(&mut self, ids: &[IdPrefix], receipt: ReceiptEntry) {
         self.applied_id_count += ids.len() as u64;
+        let is_withdrawal = receipt.saved_at == WITHDRAWAL_TIME;
+        if is_withdrawal {
+            self.index_staged_records();
+            self.remove_obsolete_records(ids);
+        }
         for id in ids {
+            // A save can finish after the withdrawal.
+            if !is_withdrawal && self.is_write_withdrawn(id) {
+                continue;
+            }
             self.outbox.remove(id);
             self.lost_writes.remove_id(id);
             self.revocations.ids.remove(id);
             self.files.add_reference(receipt.location.file_number());
-            if let Some(previous) = self.receipts.insert(*id, receipt) {
-                // The ID count of the previous frame is unknown; the new frame's share estimates it.
-                let garbage_bytes = receipt.location.content_bytes() / ids.len() as u64;
-                self.files
-                    .release_reference(previous.location.file_number(), garbage_bytes);
-            }
+            // The ID count of the previous frame is unknown; the new frame's share estimates it.
+            self.remove_receipt(id, receipt.location.content_bytes() / ids.len() as u64);
+            self.receipts.insert(*id, receipt);
+            self.withdrawn_write_count += u64::from(is_withdrawal);
         }
     }
 
@@ -308,11 +341,10 @@ impl Catalog {
     pub fn apply_revocation(&mut self, ids: &[IdPrefix], frame_bytes: u64) {
         self.applied_id_count += ids.len() as u64;
         for id in ids {
-            if let Some(previous) = self.receipts.remove(id) {
-                let garbage_bytes = frame_bytes / ids.len() as u64;
-                self.files
-                    .release_reference(previous.location.file_number(), garbage_bytes);
+            if self.is_write_withdrawn(id) {
+                continue;
             }
+            self.remove_receipt(id, frame_bytes / ids.len() as u64);
             let is_new = self.revocations.ids.insert(*id, ()).is_none();
             self.revocations.total_count += u64::from(is_new);
             if self.is_own_record(id) {

@@ -1,6 +1,7 @@
 //! The in-memory index: a copy-on-write B+ tree in ID order whose branches carry fingerprints.
 
 mod accumulator;
+mod addresses;
 mod leaf;
 mod node;
 mod query;
