@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use futures::future::join_all;
-use lumen_core::{RecordError, VerifiedRecord, verify_batch};
+use lumen_core::{Record, RecordError, VerifiedRecord, verify_batch};
 use lumen_store::{Origin, Store, StoreError};
 use tokio::sync::Notify;
 
@@ -42,12 +42,14 @@ impl IngestSource {
     }
 }
 
-/// A record that is durable and indexed.
+/// A record that is durable and indexed, or whose retraction is.
 #[derive(Clone, Debug)]
 pub(crate) struct IngestedRecord {
     pub record: VerifiedRecord,
     /// False if the store already had the record.
     pub is_new: bool,
+    /// The retraction that the store has instead of the record.
+    pub retraction: Option<Record>,
 }
 
 /// Decodes and verifies `records`, on all cores if they are many. Returns one result per input.
@@ -130,12 +132,12 @@ impl Ingest {
             .map(|result| result.and_then(accept))
             .collect();
         let accepted: Vec<VerifiedRecord> = results.iter().flatten().cloned().collect();
-        let mut new_flags = self.append_records(accepted, source).await?.into_iter();
-        let mut add_flag = |record| IngestedRecord {
-            record,
-            is_new: new_flags.next() == Some(true),
+        let mut outcomes = self.append_records(accepted, source).await?.into_iter();
+        let mut add_outcome = |record| match outcomes.next().unwrap_or_default() {
+            (_, Some(_)) if source == IngestSource::Client => Err(RecordError::Withdrawn),
+            (is_new, retraction) => Ok(IngestedRecord { record, is_new, retraction }),
         };
-        let results = Vec::from_iter(results.into_iter().map(|result| result.map(&mut add_flag)));
+        let results = Vec::from_iter(results.into_iter().map(|result| result.and_then(&mut add_outcome)));
         if source == IngestSource::Client {
             // A replica that has become an own write may have had this store's vote.
             let known = results.iter().flatten().filter(|it| !it.is_new);
@@ -153,11 +155,12 @@ impl Ingest {
         Ok(results)
     }
 
+    /// For each record, whether it is new, and the retraction that withdraws it.
     async fn append_records(
         &self,
         records: Vec<VerifiedRecord>,
         source: IngestSource,
-    ) -> Result<Vec<bool>, StoreError> {
+    ) -> Result<Vec<(bool, Option<Record>)>, StoreError> {
         if records.is_empty() {
             return Ok(Vec::new());
         }
@@ -184,7 +187,11 @@ impl Ingest {
                     let new_count = new_flags.iter().copied().map(u64::from).sum();
                     received_count.fetch_add(new_count, Ordering::Relaxed);
                 }
-                Ok(new_flags)
+                let retractions = match new_flags.contains(&false) {
+                    true => store.find_retractions(&records)?,
+                    false => vec![None; records.len()],
+                };
+                Ok(new_flags.into_iter().zip(retractions).collect())
             })
             .await;
         if result.is_err() && source != IngestSource::Client {

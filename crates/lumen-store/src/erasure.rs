@@ -9,12 +9,11 @@ use std::sync::Arc;
 use bytes::BytesMut;
 use serde::{Deserialize, Serialize};
 
-use crate::frame::{FramePrefix, LogEntry, decode_frame, encode_erased_frame, is_same_frame};
-use crate::frame::read_frame_length;
+use crate::frame::{FramePrefix, LogEntry, decode_frame, encode_erased_frame, is_same_frame, read_frame_length};
 use crate::location::Location;
 use crate::log_files::{CacheMode, format_log_name, read_existing_bytes};
 use crate::reads::read_frame_bytes;
-use crate::{FileSystem, StateFiles, Store, StoreError};
+use crate::{File, FileSystem, StateFiles, Store, StoreError};
 
 const STATE_NAME: &str = "erasure";
 const FORMAT_VERSION: u16 = 1;
@@ -33,7 +32,7 @@ impl Erasure {
     fn overwrite_frames(
         &self,
         file_system: &dyn FileSystem,
-        is_selected: impl Fn(&dyn crate::File, u64, &FramePrefix) -> io::Result<bool>,
+        is_selected: impl Fn(&dyn File, u64, &FramePrefix) -> io::Result<bool>,
     ) -> io::Result<()> {
         // A shared handle could report the writer's failed fsync here instead.
         let file = file_system.open_file(&format_log_name(self.file_number))?;
@@ -62,34 +61,39 @@ pub(crate) fn finish_erasure(file_system: &Arc<dyn FileSystem>) -> Result<(), St
             && is_same_frame(prefix, &bytes)
             && !frame.is_some_and(|it| matches!(it.entry, LogEntry::Record { .. })))
     });
-    state_files.remove_value(STATE_NAME)?;
-    Ok(result?)
+    match result {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error.into()),
+        _ => state_files.remove_value(STATE_NAME),
+    }
 }
 
 impl Store {
     /// Blocks. The caller holds the maintenance lock, which excludes compaction and snapshots.
     pub(crate) fn erase_obsolete_records(&self) -> Result<(), StoreError> {
-        if (self.catalog.read().files.iter()).all(|(_, file)| file.obsolete_records.is_empty()) {
+        let file_numbers = Vec::from_iter(
+            (self.catalog.read().files.iter())
+                .filter_map(|(number, file)| (!file.obsolete_records.is_empty()).then_some(number)),
+        );
+        if file_numbers.is_empty() {
             return Ok(());
         }
-        // The entries that have made the records obsolete must be durable.
-        let mut writer = self.lock_writer();
-        writer.finish_failed_commit(&self.catalog)?;
-        let files = Vec::from_iter(
-            (self.catalog.write().files.iter_mut())
-                .map(|(number, file)| (number, std::mem::take(&mut file.obsolete_records))),
-        );
-        drop(writer);
+        // A batch that has failed gets one more attempt before its list is replaced.
+        let result = finish_erasure(&self.log_files.file_system);
         let state_files = StateFiles::new(self.log_files.file_system.clone());
-        for (file_number, mut locations) in files {
+        for file_number in file_numbers {
+            // The entries that have made the records obsolete must be durable.
+            let (mut writer, mut locations) = (self.lock_writer(), Vec::new());
+            writer.finish_failed_commit(&self.catalog)?;
+            (self.catalog.write().files).update_file(file_number, |file| {
+                locations = std::mem::take(&mut file.obsolete_records)
+            });
+            drop(writer);
             locations.sort_unstable_by_key(|location| location.0);
-            let erase_batch = |batch| self.erase_batch(&state_files, file_number, batch);
-            if let Err(error) = (locations.chunks(MAX_BATCH_FRAME_COUNT)).try_for_each(erase_batch) {
-                tracing::warn!(%error, file_number, "erasing records failed, so their file is compacted");
-                self.catalog.write().files.mark_stale(file_number);
-            }
+            (locations.chunks(MAX_BATCH_FRAME_COUNT))
+                .try_for_each(|batch| self.erase_batch(&state_files, file_number, batch))
+                .inspect_err(|_| self.catalog.write().files.mark_stale(file_number))?;
         }
-        state_files.remove_value(STATE_NAME)
+        state_files.remove_value(STATE_NAME).and(result)
     }
 
     fn erase_batch(

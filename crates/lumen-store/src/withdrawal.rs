@@ -63,9 +63,9 @@ impl Catalog {
 }
 
 impl Store {
-    /// Whether the index has an entry that may be a retraction of `id`.
-    pub fn may_have_retraction(&self, id: &IdPrefix) -> bool {
-        !self.list_candidates([*id]).is_empty()
+    /// Whether the index lacks `id`, and then has an entry that may be its retraction.
+    pub fn may_be_withdrawn(&self, id: &IdPrefix) -> bool {
+        !self.contains_record(id) && !self.list_candidates([*id]).is_empty()
     }
 
     /// Whether `id` is an own record that a retraction has removed.

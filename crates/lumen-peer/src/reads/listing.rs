@@ -6,6 +6,7 @@ use lumen_core::ranges::RangeSet;
 use lumen_core::{Address, AddressRange, IdPrefix};
 use lumen_net::MAX_BATCH_BYTES;
 use lumen_quorum::KnownHistories;
+use lumen_store::RetractionSet;
 use tokio::time::Instant;
 
 use super::Reads;
@@ -37,6 +38,7 @@ pub(crate) async fn list_records(
     let last_id = get_last_id(query.last_address);
     let mut page = RecordPage {
         records: Vec::new(),
+        retractions: Vec::new(),
         uncovered_ranges: Vec::new(),
         next_cursor: (query.cursor <= last_id).then_some(query.cursor),
     };
@@ -67,6 +69,8 @@ pub(crate) async fn list_records(
         let (mut scan, undecided_ranges) = run_step(reads, step_query).await;
         // The author tags of a few other records are equal.
         (scan.records).retain(|record| query.author.is_none_or(|author| record.author() == author));
+        let retractions = RetractionSet::from_iter(scan.records.iter().map(|it| &**it));
+        (scan.records).retain(|record| retractions.find_retraction(record).is_none());
         if scan.records.len() > max_record_count {
             scan.last_id = scan.records[max_record_count - 1].id().prefix();
             scan.records.truncate(max_record_count);
@@ -85,6 +89,7 @@ pub(crate) async fn list_records(
         page.next_cursor =
             (scan.last_id < last_id).then(|| IdPrefix::from_u128(scan.last_id.to_u128() + 1));
     }
+    page.retractions = Vec::from_iter(page.records.extract_if(.., |it| it.retraction().is_some()));
     Ok(page)
 }
 

@@ -58,6 +58,8 @@ impl Request {
 pub(super) enum GetResponse {
     Found(Bytes),
     Absent(Ballot),
+    /// Like `Absent`, with the retractions of the record by any key.
+    Retracted(Ballot, Vec<Bytes>),
 }
 
 /// The part of a query that an index decides. The entries in it are a store's **candidates**.

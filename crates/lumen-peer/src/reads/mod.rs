@@ -19,7 +19,7 @@ mod server;
 use std::sync::Arc;
 
 use lumen_core::{
-    Address, AddressRange, IdPrefix, MAX_FUTURE_OFFSET, PublicKey, Timestamp, VerifiedRecord,
+    Address, AddressRange, IdPrefix, MAX_FUTURE_OFFSET, PublicKey, Record, Timestamp, VerifiedRecord,
 };
 use lumen_query::Filter;
 use parking_lot::Mutex;
@@ -52,6 +52,10 @@ pub enum ReadError {
     /// A quorum of voters has confirmed the absence.
     #[error("the record does not exist")]
     NotFound,
+    /// Like `NotFound`, but these retractions name the record, in ID order. Without the record, nothing
+    /// proves which key was its author's.
+    #[error("the record was withdrawn")]
+    Withdrawn(Vec<Record>),
     /// The record may exist.
     #[error("no reachable holder has the record, and no quorum of voters confirms its absence")]
     Unavailable,
@@ -101,8 +105,10 @@ impl ListQuery {
 /// One page of a listing.
 #[derive(Clone, Debug)]
 pub struct RecordPage {
-    /// Distinct records in ID order.
+    /// Distinct records in ID order, without retractions.
     pub records: Vec<VerifiedRecord>,
+    /// The retractions by any key, in ID order. They match every filter, and count as records of the page.
+    pub retractions: Vec<VerifiedRecord>,
     /// Ranges passed by this page in which no quorum of voters has confirmed that it is whole.
     /// `records` may still have some of their records.
     pub uncovered_ranges: Vec<AddressRange>,

@@ -1,7 +1,7 @@
 //! Reads one record: from the own store, then from one holder, then from the voters.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +25,7 @@ use super::{ReadError, Reads, is_future_record};
 use crate::holder_selection::{
     REMAINING_VOTER_DELAY, get_saturation_margin, rank_holders, report_failure, sort_by_seniority,
 };
+use crate::ingest::verify_records;
 use crate::membership::{Freshness, PeerRecord};
 
 /// After this long without progress, a read is `Unavailable`. While responses arrive late, which shows
@@ -43,7 +44,7 @@ const REPLICA_SEARCH_DELAY: Duration = Duration::from_secs(1);
 const HEDGE_DELAY_PER_HOP: Duration = Duration::from_millis(100);
 const HEDGE_MARGIN: Duration = Duration::from_millis(100);
 
-/// Returns the first copy of the record that verifies.
+/// Returns the first copy of the record that verifies, unless the read has met its retraction.
 pub(crate) async fn read_record(reads: &Reads, id: RecordId) -> Result<Record, ReadError> {
     let _permit = reads
         .read_permits
@@ -53,6 +54,8 @@ pub(crate) async fn read_record(reads: &Reads, id: RecordId) -> Result<Record, R
         group: RequestGroup::new(reads, None),
         id,
         record: SetOnce::new(),
+        retractions: Mutex::default(),
+        withdrawn_copy: SetOnce::new(),
         asked_ids: Mutex::default(),
     };
     let mut reading = pin!(async {
@@ -67,10 +70,13 @@ pub(crate) async fn read_record(reads: &Reads, id: RecordId) -> Result<Record, R
     if is_absent.is_err() && reads.network.is_saturated() {
         is_absent = (group.run_until_stall(REQUEST_TIMEOUT - READ_TIMEOUT, reading)).await;
     }
-    search.record.get().cloned().ok_or(match is_absent {
-        Ok(true) => ReadError::NotFound,
-        _ => ReadError::Unavailable,
-    })
+    let retractions = Vec::from_iter(search.retractions.lock().values().cloned());
+    match (search.record.get(), is_absent) {
+        (Some(record), _) => Ok(record.clone()),
+        (None, Ok(true)) if retractions.is_empty() => Err(ReadError::NotFound),
+        (None, Ok(true)) => Err(ReadError::Withdrawn(retractions)),
+        (None, _) => (search.withdrawn_copy.get().cloned()).ok_or(ReadError::Unavailable),
+    }
 }
 
 /// The state of one read.
@@ -79,6 +85,9 @@ struct RecordSearch<'a> {
     id: RecordId,
     /// The first valid copy, from any store. It ends the read.
     record: SetOnce<Record>,
+    retractions: Mutex<BTreeMap<RecordId, Record>>,
+    /// A copy that one of `retractions` withdraws. It is the result unless a quorum lacks the record.
+    withdrawn_copy: SetOnce<Record>,
     asked_ids: Mutex<BTreeSet<PeerId>>,
 }
 
@@ -226,18 +235,36 @@ impl RecordSearch<'_> {
         let result = match peer.peer_id() == reads.identity.peer_key.peer_id() {
             true => read_local_record(reads, id, &known).await,
             false => match (self.group.send_request(peer, Request::Get(id, known))).await? {
-                GetResponse::Absent(ballot) => Err(ballot),
+                GetResponse::Absent(ballot) => Err((ballot, Vec::new())),
+                GetResponse::Retracted(ballot, encoded) => {
+                    Err((ballot, verify_retractions(reads, id, encoded).await?))
+                }
                 GetResponse::Found(bytes) => Ok(verify_copy(reads, peer.peer_id(), id, bytes)?),
             },
         };
-        Some(result.map_or_else(
-            |ballot| ballot,
-            |record| {
-                let _ = self.record.set(record);
+        let mut retractions = self.retractions.lock();
+        Some(match result {
+            Ok(record) => {
+                let _ = match retractions.values().any(|it| it.withdraws(&record)) {
+                    true => self.withdrawn_copy.set(record),
+                    false => self.record.set(record),
+                };
                 Ballot::default()
-            },
-        ))
+            }
+            Err((ballot, found)) => {
+                retractions.extend(found.into_iter().map(|it| (it.id(), it)));
+                ballot
+            }
+        })
     }
+}
+
+/// `None` unless all of `encoded` are valid retractions of `id`.
+async fn verify_retractions(reads: &Reads, id: RecordId, encoded: Vec<Bytes>) -> Option<Vec<Record>> {
+    let results = verify_records(reads, encoded).await.into_iter();
+    let records = results.map(|result| result.ok().map(VerifiedRecord::into_record));
+    let is_valid = |record: &Record| record.retraction().is_some_and(|it| it.target == id);
+    records.map(|record| record.filter(is_valid)).collect()
 }
 
 /// `None` unless `bytes` are the valid record, and it is not from the future. The wrong time may be

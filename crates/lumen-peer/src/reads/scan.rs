@@ -29,6 +29,11 @@ pub(super) fn get_last_id(address: Address) -> IdPrefix {
     IdPrefix::from_u128(u128::from(address) << 96 | u128::MAX >> 32)
 }
 
+/// A retraction matches every filter, because its target may have.
+pub(super) fn matches_filter(filter: &Filter, record: &Record) -> bool {
+    record.retraction().is_some() || filter.matches_payload(record.payload())
+}
+
 fn get_address_range(scope: &ScanScope) -> AddressRange {
     get_inclusive_range(scope.first_id.address(), scope.last_id.address())
 }
@@ -44,7 +49,7 @@ pub(super) async fn scan_local_records(
     let mut ballot = close_ballot(reads, open_ballot, &known_histories);
     match result {
         Ok(Ok((scan, candidates))) => {
-            let missing_ids = scan.missing_ids.iter();
+            let missing_ids = (scan.missing_ids.iter()).filter(|id| !reads.store.may_be_withdrawn(id));
             ballot.withhold_votes(missing_ids.map(|id| AddressRange::new(id.address(), 1)));
             let page = ScanPage {
                 last_id: scan.last_id,
@@ -286,7 +291,7 @@ impl StoreScan {
         }
         if let Some(filter) = &self.filter {
             let discarded =
-                records.extract_if(.., |record| !filter.matches_payload(record.payload()));
+                records.extract_if(.., |record| !matches_filter(filter, record));
             self.discarded_bytes += discarded.map(|record| record.bytes().len()).sum::<usize>();
             // Copies release the allocations that these records share with the omitted ones.
             let copy_record =

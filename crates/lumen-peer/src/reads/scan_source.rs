@@ -11,7 +11,7 @@ use super::message::{
     LARGE_TARGET_BYTES, Mismatch, Request, ScanOutcome, ScanRequest, ScanResponse, ScanScope,
 };
 use super::request_group::RequestGroup;
-use super::scan::scan_local_records;
+use super::scan::{matches_filter, scan_local_records};
 use super::{Reads, is_future_record};
 use crate::ingest::verify_records;
 use crate::membership::PeerRecord;
@@ -227,7 +227,7 @@ async fn verify_new_records(
         return Some(records);
     };
     let check_payloads = move || {
-        let is_valid = (records.iter()).all(|record| filter.matches_payload(record.payload()));
+        let is_valid = (records.iter()).all(|record| matches_filter(&filter, record));
         is_valid.then_some(records)
     };
     reads.executor().run_compute_job(check_payloads).await

@@ -3,6 +3,7 @@
 use lumen_core::{AddressRange, Record, RecordId};
 use lumen_net::{NetError, Stream, TransferProgress, encode_batch};
 use lumen_quorum::{Ballot, KnownHistories, OpenBallot};
+use lumen_store::Store;
 use tokio::time::timeout;
 
 use super::Reads;
@@ -11,6 +12,9 @@ use super::message::{
     ScanResponse,
 };
 use super::scan::scan_local_records;
+
+/// The most retractions of one record in a response.
+const MAX_RETRACTION_COUNT: usize = 256;
 
 /// Serves one request of the read service. A response may take as long as the reader's link needs,
 /// because the response budget preempts a stalled one.
@@ -35,8 +39,11 @@ pub(crate) async fn handle_stream(reads: &Reads, mut stream: Stream) -> Result<(
                     let response = GetResponse::Found(record.bytes().clone());
                     stream.sender.send_urgent_response(&response).await
                 }
-                Err(ballot) => {
-                    let response = GetResponse::Absent(ballot);
+                Err((ballot, retractions)) => {
+                    let response = match Vec::from_iter(retractions.iter().map(|it| it.bytes().clone())) {
+                        encoded if encoded.is_empty() => GetResponse::Absent(ballot),
+                        encoded => GetResponse::Retracted(ballot, encoded),
+                    };
                     stream.sender.send_message(&response).await
                 }
             }
@@ -76,29 +83,36 @@ pub(crate) async fn handle_stream(reads: &Reads, mut stream: Stream) -> Result<(
     }
 }
 
-/// The record, or else a ballot. It has no vote if the record is indexed but unreadable.
+/// The record, or else a ballot and the record's retractions. The ballot has no vote if one of those is
+/// indexed but unreadable.
 pub(super) async fn read_local_record(
     reads: &Reads,
     id: RecordId,
     known: &KnownHistories,
-) -> Result<Record, Ballot> {
+) -> Result<Record, (Ballot, Vec<Record>)> {
     let range = AddressRange::new(id.address(), 1);
     let open_ballot = reads.voting.open_ballot(&[range]);
-    let mut is_unreadable = false;
-    if reads.store.contains_record(&id.prefix()) {
-        match (reads.run_store_job(move |store| store.read_record(&id))).await {
-            Ok(Some(record)) => return Ok(record),
-            // A damaged copy has ended the vote by leaving the index, or only the prefix is equal.
-            Ok(None) => {}
-            Err(error) => {
-                tracing::warn!(%id, %error, "reading a record failed");
-                is_unreadable = true;
-            }
+    let (mut retractions, mut is_unreadable) = (Vec::new(), false);
+    // A retraction is indexed before its target is removed, so it is looked up second.
+    if reads.store.contains_record(&id.prefix()) || reads.store.may_be_withdrawn(&id.prefix()) {
+        let read = move |store: &Store| (store.read_record(&id), store.read_retractions(&id));
+        let (record, result) = reads.run_store_job(read).await;
+        if let Some(error) = record.as_ref().err().or(result.as_ref().err()) {
+            tracing::warn!(%id, %error, "reading a record failed");
+            is_unreadable = true;
+        }
+        retractions = result.unwrap_or_default();
+        // Otherwise a damaged copy has ended the vote by leaving the index, or only the prefix is equal.
+        if let Ok(Some(record)) = record
+            && !retractions.iter().any(|it| it.withdraws(&record))
+        {
+            return Ok(record);
         }
     }
+    retractions.truncate(MAX_RETRACTION_COUNT);
     let mut ballot = close_ballot(reads, open_ballot, known);
     ballot.withhold_votes(is_unreadable.then_some(range));
-    Err(ballot)
+    Err((ballot, retractions))
 }
 
 /// Members of another wire version save without voters, so a peer that hears them confirms no absence.

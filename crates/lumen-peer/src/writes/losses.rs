@@ -5,13 +5,15 @@
 
 use std::sync::Arc;
 
-use lumen_core::{Problem, RecordId};
+use lumen_core::{Problem, RecordError, RecordId};
 use lumen_store::{StoreError, WriteState};
 
 use super::timing::SLOW_SAVE_LATENCY;
 use super::{WriteError, WriteResult, WriteStatus, Writes, write_records};
 use crate::PeerStatus;
 use crate::reads::{ReadError, Reads, read_record};
+
+pub(super) const WITHDRAWN_STATUS: WriteStatus = WriteStatus::Refused(RecordError::Withdrawn);
 
 /// The current result of an earlier write; `None` if this peer never took the record.
 pub(crate) async fn get_write_result(
@@ -38,6 +40,7 @@ pub(crate) async fn get_write_result(
     match stored? {
         (Some(WriteState::Pending), _) => writes.add_pending_replicas([&mut result]),
         (Some(WriteState::Saved { replicas, .. }), _) => result.set_saved(replicas),
+        (Some(WriteState::Withdrawn), _) => result.status = WITHDRAWN_STATUS,
         (None, false) if !writes.store.has_unidentified_writes() => return Ok(None),
         (None, is_lost) => result = Box::pin(recover_write(writes, reads, id, is_lost)).await?,
     }
@@ -52,8 +55,9 @@ async fn recover_write(
     id: RecordId,
     is_lost: bool,
 ) -> Result<WriteResult, WriteError> {
+    let author = writes.identity.author_key.public_key();
     match read_record(reads, id).await {
-        Ok(record) if is_lost || record.author() == writes.identity.author_key.public_key() => {
+        Ok(record) if is_lost || record.author() == author => {
             let records = vec![record.bytes().clone()];
             let result =
                 (write_records(writes, records, SLOW_SAVE_LATENCY.into()).await?).remove(0);
@@ -62,9 +66,12 @@ async fn recover_write(
                 _ => Ok(result),
             }
         }
-        Err(ReadError::NotFound) if is_lost => Ok(WriteResult::new(id, WriteStatus::Lost)),
+        Err(ReadError::Withdrawn(retractions)) if retractions.iter().any(|it| it.author() == author) => {
+            Ok(WriteResult::new(id, WITHDRAWN_STATUS))
+        }
+        Err(ReadError::NotFound | ReadError::Withdrawn(_)) if is_lost => Ok(WriteResult::new(id, WriteStatus::Lost)),
         Err(ReadError::Unavailable | ReadError::Overloaded) => Err(WriteError::StatusUnavailable),
-        Ok(_) | Err(ReadError::NotFound) => {
+        Ok(_) | Err(ReadError::NotFound | ReadError::Withdrawn(_)) => {
             let message = "damage on disk may have destroyed writes with their IDs, so it is unknown \
                 whether this peer took this record; submit it again";
             Err(StoreError::from(std::io::Error::other(message)).into())

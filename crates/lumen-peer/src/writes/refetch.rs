@@ -22,6 +22,8 @@ const ABSENT_IDS_PER_PASS: usize = 16;
 
 enum FetchResult {
     Found(VerifiedRecord),
+    /// The network lacks the record, and has this retraction by the own author key.
+    Withdrawn(VerifiedRecord),
     /// The holders' answers prove that the network lacks the record.
     Absent,
     Inconclusive,
@@ -74,7 +76,7 @@ async fn fetch_missing_records(
     for ids in ids.chunks(RECORDS_PER_APPEND) {
         let fetches = stream::iter(ids.to_vec()).map(|id| fetch_record(reads, id));
         let results: Vec<_> = fetches.buffered(CONCURRENT_FETCH_COUNT).collect().await;
-        let mut records = Vec::new();
+        let (mut records, mut withdrawn_ids) = (Vec::new(), Vec::new());
         for (id, result) in ids.iter().zip(results) {
             match result {
                 FetchResult::Found(record) => {
@@ -84,11 +86,18 @@ async fn fetch_missing_records(
                     }
                     records.push(Ok(record));
                 }
+                FetchResult::Withdrawn(retraction) => {
+                    records.push(Ok(retraction));
+                    withdrawn_ids.push(*id);
+                }
                 FetchResult::Absent if !retried_ids.contains(id) => absent_ids.push_back(*id),
                 FetchResult::Absent | FetchResult::Inconclusive => {}
             }
         }
         ingest.accept_records(records, IngestSource::Client).await?;
+        if !withdrawn_ids.is_empty() {
+            (ingest.run_store_job(|store| store.mark_withdrawn(withdrawn_ids))).await?;
+        }
     }
     Ok(())
 }
@@ -109,8 +118,23 @@ async fn fetch_record(reads: &Reads, id: IdPrefix) -> FetchResult {
     match page.records.pop() {
         Some(record) if record.id().prefix() == id => FetchResult::Found(record),
         _ if page.uncovered_ranges.is_empty() && page.next_cursor != Some(id) => {
-            FetchResult::Absent
+            fetch_retraction(reads, id).await
         }
         _ => FetchResult::Inconclusive,
     }
+}
+
+async fn fetch_retraction(reads: &Reads, id: IdPrefix) -> FetchResult {
+    let query = ListQuery {
+        cursor: IdPrefix::from_u128(u128::from(id.address()) << 96),
+        last_address: id.address(),
+        author: Some(reads.identity.author_key.public_key()),
+        ..ListQuery::new(RECORDS_PER_APPEND)
+    };
+    let Ok(page) = list_records(reads, query).await else {
+        return FetchResult::Inconclusive;
+    };
+    (page.retractions.into_iter())
+        .find(|record| record.retraction().is_some_and(|it| it.target.prefix() == id))
+        .map_or(FetchResult::Absent, FetchResult::Withdrawn)
 }

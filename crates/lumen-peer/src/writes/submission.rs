@@ -11,6 +11,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
 use super::grouping::OutgoingRecord;
+use super::losses::WITHDRAWN_STATUS;
 use super::queue::{SendQueue, WaiterKey};
 use super::timing::{ROUND_TRIP_TIME, SLOW_SAVE_LATENCY, TARGET_SAVE_LATENCY};
 use super::{MAX_SUBMITTED_BYTES, WriteError, WriteResult, WriteStatus, WriteTimeout, Writes};
@@ -114,6 +115,11 @@ async fn save_records(
     for waiter in &mut waiters.remaining {
         if let Ok(replicas) = waiter.receiver.try_recv() {
             results[waiter.result_index].set_saved(replicas);
+        }
+    }
+    for result in (results.iter_mut()).filter(|result| result.status == WriteStatus::Pending) {
+        if writes.store.is_write_withdrawn(&result.id.prefix()) {
+            result.status = WITHDRAWN_STATUS;
         }
     }
     let pending_results = (results.iter()).filter(|result| result.status == WriteStatus::Pending);
@@ -225,6 +231,8 @@ impl<'a> Waiters<'a> {
                 }
                 self.remaining.pop_front();
             }
+            let store = &self.writes.store;
+            self.remove_if(|waiter| store.is_write_withdrawn(&waiter.key.0));
         }
     }
 }

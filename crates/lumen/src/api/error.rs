@@ -106,7 +106,7 @@ impl IntoResponse for ApiError {
 impl From<ReadError> for ApiError {
     fn from(error: ReadError) -> Self {
         match error {
-            ReadError::NotFound => Self::NotFound(error.to_string()),
+            ReadError::NotFound | ReadError::Withdrawn(_) => Self::NotFound(error.to_string()),
             ReadError::Unavailable => Self::Unavailable(error.to_string()),
             ReadError::Overloaded => Self::Overloaded,
         }

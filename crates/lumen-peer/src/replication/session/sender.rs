@@ -93,10 +93,15 @@ async fn prepare_batch(
         replication.slice.apply_store_damage();
         let read_ids = BTreeSet::from_iter(records.iter().map(|record| record.id().prefix()));
         let unread = Vec::from_iter(entries.into_iter().filter(|it| !read_ids.contains(&it.id)));
-        if !session.add_unconfirmed_records(unread.iter().map(|entry| entry.id)) {
+        // The retraction is not in the snapshot, so a withdrawal during the round costs a vote too.
+        if !session.add_unconfirmed_records(unread.iter().map(|entry| entry.id))
+            && !(unread.iter()).all(|entry| replication.store.may_be_withdrawn(&entry.id))
+        {
             return Err(SyncError::RecordMissing);
         }
-        session.withhold_records(unread, Withheld::All).await?;
+        if session.round.is_some() {
+            session.withhold_records(unread, Withheld::All).await?;
+        }
     }
     let encode = move || {
         let batch = Batch {
