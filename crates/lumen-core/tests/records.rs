@@ -138,3 +138,47 @@ fn truncated_record_stream_names_the_record_index() {
         assert_eq!(result, Err(RecordStreamError { record_index: 1 }));
     }
 }
+
+#[test]
+fn retraction_lies_at_its_target_and_withdraws_only_with_its_key_and_timestamp() {
+    let [key, other_key] = [1, 2].map(|seed| SecretKey::from_bytes([seed; 32]));
+    let target = VerifiedRecord::sign(&key, Timestamp(7), b"orchid").unwrap();
+    let sign = |key, timestamp_us, target: &Record, successor| {
+        let target = target.id();
+        VerifiedRecord::sign_retraction(key, Timestamp(timestamp_us), Retraction { target, successor })
+    };
+    let retractions = [
+        sign(&key, 7, &target, None),
+        sign(&key, 7, &target, Some(RecordId([3; 32]))),
+        sign(&other_key, 7, &target, None),
+        sign(&key, 8, &target, None),
+    ];
+    let effects = retractions.each_ref().map(|it| it.withdraws(&target));
+    assert_eq!(effects, [true, true, false, false]);
+    assert!(!sign(&key, 7, &retractions[0], None).withdraws(&retractions[0]));
+    assert_eq!(retractions[1].retraction().unwrap().successor, Some(RecordId([3; 32])));
+    let mut ids = std::collections::BTreeSet::from([target.id().prefix()]);
+    for retraction in &retractions {
+        assert_eq!(retraction.address(), target.address());
+        assert_eq!(retraction.id(), RecordId::from_record_bytes(retraction.bytes()));
+        assert!(ids.insert(retraction.id().prefix()));
+    }
+    let records = Vec::from_iter(retractions.iter().chain([&target]).cycle().take(40).cloned());
+    let verified = verify_batch(records.iter().map(|it| it.bytes().clone()));
+    assert!(verified.into_iter().map(Result::unwrap).eq(records));
+}
+
+#[test]
+fn changing_the_version_turns_no_record_into_a_retraction_or_back() {
+    let key = SecretKey::from_bytes([1; 32]);
+    let verify_as = |version, record: VerifiedRecord| {
+        VerifiedRecord::verify([&[version], &record.bytes()[1..]].concat().into()).unwrap_err()
+    };
+    let sign = |payload: &[u8]| VerifiedRecord::sign(&key, Timestamp(0), payload).unwrap();
+    assert_eq!(sign(&[0; 32]).retraction(), None);
+    assert_eq!(verify_as(RETRACTION_VERSION, sign(&[0; 32])), RecordError::InvalidSignature);
+    assert_eq!(verify_as(RETRACTION_VERSION, sign(&[0; 33])).code(), "malformed_record");
+    let retraction = Retraction { target: RecordId([0; 32]), successor: None };
+    let retraction = VerifiedRecord::sign_retraction(&key, Timestamp(0), retraction);
+    assert_eq!(verify_as(RECORD_VERSION, retraction), RecordError::InvalidSignature);
+}

@@ -7,9 +7,10 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::BytesMut;
+use lumen_core::IdPrefix;
 use serde::{Deserialize, Serialize};
 
-use crate::frame::{FramePrefix, LogEntry, decode_frame, encode_erased_frame, is_same_frame, read_frame_length};
+use crate::frame::{Frame, LogEntry, decode_frame, encode_erased_frame, is_same_frame};
 use crate::location::Location;
 use crate::log_files::{CacheMode, format_log_name, read_existing_bytes};
 use crate::reads::read_frame_bytes;
@@ -20,11 +21,11 @@ const FORMAT_VERSION: u16 = 1;
 /// Bounds the size of `erasure.state`, and the time for which an erasure delays appends.
 const MAX_BATCH_FRAME_COUNT: usize = 4096;
 
-/// Frames of one log file, each with its offset.
+/// Frames of one log file, each with its offset, length and ID.
 #[derive(Serialize, Deserialize)]
 struct Erasure {
     file_number: u32,
-    frames: Vec<(u64, FramePrefix)>,
+    frames: Vec<(u64, usize, IdPrefix)>,
 }
 
 impl Erasure {
@@ -32,14 +33,14 @@ impl Erasure {
     fn overwrite_frames(
         &self,
         file_system: &dyn FileSystem,
-        is_selected: impl Fn(&dyn File, u64, &FramePrefix) -> io::Result<bool>,
+        is_selected: impl Fn(&dyn File, u64, &[u8]) -> io::Result<bool>,
     ) -> io::Result<()> {
         // A shared handle could report the writer's failed fsync here instead.
         let file = file_system.open_file(&format_log_name(self.file_number))?;
-        for (offset, prefix) in &self.frames {
-            if is_selected(&*file, *offset, prefix)? {
-                let frame = encode_erased_frame(prefix, self.file_number, *offset);
-                file.write_all_at(&frame, *offset)?;
+        for &(offset, length, id) in &self.frames {
+            let frame = encode_erased_frame(id, length, self.file_number, offset);
+            if is_selected(&*file, offset, &frame)? {
+                file.write_all_at(&frame, offset)?;
             }
         }
         file.sync_data()
@@ -53,12 +54,11 @@ pub(crate) fn finish_erasure(file_system: &Arc<dyn FileSystem>) -> Result<(), St
     let Some(erasure) = state_files.read_value::<Erasure>(STATE_NAME, FORMAT_VERSION)? else {
         return Ok(());
     };
-    let result = erasure.overwrite_frames(&**file_system, |file, offset, prefix| {
-        let length = read_frame_length(prefix).unwrap_or(0);
-        let bytes = read_existing_bytes(file, offset..offset + length as u64, &mut BytesMut::new())?;
+    let result = erasure.overwrite_frames(&**file_system, |file, offset, erased_frame| {
+        let range = offset..offset.saturating_add(erased_frame.len() as u64);
+        let bytes = read_existing_bytes(file, range, &mut BytesMut::new())?;
         let frame = decode_frame(&bytes, 0, erasure.file_number, offset);
-        Ok(bytes.len() == length
-            && is_same_frame(prefix, &bytes)
+        Ok(is_same_frame(erased_frame, &bytes)
             && !frame.is_some_and(|it| matches!(it.entry, LogEntry::Record { .. })))
     });
     match result {
@@ -106,10 +106,14 @@ impl Store {
         for &location in locations {
             let bytes = read_frame_bytes(&self.log_files, location, CacheMode::Cached)?;
             // The length in a damaged header could extend over other frames.
-            match decode_frame(&bytes, 0, file_number, location.offset()).and(bytes.first_chunk()) {
-                Some(prefix) => frames.push((location.offset(), *prefix)),
+            match decode_frame(&bytes, 0, file_number, location.offset()) {
+                Some(Frame { offset, length, entry: LogEntry::Record { id, .. } }) => frames.push((offset, length as usize, id)),
+                Some(_) => {}
                 None => self.catalog.write().files.mark_stale(file_number),
             }
+        }
+        if frames.is_empty() {
+            return Ok(());
         }
         let erasure = Erasure {
             file_number,

@@ -31,8 +31,6 @@ const KIND_OWN: u8 = 2;
 const KIND_CONTROL: u8 = 3;
 const KIND_ERASED: u8 = 4;
 
-/// The header of a record's frame and the start of its body, which has only bytes of the ID.
-pub(crate) type FramePrefix = [u8; RECORD_OVERHEAD_BYTES as usize];
 
 /// A log entry and its position in a log file.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -73,7 +71,8 @@ pub enum ControlEntry {
     Commit,
     /// Like `Commit`, but invalid bytes since the previous commit are torn writes.
     CommitAfterTornWrite,
-    /// Deletes replicas, unless they were appended again after the named position.
+    /// Deletes replicas, unless they were appended again after the named position. An erased record
+    /// decodes as its own tombstone.
     Tombstones {
         /// The file that held the records.
         file_number: u32,
@@ -95,8 +94,6 @@ pub enum ControlEntry {
         /// The compacted file.
         file_number: u32,
     },
-    /// What remains of a record's frame that was overwritten.
-    Erased,
 }
 
 impl LogEntry {
@@ -161,18 +158,21 @@ fn write_header(frame: &mut [u8], kind: u8, file_number: u32, offset: u64) {
     header[MARKER.len()..].copy_from_slice([descriptor, checksum].as_flattened());
 }
 
-/// The frame that overwrites the one with `prefix`. It has the same length, and zeros after the prefix.
-pub(crate) fn encode_erased_frame(prefix: &FramePrefix, file_number: u32, offset: u64) -> Vec<u8> {
-    let mut frame = prefix.to_vec();
-    frame.resize(read_frame_length(prefix).unwrap_or(0).max(prefix.len()), 0);
+/// The frame that overwrites the one of the record `id`. It has the same `length`, and zeros after the ID.
+pub(crate) fn encode_erased_frame(id: IdPrefix, length: usize, file_number: u32, offset: u64) -> Vec<u8> {
+    let mut frame = [&[MARKER_BYTE; HEADER_BYTES][..], &id.0].concat();
+    escape_body(&mut frame, HEADER_BYTES);
+    frame.resize(length.clamp(frame.len(), MAX_FRAME_BYTES), 0);
     write_header(&mut frame, KIND_ERASED, file_number, offset);
     frame
 }
 
-/// Whether `buffer` has those bytes of `prefix` that an erasure does not change.
-pub(crate) fn is_same_frame(prefix: &FramePrefix, buffer: &[u8]) -> bool {
-    read_frame_length(buffer) == read_frame_length(prefix)
-        && buffer.get(HEADER_BYTES..prefix.len()) == Some(&prefix[HEADER_BYTES..])
+/// Whether `buffer` has the length and the ID of `erased_frame`, which no overwrite changes.
+pub(crate) fn is_same_frame(erased_frame: &[u8], buffer: &[u8]) -> bool {
+    let id_range = HEADER_BYTES..RECORD_OVERHEAD_BYTES as usize;
+    buffer.len() == erased_frame.len()
+        && read_frame_length(buffer) == Some(buffer.len())
+        && buffer[id_range.clone()] == erased_frame[id_range]
 }
 
 /// Decodes the frame at `buffer[start..]`, which was read from `offset` in the file `file_number`.
@@ -200,7 +200,11 @@ pub(crate) fn decode_frame(
         KIND_REPLICA => decode_record_entry(body, Origin::Replica)?,
         KIND_OWN => decode_record_entry(body, Origin::Own)?,
         KIND_CONTROL => LogEntry::Control(postcard::from_bytes(&body).ok()?),
-        KIND_ERASED => LogEntry::Control(ControlEntry::Erased),
+        // The record had superseded its earlier copies, whose files may be gone.
+        KIND_ERASED => LogEntry::Control(ControlEntry::Tombstones {
+            file_number,
+            records: vec![(IdPrefix(*body.first_chunk()?), offset)],
+        }),
         _ => return None,
     };
     Some(Frame {

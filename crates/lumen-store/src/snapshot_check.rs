@@ -7,7 +7,7 @@ use lumen_core::IdPrefix;
 use crate::Origin;
 use crate::catalog::Catalog;
 use crate::file_system::{format_temporary_name, remove_file_if_present};
-use crate::frame::{Frame, LogEntry, decode_frame};
+use crate::frame::{ControlEntry, Frame, LogEntry, decode_frame};
 use crate::location::Location;
 use crate::log_files::{CacheMode, LogFiles, format_log_name};
 use crate::log_reader::LogReader;
@@ -90,7 +90,14 @@ fn find_contradicting_file(
 
 fn is_frame_of_record(frame: &Frame, expected_id: IdPrefix, location: Location) -> bool {
     frame.offset == location.offset()
-        && matches!(frame.entry, LogEntry::Record { id, .. } if id == expected_id)
+        && match &frame.entry {
+            LogEntry::Record { id, .. } => *id == expected_id,
+            // The record was erased after the snapshot.
+            LogEntry::Control(ControlEntry::Tombstones { records, .. }) => {
+                *records == [(expected_id, frame.offset)]
+            }
+            LogEntry::Control(_) => false,
+        }
 }
 
 fn has_contradicting_frame(log_files: &LogFiles, catalog: &Catalog, file_number: u32) -> bool {

@@ -13,7 +13,7 @@ mod queue;
 use std::sync::{Arc, Weak};
 
 pub use leave::LeaveProgress;
-use lumen_core::{Problem, RingMap};
+use lumen_core::{AddressRange, Problem, RingMap};
 use lumen_quorum::Lineage;
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -105,6 +105,12 @@ impl Repair {
             is_auditing: queue.is_auditing(Instant::now()),
             is_handoff_stalled: queue.is_stalled(Task::Handoff),
         }
+    }
+
+    /// Makes the next audit offer the saves in `ranges` again, which fetches their retractions.
+    pub fn repeat_audit(&self, ranges: Vec<AddressRange>) {
+        let audited_lineages = &mut self.state.lock().audited_lineages;
+        ranges.into_iter().for_each(|range| audited_lineages.remove(range));
     }
 
     fn request_task(&self, task: Task) {

@@ -205,4 +205,6 @@ pub struct Summary {
     pub ballot: Option<Ballot>,
     /// The sender's states in the range, from before its snapshot until now.
     pub chunks: Vec<Chunk>,
+    /// In a [`Purpose::Handoff`], the retractions that the responder has instead of received records.
+    pub retractions: Vec<Bytes>,
 }

@@ -105,6 +105,8 @@ pub struct Acknowledgement {
     /// forwarding peer can renumber them.
     bitmap: Vec<u8>,
     signature: Signature,
+    /// Whether the peer may have a retraction instead of one of the records. It is only a hint, and unsigned.
+    pub has_retraction: bool,
 }
 
 impl Acknowledgement {
@@ -126,6 +128,7 @@ impl Acknowledgement {
             ballot,
             bitmap: encode_bitmap(indices),
             signature: key.sign_message(ACKNOWLEDGEMENT_CONTEXT, digest.as_bytes()),
+            has_retraction: false,
         }
     }
 

@@ -124,6 +124,9 @@ impl BatchSender {
     /// Counts an acknowledgement that is verified, or this peer's.
     pub fn add_acknowledgement(&self, acknowledgement: Acknowledgement, request_indices: &[usize]) {
         let indices = acknowledgement.select_indices(request_indices);
+        if acknowledgement.has_retraction && self.relay.is_none() {
+            (self.writes.repair).repeat_audit(list_ballot_ranges(&self.batch.ids));
+        }
         let (replica, ballot) = (acknowledgement.replica.clone(), &acknowledgement.ballot);
         (self.tally.lock()).add_acknowledgement(replica, ballot, &indices);
         self.updates.send_replace(false);

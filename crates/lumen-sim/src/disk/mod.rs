@@ -301,6 +301,13 @@ impl SimulatedDisk {
             .collect()
     }
 
+    /// Whether any file has `bytes`, as a process reads it or as a power loss would leave it.
+    pub fn contains_bytes(&self, bytes: &[u8]) -> bool {
+        let files = [self.read_files(), self.clone_durable_image().read_files()];
+        let mut contents = files.iter().flat_map(BTreeMap::values);
+        contents.any(|content| memchr::memmem::find(content, bytes).is_some())
+    }
+
     /// Returns the total length of the files.
     pub fn get_used_bytes(&self) -> u64 {
         self.0.lock().get_used_bytes()

@@ -29,6 +29,7 @@ mod reads;
 mod recheck;
 mod recovery;
 mod request_costs;
+mod retractions;
 mod ring_merge;
 mod ring_recovery;
 mod suspend;

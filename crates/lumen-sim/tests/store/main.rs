@@ -9,6 +9,7 @@ mod log_loss;
 mod model;
 mod read_errors;
 mod restores;
+mod retractions;
 mod space;
 mod support;
 mod verification;

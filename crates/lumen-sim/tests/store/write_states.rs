@@ -62,6 +62,7 @@ fn no_write_is_falsely_saved_or_forgotten_after_damage() {
                 match store.get_write_state(id).unwrap() {
                     Some(WriteState::Saved { .. }) => assert!(is_saved, "seed {seed}"),
                     Some(WriteState::Pending) => assert!(store.contains_record(id), "seed {seed}"),
+                    Some(WriteState::Withdrawn) => panic!("seed {seed}"),
                     None => assert!(
                         (store.is_write_lost(id) || store.has_unidentified_writes())
                             && (store.get_lost_write_count() > 0 || store.has_uncounted_loss()),

@@ -205,7 +205,6 @@ impl Catalog {
                 self.files.add_garbage(file_number, frame.length);
             }
             ControlEntry::FileHeader { .. }
-            | ControlEntry::Erased
             | ControlEntry::Commit
             | ControlEntry::CommitAfterTornWrite => {
                 self.files.add_garbage(file_number, frame.length);

@@ -34,7 +34,7 @@ use self::unconfirmed::UnconfirmedAddresses;
 use super::SyncError;
 use super::frame::{BallotRequest, MIN_PROGRESS_BYTES, Offer, Purpose, Request, Summary};
 use super::monitor::RoundMonitor;
-use crate::ingest::IngestSource;
+use crate::ingest::{IngestSource, verify_records};
 use crate::replication::Replication;
 
 /// The uncompressed size of the batches that all rounds together verify and append at once.
@@ -146,6 +146,8 @@ pub(super) struct Session {
     reservation: Mutex<offers::Reservation>,
     /// The first failure among the batches, which are ingested by separate tasks.
     ingest_error: Mutex<Option<SyncError>>,
+    /// For [`Summary::retractions`].
+    retractions: Mutex<Vec<Bytes>>,
 }
 
 /// How the exchange of frames ended.
@@ -202,6 +204,7 @@ impl Session {
             reservation: offers::Reservation::new(replication.resources.reserved_bytes.clone())
                 .into(),
             ingest_error: Mutex::default(),
+            retractions: Mutex::default(),
         })
     }
 
@@ -225,11 +228,26 @@ impl Session {
             result = exchange => result?,
             never = self.report_progress() => match never {},
         };
+        if !remote_summary.retractions.is_empty() {
+            Box::pin(self.ingest_retractions(remote_summary.retractions.clone())).await?;
+        }
         Ok(SessionEnd {
             own,
             remote_summary,
             round_trips,
         })
+    }
+
+    /// Stores the retractions of own records, which no other round brings from outside the slice.
+    async fn ingest_retractions(&self, encoded: Vec<Bytes>) -> Result<(), SyncError> {
+        let replication = &self.replication;
+        let mut verified = verify_records(replication, encoded).await;
+        verified.retain(|result| {
+            let retraction = result.as_ref().ok().and_then(|record| record.retraction());
+            retraction.is_some_and(|it| replication.store.is_own_record(&it.target.prefix()))
+        });
+        (replication.ingest.accept_records(verified, IngestSource::Sync)).await?;
+        Ok(())
     }
 
     /// Tells the remote side that its frames are still being read.
@@ -269,6 +287,7 @@ impl Session {
             digest: self.with_round(Round::compute_final_digest).await.ok(),
             unconfirmed_ranges: (self.unconfirmed.as_ref())
                 .map_or_else(Vec::new, |it| it.lock().list_ranges()),
+            retractions: std::mem::take(&mut self.retractions.lock()),
             ..start_summary()
         };
         self.update_send_queue(|queue| queue.add_summary(summary.clone()));

@@ -1,0 +1,190 @@
+//! Withdrawn records: their reads, listings and writes, and the peers that missed the retraction.
+
+use std::time::Duration;
+
+use lumen_core::{Record, RecordError, RecordId, Retraction, SecretKey, VerifiedRecord};
+use lumen_peer::reads::{ListQuery, ReadError};
+use lumen_peer::writes::WriteStatus;
+use lumen_sim::{Direction, SimulatedPeer, Simulation, run_simulation};
+use tokio::time::sleep;
+
+use crate::own_records::{get_write_status, start_ring, write_pending_records};
+
+const ERASURE_TIMEOUT: Duration = Duration::from_mins(10);
+const WITHDRAWN: WriteStatus = WriteStatus::Refused(RecordError::Withdrawn);
+
+/// Returns records, and their retractions.
+fn create_pairs(simulation: &Simulation, record_count: usize) -> [Vec<VerifiedRecord>; 2] {
+    let key = simulation.create_key();
+    let sign = |it: VerifiedRecord| VerifiedRecord::sign(&key, it.timestamp(), it.payload()).unwrap();
+    let records = Vec::from_iter(simulation.create_records(record_count, 100).into_iter().map(sign));
+    let retractions = records.iter().map(|it| sign_retraction(&key, it)).collect();
+    [records, retractions]
+}
+
+fn sign_retraction(key: &SecretKey, target: &Record) -> VerifiedRecord {
+    let retraction = Retraction { target: target.id(), successor: None };
+    VerifiedRecord::sign_retraction(key, target.timestamp(), retraction)
+}
+
+async fn wait_for_erasure(simulation: &Simulation, records: &[VerifiedRecord]) {
+    let has_bytes = |peer: &SimulatedPeer| {
+        (records.iter()).any(|record| peer.disk().contains_bytes(&record.payload()[..16]))
+    };
+    for _ in 0..ERASURE_TIMEOUT.as_secs() / 10 {
+        if !simulation.get_online_peers().iter().any(has_bytes) {
+            return;
+        }
+        sleep(Duration::from_secs(10)).await;
+    }
+    panic!("a disk has a withdrawn record after {ERASURE_TIMEOUT:?}");
+}
+
+async fn assert_withdrawn(peer: &SimulatedPeer, retractions: &[VerifiedRecord]) {
+    for retraction in retractions {
+        let result = peer.peer().read_record(retraction.retraction().unwrap().target).await;
+        assert_eq!(result, Err(ReadError::Withdrawn(vec![Record::clone(retraction)])));
+    }
+}
+
+async fn list_ids(peer: &SimulatedPeer, mut query: ListQuery) -> [Vec<RecordId>; 2] {
+    let (mut records, mut retractions) = (Vec::new(), Vec::new());
+    loop {
+        let page = peer.peer().list_records(query.clone()).await.unwrap();
+        assert_eq!(page.uncovered_ranges, []);
+        records.extend(page.records);
+        retractions.extend(page.retractions);
+        let Some(cursor) = page.next_cursor else {
+            return [sort_ids(&records), sort_ids(&retractions)];
+        };
+        query.cursor = cursor;
+    }
+}
+
+fn sort_ids(records: &[VerifiedRecord]) -> Vec<RecordId> {
+    let mut ids = Vec::from_iter(records.iter().map(|record| record.id()));
+    ids.sort_unstable();
+    ids
+}
+
+#[test]
+fn withdrawn_records_leave_every_disk_and_a_returning_peer_agrees() {
+    run_simulation(1, async |simulation| {
+        let (author, peers) = start_ring(&simulation).await;
+        let [records, retractions] = create_pairs(&simulation, 200);
+        author.save_records(&records).await;
+        sleep(Duration::from_secs(120)).await;
+        peers[0].kill();
+        author.save_records(&retractions[..150]).await;
+        assert_withdrawn(&author, &retractions[..20]).await;
+        wait_for_erasure(&simulation, &records[..150]).await;
+        peers[0].start().await;
+        wait_for_erasure(&simulation, &records[..150]).await;
+        assert_withdrawn(&peers[0], &retractions[..20]).await;
+        simulation.wait_until_complete().await;
+        let report = peers[0].peer().sync_with_peer(None).await.unwrap();
+        assert_eq!((report.records_sent, report.records_received), (0, 0));
+
+        let mut query = ListQuery::new(37);
+        let retraction_ids = sort_ids(&retractions[..150]);
+        let expected = [sort_ids(&records[150..]), retraction_ids.clone()];
+        assert_eq!(list_ids(&peers[1], query.clone()).await, expected);
+        query.filter = crate::listings::create_filter("0..1");
+        assert_eq!(list_ids(&peers[1], query).await, [Vec::new(), retraction_ids]);
+
+        let request = vec![records[0].bytes().clone()];
+        let results = author.peer().write_records(request, ERASURE_TIMEOUT).await;
+        assert_eq!(results.unwrap()[0].status, WITHDRAWN);
+        assert_eq!(get_write_status(&author, records[0].id()).await, Some(WITHDRAWN));
+        for peer in simulation.get_online_peers() {
+            assert_eq!(peer.peer().get_status().problems, []);
+            assert_eq!(peer.peer().store().get_statistics().damaged_record_count, 0);
+        }
+    });
+}
+
+#[test]
+fn retraction_by_another_key_has_no_effect_and_hides_nothing() {
+    run_simulation(2, async |simulation| {
+        let peers = simulation.add_peers(8).await;
+        let ([records, retractions], key) = (create_pairs(&simulation, 2), simulation.create_key());
+        let foreign = Vec::from_iter(records.iter().map(|it| sign_retraction(&key, it)));
+        peers[1].save_records(&foreign[..1]).await;
+        peers[0].save_records(&records).await;
+        peers[1].save_records(&foreign[1..]).await;
+        sleep(ERASURE_TIMEOUT).await;
+        for record in &records {
+            assert!(peers.iter().all(|peer| peer.has_record(record.id())));
+            assert_eq!(peers[1].peer().read_record(record.id()).await.as_ref(), Ok(&**record));
+        }
+        assert_eq!(list_ids(&peers[2], ListQuery::new(9)).await[0], sort_ids(&records));
+        peers[0].save_records(&retractions).await;
+        wait_for_erasure(&simulation, &records).await;
+        let mut expected = vec![Record::clone(&foreign[0]), Record::clone(&retractions[0])];
+        expected.sort_by_key(Record::id);
+        let result = peers[2].peer().read_record(records[0].id()).await;
+        assert_eq!(result, Err(ReadError::Withdrawn(expected)));
+    });
+}
+
+#[test]
+fn author_with_an_old_disk_and_a_peer_that_repeats_the_import_erase_their_copies() {
+    run_simulation(3, async |simulation| {
+        let (author, peers) = start_ring(&simulation).await;
+        let [records, retractions] = create_pairs(&simulation, 100);
+        author.save_records(&records).await;
+        let image = author.take_image();
+        author.save_records(&retractions).await;
+        wait_for_erasure(&simulation, &records).await;
+        author.restore_image(image);
+        author.start().await;
+        wait_for_erasure(&simulation, &records).await;
+        assert!(retractions.iter().all(|it| author.has_record(it.id())));
+
+        // Its earlier saves are audited, so only the holders' hint starts another audit.
+        peers[0].save_records(&simulation.create_records(200, 100)).await;
+        sleep(ERASURE_TIMEOUT).await;
+        let request = Vec::from_iter(records.iter().map(|it| it.bytes().clone()));
+        peers[0].peer().write_records(request, ERASURE_TIMEOUT).await.unwrap();
+        wait_for_erasure(&simulation, &records).await;
+        assert_withdrawn(&peers[0], &retractions[..10]).await;
+    });
+}
+
+#[test]
+fn withdrawal_of_a_pending_write_ends_its_request_and_blocks_no_departure() {
+    run_simulation(4, async |simulation| {
+        let peers = simulation.add_peers(8).await;
+        let (author, [records, retractions]) = (&peers[7], create_pairs(&simulation, 5));
+        write_pending_records(author, &records).await;
+        let request = vec![records[0].bytes().clone()];
+        let writing = author.call_peer(async |peer| peer.write_records(request, ERASURE_TIMEOUT).await);
+        sleep(Duration::from_secs(1)).await;
+        let started_at = simulation.get_elapsed_time();
+        write_pending_records(author, &retractions).await;
+        assert_eq!(writing.await.unwrap().unwrap()[0].status, WITHDRAWN);
+        assert!(simulation.get_elapsed_time() - started_at < Duration::from_secs(30));
+        wait_for_erasure(&simulation, &records).await;
+        author.peer().set_paused(false);
+        let progress = author.peer().leave_network(ERASURE_TIMEOUT).await;
+ assert_eq!(progress, Default::default());
+        assert_withdrawn(&peers[0], &retractions).await;
+    });
+}
+
+#[test]
+fn withdrawn_record_is_unavailable_without_a_quorum() {
+    run_simulation(5, async |simulation| {
+        let peers = simulation.add_peers(9).await;
+        sleep(Duration::from_secs(1200)).await;
+        let [records, retractions] = create_pairs(&simulation, 1);
+        peers[0].save_records(&records).await;
+        peers[0].save_records(&retractions).await;
+        wait_for_erasure(&simulation, &records).await;
+        let minority = peers[..2].iter().map(SimulatedPeer::machine);
+        simulation.network().partition_machines(minority, Direction::Both);
+        let result = peers[0].peer().read_record(records[0].id()).await;
+        assert_eq!(result, Err(ReadError::Unavailable));
+        assert_withdrawn(&peers[8], &retractions).await;
+    });
+}
