@@ -113,7 +113,8 @@ fn read_address<const LENGTH: usize>(bytes: &[u8; LENGTH]) -> Address {
 impl RecordId {
     /// Hashes the bytes of a whole record.
     pub fn from_record_bytes(record_bytes: &[u8]) -> Self {
-        compute_retraction_id(record_bytes).unwrap_or_else(|| Self(blake3::hash(record_bytes).into()))
+        compute_retraction_id(record_bytes)
+            .unwrap_or_else(|| Self(blake3::hash(record_bytes).into()))
     }
 
     /// The record's address on the ring.

@@ -4,7 +4,9 @@ use bytes::{Buf, Bytes};
 
 use crate::batch_hashing::compute_blake3_hashes;
 use crate::retraction::{self, compute_retraction_id};
-use crate::{Address, PublicKey, RETRACTION_VERSION, RecordId, Retraction, SecretKey, Signature, Timestamp};
+use crate::{
+    Address, PublicKey, RETRACTION_VERSION, RecordId, Retraction, SecretKey, Signature, Timestamp,
+};
 
 /// The first byte of every record but a retraction.
 pub const RECORD_VERSION: u8 = 1;

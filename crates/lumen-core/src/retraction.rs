@@ -46,7 +46,10 @@ impl Retraction {
 /// The ID of `record_bytes` if they are a retraction: their keyed hash, at the target's address.
 #[inline]
 pub(crate) fn compute_retraction_id(record_bytes: &[u8]) -> Option<RecordId> {
-    let address = (Retraction::from_record_bytes(record_bytes)?.target.address()).to_be_bytes();
+    let address = (Retraction::from_record_bytes(record_bytes)?
+        .target
+        .address())
+    .to_be_bytes();
     let mut id = blake3::derive_key(ID_CONTEXT, record_bytes);
     id[..address.len()].copy_from_slice(&address);
     Some(RecordId(id))

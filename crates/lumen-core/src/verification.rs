@@ -12,7 +12,9 @@ use rand_chacha::ChaCha12Rng;
 use crate::batch_hashing::compute_sha512_hashes;
 use crate::multiscalar::{Term, is_small_order_sum};
 use crate::record::SIGNATURE_CONTEXT;
-use crate::{RECORD_VERSION, RETRACTION_VERSION, Record, RecordError, Retraction, SecretKey, Timestamp};
+use crate::{
+    RECORD_VERSION, RETRACTION_VERSION, Record, RecordError, Retraction, SecretKey, Timestamp,
+};
 
 /// The messages of this many typical records are copied for hashing, and stay in the cache.
 const HASHED_RECORD_COUNT: usize = 128;
@@ -32,7 +34,11 @@ impl VerifiedRecord {
     }
 
     /// Creates and signs a retraction. It has an effect only with the key and the timestamp of its target.
-    pub fn sign_retraction(key: &SecretKey, target_timestamp: Timestamp, retraction: Retraction) -> Self {
+    pub fn sign_retraction(
+        key: &SecretKey,
+        target_timestamp: Timestamp,
+        retraction: Retraction,
+    ) -> Self {
         let payload = retraction.encode_payload();
         let result = Record::sign(RETRACTION_VERSION, key, target_timestamp, &payload);
         Self(result.expect("the payload has at most 64 bytes"))
@@ -78,10 +84,11 @@ pub fn verify_batch(
 }
 
 fn verify_signature(record: Record) -> Result<VerifiedRecord, RecordError> {
-    if record
-        .author()
-        .verify_message(record.signature_context(), record.signed_bytes(), record.signature())
-    {
+    if record.author().verify_message(
+        record.signature_context(),
+        record.signed_bytes(),
+        record.signature(),
+    ) {
         Ok(VerifiedRecord(record))
     } else {
         Err(RecordError::InvalidSignature)

@@ -145,7 +145,11 @@ fn retraction_lies_at_its_target_and_withdraws_only_with_its_key_and_timestamp()
     let target = VerifiedRecord::sign(&key, Timestamp(7), b"orchid").unwrap();
     let sign = |key, timestamp_us, target: &Record, successor| {
         let target = target.id();
-        VerifiedRecord::sign_retraction(key, Timestamp(timestamp_us), Retraction { target, successor })
+        VerifiedRecord::sign_retraction(
+            key,
+            Timestamp(timestamp_us),
+            Retraction { target, successor },
+        )
     };
     let retractions = [
         sign(&key, 7, &target, None),
@@ -156,14 +160,27 @@ fn retraction_lies_at_its_target_and_withdraws_only_with_its_key_and_timestamp()
     let effects = retractions.each_ref().map(|it| it.withdraws(&target));
     assert_eq!(effects, [true, true, false, false]);
     assert!(!sign(&key, 7, &retractions[0], None).withdraws(&retractions[0]));
-    assert_eq!(retractions[1].retraction().unwrap().successor, Some(RecordId([3; 32])));
+    assert_eq!(
+        retractions[1].retraction().unwrap().successor,
+        Some(RecordId([3; 32]))
+    );
     let mut ids = std::collections::BTreeSet::from([target.id().prefix()]);
     for retraction in &retractions {
         assert_eq!(retraction.address(), target.address());
-        assert_eq!(retraction.id(), RecordId::from_record_bytes(retraction.bytes()));
+        assert_eq!(
+            retraction.id(),
+            RecordId::from_record_bytes(retraction.bytes())
+        );
         assert!(ids.insert(retraction.id().prefix()));
     }
-    let records = Vec::from_iter(retractions.iter().chain([&target]).cycle().take(40).cloned());
+    let records = Vec::from_iter(
+        retractions
+            .iter()
+            .chain([&target])
+            .cycle()
+            .take(40)
+            .cloned(),
+    );
     let verified = verify_batch(records.iter().map(|it| it.bytes().clone()));
     assert!(verified.into_iter().map(Result::unwrap).eq(records));
 }
@@ -176,9 +193,21 @@ fn changing_the_version_turns_no_record_into_a_retraction_or_back() {
     };
     let sign = |payload: &[u8]| VerifiedRecord::sign(&key, Timestamp(0), payload).unwrap();
     assert_eq!(sign(&[0; 32]).retraction(), None);
-    assert_eq!(verify_as(RETRACTION_VERSION, sign(&[0; 32])), RecordError::InvalidSignature);
-    assert_eq!(verify_as(RETRACTION_VERSION, sign(&[0; 33])).code(), "malformed_record");
-    let retraction = Retraction { target: RecordId([0; 32]), successor: None };
+    assert_eq!(
+        verify_as(RETRACTION_VERSION, sign(&[0; 32])),
+        RecordError::InvalidSignature
+    );
+    assert_eq!(
+        verify_as(RETRACTION_VERSION, sign(&[0; 33])).code(),
+        "malformed_record"
+    );
+    let retraction = Retraction {
+        target: RecordId([0; 32]),
+        successor: None,
+    };
     let retraction = VerifiedRecord::sign_retraction(&key, Timestamp(0), retraction);
-    assert_eq!(verify_as(RECORD_VERSION, retraction), RecordError::InvalidSignature);
+    assert_eq!(
+        verify_as(RECORD_VERSION, retraction),
+        RecordError::InvalidSignature
+    );
 }

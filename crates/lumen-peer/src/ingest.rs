@@ -135,9 +135,17 @@ impl Ingest {
         let mut outcomes = self.append_records(accepted, source).await?.into_iter();
         let mut add_outcome = |record| match outcomes.next().unwrap_or_default() {
             (_, Some(_)) if source == IngestSource::Client => Err(RecordError::Withdrawn),
-            (is_new, retraction) => Ok(IngestedRecord { record, is_new, retraction }),
+            (is_new, retraction) => Ok(IngestedRecord {
+                record,
+                is_new,
+                retraction,
+            }),
         };
-        let results = Vec::from_iter(results.into_iter().map(|result| result.and_then(&mut add_outcome)));
+        let results = Vec::from_iter(
+            results
+                .into_iter()
+                .map(|result| result.and_then(&mut add_outcome)),
+        );
         if source == IngestSource::Client {
             // A replica that has become an own write may have had this store's vote.
             let known = results.iter().flatten().filter(|it| !it.is_new);

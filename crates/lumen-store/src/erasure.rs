@@ -107,7 +107,11 @@ impl Store {
             let bytes = read_frame_bytes(&self.log_files, location, CacheMode::Cached)?;
             // The length in a damaged header could extend over other frames.
             match decode_frame(&bytes, 0, file_number, location.offset()) {
-                Some(Frame { offset, length, entry: LogEntry::Record { id, .. } }) => frames.push((offset, length as usize, id)),
+                Some(Frame {
+                    offset,
+                    length,
+                    entry: LogEntry::Record { id, .. },
+                }) => frames.push((offset, length as usize, id)),
                 Some(_) => {}
                 None => self.catalog.write().files.mark_stale(file_number),
             }

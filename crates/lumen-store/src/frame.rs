@@ -31,7 +31,6 @@ const KIND_OWN: u8 = 2;
 const KIND_CONTROL: u8 = 3;
 const KIND_ERASED: u8 = 4;
 
-
 /// A log entry and its position in a log file.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Frame {
@@ -159,7 +158,12 @@ fn write_header(frame: &mut [u8], kind: u8, file_number: u32, offset: u64) {
 }
 
 /// The frame that overwrites the one of the record `id`. It has the same `length`, and zeros after the ID.
-pub(crate) fn encode_erased_frame(id: IdPrefix, length: usize, file_number: u32, offset: u64) -> Vec<u8> {
+pub(crate) fn encode_erased_frame(
+    id: IdPrefix,
+    length: usize,
+    file_number: u32,
+    offset: u64,
+) -> Vec<u8> {
     let mut frame = [&[MARKER_BYTE; HEADER_BYTES][..], &id.0].concat();
     escape_body(&mut frame, HEADER_BYTES);
     frame.resize(length.clamp(frame.len(), MAX_FRAME_BYTES), 0);

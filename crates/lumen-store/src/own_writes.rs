@@ -176,7 +176,9 @@ impl Store {
     pub fn list_missing_own_records(&self) -> Vec<IdPrefix> {
         let catalog = self.catalog.read().clone();
         let ids = catalog.iter_known_writes();
-        let mut missing_ids = Vec::from_iter(ids.filter(|id| !catalog.is_own_record(id) && !catalog.is_write_withdrawn(id)));
+        let mut missing_ids = Vec::from_iter(
+            ids.filter(|id| !catalog.is_own_record(id) && !catalog.is_write_withdrawn(id)),
+        );
         missing_ids.sort_unstable();
         missing_ids
     }

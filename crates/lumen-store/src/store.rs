@@ -273,7 +273,9 @@ impl Store {
         let receipts = self.catalog.read().receipts.clone();
         receipts
             .iter_after(after)
-            .filter(|(_, receipt)| receipt.saved_at != WITHDRAWAL_TIME && period.contains(&receipt.saved_at))
+            .filter(|(_, receipt)| {
+                receipt.saved_at != WITHDRAWAL_TIME && period.contains(&receipt.saved_at)
+            })
             .map(|(id, _)| id)
             .take(limit)
             .collect()
@@ -288,7 +290,7 @@ impl Store {
             // The last byte spreads the records of one batch over the ring.
             let key = (receipt.saved_at, id.0[15], id);
             if receipt.saved_at >= since
- && receipt.saved_at != WITHDRAWAL_TIME
+                && receipt.saved_at != WITHDRAWAL_TIME
                 && (latest.len() < max_count || latest.first() < Some(&key))
             {
                 latest.insert(key);

@@ -93,11 +93,16 @@ impl Store {
     }
 
     /// Blocks. For each of `records`, a retraction that withdraws it, from the store or from `records`.
-    pub fn find_retractions(&self, records: &[VerifiedRecord]) -> Result<Vec<Option<Record>>, StoreError> {
+    pub fn find_retractions(
+        &self,
+        records: &[VerifiedRecord],
+    ) -> Result<Vec<Option<Record>>, StoreError> {
         let targets = records.iter().filter(|it| it.retraction().is_none());
         let stored = self.read_by_ids(self.list_candidates(targets.map(|it| it.id().prefix())))?;
         let set = RetractionSet::from_iter(stored.iter().chain(records.iter().map(|it| &**it)));
-        Ok(Vec::from_iter(records.iter().map(|it| set.find_retraction(it).cloned())))
+        Ok(Vec::from_iter(
+            records.iter().map(|it| set.find_retraction(it).cloned()),
+        ))
     }
 
     /// Blocks until durable. Removes the records that the indexed `retractions` withdraw.
@@ -125,7 +130,8 @@ impl Store {
             }));
         }
         if !adopted.is_empty() {
-            let commit = || Ok((self.lock_writer()).commit_entries(adopted.clone(), &self.catalog)?);
+            let commit =
+                || Ok((self.lock_writer()).commit_entries(adopted.clone(), &self.catalog)?);
             self.retry_with_reserve(commit)?;
         }
         self.mark_withdrawn(own_ids)?;

@@ -99,7 +99,9 @@ impl Store {
         }
         let mut ids: Vec<_> = records.iter().map(|record| record.id().prefix()).collect();
         // A concurrent append of a target then ends before its retraction is stored, or finds it.
-        ids.extend((records.iter()).filter_map(|record| Some(record.retraction()?.target.prefix())));
+        ids.extend(
+            (records.iter()).filter_map(|record| Some(record.retraction()?.target.prefix())),
+        );
         let (id_guard, mut first_flags) = self.id_locks.lock_ids(&ids);
         let ids = &ids[..records.len()];
         let absent_flags = self.find_absent_ids(ids);

@@ -117,9 +117,15 @@ fn upgrade_after_a_kill_takes_no_deleted_record_for_damage() {
     let ids = fill_log_files(&store, 4);
     store.write_snapshot().unwrap();
     let snapshot = fs::read(directory.path().join(SNAPSHOT_NAME)).unwrap();
+    let log_paths = [LOG_NAME, "records-0000001.log"].map(|name| directory.path().join(name));
+    let logs = log_paths.each_ref().map(|path| fs::read(path).unwrap());
     store.delete_records(&ids[..2]).unwrap();
     store.run_maintenance().unwrap();
     drop(store);
+    // Release 0.2.0 did not erase deleted records.
+    for (path, log) in log_paths.iter().zip(logs).filter(|(path, _)| path.exists()) {
+        fs::write(path, log).unwrap();
+    }
     // The kill comes after the compaction of one file, and before the next snapshot.
     fs::write(directory.path().join(SNAPSHOT_NAME), snapshot).unwrap();
     convert_directory_to_release_0_2_0(&directory);
@@ -142,8 +148,8 @@ fn backup_of_a_full_first_file_of_release_0_2_0_restores_its_replicas() {
     store.write_snapshot().unwrap();
     drop(store);
     convert_directory_to_release_0_2_0(&directory);
-    // Copying the backup would change no byte of the store.
-    assert_eq!(fs::read(directory.path().join(LOG_NAME)).unwrap(), backup);
+    // Release 0.2.0 did not erase deleted records, so copying the backup changed no byte of its store.
+    fs::write(directory.path().join(LOG_NAME), backup).unwrap();
     assert!(open_with_small_files(&directory, true).contains_record(&ids[0]));
     let store = open_with_small_files(&directory, false);
     store.run_maintenance().unwrap();

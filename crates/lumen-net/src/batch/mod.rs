@@ -6,7 +6,9 @@ mod fields;
 mod sections;
 
 use bytes::Bytes;
-use lumen_core::{MAX_RECORD_BYTES, MIN_RECORD_BYTES, PublicKey, RECORD_VERSION, RETRACTION_VERSION, Record};
+use lumen_core::{
+    MAX_RECORD_BYTES, MIN_RECORD_BYTES, PublicKey, RECORD_VERSION, RETRACTION_VERSION, Record,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -167,7 +169,9 @@ impl Context {
             format => (Vec::new(), format),
         };
         let mut records = match format {
-            Format::Retractions(_) => return Err(describe_violation("the layout is missing".into())),
+            Format::Retractions(_) => {
+                return Err(describe_violation("the layout is missing".into()));
+            }
             Format::Rows => {
                 let (mut references, mut deltas, mut bodies) = (Vec::new(), Vec::new(), Vec::new());
                 for _ in 0..record_count {

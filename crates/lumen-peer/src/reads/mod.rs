@@ -19,7 +19,8 @@ mod server;
 use std::sync::Arc;
 
 use lumen_core::{
-    Address, AddressRange, IdPrefix, MAX_FUTURE_OFFSET, PublicKey, Record, Timestamp, VerifiedRecord,
+    Address, AddressRange, IdPrefix, MAX_FUTURE_OFFSET, PublicKey, Record, Timestamp,
+    VerifiedRecord,
 };
 use lumen_query::Filter;
 use parking_lot::Mutex;

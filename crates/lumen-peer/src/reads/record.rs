@@ -260,7 +260,11 @@ impl RecordSearch<'_> {
 }
 
 /// `None` unless all of `encoded` are valid retractions of `id`.
-async fn verify_retractions(reads: &Reads, id: RecordId, encoded: Vec<Bytes>) -> Option<Vec<Record>> {
+async fn verify_retractions(
+    reads: &Reads,
+    id: RecordId,
+    encoded: Vec<Bytes>,
+) -> Option<Vec<Record>> {
     let results = verify_records(reads, encoded).await.into_iter();
     let records = results.map(|result| result.ok().map(VerifiedRecord::into_record));
     let is_valid = |record: &Record| record.retraction().is_some_and(|it| it.target == id);

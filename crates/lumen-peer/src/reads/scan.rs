@@ -49,7 +49,8 @@ pub(super) async fn scan_local_records(
     let mut ballot = close_ballot(reads, open_ballot, &known_histories);
     match result {
         Ok(Ok((scan, candidates))) => {
-            let missing_ids = (scan.missing_ids.iter()).filter(|id| !reads.store.may_be_withdrawn(id));
+            let missing_ids =
+                (scan.missing_ids.iter()).filter(|id| !reads.store.may_be_withdrawn(id));
             ballot.withhold_votes(missing_ids.map(|id| AddressRange::new(id.address(), 1)));
             let page = ScanPage {
                 last_id: scan.last_id,
@@ -290,8 +291,7 @@ impl StoreScan {
             (self.missing_ids).extend(ids.filter(|id| !read_ids.contains(id)));
         }
         if let Some(filter) = &self.filter {
-            let discarded =
-                records.extract_if(.., |record| !matches_filter(filter, record));
+            let discarded = records.extract_if(.., |record| !matches_filter(filter, record));
             self.discarded_bytes += discarded.map(|record| record.bytes().len()).sum::<usize>();
             // Copies release the allocations that these records share with the omitted ones.
             let copy_record =

@@ -40,10 +40,11 @@ pub(crate) async fn handle_stream(reads: &Reads, mut stream: Stream) -> Result<(
                     stream.sender.send_urgent_response(&response).await
                 }
                 Err((ballot, retractions)) => {
-                    let response = match Vec::from_iter(retractions.iter().map(|it| it.bytes().clone())) {
-                        encoded if encoded.is_empty() => GetResponse::Absent(ballot),
-                        encoded => GetResponse::Retracted(ballot, encoded),
-                    };
+                    let response =
+                        match Vec::from_iter(retractions.iter().map(|it| it.bytes().clone())) {
+                            encoded if encoded.is_empty() => GetResponse::Absent(ballot),
+                            encoded => GetResponse::Retracted(ballot, encoded),
+                        };
                     stream.sender.send_message(&response).await
                 }
             }

@@ -110,7 +110,9 @@ impl Repair {
     /// Makes the next audit offer the saves in `ranges` again, which fetches their retractions.
     pub fn repeat_audit(&self, ranges: Vec<AddressRange>) {
         let audited_lineages = &mut self.state.lock().audited_lineages;
-        ranges.into_iter().for_each(|range| audited_lineages.remove(range));
+        ranges
+            .into_iter()
+            .for_each(|range| audited_lineages.remove(range));
     }
 
     fn request_task(&self, task: Task) {

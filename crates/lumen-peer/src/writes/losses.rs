@@ -66,10 +66,14 @@ async fn recover_write(
                 _ => Ok(result),
             }
         }
-        Err(ReadError::Withdrawn(retractions)) if retractions.iter().any(|it| it.author() == author) => {
+        Err(ReadError::Withdrawn(retractions))
+            if retractions.iter().any(|it| it.author() == author) =>
+        {
             Ok(WriteResult::new(id, WITHDRAWN_STATUS))
         }
-        Err(ReadError::NotFound | ReadError::Withdrawn(_)) if is_lost => Ok(WriteResult::new(id, WriteStatus::Lost)),
+        Err(ReadError::NotFound | ReadError::Withdrawn(_)) if is_lost => {
+            Ok(WriteResult::new(id, WriteStatus::Lost))
+        }
         Err(ReadError::Unavailable | ReadError::Overloaded) => Err(WriteError::StatusUnavailable),
         Ok(_) | Err(ReadError::NotFound | ReadError::Withdrawn(_)) => {
             let message = "damage on disk may have destroyed writes with their IDs, so it is unknown \

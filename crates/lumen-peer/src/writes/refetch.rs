@@ -135,6 +135,10 @@ async fn fetch_retraction(reads: &Reads, id: IdPrefix) -> FetchResult {
         return FetchResult::Inconclusive;
     };
     (page.retractions.into_iter())
-        .find(|record| record.retraction().is_some_and(|it| it.target.prefix() == id))
+        .find(|record| {
+            record
+                .retraction()
+                .is_some_and(|it| it.target.prefix() == id)
+        })
         .map_or(FetchResult::Absent, FetchResult::Withdrawn)
 }

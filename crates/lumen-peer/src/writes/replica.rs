@@ -141,7 +141,8 @@ pub(super) async fn acknowledge_work(
     let ballot = writes.voting.close_ballot(open_ballot, known);
     let (key, machine_id) = (&writes.identity.peer_key, writes.config.machine_id.clone());
     let mut acknowledgement = Acknowledgement::sign(key, machine_id, ballot, nonce, ids, &indices);
-    acknowledgement.has_retraction = (indices.iter()).any(|it| writes.store.may_be_withdrawn(&ids[*it]));
+    acknowledgement.has_retraction =
+        (indices.iter()).any(|it| writes.store.may_be_withdrawn(&ids[*it]));
     acknowledgement
 }
 

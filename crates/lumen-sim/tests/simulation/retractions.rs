@@ -16,14 +16,23 @@ const WITHDRAWN: WriteStatus = WriteStatus::Refused(RecordError::Withdrawn);
 /// Returns records, and their retractions.
 fn create_pairs(simulation: &Simulation, record_count: usize) -> [Vec<VerifiedRecord>; 2] {
     let key = simulation.create_key();
-    let sign = |it: VerifiedRecord| VerifiedRecord::sign(&key, it.timestamp(), it.payload()).unwrap();
-    let records = Vec::from_iter(simulation.create_records(record_count, 100).into_iter().map(sign));
+    let sign =
+        |it: VerifiedRecord| VerifiedRecord::sign(&key, it.timestamp(), it.payload()).unwrap();
+    let records = Vec::from_iter(
+        simulation
+            .create_records(record_count, 100)
+            .into_iter()
+            .map(sign),
+    );
     let retractions = records.iter().map(|it| sign_retraction(&key, it)).collect();
     [records, retractions]
 }
 
 fn sign_retraction(key: &SecretKey, target: &Record) -> VerifiedRecord {
-    let retraction = Retraction { target: target.id(), successor: None };
+    let retraction = Retraction {
+        target: target.id(),
+        successor: None,
+    };
     VerifiedRecord::sign_retraction(key, target.timestamp(), retraction)
 }
 
@@ -42,8 +51,14 @@ async fn wait_for_erasure(simulation: &Simulation, records: &[VerifiedRecord]) {
 
 async fn assert_withdrawn(peer: &SimulatedPeer, retractions: &[VerifiedRecord]) {
     for retraction in retractions {
-        let result = peer.peer().read_record(retraction.retraction().unwrap().target).await;
-        assert_eq!(result, Err(ReadError::Withdrawn(vec![Record::clone(retraction)])));
+        let result = peer
+            .peer()
+            .read_record(retraction.retraction().unwrap().target)
+            .await;
+        assert_eq!(
+            result,
+            Err(ReadError::Withdrawn(vec![Record::clone(retraction)]))
+        );
     }
 }
 
@@ -90,12 +105,18 @@ fn withdrawn_records_leave_every_disk_and_a_returning_peer_agrees() {
         let expected = [sort_ids(&records[150..]), retraction_ids.clone()];
         assert_eq!(list_ids(&peers[1], query.clone()).await, expected);
         query.filter = crate::listings::create_filter("0..1");
-        assert_eq!(list_ids(&peers[1], query).await, [Vec::new(), retraction_ids]);
+        assert_eq!(
+            list_ids(&peers[1], query).await,
+            [Vec::new(), retraction_ids]
+        );
 
         let request = vec![records[0].bytes().clone()];
         let results = author.peer().write_records(request, ERASURE_TIMEOUT).await;
         assert_eq!(results.unwrap()[0].status, WITHDRAWN);
-        assert_eq!(get_write_status(&author, records[0].id()).await, Some(WITHDRAWN));
+        assert_eq!(
+            get_write_status(&author, records[0].id()).await,
+            Some(WITHDRAWN)
+        );
         for peer in simulation.get_online_peers() {
             assert_eq!(peer.peer().get_status().problems, []);
             assert_eq!(peer.peer().store().get_statistics().damaged_record_count, 0);
@@ -115,9 +136,15 @@ fn retraction_by_another_key_has_no_effect_and_hides_nothing() {
         sleep(ERASURE_TIMEOUT).await;
         for record in &records {
             assert!(peers.iter().all(|peer| peer.has_record(record.id())));
-            assert_eq!(peers[1].peer().read_record(record.id()).await.as_ref(), Ok(&**record));
+            assert_eq!(
+                peers[1].peer().read_record(record.id()).await.as_ref(),
+                Ok(&**record)
+            );
         }
-        assert_eq!(list_ids(&peers[2], ListQuery::new(9)).await[0], sort_ids(&records));
+        assert_eq!(
+            list_ids(&peers[2], ListQuery::new(9)).await[0],
+            sort_ids(&records)
+        );
         peers[0].save_records(&retractions).await;
         wait_for_erasure(&simulation, &records).await;
         let mut expected = vec![Record::clone(&foreign[0]), Record::clone(&retractions[0])];
@@ -142,10 +169,16 @@ fn author_with_an_old_disk_and_a_peer_that_repeats_the_import_erase_their_copies
         assert!(retractions.iter().all(|it| author.has_record(it.id())));
 
         // Its earlier saves are audited, so only the holders' hint starts another audit.
-        peers[0].save_records(&simulation.create_records(200, 100)).await;
+        peers[0]
+            .save_records(&simulation.create_records(200, 100))
+            .await;
         sleep(ERASURE_TIMEOUT).await;
         let request = Vec::from_iter(records.iter().map(|it| it.bytes().clone()));
-        peers[0].peer().write_records(request, ERASURE_TIMEOUT).await.unwrap();
+        peers[0]
+            .peer()
+            .write_records(request, ERASURE_TIMEOUT)
+            .await
+            .unwrap();
         wait_for_erasure(&simulation, &records).await;
         assert_withdrawn(&peers[0], &retractions[..10]).await;
     });
@@ -158,7 +191,8 @@ fn withdrawal_of_a_pending_write_ends_its_request_and_blocks_no_departure() {
         let (author, [records, retractions]) = (&peers[7], create_pairs(&simulation, 5));
         write_pending_records(author, &records).await;
         let request = vec![records[0].bytes().clone()];
-        let writing = author.call_peer(async |peer| peer.write_records(request, ERASURE_TIMEOUT).await);
+        let writing =
+            author.call_peer(async |peer| peer.write_records(request, ERASURE_TIMEOUT).await);
         sleep(Duration::from_secs(1)).await;
         let started_at = simulation.get_elapsed_time();
         write_pending_records(author, &retractions).await;
@@ -167,7 +201,7 @@ fn withdrawal_of_a_pending_write_ends_its_request_and_blocks_no_departure() {
         wait_for_erasure(&simulation, &records).await;
         author.peer().set_paused(false);
         let progress = author.peer().leave_network(ERASURE_TIMEOUT).await;
- assert_eq!(progress, Default::default());
+        assert_eq!(progress, Default::default());
         assert_withdrawn(&peers[0], &retractions).await;
     });
 }
@@ -182,7 +216,9 @@ fn withdrawn_record_is_unavailable_without_a_quorum() {
         peers[0].save_records(&retractions).await;
         wait_for_erasure(&simulation, &records).await;
         let minority = peers[..2].iter().map(SimulatedPeer::machine);
-        simulation.network().partition_machines(minority, Direction::Both);
+        simulation
+            .network()
+            .partition_machines(minority, Direction::Both);
         let result = peers[0].peer().read_record(records[0].id()).await;
         assert_eq!(result, Err(ReadError::Unavailable));
         assert_withdrawn(&peers[8], &retractions).await;

@@ -9,7 +9,10 @@ use crate::support::*;
 const LOG_FILE_BYTES: u64 = 16_000;
 
 fn sign_retraction(key_seed: u8, target: &VerifiedRecord) -> VerifiedRecord {
-    let retraction = Retraction { target: target.id(), successor: None };
+    let retraction = Retraction {
+        target: target.id(),
+        successor: None,
+    };
     let key = SecretKey::from_bytes([key_seed; 32]);
     VerifiedRecord::sign_retraction(&key, target.timestamp(), retraction)
 }
@@ -33,13 +36,21 @@ fn assert_no_loss(store: &Store) {
     let statistics = store.get_statistics();
     assert_eq!(store.take_damaged_ranges(), []);
     assert_eq!(store.list_missing_own_records(), []);
-    assert_eq!((statistics.missing_saved_record_count, store.get_lost_write_count()), (0, 0));
+    assert_eq!(
+        (
+            statistics.missing_saved_record_count,
+            store.get_lost_write_count()
+        ),
+        (0, 0)
+    );
 }
 
 /// The targets are a saved write, a pending write, a replica that became a write, and a replica.
 fn store_records(disk: &SimulatedDisk, records: &[VerifiedRecord]) {
     let store = open_store(disk, LOG_FILE_BYTES);
-    store.append_records(&records[2..], Origin::Replica).unwrap();
+    store
+        .append_records(&records[2..], Origin::Replica)
+        .unwrap();
     store.append_records(&records[..3], Origin::Own).unwrap();
     let receipt = (collect_ids(&records[..1]), create_replicas(1));
     store.mark_saved(&[receipt], Timestamp(1)).unwrap();
@@ -50,7 +61,12 @@ fn store_records(disk: &SimulatedDisk, records: &[VerifiedRecord]) {
 fn only_a_retraction_by_the_author_withdraws_in_any_order_of_arrival() {
     let target = create_record(5, b"orchid");
     let real = sign_retraction(1, &target);
-    let records = [target.clone(), sign_retraction(2, &target), sign_retraction(1, &real), real];
+    let records = [
+        target.clone(),
+        sign_retraction(2, &target),
+        sign_retraction(1, &real),
+        real,
+    ];
     let sequences = (0..256).map(|number| [0, 2, 4, 6].map(|shift| &records[number >> shift & 3]));
     for sequence in sequences.map(|it| it.map(VerifiedRecord::clone)) {
         for batch_length in [1, 2, 4] {
@@ -82,7 +98,11 @@ fn crash_at_every_operation_of_a_withdrawal_loses_nothing_and_leaves_no_bytes() 
             println!("variant {variant} at operation {operation_index}");
             let disk = SimulatedDisk::new(operation_index << 8 | variant);
             store_records(&disk, &records);
-            let kind = if variant < 2 { CrashKind::ProcessKill } else { CrashKind::PowerLoss };
+            let kind = if variant < 2 {
+                CrashKind::ProcessKill
+            } else {
+                CrashKind::PowerLoss
+            };
             disk.schedule_crash(operation_index, kind, || {});
             if withdraw_records(&disk).is_ok() && operation_index > 0 && variant == 15 {
                 return assert!(operation_index > 20);
@@ -113,17 +133,27 @@ fn withdrawn_write_stays_withdrawn_after_a_late_save_a_repeat_a_compaction_and_a
     let (ids, retractions) = (collect_ids(&records[..3]), sign_retractions(&records[..3]));
     let mut store = open_store(&disk, LOG_FILE_BYTES);
     store.append_records(&retractions, Origin::Replica).unwrap();
-    store.mark_saved(&[(ids.clone(), create_replicas(1))], Timestamp(2)).unwrap();
+    store
+        .mark_saved(&[(ids.clone(), create_replicas(1))], Timestamp(2))
+        .unwrap();
     store.revoke_receipts(ids.clone()).unwrap();
-    assert_eq!(store.append_records(&records[..3], Origin::Own).unwrap(), [false; 3]);
-    store.delete_records(&collect_ids(&[&records[..], &retractions].concat())).unwrap();
+    assert_eq!(
+        store.append_records(&records[..3], Origin::Own).unwrap(),
+        [false; 3]
+    );
+    store
+        .delete_records(&collect_ids(&[&records[..], &retractions].concat()))
+        .unwrap();
     for step in 0..4 {
         assert_no_loss(&store);
         assert_holds_exactly(&store, &retractions);
         assert_eq!(store.get_statistics().pending_write_count, 3);
         assert_eq!(store.list_saved_writes(.., None, 9), []);
         for id in &ids {
-            assert_eq!(store.get_write_state(id).unwrap(), Some(WriteState::Withdrawn));
+            assert_eq!(
+                store.get_write_state(id).unwrap(),
+                Some(WriteState::Withdrawn)
+            );
         }
         finish_maintenance(&store, &disk, || {});
         store.write_snapshot().unwrap();
@@ -142,10 +172,17 @@ fn erasure_rewrites_no_file_and_covers_a_deleted_copy() {
     let store = open_store(&disk, LOG_FILE_BYTES);
     store.append_records(&records, Origin::Replica).unwrap();
     store.delete_records(&collect_ids(&records[..1])).unwrap();
-    store.append_records(&records[..1], Origin::Replica).unwrap();
+    store
+        .append_records(&records[..1], Origin::Replica)
+        .unwrap();
     finish_maintenance(&store, &disk, || {});
-    let (log_bytes, targets) = (store.get_log_bytes(), [0, 50, 100].map(|it| records[it].clone()));
-    store.append_records(&sign_retractions(&targets), Origin::Replica).unwrap();
+    let (log_bytes, targets) = (
+        store.get_log_bytes(),
+        [0, 50, 100].map(|it| records[it].clone()),
+    );
+    store
+        .append_records(&sign_retractions(&targets), Origin::Replica)
+        .unwrap();
     store.run_maintenance().unwrap();
     assert!(!targets.iter().any(|record| has_payload(&disk, record)));
     finish_maintenance(&store, &disk, || {});
@@ -161,7 +198,9 @@ fn backup_copied_over_the_directory_does_not_bring_back_a_withdrawn_record() {
     store_records(&disk, &records[..40]);
     let (backup, retractions) = (disk.clone_image(), sign_retractions(&records[..4]));
     let store = open_store(&disk, LOG_FILE_BYTES);
-    store.append_records(&records[40..], Origin::Replica).unwrap();
+    store
+        .append_records(&records[40..], Origin::Replica)
+        .unwrap();
     store.append_records(&retractions, Origin::Replica).unwrap();
     finish_maintenance(&store, &disk, || {});
     backup.copy_files_to(&disk);
@@ -169,5 +208,9 @@ fn backup_copied_over_the_directory_does_not_bring_back_a_withdrawn_record() {
     let store = open_store(&disk, LOG_FILE_BYTES);
     finish_maintenance(&store, &disk, || {});
     assert!(!records[..4].iter().any(|record| has_payload(&disk, record)));
-    assert!(records[4..40].iter().all(|it| store.contains_record(&it.id().prefix())));
+    assert!(
+        records[4..40]
+            .iter()
+            .all(|it| store.contains_record(&it.id().prefix()))
+    );
 }

@@ -126,7 +126,9 @@ impl FileTable {
     }
 
     pub fn add_obsolete_record(&mut self, location: Location) {
-        self.update_file(location.file_number(), |file| file.obsolete_records.push(location));
+        self.update_file(location.file_number(), |file| {
+            file.obsolete_records.push(location)
+        });
     }
 
     pub fn mark_stale(&mut self, file_number: u32) {

@@ -246,7 +246,10 @@ impl Session {
             let retraction = result.as_ref().ok().and_then(|record| record.retraction());
             retraction.is_some_and(|it| replication.store.is_own_record(&it.target.prefix()))
         });
-        (replication.ingest.accept_records(verified, IngestSource::Sync)).await?;
+        (replication
+            .ingest
+            .accept_records(verified, IngestSource::Sync))
+        .await?;
         Ok(())
     }
 
