@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use lumen_core::{AddressRange, VerifiedRecord};
 use lumen_peer::writes::{WriteStatus, WriteTimeout};
-use lumen_sim::{Direction, LinkProfile, SimulatedPeer, Simulation, WRITE_TIMEOUT, run_simulation};
+use lumen_sim::{
+    Direction, LinkProfile, PacketFaults, SimulatedPeer, Simulation, WRITE_TIMEOUT, run_simulation,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::writes::{
@@ -160,6 +163,48 @@ fn four_peers_cut_off_from_a_large_ring_replicate_a_batch_within_the_timeout() {
             wait_until_outbox_is_empty(&simulation, author, HEAL_TIMEOUT).await;
         });
     }
+}
+
+#[test]
+fn single_writes_reach_four_machines_if_a_partition_coincides_with_a_queuing_delay() {
+    run_simulation(6, async |simulation| {
+        simulation.set_replication(5);
+        let peers = start_ring(&simulation, 40).await;
+        let (simulation, authors) = (&simulation, &peers[..20]);
+        (simulation.network()).set_packet_faults(PacketFaults {
+            jitter: Duration::from_secs(2),
+            ..PacketFaults::default()
+        });
+        sleep(Duration::from_secs(20)).await;
+        (simulation.network()).partition_machines(0..20, Direction::Both);
+        let write_record = async |index: usize| {
+            sleep(Duration::from_millis(250) * index as u32).await;
+            let (author, records) = (&authors[index % 20], simulation.create_records(1, 300));
+            write_replicated_records(simulation, author, &records, WRITE_TIMEOUT).await;
+        };
+        join_all((0..40).map(write_record)).await;
+    });
+}
+
+#[test]
+fn leaving_peers_keep_copies_if_too_few_others_are_reachable() {
+    run_simulation(8, async |simulation| {
+        simulation.set_replication(5);
+        let peers = start_ring(&simulation, 20).await;
+        peers[0]
+            .save_records(&simulation.create_records(200, 300))
+            .await;
+        (simulation.network()).partition_machines(0..4, Direction::Both);
+        let leave = |index: usize| {
+            peers[index].call_peer(async |peer| peer.leave_network(5 * MINUTE).await)
+        };
+        let write_records = async {
+            sleep(MINUTE).await;
+            let records = simulation.create_records(20, 300);
+            write_replicated_records(&simulation, &peers[0], &records, WRITE_TIMEOUT).await;
+        };
+        tokio::join!(biased; leave(1), leave(2), write_records);
+    });
 }
 
 #[test]
