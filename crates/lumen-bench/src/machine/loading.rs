@@ -27,6 +27,8 @@ use crate::summary::RecordTable;
 const CONTACTS_FILE: &str = "contacts.state";
 const SLICE_FILE: &str = "slice.state";
 const VOTERS_FILE: &str = "voters.state";
+/// The replacements use many tickets, so unlike the first joins they take no longer in a large network.
+const MAX_REPLACEMENT_TIME: Duration = Duration::from_secs(120);
 /// While the network is being replaced, all contacts of a ticket can leave before it is used.
 const INVITATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// The nice value of the threads that scan the archive while the network forms.
@@ -37,7 +39,7 @@ const SCAN_PRIORITY: i32 = 19;
 pub struct ArchiveArguments {
     /// Before the load, store an archive of this many records on the peers. Start the machines
     /// --join-seconds, --loading-seconds and twice --settling-seconds before --start-time, and with
-    /// --returns another --join-seconds and --settling-seconds earlier
+    /// --returns another --join-seconds (at most 120) and --settling-seconds earlier
     #[arg(long = "archive-records", value_name = "COUNT")]
     pub archive_record_count: Option<u64>,
     /// The time for which all peers are stopped while their stores are filled
@@ -112,15 +114,16 @@ impl Loader {
         peer.start_process().await?;
         let mut contacts = None;
         if schedule.has_returns() {
-            let join_time = Duration::from_secs_f64(arguments.join_seconds);
-            let replacement_start = stop_time.saturating_sub(settling_time + join_time);
+            let duration =
+                Duration::from_secs_f64(arguments.join_seconds).min(MAX_REPLACEMENT_TIME);
+            let replacement_start = stop_time.saturating_sub(settling_time + duration);
             peer.observe_until(replacement_start).await?;
             if schedule.is_survivor(plan, arguments.peer_count, peer.get_network_index()) {
                 contacts = Some(StateFileCopy::read_from(peer.directory(), CONTACTS_FILE)?);
             } else {
                 let mut rng =
                     machine.create_rng(&format!("replacement {}", peer.get_network_index()));
-                let delay = join_time.mul_f64(rng.random());
+                let delay = duration.mul_f64(rng.random());
                 replace_peer(peer, replacement_start.saturating_add(delay), stop_time).await?;
             }
         }
