@@ -26,6 +26,26 @@ The first version remembered every lineage. At seed 30,107 of the long run, a fo
 
 What remains cannot be decided. To the founder and its new peers, a restored image that reaches no earlier peer is the same execution as a first start, in which `not_found` is right and required.
 
+### The whole ring, at once
+
+That left two gaps: a peer told only the ranges that it had held, and only at its next exchange, 60 to 180 s after a start. In the simulator, with a replication of 5, 27 to 40 of 40 saved records were still denied 5 s after a former holder had joined (3 cases, one seed). Now none is.
+
+| Option | Result |
+|---|---|
+| An exchange at every start | Not built. Every catch-up would pay for it, and it covers only the own slice. |
+| Send an origin to every range | Rejected. Upgrades draw an origin per range, so one local conflict would cost the whole ring its quorum. |
+| Pass it from neighbor to neighbor | Not built. It advances one slice per step: about 1,700 steps for 40,000 peers (arithmetic). |
+| Every peer that learns of it tells the ring | Rejected. The cost is the square of the ring's size. |
+| Two origins that have met at one address are rivals, and each goes wherever the other is | Chosen. The ledger shows that without a message, so a normal run sends nothing more. |
+
+Only a peer that finds a rival by itself, or has been told for a part of its slice, tells the ring. If it dies meanwhile, the periodic exchange of a holder at the edge starts over, within 3 minutes.
+The founder had drawn a lineage per attempt, so one network could have several origins, and a foreign one would never have found its voters. It now uses its process's incarnation, which an image cannot repeat.
+
+A founder that is still the sole voter has no origin to be a rival. It stores each lineage before the first install, so an installed one that it lacks proves the image, and it applies that origin to its whole ring.
+The same inference at other holders would be wrong: their founding history may just be outdated.
+
+A recovery that found no history has no origin. A peer that knows only that lineage cannot tell the image's from the voters that the operator has given up by mistake.
+
 ## Concurrent recoveries
 
 The earlier entry took reuse of the lineage for the only remedy. Mutual exclusion needs no further message:
@@ -45,6 +65,11 @@ The model's checker had exempted dormant lineages. That exemption is gone. The r
 A faster audit would only shorten the wrong answer. Runners that collect from every peer would cost the square of the ring's size. So the operator's peer has each online peer deliver its records once, before any install.
 Where no holder is left, the runner first proposes, which makes it a holder and keeps the range without a quorum. The cost is a request per peer, plus an offer of about 20 B per record to 3 holders (arithmetic). It was run with up to 80 peers.
 A peer that stays online and cannot deliver fails the recovery, which names its machine. A departure's test no longer needs its wait of 60 s before the recovery; why was not traced.
+
+A runner used to repeat a restart by itself, so a record that its holders lost after the delivery was omitted. It now gives up whenever it would need new proposals, and the operator's peer repeats all steps for that range.
+A holder that loses a record refuses proposals that it had accepted, so proposing before the delivery detects every such loss. That is done only below 3 holders: under churn, a delivery in a large ring outlasts
+many sets of holders, and 3 verified copies already have the tolerance of a saved write. The cost is usually a second delivery where a runner's slice has grown into the next range.
+Two earlier tests had stopped their reads, and begun their listing, as soon as the records were delivered; they passed only because the restart won that race.
 
 A test of retries found another fault. Voters that found damage during a recovery raised their floors to its epoch, and each retry repeated the same proposal. They now refuse it.
 

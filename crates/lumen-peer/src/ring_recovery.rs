@@ -24,6 +24,8 @@ const MAX_CONCURRENT_RECOVERY_COUNT: usize = 16;
 const MAX_CONCURRENT_REDELIVERY_COUNT: usize = 128;
 /// A request fails at once if its receiver has just died. The retries outlast its time in the view.
 const MAX_RETRY_COUNT: usize = 3;
+/// How often the steps of a range are run while its holders change or lose records.
+const MAX_PASS_COUNT: usize = 8;
 const RETRY_DELAY: Duration = Duration::from_secs(8);
 
 /// What a recovery of the ring may do.
@@ -177,26 +179,24 @@ impl RingRecovery {
             report.failures = ranges.into_iter().map(create_failure).collect();
             return Ok(report);
         }
-        // A failure recurs in the restart, which reports it.
-        stream::iter(ranges.clone())
-            .for_each_concurrent(MAX_CONCURRENT_RECOVERY_COUNT, |range| {
-                self.recover_range(range, RecoveryStep::Hold).map(drop)
-            })
-            .await;
-        let redelivery = &self.request_redeliveries(&ranges).await;
-        let restart_range = async move |range| {
-            redelivery.clone()?;
-            self.recover_range(range, RecoveryStep::Restart).await
-        };
-        let mut results = stream::iter(ranges)
-            .map(|range| restart_range(range).map(move |result| (range, result)))
-            .buffer_unordered(MAX_CONCURRENT_RECOVERY_COUNT);
-        let mut completed_ranges = RangeSet::default();
-        while let Some((range, result)) = results.next().await {
-            self.progress.lock().finished_length += range.length();
-            match result {
-                Ok(()) => completed_ranges.insert(range),
-                Err(message) => report.failures.push(RecoveryFailure { range, message }),
+        let (mut ranges, mut completed_ranges) = (ranges, RangeSet::default());
+        for remaining_pass_count in (0..MAX_PASS_COUNT).rev() {
+            let results = self.run_pass(std::mem::take(&mut ranges)).await;
+            if (results.iter()).any(|it| matches!(it.1, Err(RecoveryError::Network(_)))) {
+                sleep(RETRY_DELAY).await;
+            }
+            for (range, result) in results {
+                match result {
+                    Ok(()) => completed_ranges.insert(range),
+                    Err(error) if error.is_transient() && remaining_pass_count > 0 => {
+                        ranges.push(range)
+                    }
+                    Err(error) => {
+                        self.progress.lock().finished_length += range.length();
+                        let message = error.to_string();
+                        report.failures.push(RecoveryFailure { range, message });
+                    }
+                }
             }
         }
         report.completed_ranges = completed_ranges.list_ranges();
@@ -204,7 +204,39 @@ impl RingRecovery {
         Ok(report)
     }
 
-    async fn list_online_peers(&self) -> Result<Vec<Arc<PeerRecord>>, String> {
+    /// Runs all steps for `ranges`. No restart is repeated without the steps before it, because the holders
+    /// may have lost a record that only its author still has.
+    async fn run_pass(
+        &self,
+        ranges: Vec<AddressRange>,
+    ) -> Vec<(AddressRange, Result<(), RecoveryError>)> {
+        let reconfiguration = &self.reconfiguration;
+        let hold_range = |range| {
+            (reconfiguration.request_recovery(range, RecoveryStep::Hold)).map(move |it| (range, it))
+        };
+        let holds = stream::iter(ranges).map(hold_range);
+        let mut results: Vec<_> = (holds
+            .buffer_unordered(MAX_CONCURRENT_RECOVERY_COUNT)
+            .collect())
+        .await;
+        let held_ranges = Vec::from_iter(results.extract_if(.., |it| it.1.is_ok()).map(|it| it.0));
+        let redelivery = &self.request_redeliveries(&held_ranges).await;
+        let restart_range = async move |range: AddressRange| {
+            redelivery.clone()?;
+            reconfiguration
+                .request_recovery(range, RecoveryStep::Restart)
+                .await?;
+            self.progress.lock().finished_length += range.length();
+            Ok(())
+        };
+        let restarts = stream::iter(held_ranges)
+            .map(|range| restart_range(range).map(move |result| (range, result)))
+            .buffer_unordered(MAX_CONCURRENT_RECOVERY_COUNT);
+        results.extend(restarts.collect::<Vec<_>>().await);
+        results
+    }
+
+    async fn list_online_peers(&self) -> Result<Vec<Arc<PeerRecord>>, RecoveryError> {
         for _ in 0..=MAX_RETRY_COUNT {
             let steps = walk_ring(&self.services, |_, peers| async { vec![peers] }).await;
             if steps.iter().all(|peers| !peers.is_empty()) {
@@ -215,39 +247,20 @@ impl RingRecovery {
             }
             sleep(RETRY_DELAY).await;
         }
-        Err("this peer does not reach all parts of the ring; its status shows the cause".into())
+        Err(RecoveryError::RingUnreachable)
     }
 
     /// Has every online peer of the ring deliver its records in `ranges` to their holders.
-    async fn request_redeliveries(&self, ranges: &[AddressRange]) -> Result<(), String> {
+    async fn request_redeliveries(&self, ranges: &[AddressRange]) -> Result<(), RecoveryError> {
+        if ranges.is_empty() {
+            return Ok(());
+        }
         let peers = self.list_online_peers().await?;
         let results = stream::iter(peers)
             .map(|peer| async move { self.reconfiguration.request_redelivery(&peer, ranges).await })
             .buffer_unordered(MAX_CONCURRENT_REDELIVERY_COUNT);
         let results: Vec<_> = results.collect().await;
-        (results.into_iter()).try_for_each(|result| result.map_err(|error| error.to_string()))
-    }
-
-    async fn recover_range(
-        &self,
-        range: AddressRange,
-        create_step: fn(AddressRange) -> RecoveryStep,
-    ) -> Result<(), String> {
-        for _ in 0..MAX_RETRY_COUNT {
-            match self
-                .reconfiguration
-                .request_recovery(range, create_step)
-                .await
-            {
-                Err(RecoveryError::Network(_)) => sleep(RETRY_DELAY).await,
-                result => return result.map_err(|error| error.to_string()),
-            }
-        }
-        (self
-            .reconfiguration
-            .request_recovery(range, create_step)
-            .await)
-            .map_err(|error| error.to_string())
+        results.into_iter().collect()
     }
 
     /// Pings the stored voters of the slice. Unlike the view and the contacts, those stay as they were

@@ -171,7 +171,8 @@ impl Ledger {
     /// Merges `history` into `range`. A dormant lineage stays dormant. Returns whether anything changed.
     pub(crate) fn merge_history(&mut self, range: AddressRange, history: &History) -> bool {
         let mut has_changed = false;
-        for (part, _, dormant) in self.list_parts(range) {
+        for (part, previous, dormant) in self.list_parts(range) {
+            has_changed |= self.expose_own_image(&previous, history);
             let is_dormant = |lineage: &Lineage| dormant.branches().contains_key(lineage);
             let addition = history.select_lineages(is_dormant);
             has_changed |= self.dormant_histories.merge_history(part, &addition);

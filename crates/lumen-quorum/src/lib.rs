@@ -12,6 +12,7 @@ mod encoding;
 mod history;
 mod ledger;
 mod lineage;
+mod origins;
 mod selection;
 mod tally;
 mod voter_state;

@@ -34,7 +34,7 @@ impl Lineage {
         self.id != self.origin_id
     }
 
-    fn may_share_origin(&self, other: &Self) -> bool {
+    pub(crate) fn may_share_origin(&self, other: &Self) -> bool {
         let is_unknown = |it: &Self| it.is_recovery() && it.origin_id == 0;
         self.origin_id == other.origin_id || is_unknown(self) || is_unknown(other)
     }
@@ -42,25 +42,6 @@ impl Lineage {
     /// Whether an operator can have declared one of the two lost, so that one may serve without the other.
     fn may_supersede(&self, other: &Self) -> bool {
         (self.is_recovery() || other.is_recovery()) && self.may_share_origin(other)
-    }
-}
-
-impl History {
-    /// The origin of each lineage, without configurations. Merged into a history of another origin, it
-    /// ends the quorum until its voters are found.
-    pub(crate) fn list_origins(&self) -> Self {
-        // A founder that crashes can forget its first proposal, whose lineage then has no voter.
-        let is_first_proposal = |branch: &Branch| {
-            (branch.installed.as_ref()).is_some_and(|it| it.epoch() == 1 && it.voters().len() == 1)
-        };
-        let branches = self
-            .branches()
-            .iter()
-            .filter(|it| !it.1.is_unfinished() && (it.0.is_recovery() || !is_first_proposal(it.1)));
-        let origin_ids = branches.map(|it| it.0.origin_id);
-        (origin_ids.filter(|id| *id != 0))
-            .map(|id| (Lineage::from_founder(id), Branch::default()))
-            .collect()
     }
 }
 
@@ -151,40 +132,6 @@ impl VoterState {
 }
 
 impl Ledger {
-    /// The origins of all lineages that the store has ever had.
-    pub fn list_origins(&self) -> HistoryMap {
-        let mut origins = self.former_origins.clone();
-        for (range, history) in self.histories.iter().chain(self.dormant_histories.iter()) {
-            origins.merge_history(range, &history.list_origins());
-        }
-        origins
-    }
-
-    /// Whether `stamps` show a founder that has returned on a disk image from before its first proposal.
-    pub fn exposes_founder_image(&self, stamps: &HistoryMap) -> bool {
-        let has_unknown_voters = |(lineage, branch): (&Lineage, &Branch)| {
-            !lineage.is_recovery() && branch.installed.is_none()
-        };
-        !self.list_missing_origins(stamps).is_empty()
-            || (stamps.iter()).any(|it| it.1.branches().iter().any(has_unknown_voters))
-    }
-
-    fn list_missing_origins(&self, stamps: &HistoryMap) -> HistoryMap {
-        let mut missing = HistoryMap::default();
-        for (range, origins) in self.list_origins().iter() {
-            for (part, stamp) in stamps.iter_parts(range).filter(|it| !it.1.is_empty()) {
-                let is_missing = |origin: &Lineage| {
-                    !stamp
-                        .branches()
-                        .keys()
-                        .any(|it| it.may_share_origin(origin))
-                };
-                missing.insert(part, origins.select_lineages(is_missing));
-            }
-        }
-        missing
-    }
-
     /// What a holder with `stamps` in `ranges` should merge.
     pub fn list_updates(&self, ranges: &[AddressRange], stamps: &HistoryMap) -> HistoryMap {
         let mut updates = self.list_missing_origins(stamps);

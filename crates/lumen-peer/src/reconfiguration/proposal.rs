@@ -13,7 +13,6 @@ use lumen_quorum::{
     Attempt, Ballot, Configuration, Epoch, HistoryMap, KnownHistories, Probe, Rule, Tally,
 };
 use parking_lot::Mutex;
-use rand::RngExt;
 use tokio::time::{Instant, timeout_at};
 
 use super::Reconfiguration;
@@ -87,8 +86,8 @@ impl Reconfiguration {
             for peer_id in voter_ids.filter(|peer_id| !probe.has_reply(*peer_id)) {
                 self.planner.lock().exclude_peer(peer_id);
             }
-            let lineage_id =
-                (self.services.environment).with_rng(|rng| rng.random_range(1..u64::MAX));
+            // It is the same in all ranges, and differs after a return on a disk image.
+            let lineage_id = self.services.membership.get_own_record().incarnation.max(1);
             let add_proposal = |change: &Change| {
                 let configuration = create_configuration(&probe, change)?;
                 Some((

@@ -47,6 +47,19 @@ pub enum RecoveryError {
     /// The new voters did not store the records.
     #[error("the new voters could not store the records; check their disks and quotas")]
     SpreadFailed,
+    /// The holders may have lost what they have been delivered, so all steps must be repeated.
+    #[error("the holders of the range keep changing or losing records")]
+    HoldersChanged,
+    /// The operator's peer cannot list all online peers.
+    #[error("this peer does not reach all parts of the ring; its status shows the cause")]
+    RingUnreachable,
+}
+
+impl RecoveryError {
+    /// Whether a repetition of all steps may succeed.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Network(_) | Self::HoldersChanged)
+    }
 }
 
 impl From<NetError> for RecoveryError {
@@ -70,6 +83,8 @@ pub(super) struct RecoveryPlan {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum RecoveryScope {
     WithoutQuorum,
+    /// The same after a redelivery, which counts only while the earlier proposals hold.
+    Redelivered,
     WithoutHistory,
 }
 
@@ -77,8 +92,7 @@ impl RecoveryScope {
     fn select_ranges(self, tally: &Tally) -> Vec<AddressRange> {
         let lost_ranges = tally.list_lost_ranges();
         match self {
-            Self::WithoutQuorum => lost_ranges,
-
+            Self::WithoutQuorum | Self::Redelivered => lost_ranges,
             Self::WithoutHistory => {
                 let histories = tally.histories().iter();
                 let started =
@@ -125,6 +139,9 @@ impl Reconfiguration {
             Some(plan) if plan.holders == processes && plan.proposals.list_ranges() == ranges => {
                 plan
             }
+            Some(_) if scope == RecoveryScope::Redelivered => {
+                return Err(RecoveryError::HoldersChanged);
+            }
             _ => self.plan_recovery(&holders, &mut tally, scope).await?,
         };
         let (proposals, ranges) = (plan.proposals.clone(), plan.proposals.list_ranges());
@@ -138,6 +155,8 @@ impl Reconfiguration {
                 plans.pop_first();
             }
             plans.insert(range, plan);
+        } else if scope == RecoveryScope::Redelivered {
+            return Err(RecoveryError::HoldersChanged);
         }
         acceptance?;
 
@@ -179,7 +198,7 @@ impl Reconfiguration {
             });
         }
         self.unfinished_recoveries.lock().remove(&range);
-        if scope == RecoveryScope::WithoutQuorum && !ranges.is_empty() {
+        if scope != RecoveryScope::WithoutHistory && !ranges.is_empty() {
             tracing::warn!(?ranges, "the voters were restarted from the online holders");
             let _ = timeout(
                 REQUEST_TIMEOUT / 2,

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::Reconfiguration;
 use super::planning::{create_suffix, is_unfit};
 use super::recovery::{MAX_RECOVERY_COUNT, RecoveryError, RecoveryScope};
+use super::redelivery::COPY_COUNT;
 use crate::membership::{Freshness, PeerRecord};
 use crate::services::REQUEST_TIMEOUT;
 use crate::voting::protocol::{RecoveryStep, Request};
@@ -152,30 +153,21 @@ impl Reconfiguration {
     }
 
     async fn run_step(&self, step: &RecoveryStep) -> Result<(), RecoveryError> {
-        let deadline = Instant::now() + MAX_STEP_DURATION;
+        self.retry_step(step).await?;
+        let RecoveryStep::Restart(range) = step else {
+            return Ok(());
+        };
         // The new voters can find further damage, and lose the quorum again before it is seen.
-        while Instant::now() < deadline {
-            self.retry_step(step, deadline).await?;
-            let RecoveryStep::Restart(range) = step else {
-                return Ok(());
-            };
-            let settling = async {
-                while !self.probe_range(*range).await.is_decided() {
-                    sleep(2 * POLL_INTERVAL).await;
-                }
-            };
-            if timeout(SETTLING_TIMEOUT, settling).await.is_ok() {
-                return Ok(());
+        let settling = async {
+            while !self.probe_range(*range).await.is_decided() {
+                sleep(2 * POLL_INTERVAL).await;
             }
-        }
-        Err(RecoveryError::Conflict)
+        };
+        (timeout(SETTLING_TIMEOUT, settling).await).map_err(|_| RecoveryError::HoldersChanged)
     }
 
-    async fn retry_step(
-        &self,
-        step: &RecoveryStep,
-        deadline: Instant,
-    ) -> Result<(), RecoveryError> {
+    async fn retry_step(&self, step: &RecoveryStep) -> Result<(), RecoveryError> {
+        let deadline = Instant::now() + MAX_STEP_DURATION;
         let (mut latest_cause, mut changed_at) = (None, Instant::now());
         while let Err(error) = self.try_step(step).await {
             tracing::debug!(?step, %error, "a step of a recovery failed");
@@ -184,7 +176,9 @@ impl Reconfiguration {
             if latest_cause.replace(cause).is_some_and(|it| it != cause) {
                 changed_at = Instant::now();
             }
-            if Instant::now() > deadline.min(changed_at + RETRY_DURATION) {
+            if error == RecoveryError::HoldersChanged
+                || Instant::now() > deadline.min(changed_at + RETRY_DURATION)
+            {
                 return Err(error);
             }
             let factor = self.services.environment.with_rng(|rng| rng.random());
@@ -194,16 +188,30 @@ impl Reconfiguration {
     }
 
     async fn try_step(&self, step: &RecoveryStep) -> Result<(), RecoveryError> {
-        let scope = RecoveryScope::WithoutQuorum;
         match step {
-            RecoveryStep::Hold(range) if self.slice.get_slice().range().contains_range(*range) => {
-                Ok(())
-            }
-            RecoveryStep::Hold(range) => Box::pin(self.propose_recovery(*range, scope))
-                .await
-                .map(drop),
+            RecoveryStep::Hold(range) => Box::pin(self.hold_range(*range)).await,
             RecoveryStep::Redeliver(ranges) => Box::pin(self.redeliver_records(ranges)).await,
-            RecoveryStep::Restart(range) => Box::pin(self.try_recovery(*range, scope)).await,
+            RecoveryStep::Restart(range) => {
+                Box::pin(self.try_recovery(*range, RecoveryScope::Redelivered)).await
+            }
         }
+    }
+
+    /// Proposes a recovery, unless `range` has enough holders to survive the loss of a delivered copy.
+    /// The proposals make this peer a holder, and a holder that loses a record then refuses them.
+    async fn hold_range(&self, range: AddressRange) -> Result<(), RecoveryError> {
+        let mut holders = (self
+            .services
+            .voting
+            .list_holders(&[range], Freshness::Fresh))
+        .await?;
+        holders.retain(|it| it.slice.range().contains_range(range) && !is_unfit(it));
+        if holders.len() < COPY_COUNT
+            || !self.slice.get_slice().range().contains_range(range)
+            || self.unfinished_recoveries.lock().contains_key(&range)
+        {
+            (self.propose_recovery(range, RecoveryScope::WithoutQuorum)).await?;
+        }
+        Ok(())
     }
 }

@@ -18,7 +18,7 @@ use crate::replication::{RoundKind, run_round};
 const MAX_BATCH_RECORD_COUNT: usize = 16_384;
 const MAX_CONCURRENT_RANGE_COUNT: usize = 8;
 /// A record is offered until this many holders have it, since one may fail before the collect.
-const COPY_COUNT: usize = 3;
+pub(super) const COPY_COUNT: usize = 3;
 
 impl Reconfiguration {
     /// Succeeds once some holder has each record that this peer has in `ranges`.

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use lumen_core::ranges::{RangeSet, subtract_ranges};
-use lumen_core::{AddressRange, ChunkState};
+use lumen_core::{Address, AddressRange, ChunkState, RING_LENGTH};
 use lumen_net::NetError;
-use lumen_quorum::{HistoryMap, Rule};
+use lumen_quorum::{HistoryMap, Ledger, Rule};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
@@ -20,11 +21,17 @@ use crate::membership::{Freshness, PeerRecord};
 /// How many holders of each address are asked for its history at first.
 const SOURCES_PER_ADDRESS: usize = 2;
 const MAX_CONCURRENT_EXCHANGE_COUNT: usize = 16;
+/// The same for an exchange with every holder of the ring, during which misses can be wrong.
+const MAX_CONCURRENT_RING_EXCHANGE_COUNT: usize = 128;
+/// The number of equal segments of the ring whose holders are looked up concurrently.
+const RING_SEGMENT_COUNT: u64 = 32;
 /// The interval of the polls of a voter that would like to withdraw doubles between these limits.
 const MIN_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(30);
 /// The mean interval of the exchanges over the whole slice, by which lineages meet after a heal.
 const EXCHANGE_INTERVAL: Duration = Duration::from_secs(120);
+/// Coalesces bursts of changes of the ledger.
+const ORIGIN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Voting {
     /// The online peers whose slices overlap `ranges`, this peer included.
@@ -93,6 +100,22 @@ impl Voting {
     ) -> HistoryMap {
         let mut sources = self.find_history_sources(ranges.to_vec()).await;
         sources.retain(|source| source.peer_id() != self.own_id);
+        (self.exchange_with_sources(
+            sources,
+            ranges,
+            sends_updates,
+            MAX_CONCURRENT_EXCHANGE_COUNT,
+        ))
+        .await
+    }
+
+    async fn exchange_with_sources(
+        self: &Arc<Self>,
+        sources: Vec<Arc<PeerRecord>>,
+        ranges: &[AddressRange],
+        sends_updates: bool,
+        max_concurrent_count: usize,
+    ) -> HistoryMap {
         let exchange = |source: Arc<PeerRecord>| async move {
             let shared = ranges
                 .iter()
@@ -106,14 +129,17 @@ impl Voting {
             self.learn_histories(&tally);
             let updates =
                 self.read_state(|it| it.ledger().list_updates(&shared, tally.histories()));
-            if sends_updates && !updates.is_empty() {
+            // A founder that lacks a history runs on an old disk image.
+            let is_founder =
+                (tally.histories().iter()).any(|it| it.1.is_founded_by(source.peer_id()));
+            if (sends_updates || is_founder) && !updates.is_empty() {
                 let _ = self.send_history_map(&source, &updates).await;
             }
             tally.histories().clone()
         };
         let mut exchanges =
             futures::stream::iter(Vec::from_iter(sources.into_iter().map(exchange)))
-                .buffer_unordered(MAX_CONCURRENT_EXCHANGE_COUNT);
+                .buffer_unordered(max_concurrent_count);
         let mut histories = HistoryMap::default();
         while let Some(stamps) = exchanges.next().await {
             histories.merge_map(&stamps);
@@ -122,23 +148,78 @@ impl Voting {
     }
 
     /// Exchanges the histories of the held range, or else of the own position. If that exposes a
-    /// founder's old disk image, the holders of every range that this peer has held are told.
+    /// founder's old disk image, all holders of the ring are told.
     async fn exchange_own_histories(self: &Arc<Self>, held_range: AddressRange) {
         let range = match held_range.is_empty() {
             true => AddressRange::new(self.own_id.position(), 1),
             false => held_range,
         };
         let stamps = self.exchange_histories(&[range], true).await;
-        let ledger = self.get_ledger();
-        if ledger.exposes_founder_image(&stamps) {
-            (self.exchange_histories(&ledger.list_origins().list_ranges(), true)).await;
+        if lacks_origins(&self.get_ledger(), &stamps) {
+            self.exchange_ring_histories().await;
         }
+    }
+
+    /// Exchanges histories with every holder of the ring, this peer included.
+    async fn exchange_ring_histories(self: &Arc<Self>) {
+        tracing::warn!("a founder has returned on an old disk image; telling all holders");
+        let length = RING_LENGTH / RING_SEGMENT_COUNT;
+        let list_segment_holders = async |index| {
+            let segment = AddressRange::new((index * length) as Address, length);
+            (self.list_holders(&[segment], Freshness::Fresh).await).unwrap_or_default()
+        };
+        let mut holders =
+            (join_all((0..RING_SEGMENT_COUNT).map(list_segment_holders)).await).concat();
+        holders.sort_by_cached_key(|holder| (holder.position(), holder.peer_id()));
+        holders.dedup_by_key(|holder| holder.peer_id());
+        let ranges = [AddressRange::FULL];
+        (self.exchange_with_sources(holders, &ranges, true, MAX_CONCURRENT_RING_EXCHANGE_COUNT))
+            .await;
+    }
+}
+
+/// Whether `stamps` lack an origin. That of a founder without other voters may just be outdated.
+fn lacks_origins(ledger: &Ledger, stamps: &HistoryMap) -> bool {
+    let missing = ledger.list_missing_origins(stamps);
+    (missing.iter()).any(|(range, _)| !stamps.get(range.start()).is_founding())
+}
+
+pub(super) async fn run_exchange_loop(voting: Arc<Voting>) {
+    tokio::join!(biased; run_polling_loop(&voting), run_origin_loop(&voting));
+}
+
+/// Tells the whole ring as soon as the ledger shows a second origin. A peer that has been told for all of
+/// its slice leaves that to the sender, or the cost would be the square of the ring's size.
+async fn run_origin_loop(voting: &Arc<Voting>) {
+    let mut changes = voting.watch_changes();
+    let mut known_rivals = voting.get_ledger().list_rival_origins();
+    let mut known_missing = HistoryMap::default();
+    loop {
+        let _ = (voting
+            .membership
+            .watch_neighborhood()
+            .wait_for(|it| it.is_known))
+        .await;
+        let ledger = voting.get_ledger();
+        let (rivals, missing) = (
+            ledger.list_rival_origins(),
+            ledger.list_missing_origins(ledger.histories()),
+        );
+        let is_uninformed = missing != known_missing && !missing.is_empty();
+        let has_met_rival = !rivals.is_subset(&known_rivals) && !ledger.has_origin_without_voters();
+        if is_uninformed || has_met_rival {
+            voting.merge_histories(&missing);
+            Box::pin(voting.exchange_ring_histories()).await;
+        }
+        (known_rivals, known_missing) = (rivals, missing);
+        sleep(ORIGIN_CHECK_INTERVAL).await;
+        let _ = changes.changed().await;
     }
 }
 
 /// Polls the holders of the ranges that name this peer outside its target range. They may be beyond
 /// its view, and may not know the history yet, as when many peers join one founder.
-pub(super) async fn run_exchange_loop(voting: Arc<Voting>) {
+async fn run_polling_loop(voting: &Arc<Voting>) {
     let draw_exchange_time = || {
         let factor = voting
             .environment

@@ -392,7 +392,8 @@ impl World {
             return None;
         }
         let ranges = phase.tally.list_decided_ranges();
-        let proposals = self.create_proposals(&phase, &ranges, |range, configuration, id| {
+        let id = self.processes[index].state.incarnation().max(1);
+        let proposals = self.create_proposals(&phase, &ranges, |range, configuration, _| {
             let parts = phase.histories.iter_parts(range);
             parts
                 .map(|(part, it)| (part, it.add_proposal(configuration, id)))

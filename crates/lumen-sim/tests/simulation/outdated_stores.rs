@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use lumen_peer::NetworkChoice;
 use lumen_peer::reads::ReadError;
 use lumen_sim::scenario::Step::*;
 use lumen_sim::scenario::{Schedule, Step};
@@ -252,4 +253,80 @@ fn withdrawn_witness_exposes_a_founder_image_also_after_its_departure() {
         sleep(Duration::from_mins(10)).await;
         assert!(readers[0].peer().read_record(id).await.is_ok());
     });
+}
+
+/// How the only online peer of the founder's later network has stopped.
+#[derive(Clone, Copy, PartialEq)]
+enum WitnessStop {
+    Shutdown,
+    Departure,
+}
+
+/// The founder's first image gets `reader_count` new peers. The witness has held a small part of the ring.
+fn check_founder_image_exposure(reader_count: usize, stop: WitnessStop) {
+    run_simulation(3, async |simulation| {
+        simulation.set_replication(5);
+        let founder = simulation.add_peers(1).await.remove(0);
+        sleep(Duration::from_mins(1)).await;
+        let image = founder.disk().clone_image();
+        let mut holders = simulation.add_peers(19).await;
+        sleep(Duration::from_mins(1)).await;
+        let witness = simulation.add_peers(1).await.remove(0);
+        sleep(Duration::from_mins(1)).await;
+        let records = simulation.create_records(40, 100);
+        holders[0].save_records(&records).await;
+        let held_range = witness.peer().get_status().slice;
+        assert!(records.iter().any(|it| !held_range.contains(it.address())));
+        if stop == WitnessStop::Departure {
+            let progress = witness.peer().leave_network(Duration::from_mins(3)).await;
+            assert_eq!(progress, Default::default());
+        }
+        holders.push(witness.clone());
+        holders.iter().for_each(SimulatedPeer::kill);
+        founder.kill();
+        founder.restore_disk(image);
+        founder.start().await;
+        let mut readers = simulation.add_peers(reader_count).await;
+        readers.push(founder.clone());
+        sleep(Duration::from_mins(1)).await;
+
+        let ticket = founder.peer().create_ticket();
+        witness.configure(|config| config.network = NetworkChoice::Join(vec![ticket]));
+        witness.start().await;
+        let has_neighbor = || !witness.peer().get_neighbors().is_empty();
+        (simulation.wait_until("the witness joins", Duration::from_mins(2), has_neighbor)).await;
+        sleep(Duration::from_secs(5)).await;
+        witness.kill();
+        let reads = (records.iter().zip(readers.iter().cycle()))
+            .map(async |(record, reader)| reader.peer().read_record(record.id()).await);
+        let results = join_all(reads).await;
+        let denials = results.iter().filter(|it| **it == Err(ReadError::NotFound));
+        assert_eq!(denials.count(), 0);
+
+        join_all(holders.iter().map(SimulatedPeer::start)).await;
+        sleep(Duration::from_mins(3)).await;
+        for (record, reader) in records.iter().zip(readers.iter().cycle()) {
+            assert!(reader.peer().read_record(record.id()).await.is_ok());
+        }
+        for record in simulation.create_records(40, 100) {
+            let result = founder.peer().read_record(record.id()).await;
+            assert_eq!(result, Err(ReadError::NotFound));
+        }
+    });
+}
+
+#[test]
+fn returned_holder_ends_the_denials_of_a_founder_image_in_the_whole_ring() {
+    check_founder_image_exposure(16, WitnessStop::Shutdown);
+}
+
+#[test]
+fn rejoined_peer_ends_the_denials_of_a_founder_image_in_the_whole_ring() {
+    check_founder_image_exposure(16, WitnessStop::Departure);
+}
+
+#[test]
+fn former_holder_ends_all_denials_of_a_founder_image_without_new_voters() {
+    check_founder_image_exposure(0, WitnessStop::Shutdown);
+    check_founder_image_exposure(0, WitnessStop::Departure);
 }

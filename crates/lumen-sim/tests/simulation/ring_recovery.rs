@@ -224,11 +224,12 @@ fn check_recovery_from_the_author(is_disk_read_only: bool) {
         lost_peers.iter().for_each(SimulatedPeer::kill);
         let has_no_replica =
             |it: &&VerifiedRecord| !survivors.iter().any(|peer| peer.has_record(it.id()));
-        assert!(records.iter().filter(has_no_replica).count() > 10);
+        let own_records = Vec::from_iter(records.iter().filter(has_no_replica));
+        assert!(own_records.len() > 10);
 
         let reader = survivors[0].peer();
         let read_records = async {
-            for record in records.iter().filter(has_no_replica).cycle() {
+            for record in own_records.iter().cycle() {
                 let result = reader.read_record(record.id()).await;
                 assert_ne!(result, Err(ReadError::NotFound));
                 sleep(Duration::from_millis(100)).await;
@@ -241,6 +242,42 @@ fn check_recovery_from_the_author(is_disk_read_only: bool) {
         }
         let listing = list_all_pages(&survivors[0], UNFILTERED_QUERY).await;
         assert_eq!(listing, (get_sorted_ids(&records), Vec::new()));
+    });
+}
+
+/// The only holder finds damage in its copy as soon as it has received that from the author.
+#[test]
+fn repeated_restart_collects_from_the_author_again() {
+    run_simulation(5, async |simulation| {
+        let (mut peers, records) = start_ring(&simulation, 40).await;
+        let author = peers.pop().unwrap();
+        let is_replica_only =
+            |it: &&VerifiedRecord| !author.peer().get_status().slice.contains(it.address());
+        let record = records.iter().find(is_replica_only).unwrap();
+        let (lost_peers, survivors): (Vec<_>, Vec<_>) =
+            peers.into_iter().partition(|it| it.has_record(record.id()));
+        lost_peers.iter().for_each(SimulatedPeer::kill);
+        let damage_first_copy = async |holder: &SimulatedPeer| {
+            while !holder.has_record(record.id()) {
+                sleep(Duration::from_millis(5)).await;
+            }
+            let (name, content) = ("records-0000000.log", &record.bytes()[..]);
+            let log = &holder.disk().read_files()[name];
+            let offset = log.windows(content.len()).position(|it| it == content);
+            for index in [2, 4, 6] {
+                let offset = offset.unwrap() + content.len() - index;
+                holder.disk().flip_bits(name, offset as u64, 0xff);
+            }
+            let result = holder.peer().read_record(record.id()).await;
+            assert_ne!(result, Err(ReadError::NotFound));
+        };
+        let damage = async {
+            let first_copies = survivors.iter().map(|it| Box::pin(damage_first_copy(it)));
+            futures::future::select_all(first_copies).await;
+        };
+        tokio::join!(biased; survivors[0].force_recovery(), damage);
+        author.kill();
+        assert!(survivors[0].peer().read_record(record.id()).await.is_ok());
     });
 }
 
