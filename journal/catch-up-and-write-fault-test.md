@@ -28,8 +28,8 @@ Faults were signals, nftables rules, restored directories, flipped bytes, small 
 |---|---|---|---|---|---|
 | 1 | P3 | 15 of 24 peers are lost. The online author of 4,000 records has a disk whose fsync fails, but that can be read. | `recover` exited with 0. Then 1,021 records were 404, and an export omitted them with exit code 0, also 20 s after the disk worked again. | With a working disk, none was missing. | Fixed in e05e8e19; 4 of 4 runs pass. |
 | 2 | A4 | The same loss, and one online peer's fsync stalls. | `recover` had not ended after 200 s. | It took 13 s. | Since 084d5c03 it exits with 4 and names the machine, after 61 and 132 s. The ring stays without its quorum. A second run succeeded once the disk worked. |
-| 3 | P3 | The founder returns on its first image and gets new peers. A peer that had left the later network rejoins them. | All 300 earlier records were 404, through that peer too, in 6 of 6 runs. In the one long run that ended after about 120 s. | A peer that had not left: 503 within 5 s. | Open; the guarantee now names the delay. |
-| 4 | P3 | The same with 16 or 18 peers and replication 5, so that slices are partial. A peer that had not left returns. | 53, 66 and 72% of the ring still denied the earlier records, the last after 200 s. | With whole-ring slices, none did. | Open; the guarantee now names the ranges. |
+| 3 | P3 | The founder returns on its first image and gets new peers. A peer that had left the later network rejoins them. | All 300 earlier records were 404, through that peer too, in 6 of 6 runs. In the one long run that ended after about 120 s. | A peer that had not left: 503 within 5 s. | [Fixed](lineage-origins.md#the-whole-ring-at-once). |
+| 4 | P3 | The same with 16 or 18 peers and replication 5, so that slices are partial. A peer that had not left returns. | 53, 66 and 72% of the ring still denied the earlier records, the last after 200 s. | With whole-ring slices, none did. | Fixed with 3. |
 | 5 | None | 11 of 20 peers with replication 5 get SIGTERM together. | They exit within 2 s. 45 s later, 61% of the ring had no quorum, and 50% in the final build. 4 s apart: 45%, and 12% at e0351611. One run each. | Default replication, 18 of 30 and 5 of 9: none. | Open |
 
 The causes, by reading:

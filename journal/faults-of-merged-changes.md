@@ -17,4 +17,4 @@ Each failure was traced, because any change of timing makes a seeded test pass o
 ## Not fixed
 
 Seed 70 once failed with deletions that had "complete holders on 1 other machine". It has full quotas, and in the next build three of its peers used [the last resort of full peers](room-for-votes.md#full-peers-that-all-restart), which the checker reports.
-That is the probable cause. The seed passes again only because the timing changed. Without the last resort it passes too, but `full_rings_that_restart_at_the_merge_shrink_and_converge` deadlocks, so the last resort stays.
+That is the probable cause. The seed passes again only because the timing changed. Without the last resort it passes too, but `full_rings_that_restart_at_the_merge_shrink_and_converge` deadlocks, so the last resort stays. It [cannot lose a copy](confirmations-of-full-holders.md).

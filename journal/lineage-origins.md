@@ -71,6 +71,8 @@ A holder that loses a record refuses proposals that it had accepted, so proposin
 many sets of holders, and 3 verified copies already have the tolerance of a saved write. The cost is usually a second delivery where a runner's slice has grown into the next range.
 Two earlier tests had stopped their reads, and begun their listing, as soon as the records were delivered; they passed only because the restart won that race.
 
+The collect also ignored any failure of a holder that was leaving. With 15 s of read errors at such a holder, a listing after the recovery had 64 of its 300 records and named no gap. Now its round must succeed too.
+
 A test of retries found another fault. Voters that found damage during a recovery raised their floors to its epoch, and each retry repeated the same proposal. They now refuse it.
 
 ## A pending write that is dated in the future

@@ -364,13 +364,13 @@ impl Reconfiguration {
         let voted_ranges = round.await.map(|ballot| ballot.list_voted_ranges());
         // A single address lacks its vote if it has a record that is damaged or dated in the future.
         let is_collected = voted_ranges.is_some_and(|voted_ranges| {
-            subtract_ranges(shared_ranges, voted_ranges)
-                .iter()
-                .all(|it| it.length() == 1)
+            // A holder whose disk has failed sends its records, but gives no vote at all.
+            voted_ranges.is_empty() && is_leaving(holder)
+                || (subtract_ranges(shared_ranges, voted_ranges).iter()).all(|it| it.length() == 1)
         });
         if self.slice.has_room_shortage(REQUEST_TIMEOUT) {
             Err(RecoveryError::SpreadFailed)
-        } else if is_collected || is_leaving(holder) {
+        } else if is_collected {
             Ok(())
         } else {
             Err(self.report_failed_holder(holder))

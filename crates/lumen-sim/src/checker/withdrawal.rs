@@ -14,9 +14,30 @@ use super::{Observation, Property, REQUIRED_MACHINE_COUNT, Report};
 
 /// For this long, a peer may still count on a holder that has failed.
 const MAX_VIEW_AGE: Duration = Duration::from_secs(60);
+/// How long a holder with a full disk tries to catch up before it confirms handoffs without that.
+const MIN_BLOCKED_DURATION: Duration = Duration::from_mins(3);
+/// How long a confirmation counts.
+const MAX_CONFIRMATION_SECONDS: u64 = 300;
+
+/// Whether, at a time in the last 5 minutes of `interval`, `peer` had held `address` for
+/// [`MIN_BLOCKED_DURATION`] with a disk that the test had made full, and was `partial` there.
+fn was_blocked(peer: &PeerTimeline, address: Address, interval: Interval) -> bool {
+    let is_blocked_at = |time| {
+        let instant = Interval::from_instant(time);
+        let blocked_interval = instant.extend_backward(MIN_BLOCKED_DURATION);
+        peer.is_impaired_during(Interval::from_instant(blocked_interval.start))
+            && peer.is_impaired_during(instant)
+            && peer.is_holder_throughout(address, blocked_interval)
+            && (peer.get_states(address, instant)).all(|it| it == Some(ChunkState::Partial))
+    };
+    let times = (0..=MAX_CONFIRMATION_SECONDS)
+        .map(|seconds| interval.end.saturating_sub(Duration::from_secs(seconds)));
+    peer.is_impaired_during(interval)
+        && (times.take_while(|time| *time >= interval.start)).any(is_blocked_at)
+}
 
 /// Whether other peers saw `address` as complete at some time in `interval`. A complete holder that
-/// has refused a record reports `partial` only to its users.
+/// has refused a record reports `partial` only to its users, and so does one that cannot catch up.
 fn was_complete(peer: &PeerTimeline, address: Address, interval: Interval) -> bool {
     let past = Interval::new(Timestamp::MIN, interval.start);
     let earlier_state = (peer.get_states(address, past))
@@ -27,6 +48,7 @@ fn was_complete(peer: &PeerTimeline, address: Address, interval: Interval) -> bo
             .into_iter()
             .chain(peer.get_states(address, interval)))
         .any(|state| state == Some(ChunkState::Complete))
+        || was_blocked(peer, address, interval)
 }
 
 /// Holders on 4 other machines were complete between a replica's withdrawal and its deletion.

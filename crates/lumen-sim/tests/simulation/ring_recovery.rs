@@ -355,6 +355,32 @@ fn recovery_proposes_anew_once_its_voters_have_lost_their_votes() {
 }
 
 #[test]
+fn recovery_waits_for_the_records_of_a_leaving_holder() {
+    run_simulation(6, async |simulation| {
+        let peers = add_voters(&simulation, 8).await;
+        let (survivors, lost_peers) = peers.split_at(4);
+        lost_peers.iter().for_each(SimulatedPeer::kill);
+        sleep(Duration::from_secs(60)).await;
+        let (holder, records) = (&survivors[3], simulation.create_records(300, 100));
+        append_records(std::slice::from_ref(holder), &records);
+        (holder.disk()).set_unreadable_range("records-0000000.log", 4096..60_000);
+        let departure =
+            holder.call_peer(async |peer| peer.leave_network(Duration::from_mins(1)).await);
+        let end_errors = async {
+            sleep(Duration::from_secs(15)).await;
+            (holder.disk()).set_unreadable_range("records-0000000.log", 0..0);
+        };
+        let recover_and_list = async {
+            sleep(Duration::from_secs(1)).await;
+            survivors[0].force_recovery().await;
+            list_all_pages(&survivors[0], UNFILTERED_QUERY).await
+        };
+        let (_, (), listing) = tokio::join!(biased; departure, end_errors, recover_and_list);
+        assert_eq!((listing.0.len(), listing.1), (records.len(), Vec::new()));
+    });
+}
+
+#[test]
 fn recovery_ends_and_names_a_holder_whose_disk_has_stalled() {
     run_simulation(1, async |simulation| {
         let peers = simulation.add_peers(9).await;

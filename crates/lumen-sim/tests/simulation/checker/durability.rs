@@ -145,8 +145,14 @@ fn deletion_needs_4_complete_holders() {
 }
 
 #[test]
-fn partial_holder_confirms_no_deletion_even_if_it_is_full() {
-    for is_impaired in [false, true] {
+fn partial_holder_confirms_a_deletion_only_after_3_minutes_with_a_full_disk() {
+    for (is_impaired, seconds, is_wrong) in [
+        (false, 10, true),
+        (true, 10, true),
+        (true, 175, true),
+        (false, 185, true),
+        (true, 185, false),
+    ] {
         let (mut history, peer_id) = (History::new(), get_peer_id(3));
         let deletion = Observation::DeletionInspected {
             peer_id: get_peer_id(9),
@@ -176,8 +182,8 @@ fn partial_holder_confirms_no_deletion_even_if_it_is_full() {
                 AddressRange::EMPTY,
                 ChunkState::Syncing,
             )
-            .add_event(SAVE_SECONDS + 10, deletion);
-        assert!(history.has_violation(Property::Durability));
+            .add_event(SAVE_SECONDS + seconds, deletion);
+        assert_eq!(history.has_violation(Property::Durability), is_wrong);
     }
 }
 

@@ -44,7 +44,13 @@ fn check_merge(seed: u64, restarts: bool, peer_count: usize, records_per_peer: u
                 && peer.peer().get_status().pending_write_count == 0
                 && peer.count_missing_records(&records) == 0
         };
-        sleep(Duration::from_mins(10)).await;
+        for _ in 0..120 {
+            sleep(Duration::from_secs(5)).await;
+            for record in &records {
+                let copies = peers.iter().filter(|peer| peer.has_record(record.id()));
+                assert_eq!(copies.take(4).count(), 4, "the copies of {:?}", record.id());
+            }
+        }
         let describe_peer = |peer: &SimulatedPeer| {
             let status = peer.peer().get_status();
             let missing_count = peer.count_missing_records(&records);
