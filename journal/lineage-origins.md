@@ -72,6 +72,8 @@ many sets of holders, and 3 verified copies already have the tolerance of a save
 Two earlier tests had stopped their reads, and begun their listing, as soon as the records were delivered; they passed only because the restart won that race.
 
 The collect also ignored any failure of a holder that was leaving. With 15 s of read errors at such a holder, a listing after the recovery had 64 of its 300 records and named no gap. Now its round must succeed too.
+That gave 181, because a round in which every read fails has no vote, like one of a failed disk; only an empty ballot is excused now. A single address without a vote had also been excused at once, as a record from the future,
+although a transient read error looks the same. The runner now retries for 45 s, by which time the holder has read the record or has taken it for damaged.
 
 A test of retries found another fault. Voters that found damage during a recovery raised their floors to its epoch, and each retry repeated the same proposal. They now refuse it.
 

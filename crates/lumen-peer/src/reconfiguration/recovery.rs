@@ -2,18 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use lumen_core::ranges::subtract_ranges;
 use lumen_core::{AddressRange, PeerId, Timestamp};
 use lumen_net::NetError;
 use lumen_quorum::{
-    Attempt, Branch, Candidate, Fitness, HistoryMap, KnownHistories, Lineage, Probe, Rule, Tally,
-    choose_voters,
+    Attempt, Ballot, Branch, Candidate, Fitness, HistoryMap, KnownHistories, Lineage, Probe, Rule,
+    Tally, choose_voters,
 };
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::Reconfiguration;
 use super::planning::{is_leaving, is_unfit};
@@ -24,6 +25,9 @@ use crate::voting::MissingQuorum;
 use crate::voting::protocol::Request;
 
 pub(super) const MAX_RECOVERY_COUNT: usize = 64;
+/// How long a recovery waits for single records that a holder does not send. By then, the holder has taken
+/// an unreadable one for damaged, so only those remain that are dated in the future.
+const WITHHELD_RECORD_TIMEOUT: Duration = Duration::from_secs(45);
 
 /// Why a range was not recovered.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -77,6 +81,8 @@ pub(super) struct RecoveryPlan {
     /// Those that have answered the probe.
     participant_ids: Vec<PeerId>,
     proposals: HistoryMap,
+    /// When a collect first lacked single records.
+    withheld_at: Option<Instant>,
 }
 
 /// Which addresses a recovery restarts.
@@ -179,13 +185,22 @@ impl Reconfiguration {
         let (proposals, holders) = self.propose_recovery(range, scope).await?;
         let (voting, ranges) = (&self.services.voting, proposals.list_ranges());
         let mut attempt = voting.read_state(|it| Attempt::from_histories(it, proposals.clone()));
+        let mut withholding_holders = Vec::new();
         for range in &ranges {
-            try_join_all(
-                holders
-                    .iter()
-                    .map(|holder| self.collect_from_holder(holder, *range)),
-            )
-            .await?;
+            let collects = holders
+                .iter()
+                .map(|it| self.collect_from_holder(it, *range));
+            let results = holders.iter().zip(try_join_all(collects).await?);
+            withholding_holders
+                .extend(results.filter_map(|(holder, is_whole)| (!is_whole).then_some(holder)));
+        }
+        if let Some(holder) = withholding_holders.first() {
+            let mut plans = self.unfinished_recoveries.lock();
+            let withheld_at =
+                (plans.get_mut(&range)).map(|it| *it.withheld_at.get_or_insert_with(Instant::now));
+            if withheld_at.is_none_or(|time| time.elapsed() < WITHHELD_RECORD_TIMEOUT) {
+                return Err(RecoveryError::HolderFailed(holder.machine_id.clone()));
+            }
         }
         attempt.start_spread_under(proposals.clone());
         let epoch = proposals.iter().map(|it| it.1.get_max_epoch()).max();
@@ -292,6 +307,7 @@ impl Reconfiguration {
                 .filter(|peer_id| probe.has_reply(*peer_id))
                 .collect(),
             proposals,
+            withheld_at: None,
         })
     }
 
@@ -346,14 +362,15 @@ impl Reconfiguration {
         is_accepted.then_some(()).ok_or(RecoveryError::Conflict)
     }
 
+    /// Returns false if the holder has withheld single records.
     async fn collect_from_holder(
         &self,
         holder: &PeerRecord,
         range: AddressRange,
-    ) -> Result<(), RecoveryError> {
+    ) -> Result<bool, RecoveryError> {
         let shared_ranges = Vec::from_iter(range.intersect(holder.slice.range()));
         if shared_ranges.is_empty() {
-            return Ok(());
+            return Ok(true);
         }
         let round = self.run_round(
             holder,
@@ -361,20 +378,16 @@ impl Reconfiguration {
             KnownHistories::default(),
             Phase::Collect,
         );
-        let voted_ranges = round.await.map(|ballot| ballot.list_voted_ranges());
-        // A single address lacks its vote if it has a record that is damaged or dated in the future.
-        let is_collected = voted_ranges.is_some_and(|voted_ranges| {
-            // A holder whose disk has failed sends its records, but gives no vote at all.
-            voted_ranges.is_empty() && is_leaving(holder)
-                || (subtract_ranges(shared_ranges, voted_ranges).iter()).all(|it| it.length() == 1)
+        // A holder whose disk has failed sends its records, but an empty ballot.
+        let gaps = round.await.map(|ballot| match ballot == Ballot::default() {
+            true if is_leaving(holder) => Vec::new(),
+            _ => subtract_ranges(shared_ranges, ballot.list_voted_ranges()),
         });
         if self.slice.has_room_shortage(REQUEST_TIMEOUT) {
-            Err(RecoveryError::SpreadFailed)
-        } else if is_collected {
-            Ok(())
-        } else {
-            Err(self.report_failed_holder(holder))
+            return Err(RecoveryError::SpreadFailed);
         }
+        let gaps = gaps.filter(|gaps| gaps.iter().all(|it| it.length() == 1));
+        (gaps.map(|gaps| gaps.is_empty())).ok_or_else(|| self.report_failed_holder(holder))
     }
 
     fn report_failed_holder(&self, holder: &PeerRecord) -> RecoveryError {

@@ -356,14 +356,24 @@ fn recovery_proposes_anew_once_its_voters_have_lost_their_votes() {
 
 #[test]
 fn recovery_waits_for_the_records_of_a_leaving_holder() {
+    check_recovery_from_a_leaving_holder(300);
+}
+
+#[test]
+fn recovery_waits_for_single_unreadable_records_of_a_holder_that_gets_no_vote() {
+    check_recovery_from_a_leaving_holder(3);
+}
+
+/// Only that holder has the records, and it cannot read them for 15 s.
+fn check_recovery_from_a_leaving_holder(record_count: usize) {
     run_simulation(6, async |simulation| {
         let peers = add_voters(&simulation, 8).await;
         let (survivors, lost_peers) = peers.split_at(4);
         lost_peers.iter().for_each(SimulatedPeer::kill);
         sleep(Duration::from_secs(60)).await;
-        let (holder, records) = (&survivors[3], simulation.create_records(300, 100));
+        let (holder, records) = (&survivors[3], simulation.create_records(record_count, 100));
         append_records(std::slice::from_ref(holder), &records);
-        (holder.disk()).set_unreadable_range("records-0000000.log", 4096..60_000);
+        (holder.disk()).set_unreadable_range("records-0000000.log", 0..1 << 20);
         let departure =
             holder.call_peer(async |peer| peer.leave_network(Duration::from_mins(1)).await);
         let end_errors = async {
