@@ -12,7 +12,9 @@ use rand_chacha::ChaCha12Rng;
 use crate::batch_hashing::compute_sha512_hashes;
 use crate::multiscalar::{Term, is_small_order_sum};
 use crate::record::SIGNATURE_CONTEXT;
-use crate::{Record, RecordError, SecretKey, Timestamp};
+use crate::{
+    RECORD_VERSION, RETRACTION_VERSION, Record, RecordError, Retraction, SecretKey, Timestamp,
+};
 
 /// The messages of this many typical records are copied for hashing, and stay in the cache.
 const HASHED_RECORD_COUNT: usize = 128;
@@ -28,7 +30,18 @@ impl VerifiedRecord {
         timestamp: Timestamp,
         payload: &[u8],
     ) -> Result<Self, RecordError> {
-        Record::sign(key, timestamp, payload).map(Self)
+        Record::sign(RECORD_VERSION, key, timestamp, payload).map(Self)
+    }
+
+    /// Creates and signs a retraction. It has an effect only with the key and the timestamp of its target.
+    pub fn sign_retraction(
+        key: &SecretKey,
+        target_timestamp: Timestamp,
+        retraction: Retraction,
+    ) -> Self {
+        let payload = retraction.encode_payload();
+        let result = Record::sign(RETRACTION_VERSION, key, target_timestamp, &payload);
+        Self(result.expect("the payload has at most 64 bytes"))
     }
 
     /// Decodes `bytes` and verifies the signature.
@@ -71,10 +84,11 @@ pub fn verify_batch(
 }
 
 fn verify_signature(record: Record) -> Result<VerifiedRecord, RecordError> {
-    if record
-        .author()
-        .verify_message(SIGNATURE_CONTEXT, record.signed_bytes(), record.signature())
-    {
+    if record.author().verify_message(
+        record.signature_context(),
+        record.signed_bytes(),
+        record.signature(),
+    ) {
         Ok(VerifiedRecord(record))
     } else {
         Err(RecordError::InvalidSignature)
@@ -84,7 +98,7 @@ fn verify_signature(record: Record) -> Result<VerifiedRecord, RecordError> {
 /// Checks the cofactored ZIP-215 equation `8 * sum(z * (R + k * A - s * B)) = 0`, in which the terms
 /// of each author `A` are combined.
 ///
-/// The 128-bit coefficients `z` derive from a hash of every record in the batch, so a sender cannot
+/// The 127-bit coefficients `z` derive from a hash of every record in the batch, so a sender cannot
 /// choose records that cancel each other. `ed25519_zebra::batch` checks the same equation, but its
 /// allocation per author makes the threads contend for the heap.
 fn check_batch_equation<'a>(records: impl Iterator<Item = &'a Record>) -> bool {
@@ -115,7 +129,8 @@ fn compute_batch_terms(mut records: Vec<&Record>) -> Option<Vec<Term>> {
             if !is_canonical_scalar(&s_bytes) {
                 return None;
             }
-            let coefficient = rng.random::<u128>();
+            // Its 16 signed digits then have no carry. The curve itself has 126 bits of security.
+            let coefficient = rng.random::<u128>() >> 1;
             let challenge = Scalar::from_bytes_mod_order_wide(&challenge);
             challenge_sum.add_product(coefficient, challenge.as_bytes());
             response_sum.add_product(coefficient, &s_bytes);
@@ -136,7 +151,7 @@ fn compute_challenges(records: &[&Record]) -> Vec<[u8; 64]> {
         for part in [
             &r_bytes,
             &record.author().0,
-            SIGNATURE_CONTEXT,
+            record.signature_context(),
             record.signed_bytes(),
         ] {
             buffer.extend_from_slice(part);

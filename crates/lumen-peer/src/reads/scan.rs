@@ -44,7 +44,8 @@ pub(super) async fn scan_local_records(
     let mut ballot = close_ballot(reads, open_ballot, &known_histories);
     match result {
         Ok(Ok((scan, candidates))) => {
-            let missing_ids = scan.missing_ids.iter();
+            let missing_ids =
+                (scan.missing_ids.iter()).filter(|id| !reads.store.may_be_withdrawn(id));
             ballot.withhold_votes(missing_ids.map(|id| AddressRange::new(id.address(), 1)));
             let page = ScanPage {
                 last_id: scan.last_id,
@@ -290,7 +291,9 @@ impl StoreScan {
         if let Some(filter) = &self.filter {
             let discarded = records.extract_if(.., |record| {
                 let counts = &mut self.missing_counts;
-                !filter.match_and_count(record.payload(), record.timestamp().0, counts)
+                // A retraction matches every filter, because its target may have.
+                record.retraction().is_none()
+                    && !filter.match_and_count(record.payload(), record.timestamp().0, counts)
             });
             self.discarded_bytes += discarded.map(|record| record.bytes().len()).sum::<usize>();
             // Copies release the allocations that these records share with the omitted ones.
