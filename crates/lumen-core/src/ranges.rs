@@ -59,11 +59,24 @@ pub fn subtract_ranges(
     ranges: Vec<AddressRange>,
     removed: impl IntoIterator<Item = AddressRange>,
 ) -> Vec<AddressRange> {
-    removed.into_iter().fold(ranges, |rest, removed_range| {
-        rest.iter()
-            .flat_map(|range| range.subtract(removed_range))
-            .collect()
-    })
+    let mut removed = removed.into_iter().filter(|it| !it.is_empty()).peekable();
+    // The whole ring has no start, so no remaining part of it is split.
+    let ring_remainder = removed.peek().map(|first| first.complement());
+    let removed = RangeSet::from_iter(removed);
+    let mut parts = Vec::new();
+    for range in ranges {
+        let range = (ring_remainder.filter(|_| range == AddressRange::FULL)).unwrap_or(range);
+        let first_index = parts.len();
+        for gap in removed.0.iter_gaps(range) {
+            match &mut parts[first_index..] {
+                [.., last] if AddressRange::end(*last) == gap.start() => {
+                    *last = AddressRange::new(last.start(), last.length() + gap.length());
+                }
+                _ => parts.push(gap),
+            }
+        }
+    }
+    parts
 }
 
 /// The union of `ranges` as the fewest ranges.
@@ -137,6 +150,30 @@ pub fn get_incomplete_ranges(slice: &Slice) -> Vec<AddressRange> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn subtraction_of_many_ranges_equals_that_of_one_after_another() {
+        let starts = [0, 7, 1 << 31, u32::MAX - 6];
+        let lengths = [0, 7, 1 << 31, (1 << 32) - 7, 1 << 32];
+        let ranges = starts.map(|start| lengths.map(|length| AddressRange::new(start, length)));
+        let ranges = ranges.as_flattened();
+        for range in ranges {
+            for (&first, &second) in ranges
+                .iter()
+                .flat_map(|it| std::iter::repeat(it).zip(ranges))
+            {
+                let expected = range.subtract(first).flat_map(|it| it.subtract(second));
+                let actual = subtract_ranges(vec![*range], [first, second]);
+                assert_eq!(
+                    actual,
+                    Vec::from_iter(expected),
+                    "{range:?}, {first:?}, {second:?}"
+                );
+            }
+        }
+        let addresses = (0..200_000).map(|index| AddressRange::new(2 * index, 1));
+        assert_eq!(merge_ranges(addresses).len(), 200_000);
+    }
 
     #[test]
     fn ranges_merge_across_address_zero() {

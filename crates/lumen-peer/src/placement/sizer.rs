@@ -72,6 +72,9 @@ pub struct Sizer {
     /// The age at which each recent neighbor was last online.
     #[serde(skip)]
     last_seen_ages: BTreeMap<PeerId, Duration>,
+    /// Whether a mass loss lasts, and the age at which it began or ended.
+    #[serde(skip)]
+    mass_loss: Option<(bool, Duration)>,
     /// The ranges with too few holders to save a write.
     #[serde(skip)]
     pub(super) shortages: RangeTimers,
@@ -189,6 +192,19 @@ impl Sizer {
             .copied()
             .filter(|it| !online_ids.contains(it)))
         .collect()
+    }
+
+    /// Returns the time since a mass loss last began or ended.
+    pub(super) fn record_mass_loss(
+        &mut self,
+        elapsed: Duration,
+        is_lasting: bool,
+    ) -> Option<Duration> {
+        let age = self.age + elapsed;
+        if self.mass_loss.is_some_and(|it| it.0) != is_lasting {
+            self.mass_loss = Some((is_lasting, age));
+        }
+        self.mass_loss.map(|(_, change_age)| age - change_age)
     }
 
     /// Records that the slice grows to replace the holders with `peer_ids`.

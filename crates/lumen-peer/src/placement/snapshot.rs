@@ -25,6 +25,11 @@ const MIN_SHORTAGE_WITH_QUORUM: Duration = Duration::from_secs(20);
 /// With this many holders and a quorum, a range waits out the partition that a mass loss suggests.
 const SUFFICIENT_COUNT_AFTER_MASS_LOSS: usize = 6;
 
+/// No slice grows for this long after a mass loss or its end, while the neighbors' records do not yet show
+/// which ranges have a quorum. It does not apply to a loss of fewer neighbors than [`MIN_UNSETTLING_LOSS_COUNT`].
+const MASS_LOSS_SETTLING_DELAY: Duration = Duration::from_secs(45);
+const MIN_UNSETTLING_LOSS_COUNT: usize = 8;
+
 /// A slice that has never been complete is at most this multiple of the neighbors' median length.
 const MAX_FIRST_LENGTH_FACTOR: u64 = 4;
 
@@ -189,6 +194,10 @@ impl Snapshot<'_> {
             .filter_map(|(part, count)| (count < MIN_WRITABLE_MACHINE_COUNT).then_some(part));
         let scarce_ranges = Vec::from_iter(scarce_ranges);
         let failed_ids = sizer.record_neighbors(elapsed, self.neighborhood);
+        let is_mass_loss = self.has_lost_many_neighbors(&failed_ids);
+        let is_unsettling = is_mass_loss && failed_ids.len() >= MIN_UNSETTLING_LOSS_COUNT;
+        let is_settling = (sizer.record_mass_loss(elapsed, is_unsettling))
+            .is_some_and(|duration| duration < MASS_LOSS_SETTLING_DELAY);
         let ranges_without_quorum = match missing_ranges.is_empty() {
             true => Vec::new(),
             false => self.list_ranges_without_quorum(),
@@ -226,9 +235,7 @@ impl Snapshot<'_> {
         // The other side of a partition has further copies, so only the worst shortfalls are urgent.
         let sufficient_count = match ranges_without_quorum.is_empty() {
             false => Some(MIN_WRITABLE_MACHINE_COUNT),
-            true => self
-                .has_lost_many_neighbors(&failed_ids)
-                .then_some(SUFFICIENT_COUNT_AFTER_MASS_LOSS),
+            true => is_mass_loss.then_some(SUFFICIENT_COUNT_AFTER_MASS_LOSS),
         };
         let urgent_length = sufficient_count.map_or(0, |count| {
             let count = threshold.min(count as u8);
@@ -243,8 +250,10 @@ impl Snapshot<'_> {
             .filter_map(|(part, count)| part.overlaps(repaired_range).then_some(*count))
             .fold(usize::MAX, usize::min);
         let is_partition_likely = sufficient_count.is_some_and(|count| min_machine_count >= count);
-        shortfall.grace_period =
-            compute_grace_period(position, min_machine_count, is_partition_likely);
+        shortfall.grace_period = match is_settling {
+            true => Duration::MAX,
+            false => compute_grace_period(position, min_machine_count, is_partition_likely),
+        };
         shortfall
     }
 
@@ -578,20 +587,24 @@ mod tests {
         })
     }
 
+    fn create_neighborhood(neighbors: impl Iterator<Item = Arc<PeerRecord>>) -> Neighborhood {
+        Neighborhood {
+            epoch: 0,
+            is_known: true,
+            known_range: AddressRange::FULL,
+            neighbors: neighbors.collect(),
+            suspected_ids: BTreeSet::new(),
+            departed_ids: BTreeSet::new(),
+        }
+    }
+
     #[test]
     fn first_slice_is_bounded_by_the_neighbors_slices_in_a_view_with_gaps() {
         let snapshot = Snapshot {
             position: 0,
             machine_id: "own",
             replication: 12,
-            neighborhood: &Neighborhood {
-                epoch: 0,
-                is_known: true,
-                known_range: AddressRange::FULL,
-                neighbors: (0..20).map(create_neighbor).collect(),
-                suspected_ids: BTreeSet::new(),
-                departed_ids: BTreeSet::new(),
-            },
+            neighborhood: &create_neighborhood((0..20).map(create_neighbor)),
             is_saturated: false,
             slice: &Slice::default(),
             length: 0,
@@ -600,5 +613,36 @@ mod tests {
         };
         let target = snapshot.compute_target(&mut Sizer::default(), Duration::ZERO);
         assert_eq!(target.length, MAX_FIRST_LENGTH_FACTOR * NEIGHBOR_LENGTH);
+    }
+
+    /// The remaining neighbors still advertise `complete`, as before they notice a lost quorum.
+    #[test]
+    fn slice_grows_only_once_a_mass_loss_has_settled() {
+        let mut sizer = Sizer::default();
+        let slice = Slice::with_state(round_outward(0, 1 << 20), ChunkState::Complete);
+        let mut compute_length = |neighbor_count: u8, elapsed_seconds| {
+            let neighbors = (0..neighbor_count).map(|number| {
+                let slice = Slice::with_state(AddressRange::FULL, ChunkState::Complete);
+                Arc::new(PeerRecord {
+                    slice,
+                    ..(*create_neighbor(number)).clone()
+                })
+            });
+            let snapshot = Snapshot {
+                position: 0,
+                machine_id: "own",
+                replication: 12,
+                neighborhood: &create_neighborhood(neighbors),
+                is_saturated: false,
+                slice: &slice,
+                length: 1 << 20,
+                stored_length: 1 << 20,
+                max_slice_length: RING_LENGTH,
+            };
+            (snapshot.compute_target(&mut sizer, Duration::from_secs(elapsed_seconds))).length
+        };
+        let steps = [(20, 0), (20, 60), (5, 1), (5, 44), (5, 1)];
+        let has_grown = steps.map(|(count, seconds)| compute_length(count, seconds) > 1 << 20);
+        assert_eq!(has_grown, [false, false, false, false, true]);
     }
 }
