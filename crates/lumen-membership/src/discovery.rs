@@ -174,7 +174,9 @@ async fn search_range(
         (_, 0) => Vec::new(),
         _ => state.contacts.list_seeds(own_position, FIRST_PUBLIC_SEEDS),
     });
-    if membership.update_state(|state| !state.contacts.has_joined()) {
+    let has_joined = membership.update_state(|state| state.contacts.has_joined());
+    search.is_return = has_joined && known_range.is_empty() && failure_count == 0;
+    if !has_joined {
         // All new peers share the contacts of a ticket. Each asks the one nearest to its own
         // position, and others only as hedges.
         for address in seeds.drain(..) {

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use futures::stream::{FusedStream, FuturesUnordered};
 use futures::{Stream, StreamExt};
 use lumen_core::{Address, AddressRange, PeerId};
-use lumen_net::PeerAddress;
+use lumen_net::{PeerAddress, Reachability};
 use rand::RngExt;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep_until};
 
 use super::message::{Entry, Query, Reply, Request, Response, Scope};
 use super::record::{create_connected_address, is_address_bounded};
@@ -23,6 +23,8 @@ const MAX_PARALLEL_QUERIES: usize = 12;
 const INITIAL_ROUTE_COUNT: usize = 16;
 /// A query through an introducer takes 2 round trips. After 3, a further peer is asked.
 const HEDGE_ROUND_TRIPS: u32 = 3;
+/// A returning peer asks peers that have just responded directly.
+const RETURN_HEDGE_ROUND_TRIPS: u32 = 2;
 /// A hedge that saturation causes adds to the saturation.
 const HEDGE_QUEUING_DELAYS: u32 = 3;
 /// The seeds without a ring that are asked again when no other candidate is left.
@@ -57,6 +59,11 @@ pub(super) fn iter_nearest_peers(response: &Response) -> impl Iterator<Item = &P
         .filter(|address| is_address_bounded(address))
 }
 
+/// Over TCP, a view needs no validation of the address, so it can be the first request to a named peer.
+pub(super) fn is_tcp_only(membership: &Membership) -> bool {
+    membership.network.transport().get_reachability() == Reachability::TcpOnly
+}
+
 pub(super) struct Search<'a> {
     membership: &'a Membership,
     query: Query,
@@ -72,6 +79,8 @@ pub(super) struct Search<'a> {
     pub stops_at_neighbor: bool,
     /// Also asks each peer that sends a request during the search.
     pub asks_requesters: bool,
+    /// Hedges sooner, and doubles the queries each time. Referrals repeat the offline peers that seeds have named.
+    pub is_return: bool,
     pub referrers: Vec<Referrer>,
     /// The known ranges of all responders, also of seeds whose query then failed.
     pub claimed_ranges: Vec<AddressRange>,
@@ -102,6 +111,7 @@ impl<'a> Search<'a> {
             parallelism: 1,
             stops_at_neighbor: false,
             asks_requesters: false,
+            is_return: false,
             referrers: Vec::new(),
             claimed_ranges: Vec::new(),
         }
@@ -189,12 +199,13 @@ impl<'a> Search<'a> {
         let mut seeds = std::pin::pin!(seeds.fuse());
         let (membership, request) = (self.membership, &Request::Query(self.query));
         let mut queries = FuturesUnordered::new();
-        let mut has_informed_seed = false;
+        let (mut has_informed_seed, mut hedged_at) = (false, Instant::now());
         let mut ringless_seeds: Vec<PeerAddress> = Vec::new();
         loop {
             while queries.len() < self.parallelism
                 && let Some(address) = self.take_candidate()
             {
+                hedged_at = Instant::now();
                 queries.push(async move {
                     (
                         address.peer_id,
@@ -216,7 +227,11 @@ impl<'a> Search<'a> {
                 continue;
             }
             let round_trip_time = *membership.round_trip_time.lock();
-            let hedge_delay = (round_trip_time * HEDGE_ROUND_TRIPS)
+            let (round_trip_count, increase) = match self.is_return {
+                true => (RETURN_HEDGE_ROUND_TRIPS, self.parallelism),
+                false => (HEDGE_ROUND_TRIPS, 1),
+            };
+            let hedge_delay = (round_trip_time * round_trip_count)
                 .clamp(TYPICAL_ROUND_TRIP, SLOW_ROUND_TRIP)
                 + HEDGE_QUEUING_DELAYS * membership.network.get_queuing_delay();
             let can_hedge = !queries.is_empty() && self.parallelism < MAX_PARALLEL_QUERIES;
@@ -237,7 +252,10 @@ impl<'a> Search<'a> {
                         ringless_seeds.push(address);
                     } else {
                         self.claimed_ranges.push(response.known_range);
-                        iter_nearest_peers(&response).for_each(|named| self.add_candidate(named.clone()));
+                        // The other named peers become candidates when they respond as seeds.
+                        if is_tcp_only(membership) && let Some(named) = iter_nearest_peers(&response).next() {
+                            self.add_candidate(named.clone());
+                        }
                         self.add_candidate(address.clone());
                         // Unlike a named peer, it is certainly online.
                         if knows_target && self.candidates.extract_if(.., |key, _| key.1 == address.peer_id).count() > 0 {
@@ -252,7 +270,10 @@ impl<'a> Search<'a> {
                 () = membership.request_signal.notified(), if self.asks_requesters => {
                     self.add_requesters();
                 }
-                () = sleep(hedge_delay), if can_hedge => self.parallelism += 1,
+                () = sleep_until(hedged_at + hedge_delay), if can_hedge => {
+                    hedged_at = Instant::now();
+                    self.parallelism = MAX_PARALLEL_QUERIES.min(self.parallelism + increase);
+                }
             }
         }
     }

@@ -18,16 +18,16 @@ use super::Membership;
 use super::contacts::SEED_BATCH_SIZE;
 use super::message::{Request, Response};
 use super::routing::get_ring_distance;
-use super::search::iter_nearest_peers;
+use super::search::{is_tcp_only, iter_nearest_peers};
 use super::timing::{REQUEST_TIMEOUT, SLOW_ROUND_TRIP};
 
 /// A named peer is contacted if fewer than this many contacted ones are nearer to the target.
 const NAMED_PEER_COUNT: usize = 4;
 /// Bounds the named peers that one join contacts.
 const MAX_NAMED_PEER_COUNT: usize = 24;
-/// A distant responder is asked for the view after this many times its response time, by when the
-/// peers that it has named have usually led to a near one.
-const DISTANT_RESPONDER_DELAY_FACTOR: u32 = 3;
+/// The peers that a distant responder names have this many times its response time to respond. After
+/// that, its other named peers get as long, and then it is asked for the view itself.
+const NAMED_PEER_TIMEOUT_FACTOR: f64 = 1.5;
 
 struct Seeds {
     membership: Arc<Membership>,
@@ -44,6 +44,8 @@ struct State {
     contacted_ids: BTreeSet<PeerId>,
     /// From the target, of the named peers that were contacted.
     named_distances: Vec<u32>,
+    /// From the target, of the nearest peer that has responded.
+    responder_distance: Option<u32>,
 }
 
 /// Contacts `seeds` in batches and yields each response. Dropping the stream cancels the batches that
@@ -140,45 +142,70 @@ impl Seeds {
         if is_likely_source && !response.known_range.is_empty() {
             self.dial_peer(&address);
         }
-        if self.follow_response(&response) {
-            sleep(SLOW_ROUND_TRIP.min(DISTANT_RESPONDER_DELAY_FACTOR * sent_at.elapsed())).await;
+        let delay = (SLOW_ROUND_TRIP / 2).min(sent_at.elapsed().mul_f64(NAMED_PEER_TIMEOUT_FACTOR));
+        if !self.follow_response(address.peer_id, &response) {
+            return drop(self.responses.send((address, response)));
         }
-        drop(self.responses.send((address, response)));
+        let is_tcp_only = is_tcp_only(membership);
+        if is_tcp_only {
+            drop(self.responses.send((address.clone(), response.clone())));
+        }
+        sleep(delay).await;
+        self.contact_named_peers(&response, |state, distance| {
+            Some(distance) < state.responder_distance
+        });
+        if !is_tcp_only {
+            sleep(delay).await;
+            drop(self.responses.send((address, response)));
+        }
     }
 
-    /// Contacts the peers that `response` names. Returns whether those may have a better view.
-    fn follow_response(self: &Arc<Self>, response: &Response) -> bool {
-        let knows_target = response.known_range.contains(self.target);
-        let is_near = is_near_target(response.known_range, self.target);
-        let mut named_peers = Vec::new();
-        let mut state = self.state.lock();
-        state.is_ring_found |= !response.known_range.is_empty();
+    /// Contacts the peers in `response` whose distance `is_needed`, unless a near peer has responded.
+    fn contact_named_peers(
+        self: &Arc<Self>,
+        response: &Response,
+        is_needed: impl Fn(&State, u32) -> bool,
+    ) {
+        let slice_length = (self.membership).update_state(|state| state.own.slice_range.length());
         for named in iter_nearest_peers(response) {
             let distance = get_ring_distance(named.peer_id.position(), self.target);
-            let nearer_count = (state.named_distances.iter()).filter(|it| **it < distance);
+            let mut state = self.state.lock();
             if !state.is_near_peer_found
                 && !state.contacted_ids.contains(&named.peer_id)
-                && (knows_target || nearer_count.count() < NAMED_PEER_COUNT)
+                && is_needed(&state, distance)
                 && state.named_distances.len() < MAX_NAMED_PEER_COUNT
             {
                 state.named_distances.push(distance);
-                named_peers.push(named);
+                drop(state);
+                self.start_contact(named);
+                // It is a likely holder. Its handshake also validates this peer's address.
+                if u64::from(distance) < slice_length {
+                    self.dial_peer(named);
+                }
             }
         }
-        state.is_near_peer_found |= is_near;
-        let has_named_peers = !state.named_distances.is_empty();
-        drop(state);
-        let slice_length = (self.membership).update_state(|state| state.own.slice_range.length());
-        for named in named_peers {
-            self.start_contact(named);
-            // It is a likely holder. Its handshake also validates this peer's address.
-            if u64::from(get_ring_distance(named.peer_id.position(), self.target)) < slice_length {
-                self.dial_peer(named);
-            }
-        }
+    }
+
+    /// Contacts the peers that `response` names. Returns whether those may have a better view.
+    fn follow_response(self: &Arc<Self>, responder_id: PeerId, response: &Response) -> bool {
+        let knows_target = response.known_range.contains(self.target);
+        let is_near = is_near_target(response.known_range, self.target);
+        self.contact_named_peers(response, |state, distance| {
+            let nearer = state.named_distances.iter().filter(|it| **it < distance);
+            knows_target || nearer.count() < NAMED_PEER_COUNT
+        });
         if knows_target {
             iter_nearest_peers(response).for_each(|named| self.dial_peer(named));
         }
-        has_named_peers && !is_near && !response.known_range.is_empty()
+        let distance = get_ring_distance(responder_id.position(), self.target);
+        let mut state = self.state.lock();
+        state.responder_distance = Some(
+            state
+                .responder_distance
+                .map_or(distance, |it| it.min(distance)),
+        );
+        state.is_ring_found |= !response.known_range.is_empty();
+        state.is_near_peer_found |= is_near;
+        !state.named_distances.is_empty() && !is_near && !response.known_range.is_empty()
     }
 }

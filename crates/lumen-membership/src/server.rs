@@ -16,10 +16,10 @@ use super::state::{Source, State};
 use super::timing::{SLOW_ROUND_TRIP, TYPICAL_ROUND_TRIP};
 use super::view::Member;
 
-/// Few, because a returning peer asks all its seeds at once.
-const NEAREST_CONTACT_COUNT: usize = 4;
-/// The same for the holders that a peer near the target names.
-pub(super) const MAX_NEAREST_CONTACTS: usize = 6;
+/// Few, because a returning peer asks all its seeds at once. Routes can be an hour old, so some are offline.
+pub(super) const MAX_NEAREST_CONTACTS: usize = 8;
+/// The same for the holders that a peer near the target names, which are all dialed.
+const MAX_NAMED_HOLDERS: usize = 6;
 /// The range of a holders reply extends this fraction of the known range to each side of the
 /// target. The reply then has about 35 records.
 const HOLDERS_RADIUS_DIVISOR: u64 = 8;
@@ -89,7 +89,7 @@ pub(super) fn handle_request(
             let routes = state.iter_routes().filter(|route| {
                 route.public_uptime_seconds.is_some() && route.address.peer_id != remote_id
             });
-            let routes = select_nearest(routes, target, NEAREST_CONTACT_COUNT);
+            let routes = select_nearest(routes, target, MAX_NEAREST_CONTACTS);
             match state.view.known_range() {
                 // It saves the sender a query, with each of its contacts after a mass restart.
                 AddressRange::EMPTY => create_referral(state, routes),
@@ -124,7 +124,7 @@ fn list_public_holders(state: &State, target: Address, remote_id: PeerId) -> Vec
         age_seconds: 0,
         uptime_seconds: member.uptime.get_seconds(state.now),
     };
-    Vec::from_iter((holders.into_iter().take(MAX_NEAREST_CONTACTS)).map(create_contact))
+    Vec::from_iter((holders.into_iter().take(MAX_NAMED_HOLDERS)).map(create_contact))
 }
 
 fn compute_difference(

@@ -46,6 +46,11 @@ impl Ballot {
         self.votes = votes.map(|(range, vote)| (range, *vote)).collect();
     }
 
+    /// Leaves only the digests of the stamps. A vote then counts only in a tally that knows its stamp.
+    pub fn remove_histories(&mut self) {
+        self.histories = HistoryList::default();
+    }
+
     /// The addresses at which the work succeeded, whether or not the peer is a voter there.
     pub fn list_voted_ranges(&self) -> Vec<AddressRange> {
         let votes = self.votes.iter().filter(|it| it.1.vote_floor.is_some());

@@ -114,6 +114,11 @@ impl Tally {
         KnownHistories(histories.map(History::digest).collect())
     }
 
+    /// Whether `ballot` needs no attached history.
+    pub fn knows_stamps(&self, ballot: &Ballot) -> bool {
+        (ballot.votes.iter()).all(|(_, vote)| self.known.contains_key(&vote.stamp))
+    }
+
     /// Merges the stamps of `ballot` into H, and counts again.
     pub fn add_ballot(&mut self, peer_id: PeerId, ballot: &Ballot) -> BallotIndex {
         let attached = ballot.histories.0.iter();

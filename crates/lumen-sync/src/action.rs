@@ -192,14 +192,14 @@ impl ActionCodec {
 }
 
 /// Writes 1 to `MAX_CAPACITY` sums or tags.
-fn write_words(writer: &mut BitWriter, words: &[u32]) {
+pub(crate) fn write_words(writer: &mut BitWriter, words: &[u32]) {
     writer.write_bits(words.len() as u64 - 1, MAX_CAPACITY.ilog2());
     words
         .iter()
         .for_each(|word| writer.write_bits((*word).into(), u32::BITS));
 }
 
-fn read_words(reader: &mut BitReader) -> Result<Vec<u32>, RoundError> {
+pub(crate) fn read_words(reader: &mut BitReader) -> Result<Vec<u32>, RoundError> {
     (0..=reader.read_bits(MAX_CAPACITY.ilog2())?)
         .map(|_| Ok(reader.read_bits(u32::BITS)? as u32))
         .collect()

@@ -74,23 +74,39 @@ impl Discovery {
         self.open_regions.is_empty() && self.unsent_actions.is_empty()
     }
 
-    /// Starts discovery on the side that receives the first action.
+    /// Starts discovery on the side that receives the first action, which can answer a sketch in the request.
     pub fn expect_root(&mut self, snapshot: &Snapshot) {
-        let region = self.create_root(snapshot);
-        self.expect_action(region);
+        let (region, last_sent) = (self.create_root(snapshot), LastSent::Sketch);
+        (self.open_regions).push_front(OpenRegion { region, last_sent });
     }
 
-    /// Starts discovery on the side that sends the first action.
+    /// Starts discovery on the side that sends the first action. `remote_sums` and `remote_count` can
+    /// cover a wider scope. The other side then ignores the requests for records outside the round.
     pub fn resolve_root(
         &mut self,
         snapshot: &mut Snapshot,
         remote_count: usize,
+        remote_sums: Option<Vec<u32>>,
     ) -> Result<(), RoundError> {
         let region = self.create_root(snapshot);
+        let cause = match remote_sums.map(|it| compare_sketch(snapshot, &region, remote_count, &it))
+        {
+            Some(Ok(Difference { surplus, reply })) => {
+                self.records_to_send = surplus;
+                self.unsent_actions.push_back((reply, None));
+                return Ok(());
+            }
+            Some(Err(cause @ Cause::SketchOverflow(capacity)))
+                if region.count().abs_diff(remote_count) < capacity =>
+            {
+                cause
+            }
+            _ => Cause::Fingerprint,
+        };
         let mismatch = Mismatch {
             count: region.count(),
             remote_count,
-            cause: Cause::Fingerprint,
+            cause,
             histograms: None,
         };
         self.resolve_region(snapshot, region, mismatch)

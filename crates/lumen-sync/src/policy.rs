@@ -166,7 +166,7 @@ pub(crate) fn choose_plan(
             Plan::Split(Split::Tags(tags.clone()), vec![Plan::Summary, Plan::List])
         }
         _ if region.address_count() == 1 => Plan::List,
-        Cause::SketchOverflow(_) if region.depth == 1 => plan_root_histogram(count, 0),
+        Cause::SketchOverflow(_) if region.depth <= 1 => plan_root_histogram(count, 0),
         Cause::SketchOverflow(_) => plan_address_split(SAMPLE_FANOUT, Plan::Summary),
         Cause::TagCollision(_) if count <= MAX_COLLISION_LIST_LENGTH => Plan::List,
         Cause::TagCollision(_) => plan_address_split(SAMPLE_FANOUT, Plan::Summary),

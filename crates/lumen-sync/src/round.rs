@@ -2,15 +2,17 @@
 
 use lumen_core::{AddressRange, IdPrefix, Timestamp};
 
+use crate::action::{read_words, write_words};
 use crate::bits::{BitReader, BitWriter};
 use crate::discovery::Discovery;
 use crate::error::check_limit;
 use crate::handshake::{Handshake, MAX_EXCLUDED_COUNT};
 use crate::lthash::LtHash;
+use crate::sketch::MAX_CAPACITY;
 use crate::snapshot::{Snapshot, to_short_id};
 use crate::{IndexEntry, RegionIndex, RoundError};
 
-const PROTOCOL_VERSION: u8 = 5;
+const PROTOCOL_VERSION: u8 = 6;
 /// No round sends or accepts a larger message.
 pub const MAX_MESSAGE_BYTES: usize = 3 << 20;
 const MAX_MESSAGE_COUNT: usize = 256;
@@ -65,6 +67,15 @@ enum Phase {
     Failed,
 }
 
+/// What the initiator's first message asks for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Opening {
+    Digest,
+    Sketch,
+    Fallback,
+    Probe,
+}
+
 /// One side of a round.
 ///
 /// Call order: `initiate` or `respond`, then `handle_message` for each message until
@@ -91,18 +102,24 @@ pub struct Round {
 impl Round {
     /// Creates the initiator and its first message.
     pub fn initiate(input: RoundInput, options: RoundOptions) -> (Self, Vec<u8>) {
-        Self::create_initiator(input, options, false, false)
+        Self::create_initiator(input, options, Opening::Digest)
+    }
+
+    /// Like `initiate`, for sets that probably differ. The message has 257 more bytes, and the
+    /// responder finds up to 63 differences in it, so its records arrive one round trip sooner.
+    pub fn initiate_with_sketch(input: RoundInput, options: RoundOptions) -> (Self, Vec<u8>) {
+        Self::create_initiator(input, options, Opening::Sketch)
     }
 
     /// Like `initiate`, with salted fingerprints only, so crafted records cannot hide a difference.
     pub fn initiate_fallback(input: RoundInput, options: RoundOptions) -> (Self, Vec<u8>) {
-        Self::create_initiator(input, options, true, false)
+        Self::create_initiator(input, options, Opening::Fallback)
     }
 
     /// Like `initiate`, but the round ends with the response, without discovery. `is_agreed` then
     /// tells whether the other side has exactly the own records.
     pub fn initiate_probe(input: RoundInput, options: RoundOptions) -> (Self, Vec<u8>) {
-        Self::create_initiator(input, options, false, true)
+        Self::create_initiator(input, options, Opening::Probe)
     }
 
     /// Creates the responder, whose first `handle_message` takes the initiator's first message.
@@ -233,17 +250,16 @@ impl Round {
     fn create_initiator(
         mut input: RoundInput,
         options: RoundOptions,
-        is_fallback: bool,
-        is_probe: bool,
+        opening: Opening,
     ) -> (Self, Vec<u8>) {
         let proposed = std::mem::take(&mut input.recent_arrivals);
         let mut round = Self::new(input, Phase::AwaitingResponse);
         round.snapshot.salt = options.salt;
-        round.snapshot.is_fallback = is_fallback;
+        round.snapshot.is_fallback = opening == Opening::Fallback;
         round
             .snapshot
             .restrict_ranges(round.own_range, AddressRange::FULL);
-        round.is_probe = is_probe;
+        round.is_probe = opening == Opening::Probe;
         round.update_hash();
         let max_count = if options.excludes_recent_arrivals {
             MAX_EXCLUDED_COUNT
@@ -254,10 +270,19 @@ impl Round {
         let mut writer = BitWriter::default();
         writer.write_bits(PROTOCOL_VERSION.into(), 8);
         writer.write_bits(options.salt, 64);
-        writer.write_flag(is_fallback);
+        writer.write_flag(round.snapshot.is_fallback);
         writer.write_flag(round.is_probe);
         writer.write_flag(options.excludes_recent_arrivals);
         round.create_handshake(excluded).write_to(&mut writer);
+        let root = round.snapshot.create_root_region();
+        let has_sketch = opening == Opening::Sketch && root.count() > 0;
+        writer.write_flag(has_sketch);
+        if has_sketch {
+            write_words(
+                &mut writer,
+                &round.snapshot.compute_sketch(&root, MAX_CAPACITY),
+            );
+        }
         (round, writer.into_bytes())
     }
 
@@ -280,6 +305,8 @@ impl Round {
             0
         };
         let request = Handshake::read_from(reader)?;
+        let sums = reader.read_flag()?.then(|| read_words(reader));
+        let sums = sums.transpose()?;
         check_limit("excluded records", request.excluded.len(), max_count)?;
         self.snapshot.restrict_ranges(request.range, self.own_range);
         self.apply_handshake(&request);
@@ -312,7 +339,7 @@ impl Round {
         let has_verdict = is_agreed || is_scope_unchanged || response.count >= request.count;
         writer.write_flag(has_verdict);
         if has_verdict {
-            self.write_verdict(writer, is_agreed, request.count)
+            self.write_verdict(writer, is_agreed, request.count, sums)
         } else {
             Ok(Phase::AwaitingVerdict)
         }
@@ -340,7 +367,7 @@ impl Round {
             });
         }
         if !reader.read_flag()? {
-            return self.write_verdict(writer, is_agreed, response.count);
+            return self.write_verdict(writer, is_agreed, response.count, None);
         }
         match (reader.read_flag()?, is_agreed) {
             (true, true) => Ok(Phase::Agreed),
@@ -354,13 +381,14 @@ impl Round {
         writer: &mut BitWriter,
         is_agreed: bool,
         remote_count: usize,
+        remote_sums: Option<Vec<u32>>,
     ) -> Result<Phase, RoundError> {
         writer.write_flag(is_agreed);
         if is_agreed {
             return Ok(Phase::Agreed);
         }
         self.discovery
-            .resolve_root(&mut self.snapshot, remote_count)?;
+            .resolve_root(&mut self.snapshot, remote_count, remote_sums)?;
         Ok(Phase::Narrowing)
     }
 

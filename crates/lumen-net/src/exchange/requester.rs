@@ -24,6 +24,8 @@ pub(super) const MIN_RETRANSMISSION_DELAY: Duration = Duration::from_millis(400)
 /// A write waits for an fsync, and normally needs only some of its responses.
 const MIN_WRITE_RETRANSMISSION_DELAY: Duration = Duration::from_millis(800);
 const MIN_REDUNDANT_RETRANSMISSION_DELAY: Duration = Duration::from_secs(3);
+/// The wait for the missing fragments of a response once its last one has arrived.
+const REORDERING_DELAY: Duration = Duration::from_millis(15);
 /// Later retransmissions wait up to this multiple of the first delay.
 const MAX_BACKOFF_FACTOR: u32 = 8;
 /// Beyond this, padding would cost more datagrams than the validation of the address.
@@ -198,6 +200,7 @@ impl<'a> Request<'a> {
                 timer.as_mut().reset(Instant::now() + compute_delay(0));
             }
             let (missing_set, is_first) = (reassembly.get_missing_set(), response_token.is_none());
+            let (index, count) = (u32::from(fragment.index), u32::from(fragment.count));
             // Another token belongs to a repeated execution, whose response may differ.
             if *response_token.get_or_insert(token) == token
                 && let Some(message) = reassembly.insert_fragment(fragment, MAX_RESPONSE_FRAGMENTS)
@@ -214,6 +217,12 @@ impl<'a> Request<'a> {
                 progress.add_bytes(byte_count as usize);
                 // The other fragments may be queued on a slow link.
                 timer.as_mut().reset(Instant::now() + compute_delay(0));
+            }
+            // A larger gap can be waiting for the validation of the address.
+            let has_small_gap = 4 * reassembly.get_missing_set().count_ones() <= count;
+            if index + 1 == count && has_small_gap && retransmission_count == 0 {
+                let delay = REORDERING_DELAY + self.network.get_queuing_delay();
+                timer.as_mut().reset(Instant::now() + delay);
             }
         }
     }

@@ -122,6 +122,28 @@ async fn handler_runs_once_whichever_datagram_is_lost() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn gap_in_a_response_costs_one_round_trip() {
+    let switch = Switch::new();
+    let (address, _) = serve_bytes(start_measured_peer(&switch, 1).await, Duration::ZERO);
+    let client = start_measured_peer(&switch, 2).await;
+    let (server_id, mut packet_count) = (address.peer_id, 0);
+    switch.packets.set_filter(move |_, sent| {
+        packet_count += usize::from(sent.sender_id == server_id);
+        (packet_count != 5).then_some(Duration::ZERO)
+    });
+    let start = Instant::now();
+    request_bytes(&client, &address, [10, 0, 15_000])
+        .await
+        .unwrap();
+    // The validation of the address takes the second round trip.
+    assert!(
+        (6 * LATENCY..8 * LATENCY).contains(&start.elapsed()),
+        "{:?}",
+        start.elapsed()
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn notification_takes_one_datagram() {
     let switch = Switch::new();
     let (address, request_count) =

@@ -69,6 +69,8 @@ pub struct SketchRequest {
     pub digest: [u8; 16],
     /// The initiator's records in the range.
     pub record_count: u64,
+    /// Whether the ballot has no history, because the initiator is requesting those from other peers.
+    pub omits_histories: bool,
 }
 
 /// Describes the responder's snapshot.

@@ -424,10 +424,10 @@ impl Initiator<'_> {
         is_fallback: bool,
         round_trips: &mut u32,
     ) -> Result<RoundOutcome, SyncError> {
-        let initiate = if is_fallback {
-            Round::initiate_fallback
-        } else {
-            Round::initiate
+        let initiate = match self.purpose {
+            _ if is_fallback => Round::initiate_fallback,
+            Purpose::CatchUp => Round::initiate_with_sketch,
+            _ => Round::initiate,
         };
         let (round, message) = self.initiate_round(initiate).await;
         let (request, mut acceptance) = self.send_request(stream, is_fallback, message).await?;

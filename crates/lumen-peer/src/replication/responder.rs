@@ -12,7 +12,8 @@ use tokio::time::timeout;
 
 use super::SyncError;
 use super::frame::{
-    Acceptance, BallotRequest, MAX_REQUEST_BYTES, Purpose, Refusal, Request, Response, Summary,
+    Acceptance, BallotRequest, MAX_REQUEST_BYTES, Purpose, Refusal, Request, Response,
+    SketchRequest, Summary,
 };
 use super::monitor::RoundMonitor;
 use super::running_rounds::RoundRegistration;
@@ -102,8 +103,11 @@ async fn serve_round(
     mut request: Request,
     monitor: &Arc<RoundMonitor>,
 ) -> Result<(), SyncError> {
-    let is_sketch_request = request.purpose == Purpose::Collect && request.is_probe;
-    if is_sketch_request {
+    let sketch_request = (request.purpose == Purpose::Collect && request.is_probe)
+        .then(|| decode_message::<SketchRequest>(&request.message))
+        .transpose()?;
+    let omits_histories = sketch_request.as_ref().is_some_and(|it| it.omits_histories);
+    if sketch_request.is_some() {
         // Stamps show only stored histories, and the initiator may have just sent newer ones.
         let _ = timeout(LEDGER_WRITE_TIMEOUT, replication.voting.persist_state()).await;
     }
@@ -122,9 +126,7 @@ async fn serve_round(
         .then(open_ballot)
         .flatten();
     let is_fetch = request.purpose == Purpose::Fetch;
-    let sketch = is_sketch_request
-        .then(|| answer_sketch_request(replication, &request))
-        .transpose()?;
+    let sketch = sketch_request.map(|it| answer_sketch_request(replication, &request, it));
     let round = (!is_handoff && !is_fetch && sketch.is_none()).then(|| {
         Round::respond(create_round_input(
             replication,
@@ -134,7 +136,10 @@ async fn serve_round(
         ))
     });
     // A later change of a history does not concern the records of this snapshot.
-    let snapshot_ballot = snapshot_ballot.map(close_ballot);
+    let mut snapshot_ballot = snapshot_ballot.map(close_ballot);
+    if omits_histories && let Some(ballot) = &mut snapshot_ballot {
+        ballot.remove_histories();
+    }
     let get_chunks = || clip_chunks(&replication.slice.get_chunks_since(version), &ranges);
     let session = Session::new(
         replication,

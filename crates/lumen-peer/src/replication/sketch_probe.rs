@@ -33,6 +33,9 @@ const MAX_RECENT_TAG_COUNT: usize = 40;
 /// Recent arrivals are fetched early only beside this many missing records each, because most of them
 /// arrive from a source too.
 const MISSING_RECORDS_PER_RECENT_TAG: usize = 200;
+/// The own records that are compared with the tags of a sketch before the index is scanned.
+const RECENT_WRITE_AGE: Duration = Duration::from_secs(60);
+const MAX_RECENT_WRITE_COUNT: usize = 2048;
 /// A voter claims records after this fraction of its response time, so the nearest one gets them.
 const CLAIM_DELAY_DIVISOR: u32 = 8;
 /// A push that needs a dial arrives within this many round trips.
@@ -130,7 +133,7 @@ impl Drop for Claim<'_> {
 }
 
 impl Initiator<'_> {
-    pub async fn request_sketch(&self) -> Result<VoterSketch, SyncError> {
+    pub async fn request_sketch(&self, omits_histories: bool) -> Result<VoterSketch, SyncError> {
         let probe = async {
             let (replication, range) = (self.replication, self.range);
             let salt = replication.environment.with_rng(|rng| rng.random());
@@ -142,6 +145,7 @@ impl Initiator<'_> {
                 salt,
                 digest,
                 record_count,
+                omits_histories,
             })?;
             let request = Request {
                 is_probe: true,
@@ -338,6 +342,14 @@ async fn identify_own_records(
     if !has_surplus(containment) {
         return;
     }
+    // A record that a voter lacks is usually a recent write, and those need no scan.
+    let index = replication.store.get_index();
+    let time = (replication.membership.get_network_time()).saturating_sub(RECENT_WRITE_AGE);
+    let recent_entries = index.iter_later_entries(AddressRange::FULL, time);
+    containment.identify_own_records(recent_entries.take(MAX_RECENT_WRITE_COUNT).map(|it| it.id));
+    if !has_surplus(containment) {
+        return;
+    }
     shared.unsearched_tags.lock().extend(&containment.tags);
     let _guard = shared.search_lock.lock().await;
     if has_surplus(containment) {
@@ -366,8 +378,9 @@ fn create_fetch_session(
 pub(super) fn answer_sketch_request(
     replication: &Replication,
     request: &Request,
-) -> Result<impl Future<Output = Result<Vec<u8>, NetError>> + use<>, SyncError> {
-    let (remote, range): (SketchRequest, _) = (decode_message(&request.message)?, request.range);
+    remote: SketchRequest,
+) -> impl Future<Output = Result<Vec<u8>, NetError>> + use<> {
+    let range = request.range;
     let ballot_request = request.ballot_request.as_ref();
     let index = create_round_input(replication, range, request.purpose, ballot_request).index;
     let missing_count = (index.count_range(range)).saturating_sub(remote.record_count as usize);
@@ -383,13 +396,13 @@ pub(super) fn answer_sketch_request(
     if missing_count < MISSING_RECORDS_PER_RECENT_TAG * recent_tags.len() {
         recent_tags.clear();
     }
-    Ok(replication.executor().run_compute_job(move || {
+    replication.executor().run_compute_job(move || {
         let sketch = SetSketch::encode(index, range, remote.salt, remote.digest).into();
         encode_message(&SketchResponse {
             sketch,
             recent_tags,
         })
-    }))
+    })
 }
 
 /// The message of the response: a batch, or none if the records are too large or unreadable.

@@ -35,7 +35,7 @@ pub(crate) async fn run_collect_round(
 ) -> Result<Ballot, SyncError> {
     let mut round = VotingRound::new(replication, peer, range, Purpose::Collect);
     if !round.is_local() {
-        let mut sketch = round.request_sketch(known_histories.clone()).await?;
+        let mut sketch = round.request_sketch(Some(known_histories.clone())).await?;
         sketch.waits_for_pushes = true;
         round.early_sketch = Some(sketch);
     }
@@ -103,16 +103,21 @@ impl<'a> VotingRound<'a> {
         self.peer.peer_id() == self.replication.identity.peer_key.peer_id()
     }
 
-    /// Sends the probe of a collect, for [`Self::early_sketch`].
+    /// Sends the probe of a collect, for [`Self::early_sketch`]. Without `known_histories`, the ballot has none.
     pub async fn request_sketch(
         &self,
-        known_histories: KnownHistories,
+        known_histories: Option<KnownHistories>,
     ) -> Result<VoterSketch, SyncError> {
+        let omits_histories = known_histories.is_none();
         let (request, monitor) = (
-            self.create_request(known_histories).await,
+            self.create_request(known_histories.unwrap_or_default())
+                .await,
             RoundMonitor::new(),
         );
-        (self.create_initiator(&request, &monitor).request_sketch()).await
+        (self
+            .create_initiator(&request, &monitor)
+            .request_sketch(omits_histories))
+        .await
     }
 
     /// Fetches the records that [`Self::early_sketch`] lists as recent, unless `fetches` has them.
@@ -169,7 +174,7 @@ impl<'a> VotingRound<'a> {
             let (count_difference, missing_count) = if self.purpose == Purpose::Collect {
                 let sketch = match early_sketch.take() {
                     Some(sketch) => sketch,
-                    None => initiator.request_sketch().await?,
+                    None => initiator.request_sketch(false).await?,
                 };
                 let is_outdated = sketch.received_at.elapsed() > MAX_SKETCH_AGE;
                 match (initiator.compare_sketch(&sketch, self.omitted_ids.clone())).await? {

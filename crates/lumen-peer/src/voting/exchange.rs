@@ -72,6 +72,7 @@ impl Voting {
                 (holder.slice.chunks().iter()).any(|it| it.state == ChunkState::Complete);
             (
                 !is_complete,
+                !self.network.has_direct_path(&holder.address),
                 !self.network.is_recent_peer(&holder.peer_id()),
             )
         });

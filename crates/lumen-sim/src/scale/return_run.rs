@@ -28,6 +28,9 @@ pub struct ReturnOptions {
     /// One in this many public peers keeps its address. No other peer does.
     #[arg(long, default_value_t = 5)]
     pub survival_divisor: usize,
+    /// The percentage of the new public peers that die before the returns. Distant peers still name them.
+    #[arg(long, default_value_t = 0)]
+    pub dead_percent: usize,
     /// The replication parameter.
     #[arg(long, default_value_t = NetworkChoice::DEFAULT_REPLICATION)]
     pub replication: u8,
@@ -92,6 +95,15 @@ pub async fn measure_returns(simulation: &Simulation, options: &ReturnOptions) -
         .await;
     ring.wait_until_exact(CONVERGENCE_TIMEOUT).await;
     sleep(SETTLING_TIME).await;
+    if options.dead_percent > 0 {
+        let new_peers =
+            (old_count..ring.peers.len()).filter(|it| get_kind(&ring, *it) == HostKind::Public);
+        for index in new_peers.filter(|index| index * 37 % 100 < options.dead_percent) {
+            ring.peers[index].process.kill();
+        }
+        sleep(SETTLING_TIME).await;
+        ring.wait_until_exact(CONVERGENCE_TIMEOUT).await;
+    }
 
     let mut times = Vec::new();
     for index in options.peers..old_count {

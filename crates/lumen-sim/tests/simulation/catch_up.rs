@@ -266,6 +266,34 @@ fn small_difference_does_not_wait_for_a_slow_public_source() {
 }
 
 #[test]
+fn small_difference_is_complete_one_round_trip_after_the_join() {
+    run_simulation(31, async |simulation| {
+        let mut fixture = Fixture::create(simulation, 0).await;
+        fixture.missing = fixture.simulation.create_records(300, 100);
+        append_records(&fixture.sources, &fixture.missing);
+        let mut neighborhoods = fixture.returning.start().await.watch_neighborhood();
+        drop(neighborhoods.wait_for(|it| it.is_known).await);
+        let round_trip_time = 4 * LinkProfile::HOME.latency;
+        let duration = fixture.wait_for_catch_up().await;
+        assert!(duration < 2 * round_trip_time, "{duration:?}");
+    });
+}
+
+#[test]
+fn small_units_of_a_silent_source_move_after_two_response_times() {
+    run_simulation(32, async |simulation| {
+        let fixture = Fixture::create(simulation, 50).await;
+        let peer = fixture.returning.start().await;
+        while peer.get_status().sync.active_source_count < 2 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        (fixture.sources.iter().step_by(3)).for_each(SimulatedPeer::kill);
+        let duration = fixture.wait_for_catch_up().await;
+        assert!(duration < Duration::from_millis(500), "{duration:?}");
+    });
+}
+
+#[test]
 fn restart_resumes_from_the_disk() {
     run_simulation(4, async |simulation| {
         let fixture = Fixture::create(simulation, LARGE_RECORD_COUNT / 2).await;

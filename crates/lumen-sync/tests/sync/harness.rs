@@ -96,7 +96,10 @@ pub fn run_round(inputs: &[RoundInput; 2], options: RoundOptions, is_fallback: b
     } else {
         Round::initiate
     };
-    let (initiator, request) = initiate(inputs[0].clone(), options);
+    continue_round(inputs, initiate(inputs[0].clone(), options))
+}
+
+pub fn continue_round(inputs: &[RoundInput; 2], (initiator, request): (Round, Vec<u8>)) -> Outcome {
     let mut rounds = [initiator, Round::respond(inputs[1].clone())];
     let mut sent_ids = [BTreeSet::new(), BTreeSet::new()];
     let mut messages = vec![request];

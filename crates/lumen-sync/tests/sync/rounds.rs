@@ -1,7 +1,7 @@
 //! Rounds between honest sides.
 
 use lumen_core::AddressRange;
-use lumen_sync::{IndexEntry, MAX_MESSAGE_BYTES, RoundInput, RoundOptions};
+use lumen_sync::{IndexEntry, MAX_MESSAGE_BYTES, Round, RoundInput, RoundOptions};
 use rand::RngExt;
 
 use crate::harness::*;
@@ -19,6 +19,32 @@ fn round_finds_the_exact_difference_for_arbitrary_sets_ranges_and_timestamps() {
             expected.iter().all(|ids| ids.is_empty()),
             "seed = {seed}"
         );
+    }
+}
+
+#[test]
+fn round_that_opens_with_a_sketch_finds_the_exact_difference() {
+    for seed in 0..1000 {
+        let inputs = generate_inputs(seed, 9);
+        let opening = Round::initiate_with_sketch(inputs[0].clone(), create_options(seed));
+        let outcome = continue_round(&inputs, opening);
+        assert!(
+            outcome.sent_ids == compute_difference(&inputs),
+            "seed = {seed}"
+        );
+        assert!(outcome.has_equal_digests(), "seed = {seed}");
+    }
+}
+
+#[test]
+fn sketch_in_the_request_resolves_63_differences_in_the_response() {
+    let entries = generate_entries(&mut create_rng(0), 30_000, AddressRange::FULL, 3);
+    for (missing_count, expected_message_count) in [(1, 2), (63, 2), (64, 4)] {
+        let inputs = [&entries[missing_count..], &entries].map(|it| create_input(&[it]));
+        let opening = Round::initiate_with_sketch(inputs[0].clone(), create_options(0));
+        let outcome = continue_round(&inputs, opening);
+        assert_eq!(outcome.sent_ids[1].len(), missing_count);
+        assert_eq!(outcome.messages.len(), expected_message_count);
     }
 }
 

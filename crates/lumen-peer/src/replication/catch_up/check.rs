@@ -1,35 +1,41 @@
 //! The check of a catch-up: a collect with each voter, until the fastest quorum has voted.
 //!
 //! The voters send their ballots and sketches during the transfer. After it, the check needs no round
-//! trip, or one for the few records that the sources lacked.
+//! trip, or one for the few records that the sources lacked. A returning peer asks the likely voters
+//! while it fetches the histories that name the actual ones.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::{mpsc, oneshot};
 use futures::future::Shared;
 use futures::{FutureExt, StreamExt};
-use lumen_core::ranges::{clip_chunks, iter_complete_ranges, merge_ranges, subtract_ranges};
+use lumen_core::ranges::{
+    clip_chunks, iter_complete_ranges, merge_ranges, split_at_boundaries, subtract_ranges,
+};
 use lumen_core::{AddressRange, ChunkState, PeerId};
-use lumen_net::Priority;
-use lumen_quorum::{Ballot, KnownHistories, Rule, Tally};
+use lumen_net::{Priority, Task};
+use lumen_quorum::{Ballot, KnownHistories, MAX_VOTER_COUNT, Rule, Tally};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use super::sources::MAX_SOURCE_COUNT;
+use super::sources::{MAX_SOURCE_COUNT, is_major_source};
 use super::transfer::FinishedUnit;
 use crate::membership::PeerRecord;
-use crate::replication::Replication;
 use crate::replication::frame::Purpose;
+use crate::replication::sketch_probe::VoterSketch;
 use crate::replication::timing::Activity;
 use crate::replication::voting_rounds::VotingRound;
+use crate::replication::{Replication, SyncError};
 use crate::slice::SliceVersion;
 
 /// The longest wait for the histories of other holders, if the stored voters seem to be a quorum, and
 /// if they do not.
 const FIRST_HISTORY_TIMEOUT: Duration = Duration::from_millis(200);
 const HISTORY_TIMEOUT: Duration = Duration::from_secs(1);
+/// The order of two holders that started within this time does not predict which one is a voter.
+const MIN_SENIORITY_DIFFERENCE: Duration = Duration::from_mins(15);
 
 pub(super) struct Check {
     pub replication: Arc<Replication>,
@@ -41,6 +47,12 @@ pub(super) struct Check {
 }
 
 type StampSender = mpsc::UnboundedSender<(PeerId, Ballot)>;
+
+/// A sketch that was requested before the voters were known, so its ballot has no histories.
+struct SpeculativeSketch {
+    range: AddressRange,
+    response: Task<Result<VoterSketch, SyncError>>,
+}
 
 impl Check {
     /// Reports each range as `Complete` once it has a quorum, and the others as `Partial` in the end.
@@ -63,6 +75,32 @@ impl Check {
 
     fn has_transfer_ended(&self) -> bool {
         self.transfer.clone().now_or_never().is_some()
+    }
+
+    /// Asks the senior holders, unless the histories would be known before the end of the transfer anyway.
+    fn request_speculative_sketches(&self) -> BTreeMap<PeerId, SpeculativeSketch> {
+        let replication = &self.replication;
+        let ranges = subtract_ranges(self.ranges.clone(), replication.slice.list_lagging_ranges());
+        let index = replication.store.get_index();
+        let ranges = Vec::from_iter(ranges.into_iter().filter(|it| index.count_range(*it) > 0));
+        let holders = &replication.membership.get_neighborhood().neighbors;
+        let request_sketch = |peer: &Arc<PeerRecord>| {
+            let range = self.find_round_range(list_complete_ranges(peer, &self.ranges))?;
+            let (peer_id, peer, replication) = (peer.peer_id(), peer.clone(), replication.clone());
+            let response = self.replication.executor().spawn_task(async move {
+                let round = VotingRound::new(&replication, &peer, range, Purpose::Collect);
+                round.request_sketch(None).await
+            });
+            Some((peer_id, SpeculativeSketch { range, response }))
+        };
+        let voters = (holders.iter()).filter(|peer| {
+            is_major_source(peer, &ranges) && is_likely_voter(peer, holders, &ranges)
+        });
+        voters.filter_map(request_sketch).collect()
+    }
+
+    fn find_round_range(&self, ranges: Vec<AddressRange>) -> Option<AddressRange> {
+        find_covering_range(ranges, self.replication.slice.get_slice().range())
     }
 
     /// Asks a few holders for their histories, until the known voters that are online would be a quorum.
@@ -89,6 +127,7 @@ impl Check {
 
     async fn collect_votes(&self) {
         let (voting, slice) = (&self.replication.voting, &self.replication.slice);
+        let sketches = Mutex::new(self.request_speculative_sketches());
         self.find_voters().await;
         tracing::trace!("asking the voters");
         let asked_ids = Mutex::new(BTreeSet::new());
@@ -103,9 +142,12 @@ impl Check {
             let mut tally = voting.create_tally(Rule::Read, &self.ranges);
             let (stamp_sender, stamps) = mpsc::unbounded();
             let start = self.wait_for_transfer().map(drop);
+            let initial_tally = tally.clone();
             let ask = |peer: Arc<PeerRecord>, ranges, known_histories| {
                 asked_ids.lock().insert(peer.peer_id());
-                self.collect_ranges(peer, ranges, known_histories, &stamp_sender)
+                let sketch = sketches.lock().remove(&peer.peer_id());
+                let sketch = sketch.map(|it| (it, &initial_tally));
+                self.collect_ranges(peer, ranges, known_histories, sketch, &stamp_sender)
             };
             if (voting.collect_deferred_votes(&mut tally, ask, stamps, start, report_progress))
                 .await
@@ -133,6 +175,7 @@ impl Check {
                 peer,
                 ranges,
                 tally.get_known_histories(),
+                None,
                 &mpsc::unbounded().0,
             )
             .await;
@@ -143,25 +186,38 @@ impl Check {
         slice.report_catch_up(undecided_ranges, self.version, ChunkState::Partial);
     }
 
-    /// Runs one round, because a ballot cannot be joined from several.
+    /// Runs one round, because a ballot cannot be joined from several. It uses `speculative_sketch` if
+    /// its tally knows the stamps.
     async fn collect_ranges(
         &self,
         peer: Arc<PeerRecord>,
         mut ranges: Vec<AddressRange>,
         known_histories: KnownHistories,
+        speculative_sketch: Option<(SpeculativeSketch, &Tally)>,
         stamp_sender: &StampSender,
     ) -> Option<Ballot> {
         let replication = &self.replication;
         if !self.has_transfer_ended() {
             // Its stamps can show that it votes in further ranges.
-            let chunks = clip_chunks(peer.slice.chunks(), &self.ranges);
-            ranges = merge_ranges(iter_complete_ranges(&chunks).chain(ranges));
+            ranges.extend(list_complete_ranges(&peer, &self.ranges));
         }
-        let range = find_covering_range(ranges, replication.slice.get_slice().range())?;
+        let (mut range, mut response) = (self.find_round_range(ranges)?, None);
+        if let Some((sketch, tally)) = speculative_sketch
+            && sketch.range.contains_range(range)
+        {
+            let is_usable = |response: &Result<VoterSketch, _>| {
+                (response.as_ref().ok()).is_none_or(|it| tally.knows_stamps(&it.ballot))
+            };
+            (range, response) = (sketch.range, Some(sketch.response.await).filter(is_usable));
+        }
         let mut round = VotingRound::new(replication, &peer, range, Purpose::Collect);
         round.priority = Some(Priority::CatchUp);
         if !round.is_local() {
-            match round.request_sketch(known_histories.clone()).await {
+            let response = match response {
+                Some(response) => response,
+                None => round.request_sketch(Some(known_histories.clone())).await,
+            };
+            match response {
                 Ok(sketch) => {
                     drop(stamp_sender.unbounded_send((peer.peer_id(), sketch.ballot.clone())));
                     round.early_sketch = Some(sketch);
@@ -181,6 +237,24 @@ impl Check {
         round.omitted_ids = Vec::from_iter(uploaded_ids.filter(|id| range.contains(id.address())));
         round.request_ballot(known_histories).await.ok()
     }
+}
+
+fn list_complete_ranges(peer: &PeerRecord, ranges: &[AddressRange]) -> Vec<AddressRange> {
+    iter_complete_ranges(&clip_chunks(peer.slice.chunks(), ranges)).collect()
+}
+
+/// Whether `peer` is complete at an address of `ranges` where too few `holders` have a longer uptime.
+fn is_likely_voter(
+    peer: &PeerRecord,
+    holders: &[Arc<PeerRecord>],
+    ranges: &[AddressRange],
+) -> bool {
+    let max_start_time = peer.started_at.saturating_sub(MIN_SENIORITY_DIFFERENCE);
+    let seniors = holders.iter().filter(|it| it.started_at < max_start_time);
+    let covered = Vec::from_iter(seniors.flat_map(|it| list_complete_ranges(it, ranges)));
+    (list_complete_ranges(peer, ranges).into_iter())
+        .flat_map(|range| split_at_boundaries(range, covered.iter().copied()))
+        .any(|part| covered.iter().filter(|it| it.overlaps(part)).count() < MAX_VOTER_COUNT)
 }
 
 /// The shortest range within `slice_range` that covers the parts of `ranges` there; `None` without any.

@@ -21,8 +21,10 @@ const MAX_SLOW_START_ROUND_TRIPS: f64 = 2.0;
 const UPLINK_BYTES_PER_SECOND: f64 = 2.4e6;
 /// The compressed size of a record, until a batch has arrived.
 const DEFAULT_RECORD_BYTES: f64 = 170.0;
-/// Spreads units of unknown or negligible size over equal sources.
+/// Spreads units of negligible size over equal sources.
 const MIN_TRANSFER_TIME: Duration = Duration::from_millis(2);
+/// Before the first response. It reserves units for the public sources that are about to connect.
+const DEFAULT_TRANSFER_TIME: Duration = Duration::from_millis(40);
 /// Before this, a source's rate reflects its round trips rather than its link.
 const MIN_RATE_DURATION: Duration = Duration::from_millis(2500);
 /// Smaller differences come from the sources' shares of the downlink, which change when one finishes.
@@ -81,7 +83,10 @@ impl DifferenceSample {
 
     /// The time that an uplink needs for the rest of `range`, of which `received_count` records have arrived.
     pub fn estimate_transfer_time(&self, range: AddressRange, received_count: u64) -> Duration {
-        let density = self.missing_count as f64 / self.address_count.max(1) as f64;
+        if self.address_count == 0 {
+            return DEFAULT_TRANSFER_TIME;
+        }
+        let density = self.missing_count as f64 / self.address_count as f64;
         let record_bytes = match self.received_count {
             0 => DEFAULT_RECORD_BYTES,
             count => {
@@ -132,9 +137,14 @@ impl Forecast {
             Link::Dialing { .. } => None,
         };
         let hop_time = (sources.iter().filter_map(get_hop_time).min()).unwrap_or_default();
+        let is_size_unknown = sample.address_count == 0;
         let create_times = |source: &Source| {
             let dial_time = match source.link {
                 Link::Connected { .. } => Duration::ZERO,
+                // The first responses arrive before it connects, and may show that it is not needed.
+                Link::Dialing { .. } if is_size_unknown && !source.peer.address.is_public => {
+                    return None;
+                }
                 Link::Dialing { started_at } => {
                     let age = Some(started_at.elapsed()).filter(|age| *age < max_dial_age)?;
                     let hop_count = 2 - u32::from(source.peer.address.is_public);

@@ -72,9 +72,9 @@ pub(super) fn get_median_round_trip_time(sources: &[Source]) -> Duration {
     times.get(times.len() / 2).copied().unwrap_or_default()
 }
 
-/// Whether `source` has enough of `ranges` to keep its uplink busy for the whole transfer.
-fn is_major_source(source: &Source, ranges: &[AddressRange]) -> bool {
-    let chunks = clip_chunks(source.peer.slice.chunks(), ranges);
+/// Whether `peer` has enough of `ranges` to keep its uplink busy for the whole transfer.
+pub(super) fn is_major_source(peer: &PeerRecord, ranges: &[AddressRange]) -> bool {
+    let chunks = clip_chunks(peer.slice.chunks(), ranges);
     let length: u64 = iter_complete_ranges(&chunks)
         .map(|range| range.length())
         .sum();
@@ -93,7 +93,9 @@ fn is_source_needed(
             .flat_map(|other| iter_complete_ranges(other.peer.slice.chunks())),
     );
     let count_sources = |part| covered.iter().filter(|range| range.overlaps(part)).count();
-    let major_sources = usable.iter().filter(|other| is_major_source(other, ranges));
+    let major_sources = usable
+        .iter()
+        .filter(|other| is_major_source(&other.peer, ranges));
     let lacks_uplinks = match demand {
         Demand::None => false,
         Demand::Small => major_sources.count() < INITIAL_SOURCE_COUNT,
@@ -105,7 +107,7 @@ fn is_source_needed(
                 < 2 * TARGET_SOURCE_COUNT
         }
     };
-    (is_major_source(source, ranges) && lacks_uplinks)
+    (is_major_source(&source.peer, ranges) && lacks_uplinks)
         || iter_complete_ranges(&clip_chunks(source.peer.slice.chunks(), ranges))
             .flat_map(|range| split_at_boundaries(range, covered.iter().copied()))
             .any(|part| count_sources(part) < MIN_SOURCES_PER_ADDRESS)
@@ -196,7 +198,8 @@ impl Sources {
         self.source_states
             .retain(|peer_id, _| holders.contains_key(peer_id));
         let (mut sources, mut undialed) = (Vec::new(), Vec::new());
-        let transport = self.replication.network.transport();
+        let network = &self.replication.network;
+        let transport = network.transport();
         let is_tcp_only = transport.get_reachability() == Reachability::TcpOnly;
         for (peer_id, peer) in holders {
             let source_state = self.source_states.entry(peer_id).or_default();
@@ -213,7 +216,7 @@ impl Sources {
                 penalty: source_state.backoff.failure_count + source_state.preemption_count,
             };
             match (
-                self.replication.network.get_round_trip_time(&peer_id),
+                network.get_round_trip_time(&peer_id),
                 source_state.dial_started_at,
             ) {
                 (Some(round_trip_time), _) => {
@@ -223,7 +226,9 @@ impl Sources {
                     sources.push(create_source(Link::Dialing { started_at }))
                 }
                 (None, None) if !is_backing_off => {
-                    undialed.push(create_source(Link::Dialing { started_at: now }))
+                    // The join dials the public holders.
+                    let started_at = now - network.get_dial_silence(&peer.address);
+                    undialed.push(create_source(Link::Dialing { started_at }))
                 }
                 (None, None) => {}
             }
@@ -234,7 +239,7 @@ impl Sources {
         undialed.sort_by_cached_key(|source| {
             (
                 source.penalty,
-                !is_major_source(source, ranges),
+                !is_major_source(&source.peer, ranges),
                 !source.peer.address.is_public,
             )
         });
@@ -265,11 +270,10 @@ impl Sources {
     }
 
     fn start_dial(&mut self, peer: Arc<PeerRecord>) {
-        self.source_states
-            .entry(peer.peer_id())
-            .or_default()
-            .dial_started_at = Some(Instant::now());
         let network = self.replication.network.clone();
+        let source_state = self.source_states.entry(peer.peer_id()).or_default();
+        source_state.dial_started_at =
+            Some(Instant::now() - network.get_dial_silence(&peer.address));
         self.dials.push(
             self.replication
                 .executor()

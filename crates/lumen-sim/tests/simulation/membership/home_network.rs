@@ -52,6 +52,7 @@ fn peers_rejoin_without_a_ticket_after_nearly_all_others_were_replaced() {
             peers: 150,
             returns: 20,
             survival_divisor: 5,
+            dead_percent: 0,
             replication: REPLICATION,
             seed: 1,
         };

@@ -48,6 +48,8 @@ struct RunningUnit {
     abort_handle: AbortHandle,
     /// Since when another source has been free to take the unit.
     has_idle_source_since: Option<Instant>,
+    hop_count: u32,
+    has_response: bool,
     started_at: Instant,
 }
 
@@ -77,6 +79,8 @@ struct Transfer<'a> {
     /// Of the rounds that have ended.
     past_sample: DifferenceSample,
     longest_unit_duration: Duration,
+    /// How long each round has waited for its first response, per hop. Sorted.
+    response_times: Vec<Duration>,
     /// They get work only if no other source can take it, and never cause a preemption for speed.
     slow_sources: BTreeSet<PeerId>,
     /// For a while after this, the rates of the remaining rounds reflect the earlier load.
@@ -103,6 +107,7 @@ pub(super) async fn transfer_ranges(
         finished: Vec::new(),
         past_sample: DifferenceSample::default(),
         longest_unit_duration: Duration::ZERO,
+        response_times: Vec::new(),
         slow_sources: BTreeSet::new(),
         rebalanced_at: None,
         bytes_received: replication.network.transport().get_traffic().bytes_received,
@@ -153,13 +158,26 @@ impl Transfer<'_> {
             }
             self.publish_status();
             let overload_delay = self.replication.network.get_overload_delay();
-            tokio::select! {
+            let ended_round = tokio::select! {
                 biased;
-                Some((range, result)) = self.rounds.next() => self.handle_result(range, result)?,
-                () = self.sources.wait_for_change() => {}
-                () = sleep(overload_delay.unwrap_or(PROGRESS_CHECK_INTERVAL)) => {}
+                Some(round) = self.rounds.next() => Some(round),
+                () = self.sources.wait_for_change() => None,
+                () = sleep(overload_delay.unwrap_or(PROGRESS_CHECK_INTERVAL)) => None,
+            };
+            self.record_response_times();
+            if let Some((range, result)) = ended_round {
+                self.handle_result(range, result)?;
             }
         }
+    }
+
+    fn record_response_times(&mut self) {
+        for unit in self.running.iter_mut().filter(|unit| !unit.has_response) {
+            unit.has_response = unit.monitor.get_progress().missing_count.is_some();
+            let response_time = unit.started_at.elapsed() / unit.hop_count;
+            (self.response_times).extend(unit.has_response.then_some(response_time));
+        }
+        self.response_times.sort_unstable();
     }
 
     fn estimate_demand(&self, ranges: &[AddressRange]) -> Demand {
@@ -202,6 +220,8 @@ impl Transfer<'_> {
             monitor: monitor.clone(),
             abort_handle,
             has_idle_source_since: None,
+            hop_count: source.hop_count,
+            has_response: false,
             started_at: Instant::now(),
         });
         self.rounds

@@ -3,7 +3,7 @@
 //! Its round is canceled, the received batches are stored, and the unit is reconciled again in
 //! parts. The new rounds start from the disk, so they fetch only what is still missing.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lumen_core::PeerId;
@@ -26,6 +26,9 @@ const UNPRODUCTIVE_STALL_FACTOR: u32 = 4;
 const RESTART_MARGIN: Duration = Duration::from_millis(200);
 /// With two round trips, how far a unit may exceed 1.25 times the longest finished unit.
 const STRAGGLER_MARGIN: Duration = Duration::from_millis(50);
+/// A small unit costs little to repeat, so it is stalled after this many of the other rounds' response
+/// times. That is shorter than the retransmission timeouts of TCP and of a handshake.
+const SMALL_UNIT_STALL_FACTOR: u32 = 2;
 /// A source is slow if it stalls, or if a unit has this many times the longest duration so far left.
 const SLOW_SOURCE_FACTOR: u32 = 3;
 /// It is also slow once its unit has taken this many times the longest finished one, plus the margin.
@@ -64,6 +67,10 @@ impl Transfer<'_> {
         // A small unit has too few batches for a rate estimate, so it is compared with the others.
         let straggler_age = (self.finished.len() >= 3 * self.running.len())
             .then(|| self.longest_unit_duration * 5 / 4 + 2 * round_trip_time + STRAGGLER_MARGIN);
+        let lagging_ids = self.list_lagging_sources();
+        let response_time = (self.response_times.get(self.response_times.len() / 2))
+            .map(|time| *time + self.replication.network.get_queuing_delay());
+        let sample = self.sample_difference();
         let downlink_time = self.estimate_downlink_time();
         let busy_ids = self.list_busy_sources(restart_time);
         let stall_factor = if self.count_active_sources() >= FULL_DOWNLINK_SOURCE_COUNT {
@@ -109,16 +116,34 @@ impl Transfer<'_> {
                 .remaining_wait
                 .max(idle_duration.min(progress.total_wait) / 8);
             let age = unit.started_at.elapsed();
+            let transfer_time =
+                sample.estimate_transfer_time(unit.range, progress.records_received);
+            let (mut stall_threshold, mut straggler_age) = (threshold, straggler_age);
+            if let Some(response_time) = response_time.filter(|_| transfer_time < RESTART_MARGIN) {
+                let response_time = response_time * unit.hop_count;
+                stall_threshold = (SMALL_UNIT_STALL_FACTOR * response_time).saturating_mul(factor);
+                if lagging_ids.contains(&unit.source.peer_id()) {
+                    straggler_age = Some(self.longest_unit_duration + response_time);
+                }
+            }
             let is_straggler = straggler_age
                 .is_some_and(|limit| age > limit.saturating_mul(factor))
                 && progress.total_wait > age / 2;
             let is_unproductive =
                 progress.unproductive_wait > UNPRODUCTIVE_STALL_FACTOR * threshold;
-            if progress.stall_duration > stall_factor * threshold || is_straggler || is_unproductive
+            if progress.stall_duration > stall_factor * stall_threshold
+                || is_straggler
+                || is_unproductive
             {
                 self.slow_sources.insert(unit.source.peer_id());
                 self.sources.record_failure(unit.source.peer_id());
-                self.preempt_unit(index, idle_count.min(1 + progress.remaining_count as usize));
+                let part_count = 1 + transfer_time.div_duration_f64(round_trip_time) as usize;
+                self.preempt_unit(
+                    index,
+                    idle_count
+                        .min(part_count)
+                        .min(1 + progress.remaining_count as usize),
+                );
             } else if remaining_wait > downlink_time + threshold && has_fast_idle_source {
                 slowest = slowest.max(Some((remaining_wait, index, idle_count)));
             }
@@ -142,6 +167,22 @@ impl Transfer<'_> {
                 self.preempt_unit(index, idle_count.max(2));
             }
         }
+    }
+
+    /// The sources that have sent far fewer bytes than the finished units of another one have.
+    fn list_lagging_sources(&self) -> BTreeSet<PeerId> {
+        let mut byte_counts = BTreeMap::<PeerId, u64>::new();
+        for unit in &self.finished {
+            *byte_counts.entry(unit.source.peer_id()).or_default() +=
+                unit.outcome.report.bytes_received;
+        }
+        let max_bytes = byte_counts.values().copied().max().unwrap_or(0);
+        for unit in &self.running {
+            *byte_counts.entry(unit.source.peer_id()).or_default() +=
+                unit.monitor.get_received_bytes();
+        }
+        byte_counts.retain(|_, byte_count| u64::from(SLOW_SOURCE_FACTOR) * *byte_count < max_bytes);
+        byte_counts.into_keys().collect()
     }
 
     fn preempt_unit(&mut self, index: usize, part_count: usize) {
