@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::ranges::{iter_complete_ranges, split_at_boundaries};
+use lumen_core::ranges::{iter_complete_ranges, split_at_boundaries, subtract_ranges};
 use lumen_core::{Address, AddressRange, ChunkState, PeerId, RingMap, Slice, Timestamp};
 use lumen_quorum::{
     Candidate, Configuration, Fitness, History, Ledger, MAX_VOTER_COUNT, Voter, choose_voters,
@@ -32,6 +32,10 @@ const TAKEOVER_DELAY: Duration = Duration::from_secs(5);
 /// The further delay per earlier proposer, of which at most [`MAX_RANK`] count.
 const RANK_DELAY: Duration = Duration::from_secs(4);
 const MAX_RANK: usize = 8;
+/// A range with this many earlier proposers is planned only once per [`FULL_PLAN_INTERVAL`]. A whole
+/// slice takes over a millisecond, and every record of a neighbor starts a plan.
+const MIN_STANDBY_RANK: usize = 2;
+const FULL_PLAN_INTERVAL: Duration = Duration::from_secs(4);
 /// Shortens those delays where several voters have failed, since the first proposer may be the next.
 const ENDANGERED_DELAY_DIVISOR: u32 = 5;
 /// The interval of the tries of one change doubles between these limits while no candidate changes.
@@ -86,6 +90,7 @@ pub(super) struct Planner {
     offline_times: BTreeMap<PeerId, Instant>,
     exclusion_times: BTreeMap<PeerId, Instant>,
     needs: RingMap<Need>,
+    next_full_plan_at: Instant,
     /// The peers whose latest ping has failed, while the pings go on.
     pub unreachable_ids: BTreeSet<PeerId>,
     /// By the latest plan: the voters of a range, and the peers to ping after one of them has failed.
@@ -104,6 +109,7 @@ impl Planner {
             offline_times: BTreeMap::new(),
             exclusion_times: BTreeMap::new(),
             needs: RingMap::default(),
+            next_full_plan_at: Instant::now(),
             unreachable_ids: BTreeSet::new(),
             watched_groups: BTreeSet::new(),
         }
@@ -137,12 +143,25 @@ impl Planner {
     ) -> Plan {
         let now = Instant::now();
         let mut replan_times = self.update_timers(view, ledger);
-        let complete_ranges = Vec::from_iter(iter_complete_ranges(slice.chunks()));
-        let mut changes = self.list_changes(view, ledger, &complete_ranges);
+        let mut ranges = Vec::from_iter(iter_complete_ranges(slice.chunks()));
+        let (mut needs, mut due_indices) = (RingMap::default(), Vec::new());
+        if now < self.next_full_plan_at {
+            let standby_ranges = self.list_standby_ranges(view, ledger);
+            replan_times.extend(standby_ranges.first().map(|_| self.next_full_plan_at));
+            let standby_needs = standby_ranges
+                .iter()
+                .flat_map(|it| self.needs.iter_range(*it));
+            needs = standby_needs
+                .map(|(range, need)| (range, need.clone()))
+                .collect();
+            ranges = subtract_ranges(ranges, standby_ranges);
+        } else {
+            self.next_full_plan_at = now + FULL_PLAN_INTERVAL + 4 * margin;
+        }
+        let mut changes = self.list_changes(view, ledger, &ranges);
         let absent_ids = &view.neighborhood.suspected_ids | &self.unreachable_ids;
         changes.retain(|it| !view.excludes_quorum(&it.history, &absent_ids));
         self.watched_groups = changes.iter().filter_map(find_watched_group).collect();
-        let (mut needs, mut due_indices) = (RingMap::default(), Vec::new());
         for (index, change) in changes.iter().enumerate() {
             let Some(delay) = change.delay else { continue };
             let need = self.continue_need(change);
@@ -182,6 +201,26 @@ impl Planner {
             changes,
             replan_at: replan_times.into_iter().filter(|time| *time > now).min(),
         }
+    }
+
+    /// The ranges throughout which at least [`MIN_STANDBY_RANK`] voters propose before this peer.
+    fn list_standby_ranges(&self, view: &VoterView, ledger: &Ledger) -> Vec<AddressRange> {
+        let own_record = &view.records[&ledger.peer_id()];
+        let is_standby = |(range, history): &(AddressRange, &History)| {
+            let voters =
+                find_current_configuration(history).map(|it| list_preferred_voters(view, it));
+            let voters = voters.unwrap_or_default();
+            let own_index = voters.iter().position(|it| Arc::ptr_eq(it, own_record));
+            let earlier_voters = voters[..own_index.unwrap_or(voters.len())]
+                .iter()
+                .filter(|it| {
+                    it.target_range.contains_range(*range)
+                        && it.slice.get_lowest_state(*range) == Some(ChunkState::Complete)
+                        && !self.is_silent(view, it.peer_id())
+                });
+            earlier_voters.count() >= MIN_STANDBY_RANK && !ledger.has_lost_vote(*range, history)
+        };
+        (ledger.histories().iter().filter(is_standby).map(|it| it.0)).collect()
     }
 
     /// The need of `change`, with the times of the previous plan as far as they still apply.
@@ -245,6 +284,11 @@ impl Planner {
         ranges: &[AddressRange],
     ) -> Vec<Change> {
         let mut changes = Vec::new();
+        let records = Vec::from_iter(view.records.values().map(|it| (it, it.position())));
+        let own_holder = (
+            &view.records[&ledger.peer_id()],
+            ledger.peer_id().position(),
+        );
         let staying_peers = (view.records.values()).filter(|it| !it.target_range.is_empty());
         let is_ring_stopping = staying_peers.count() < MIN_WRITABLE_MACHINE_COUNT;
         for (range, history) in ranges
@@ -254,10 +298,11 @@ impl Planner {
             let Some(current) = find_current_configuration(history) else {
                 continue;
             };
-            let peers = Vec::from_iter(view.records.values().filter(|record| {
-                record.slice.range().overlaps(range) || record.target_range.overlaps(range)
-            }));
-            let positions = Vec::from_iter(peers.iter().map(|record| record.position()));
+            let (peers, positions): (Vec<_>, Vec<_>) = (records.iter().copied())
+                .filter(|(it, _)| {
+                    it.slice.range().overlaps(range) || it.target_range.overlaps(range)
+                })
+                .unzip();
             let boundaries = (peers.iter())
                 .flat_map(|it| {
                     it.slice
@@ -271,6 +316,7 @@ impl Planner {
                         .iter()
                         .map(|position| create_suffix(range, *position)),
                 );
+            let preferred_voters = list_preferred_voters(view, current);
             let is_own_duty = history.is_founding() || ledger.has_lost_vote(range, history);
             if history.is_founding() && current.voters()[0].peer_id != ledger.peer_id() {
                 continue;
@@ -289,7 +335,7 @@ impl Planner {
                 let holders = holders.filter(|it| !self.is_silent(view, it.0.peer_id()));
                 let (rank, first_proposer_id) = match is_own_duty {
                     true => (0, ledger.peer_id()),
-                    false => compute_rank(view, ledger.peer_id(), current, holders, address),
+                    false => compute_rank(own_holder, &preferred_voters, holders, address),
                 };
                 changes.push(Change {
                     range: part,
@@ -520,37 +566,44 @@ fn find_delay(
     }
 }
 
-/// The number of complete holders that propose before this peer, and the first proposer.
+/// The online voters in the order in which they propose, which is equal at all addresses. One peer thus
+/// proposes for many adjacent ranges, which share each request and each fsync.
 ///
-/// Voters come first, in an order that is equal at all addresses. One peer thus proposes for many
-/// adjacent ranges, which share each request and each fsync. Among the other holders, nearer ones come first.
-fn compute_rank<'a>(
-    view: &VoterView,
-    own_id: PeerId,
+/// Empty if a voter lacks room: a proposer with many pending writes would spread them in vain.
+fn list_preferred_voters<'a>(
+    view: &'a VoterView,
     current: &Configuration,
+) -> Vec<&'a Arc<PeerRecord>> {
+    let mut voters =
+        Vec::from_iter((current.voters().iter()).filter_map(|it| view.records.get(&it.peer_id)));
+    if voters.iter().any(|it| it.allowance_bytes.is_some()) {
+        voters.clear();
+    }
+    voters.sort_by_key(|it| !it.address.is_public);
+    voters
+}
+
+/// The number of complete holders that propose before this peer, and the first proposer. The preferred
+/// voters come first within their target ranges, and then the other holders: fit ones, and nearer ones.
+fn compute_rank<'a>(
+    (own_record, own_position): (&Arc<PeerRecord>, Address),
+    preferred_voters: &[&Arc<PeerRecord>],
     holders: impl Iterator<Item = (&'a Arc<PeerRecord>, Address)>,
     address: Address,
 ) -> (usize, PeerId) {
-    // Beside full voters, a proposer with many pending writes would spread them in vain.
-    let have_voters_room = (current.voters().iter())
-        .filter_map(|it| view.records.get(&it.peer_id))
-        .all(|it| it.allowance_bytes.is_none());
-    let get_order = |record: &PeerRecord, position: Address| {
-        let peer_id = record.peer_id();
-        let is_preferred = have_voters_room
-            && record.target_range.contains(address)
-            && current.voters().iter().any(|it| it.peer_id == peer_id);
+    let get_order = |record: &Arc<PeerRecord>, position: Address| {
+        let index = preferred_voters
+            .iter()
+            .position(|it| Arc::ptr_eq(it, record));
+        let index = index.filter(|_| record.target_range.contains(address));
         let is_reluctant = record.is_full() || record.target_range.is_empty();
-        match is_preferred {
-            true => (u8::from(!record.address.is_public), 0, peer_id),
-            false => (
-                2 + u8::from(is_reluctant),
-                address.wrapping_sub(position),
-                peer_id,
-            ),
-        }
+        let distance = address.wrapping_sub(position);
+        (
+            (index.unwrap_or(usize::MAX), is_reluctant, distance),
+            record.peer_id(),
+        )
     };
-    let own_order = get_order(&view.records[&own_id], own_id.position());
+    let own_order = get_order(own_record, own_position);
     let earlier_orders = holders
         .filter(|it| it.0.slice.get_state_at(address) == Some(ChunkState::Complete))
         .map(|(record, position)| get_order(record, position))
@@ -558,7 +611,7 @@ fn compute_rank<'a>(
     let (rank, first_order) = earlier_orders.fold((0, own_order), |(count, min_order), order| {
         (count + 1, min_order.min(order))
     });
-    (rank, first_order.2)
+    (rank, first_order.1)
 }
 
 /// The first proposer watches the voters, and the second one the first.

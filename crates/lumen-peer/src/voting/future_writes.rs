@@ -28,7 +28,7 @@ impl Voting {
         let is_raised = timestamp > state.ledger().timestamp_bound();
         if is_raised {
             state.raise_timestamp_bound(timestamp.saturating_add(BOUND_MARGIN));
-            self.changes.send_replace(());
+            self.report_change();
         }
         is_raised
     }

@@ -20,7 +20,7 @@ use lumen_quorum::{
 };
 use lumen_store::Store;
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
 pub use self::monitor::MissingQuorum;
@@ -53,6 +53,8 @@ pub(crate) struct Voting {
     /// What the latest operations have learned. These are only hints.
     cached_histories: Mutex<HistoryMap>,
     changes: watch::Sender<()>,
+    /// For the changes that are stored at once.
+    persistence_request: Notify,
     persistence_lock: Arc<tokio::sync::Mutex<()>>,
     missing_quorums: Mutex<Vec<MissingQuorum>>,
     /// When a view last found the network saturated.
@@ -75,7 +77,7 @@ impl Voting {
         let lost_ids = state.voter.ledger().iter_lost_ids();
         for id in Vec::from_iter(lost_ids.filter(|id| self.store.contains_record(id))) {
             state.voter.record_return(id);
-            self.changes.send_replace(());
+            self.report_change();
         }
         let (damaged_ranges, lost_ids) = self.store.take_damage();
         if !damaged_ranges.is_empty() {
@@ -85,7 +87,7 @@ impl Voting {
             }
             (damaged_ranges.into_iter()).for_each(|range| state.damaged_ranges.insert(range));
             state.damage_count = self.store.get_reported_damage_count();
-            self.changes.send_replace(());
+            self.report_change();
         }
         state
     }
@@ -100,7 +102,7 @@ impl Voting {
         let previous = (voter.ledger().clone(), voter.held_range());
         let result = update(voter);
         if (&previous.0, previous.1) != (voter.ledger(), voter.held_range()) {
-            self.changes.send_replace(());
+            self.report_change();
         }
         result
     }
@@ -156,11 +158,33 @@ impl Voting {
         }
     }
 
-    /// Merges `histories` into the ledger, which is stored in the background.
-    pub fn merge_histories(&self, histories: &HistoryMap) {
-        if self.lock_state().voter.merge_histories(histories) {
-            self.changes.send_replace(());
+    /// Merges `histories` into the ledger, which is stored in the background. Returns whether that
+    /// is urgent: it is not for the later voters of a known lineage, if this peer is none of them.
+    pub fn merge_histories(&self, histories: &HistoryMap) -> bool {
+        let voter = &mut self.lock_state().voter;
+        let is_urgent = histories.iter().any(|(range, history)| {
+            let mut voters = history.iter_configurations().flat_map(|it| it.voters());
+            let mut own_parts = voter.ledger().histories().iter_parts(range);
+            let lineages = || history.branches().keys();
+            voters.any(|it| it.peer_id == self.own_id)
+                || own_parts.any(|(part, own_history)| {
+                    part.overlaps(voter.held_range())
+                        && !own_history.branches().keys().eq(lineages())
+                })
+                || lineages().len() != 1
+                || history.iter_installed().next().is_none()
+        });
+        match voter.merge_histories(histories) {
+            true if is_urgent => self.report_change(),
+            true => self.changes.send_replace(()),
+            false => {}
         }
+        is_urgent
+    }
+
+    fn report_change(&self) {
+        self.changes.send_replace(());
+        self.persistence_request.notify_one();
     }
 
     /// The addresses that the slice must cover, because this peer can vote there.

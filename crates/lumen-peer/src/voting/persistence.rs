@@ -9,7 +9,7 @@ use lumen_quorum::{Configuration, History, HistoryMap, Ledger, Lineage, Voter, V
 use lumen_store::{StateFiles, Store, StoreError};
 use parking_lot::Mutex;
 use rand::RngExt;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{State, Voting};
 use crate::Environment;
@@ -17,6 +17,8 @@ use crate::membership::Membership;
 
 const STATE_FILE: &str = "voters";
 const FORMAT_VERSION: u16 = 1;
+/// How long the changes that concern no vote of this peer wait, so that they share a write.
+const DEFERRAL_DURATION: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_secs(4);
 
 /// `None` if the file is missing or damaged. A read error may be transient, so it is returned.
@@ -64,6 +66,7 @@ impl Voting {
             state: Mutex::new(state),
             cached_histories: Mutex::default(),
             changes: Default::default(),
+            persistence_request: Default::default(),
             persistence_lock: Arc::default(),
             missing_quorums: Mutex::default(),
             saturated_at: Mutex::default(),
@@ -138,5 +141,6 @@ pub(super) async fn run_persistence_loop(voting: Arc<Voting>) {
             }
         }
         let _ = changes.changed().await;
+        let _ = timeout(DEFERRAL_DURATION, voting.persistence_request.notified()).await;
     }
 }

@@ -33,7 +33,7 @@ pub enum Request {
         /// The histories that the reply can omit.
         known: KnownHistories,
     },
-    /// Answered with whether the histories are merged and stored.
+    /// Answered with whether the histories are merged, and stored if they name the receiver or a new lineage.
     Merge(HistoryMap),
     /// Like `Merge`, for the proposals of a recovery. It is refused after a probe with a greater epoch.
     AcceptRecovery(HistoryMap),
@@ -130,8 +130,7 @@ impl Voting {
             // A spread follows, which then finds the bound stored.
             self.raise_timestamp_bound(self.membership.get_timestamp_limit());
         }
-        self.merge_histories(histories);
-        self.persist_state().await.is_ok()
+        !self.merge_histories(histories) || self.persist_state().await.is_ok()
     }
 
     pub(crate) async fn accept_recovery(self: &Arc<Self>, proposals: &HistoryMap) -> bool {
