@@ -118,8 +118,6 @@ pub struct Membership {
     neighborhood: watch::Sender<Arc<Neighborhood>>,
     cache: Mutex<HolderCache>,
     search_permits: Semaphore,
-    /// Concurrent comparisons of views would fetch the same entries.
-    comparison_lock: tokio::sync::Mutex<()>,
     /// A moving average over requests without an introducer, the remote processing time included.
     round_trip_time: Mutex<Duration>,
     /// Wakes the maintenance loop.
@@ -215,7 +213,6 @@ impl Membership {
             state: Mutex::new(state),
             cache: Mutex::default(),
             search_permits: Semaphore::new(MAX_CONCURRENT_SEARCHES),
-            comparison_lock: Default::default(),
             round_trip_time: Mutex::new(TYPICAL_ROUND_TRIP),
             maintenance_signal: Notify::new(),
             request_signal: Notify::new(),

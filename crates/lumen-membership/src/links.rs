@@ -3,16 +3,18 @@
 //! The links form a skip graph. At each level, the IDs divide the peers into classes, and a peer links
 //! to the nearest one of its class on each side. So both ends choose each other, and a join or a
 //! departure changes only the links that end at that peer or span it within its own classes.
+//!
+//! Changes are pushed at once while a fixed budget lasts. Beyond it, the peer compares its view with one
+//! link after another. That costs the same for any number of changes, and transfers each entry once.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lumen_core::{Address, AddressRange, PeerId};
 use tokio::time::Instant;
 
 use super::extent::{Side, join_extents};
-use super::message::MAX_PUSH_ENTRIES;
-use super::pacing::compute_saturation_delay;
+use super::pacing::{Budget, compute_saturation_delay};
 use super::timing::{
     DETECTION_TIME, HEARTBEAT_INTERVAL, REFRESH_INTERVAL, SLOW_ROUND_TRIP, TYPICAL_ROUND_TRIP,
 };
@@ -38,12 +40,35 @@ const OVERLOAD_SILENCE_FACTOR: u32 = 16;
 const PROBED_PUBLIC_MEMBER_COUNT: usize = 2;
 /// The bound on links, beyond which further subscriptions are ignored.
 const MAX_LINKS: usize = 96;
+/// The budget of pushes and comparisons repays one datagram in this time, or in the queuing delay.
+const DATAGRAM_INTERVAL: Duration = Duration::from_millis(330);
+/// Suffices for a join or a failure, and for the refutation of a suspicion.
+const MAX_PUSH_DEBT: usize = 24;
+/// The first comparisons after the end of the pushes need not wait.
+const MAX_COMPARISON_DEBT: usize = MAX_PUSH_DEBT + 3 * DATAGRAMS_PER_COMPARISON;
+/// The request, the reply and the push of what the remote side lacks.
+const DATAGRAMS_PER_COMPARISON: usize = 3;
+/// Concurrent comparisons would fetch the same entries.
+const MIN_COMPARISON_INTERVAL: Duration = TYPICAL_ROUND_TRIP.saturating_mul(2);
+const ENTRIES_PER_DATAGRAM: usize = 4;
+/// The budget of the heartbeats of shortcuts: all links at once, and then one in each interval.
+const MAX_SHORTCUT_DEBT: usize = 12;
+const SHORTCUT_REPAYMENT_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The highest level at which two peers are in the same class.
 fn get_shared_level(peer_ids: [PeerId; 2]) -> usize {
     let [first, second] = peer_ids.map(|PeerId([low, high, ..])| u16::from_le_bytes([low, high]));
     let is_shared = |class_count: &u16| first % class_count == second % class_count;
     CLASS_COUNTS.iter().rposition(is_shared).unwrap_or(0)
+}
+
+/// What a link may not know about a peer. A later variant includes the earlier ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Change {
+    Suspicion,
+    Entry,
+    /// The link has sent an outdated entry. No budget applies.
+    Correction,
 }
 
 #[derive(Default)]
@@ -58,23 +83,22 @@ struct Link {
     /// The remote known range; `None` before the first heartbeat.
     known_range: Option<AddressRange>,
     heard_at: Option<Instant>,
-    /// When the remote side last pushed. That shows that it is alive, but replaces no heartbeat.
+    /// When the remote side last pushed or compared. That shows that it is alive, but replaces no heartbeat.
     pushed_at: Option<Instant>,
     /// When the remote side last asked for pushes.
     subscribed_at: Option<Instant>,
     /// `None` if a heartbeat is due at once.
     heartbeat_sent_at: Option<Instant>,
-    /// When the first heartbeat after `heard_at` was sent.
+    /// When the first heartbeat or comparison after the latest response was sent.
     unanswered_since: Option<Instant>,
     /// The longest [`View::queuing_delay`] since `heard_at`.
     max_queuing_delay: Duration,
     is_probe_requested: bool,
-    /// The views may differ, so a heartbeat is due once no more pushes arrive.
-    is_comparison_deferred: bool,
+    /// A digest differed or a push was omitted since `compared_at`.
+    needs_comparison: bool,
+    compared_at: Option<Instant>,
     is_heartbeat_running: bool,
-    is_push_running: bool,
-    /// The peers whose entries the remote side may lack.
-    queued_peers: BTreeSet<PeerId>,
+    queued_changes: BTreeMap<PeerId, Change>,
 }
 
 impl Link {
@@ -93,6 +117,20 @@ impl Link {
             || (member.is_some_and(Member::has_failed)
                 && !self.was_heard_within(HEARTBEAT_INTERVAL, now)
                 && self.heard_at < member.map(|member| member.changed_at))
+    }
+
+    /// Whether the failure of a heartbeat is a suspicion. A failed shortcut has its own monitors.
+    fn is_monitored(&self) -> bool {
+        self.is_probe_requested || self.heartbeat_interval == Some(HEARTBEAT_INTERVAL)
+    }
+
+    fn is_comparison_due(&self) -> bool {
+        self.needs_comparison && self.known_range.is_some() && self.unanswered_since.is_none()
+    }
+
+    fn queue_change(&mut self, subject_id: PeerId, change: Change) {
+        let queued = self.queued_changes.entry(subject_id).or_insert(change);
+        *queued = change.max(*queued);
     }
 
     fn is_heartbeat_due(&self, now: Instant) -> bool {
@@ -114,6 +152,8 @@ pub(super) struct Links {
     covered_extents: [u32; 2],
     /// When the latest comparison of views started.
     compared_at: Option<Instant>,
+    change_budget: Budget,
+    shortcut_budget: Budget,
     /// Whether the maintenance loop should run before its next tick.
     pub has_pending_work: bool,
 }
@@ -151,7 +191,8 @@ impl Links {
             }
             let is_needed = link.heartbeat_interval.is_some()
                 || link.is_probe_requested
-                || link.is_heartbeat_running;
+                || link.is_heartbeat_running
+                || link.is_comparison_due();
             if !is_needed
                 && link.heartbeat_sent_at.take().is_some()
                 && link.was_heard_within(SUBSCRIPTION_LIFETIME, now)
@@ -292,7 +333,7 @@ impl Links {
             link.known_range = Some(known_range);
             link.heard_at = Some(now);
             (link.unanswered_since, link.max_queuing_delay) = (None, Duration::ZERO);
-            self.has_pending_work |= !link.queued_peers.is_empty();
+            self.has_pending_work |= link.needs_comparison;
         }
     }
 
@@ -339,56 +380,60 @@ impl Links {
         self.has_pending_work = true;
     }
 
-    /// Returns the peers whose heartbeat is due. Each needs a call of [`Self::finish_heartbeat`].
-    pub fn start_heartbeats(&mut self, now: Instant) -> Vec<PeerId> {
-        let is_view_changing = self.is_view_changing(now);
+    /// Repays the budgets. Call it before the `start_` methods.
+    pub fn advance_time(&mut self, now: Instant, queuing_delay: Duration) {
+        (self.change_budget).advance_time(now, DATAGRAM_INTERVAL.max(queuing_delay));
+        (self.shortcut_budget).advance_time(now, SHORTCUT_REPAYMENT_INTERVAL);
+    }
+
+    /// Returns the peers whose heartbeat is due, each with whether its silence is a suspicion. Each needs
+    /// a call of [`Self::finish_heartbeat`].
+    pub fn start_heartbeats(&mut self, now: Instant) -> Vec<(PeerId, bool)> {
         let due_links = self.links.iter_mut().filter(|(_, link)| {
             link.is_heartbeat_due(now)
-                || (link.is_comparison_deferred && !is_view_changing && !link.is_heartbeat_running)
+                && (link.is_monitored() || self.shortcut_budget.try_charge(1, MAX_SHORTCUT_DEBT))
         });
-        due_links
-            .map(|(peer_id, link)| {
-                link.is_heartbeat_running = true;
-                (link.is_probe_requested, link.is_comparison_deferred) = (false, false);
-                link.heartbeat_sent_at = Some(now);
-                link.unanswered_since.get_or_insert(now);
-                *peer_id
-            })
-            .collect()
+        Vec::from_iter(due_links.map(|(peer_id, link)| {
+            let is_monitored = link.is_monitored();
+            (link.is_heartbeat_running, link.is_probe_requested) = (true, false);
+            link.heartbeat_sent_at = Some(now);
+            link.unanswered_since.get_or_insert(now);
+            (*peer_id, is_monitored)
+        }))
     }
 
-    fn is_view_changing(&self, now: Instant) -> bool {
-        let mut push_times = self.links.values().filter_map(|link| link.pushed_at);
-        push_times.any(|time| now - time < SLOW_ROUND_TRIP)
-    }
-
-    /// Under overload every digest differs, and comparisons would repeat the queued pushes.
-    pub fn is_comparison_paced(&self, queuing_delay: Duration, now: Instant) -> bool {
-        queuing_delay > SLOW_ROUND_TRIP
-            && (self.compared_at).is_some_and(|time| now - time < 8 * queuing_delay)
-    }
-
-    /// Returns whether to compare views with `peer_id` now. During a burst of changes every digest
-    /// differs, mostly by entries in transit, so most comparisons wait for its end.
-    pub fn try_start_comparison(&mut self, peer_id: PeerId, now: Instant) -> bool {
-        let is_deferred = self.is_view_changing(now)
-            && (self.compared_at).is_some_and(|time| now - time < HEARTBEAT_INTERVAL / 2);
-        match self.links.get_mut(&peer_id) {
-            Some(link) if is_deferred && link.heartbeat_interval.is_some() => {
-                link.is_comparison_deferred = true;
-                false
-            }
-            _ => {
-                self.compared_at = Some(now);
-                true
-            }
+    pub fn request_comparison(&mut self, peer_id: PeerId) {
+        if let Some(link) = self.links.get_mut(&peer_id) {
+            (link.needs_comparison, self.has_pending_work) = (true, true);
         }
     }
 
-    /// Schedules heartbeats to the selected links for the end of the current burst of changes.
-    pub fn request_verification(&mut self) {
-        for link in self.links.values_mut() {
-            link.is_comparison_deferred |= link.heartbeat_interval.is_some();
+    /// The time until [`Self::start_comparison`] returns a link; `None` if none needs a comparison.
+    pub fn get_comparison_delay(&self, now: Instant) -> Option<Duration> {
+        let spacing = (self.compared_at).map(|time| time + MIN_COMPARISON_INTERVAL - now);
+        let delay = (self.change_budget).get_delay(DATAGRAMS_PER_COMPARISON, MAX_COMPARISON_DEBT);
+        let is_needed = self.links.values().any(Link::is_comparison_due);
+        is_needed.then(|| delay.max(spacing.unwrap_or_default()))
+    }
+
+    /// Returns the link that has waited longest for a comparison, with its known range.
+    pub fn start_comparison(&mut self, now: Instant) -> Option<(PeerId, AddressRange)> {
+        self.get_comparison_delay(now).filter(Duration::is_zero)?;
+        (self.change_budget).try_charge(DATAGRAMS_PER_COMPARISON, MAX_COMPARISON_DEBT);
+        let due_links = (self.links.iter_mut()).filter(|(_, link)| link.is_comparison_due());
+        let (peer_id, link) = due_links.min_by_key(|(_, link)| link.compared_at)?;
+        (self.compared_at, link.compared_at) = (Some(now), Some(now));
+        (link.needs_comparison, link.unanswered_since) = (false, Some(now));
+        Some((*peer_id, link.known_range?))
+    }
+
+    /// Records a request or a reply of a comparison from `peer_id`.
+    pub fn record_comparison(&mut self, peer_id: PeerId, is_request: bool, now: Instant) {
+        if let Some(link) = self.links.get_mut(&peer_id) {
+            (link.pushed_at, link.compared_at) = (Some(now), Some(now));
+            (link.unanswered_since, link.max_queuing_delay) = (None, Duration::ZERO);
+            link.needs_comparison &= !is_request;
+            self.has_pending_work |= link.needs_comparison;
         }
     }
 
@@ -397,6 +442,10 @@ impl Links {
             link.is_heartbeat_running = false;
             self.has_pending_work |= link.heartbeat_sent_at.is_none();
         }
+    }
+
+    pub fn has_responded_since(&self, peer_id: PeerId, time: Instant) -> bool {
+        (self.links.get(&peer_id)).is_some_and(|link| link.heard_at > Some(time))
     }
 
     pub fn was_heard_since(&self, peer_id: PeerId, time: Instant) -> bool {
@@ -421,18 +470,17 @@ impl Links {
     /// Queues the entry of `subject_id` for every link.
     pub fn queue_for_all(&mut self, subject_id: PeerId) {
         for link in self.links.values_mut() {
-            self.has_pending_work |= link.queued_peers.insert(subject_id);
+            link.queue_change(subject_id, Change::Entry);
+            self.has_pending_work = true;
         }
     }
 
-    /// Queues the entry of `member` for the links whose known range it is relevant to.
-    pub fn queue_where_relevant(&mut self, member: &Member) {
+    /// Queues the `change` of `member` for the links whose known range it is relevant to.
+    pub fn queue_where_relevant(&mut self, member: &Member, change: Change) {
         for link in self.links.values_mut() {
-            if link
-                .known_range
-                .is_none_or(|range| member.is_relevant_to(range))
-            {
-                self.has_pending_work |= link.queued_peers.insert(member.peer_id());
+            if (link.known_range).is_none_or(|range| member.is_relevant_to(range)) {
+                link.queue_change(member.peer_id(), change);
+                self.has_pending_work = true;
             }
         }
     }
@@ -454,59 +502,58 @@ impl Links {
             if (is_on_way || is_uncovered)
                 && (link.known_range).is_none_or(|range| member.is_relevant_to(range))
             {
-                self.has_pending_work |= link.queued_peers.insert(member.peer_id());
+                link.queue_change(member.peer_id(), Change::Entry);
+                self.has_pending_work = true;
             }
         }
     }
 
-    pub fn queue_for_link(&mut self, link_id: PeerId, subject_id: PeerId) {
+    pub fn queue_correction(&mut self, link_id: PeerId, subject_id: PeerId) {
         if let Some(link) = self.links.get_mut(&link_id) {
-            self.has_pending_work |= link.queued_peers.insert(subject_id);
+            link.queue_change(subject_id, Change::Correction);
+            self.has_pending_work = true;
         }
     }
 
     /// Records that `link_id` has the current entry of `subject_id`.
     pub fn cancel_for_link(&mut self, link_id: PeerId, subject_id: PeerId) {
         if let Some(link) = self.links.get_mut(&link_id) {
-            link.queued_peers.remove(&subject_id);
+            link.queued_changes.remove(&subject_id);
         }
     }
 
-    /// Removes and returns the subjects of the next push to each link that has none running. Each
-    /// push needs a call of [`Self::finish_push`].
+    /// Empties the queues, and returns the changes to push to each link. Those beyond the budget, and
+    /// those for an unresponsive link, are left to a comparison.
     ///
-    /// An unresponsive link gets only the entries with which either end refutes a suspicion. In a
-    /// partition, every suspicion would otherwise be sent to every unreachable link.
+    /// A suspicion always reaches its subject. The own entry costs nothing while other pushes are affordable.
     pub fn start_pushes(
         &mut self,
         own_id: PeerId,
         view: &View,
         now: Instant,
-    ) -> Vec<(PeerId, Vec<PeerId>)> {
-        let links = self.links.iter_mut();
-        links
-            .filter(|(_, link)| !link.is_push_running && !link.queued_peers.is_empty())
-            .filter_map(|(&peer_id, link)| {
-                let is_unresponsive = link.is_unresponsive(view.get_member(peer_id), now);
-                let is_due = |subject_id: &PeerId| {
-                    !is_unresponsive || [own_id, peer_id].contains(subject_id)
-                };
-                let subject_ids = Vec::from_iter(
-                    link.queued_peers
-                        .extract_if(.., is_due)
-                        .take(MAX_PUSH_ENTRIES),
-                );
-                link.is_push_running = !subject_ids.is_empty();
-                link.is_push_running.then_some((peer_id, subject_ids))
-            })
-            .collect()
-    }
-
-    pub fn finish_push(&mut self, link_id: PeerId) {
-        if let Some(link) = self.links.get_mut(&link_id) {
-            link.is_push_running = false;
-            self.has_pending_work |= !link.queued_peers.is_empty();
-        }
+    ) -> Vec<(PeerId, BTreeMap<PeerId, Change>)> {
+        let is_responsive =
+            |link_id: &PeerId, link: &Link| !link.is_unresponsive(view.get_member(*link_id), now);
+        let links = (self.links.iter()).filter(|(link_id, link)| is_responsive(link_id, link));
+        let datagram_counts = links.map(|(_, link)| {
+            let changes = link.queued_changes.iter().filter(|(id, _)| **id != own_id);
+            let count = |kind| changes.clone().filter(|(_, it)| **it == kind).count();
+            count(Change::Entry).div_ceil(ENTRIES_PER_DATAGRAM) + count(Change::Suspicion).min(1)
+        });
+        let is_affordable = self.change_budget.get_delay(0, MAX_PUSH_DEBT).is_zero()
+            && (self.change_budget).try_charge(datagram_counts.sum(), MAX_PUSH_DEBT);
+        Vec::from_iter(self.links.iter_mut().filter_map(|(&link_id, link)| {
+            let is_responsive = is_responsive(&link_id, link);
+            let mut changes = std::mem::take(&mut link.queued_changes);
+            changes.retain(|subject_id, change| {
+                let is_pushed = (is_affordable && (is_responsive || *subject_id == own_id))
+                    || *subject_id == link_id
+                    || *change == Change::Correction;
+                link.needs_comparison |= !is_pushed;
+                is_pushed
+            });
+            (!changes.is_empty()).then_some((link_id, changes))
+        }))
     }
 }
 
@@ -519,7 +566,7 @@ mod tests {
         let [own_id, link_id] = [1, 2].map(|number| PeerId([number; 32]));
         let (mut links, mut view, start) = (Links::default(), View::new(0), Instant::now());
         links.request_probe(link_id, start);
-        assert_eq!(links.start_heartbeats(start), [link_id]);
+        assert_eq!(links.start_heartbeats(start), [(link_id, true)]);
         for (seconds, delay_seconds, expected) in
             [(4, 1, false), (8, 3, true), (47, 0, true), (48, 0, false)]
         {
@@ -537,21 +584,22 @@ mod tests {
         let [own_id, link_id, other_id] = [1, 2, 3].map(|number| PeerId([number; 32]));
         let (mut links, view, start) = (Links::default(), View::new(0), Instant::now());
         links.request_probe(link_id, start);
-        assert_eq!(links.start_heartbeats(start), [link_id]);
+        assert_eq!(links.start_heartbeats(start), [(link_id, true)]);
         for subject_id in [own_id, link_id, other_id] {
             links.queue_for_all(subject_id);
         }
         let now = start + UNRESPONSIVE_LINK_TIMEOUT;
+        let expected = BTreeMap::from([own_id, link_id].map(|id| (id, Change::Entry)));
         assert_eq!(
             links.start_pushes(own_id, &view, now),
-            [(link_id, vec![own_id, link_id])]
+            [(link_id, expected)]
         );
-        links.finish_push(link_id);
         assert_eq!(links.start_pushes(own_id, &view, now), []);
+        assert_eq!(links.start_comparison(now), None);
         links.record_response(link_id, AddressRange::FULL, now);
         assert_eq!(
-            links.start_pushes(own_id, &view, now),
-            [(link_id, vec![other_id])]
+            links.start_comparison(now),
+            Some((link_id, AddressRange::FULL))
         );
     }
 }

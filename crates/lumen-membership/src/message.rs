@@ -69,11 +69,14 @@ pub(super) enum Request {
         known_range: AddressRange,
         /// The range whose changes the sender's nearest links report.
         covered_range: AddressRange,
+        /// The sender's entry, if it has changed since the receiver was last heard.
+        entry: Option<Entry>,
     },
-    /// Lists the records behind a digest that differed. Answered by [`Reply::Difference`].
+    /// Lists the records relevant to both known ranges. Answered by [`Reply::Difference`].
     Compare {
         known_range: AddressRange,
         fingerprints: BTreeSet<Fingerprint>,
+        suspected_fingerprints: BTreeSet<Fingerprint>,
     },
     /// Changed entries. Not answered.
     Push(Vec<Entry>),
@@ -93,6 +96,8 @@ pub(super) enum Request {
     Probe,
     /// Not answered.
     ProbeReply,
+    /// The records whose peers have failed a probe. Not answered.
+    Suspect(BTreeSet<Fingerprint>),
 }
 
 impl Request {
@@ -102,7 +107,8 @@ impl Request {
         match self {
             Self::Ping | Self::Heartbeat { .. } => 0,
             Self::Nearest(_) => REFERRAL_BYTES / 2,
-            Self::Push(_) | Self::Unsubscribe | Self::Probe | Self::ProbeReply => 0,
+            Self::Push(_) | Self::Suspect(_) => 0,
+            Self::Unsubscribe | Self::Probe | Self::ProbeReply => 0,
             Self::Compare { .. } => DIFFERENCE_BYTES,
             Self::Sample(_) | Self::LostContacts => PEER_LIST_BYTES,
             Self::Query(Query { target, scope }) => {
@@ -136,8 +142,10 @@ pub(super) enum Reply {
     Difference {
         /// The online peers that the requester did not list.
         entries: Vec<Entry>,
-        /// The listed records that are not online in the responder's view.
+        /// The listed records that are not in the responder's view.
         unknown_fingerprints: BTreeSet<Fingerprint>,
+        /// The listed records that the responder suspects.
+        suspected_fingerprints: BTreeSet<Fingerprint>,
     },
     Found {
         range: AddressRange,

@@ -1,44 +1,43 @@
-//! Limits the datagrams of pushes and heartbeats. No I/O.
-//!
-//! A partition or a merge changes every view at once. A peer that waits sends more entries with
-//! each push, and skips the links that the next change would replace.
+//! The budgets of datagrams for heartbeats and for the spread of changes. No I/O.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::timing::{HEARTBEAT_INTERVAL, SLOW_ROUND_TRIP};
+use crate::timing::SLOW_ROUND_TRIP;
 
-/// 40 peers at this rate use a third of what a small machine can send.
-const MIN_DATAGRAM_INTERVAL: Duration = Duration::from_millis(80);
-/// Under saturation, a peer sends this many datagrams per queuing delay.
-const MAX_QUEUED_DATAGRAMS: u32 = 4;
-/// How much a `queuing_delay` extends the longest pacing delay.
+/// How much a `queuing_delay` extends the time in which a change passes one link.
 pub(super) fn compute_saturation_delay(queuing_delay: Duration) -> Duration {
     3 * queuing_delay.min(SLOW_ROUND_TRIP)
 }
 
-pub(super) struct Pacer {
-    /// When the charged datagrams are paid for.
-    settled_at: Instant,
+/// A token bucket, stored as the datagrams that are not yet repaid.
+#[derive(Default)]
+pub(super) struct Budget {
+    debt: f64,
+    updated_at: Option<Instant>,
+    /// The time in which one datagram is repaid.
+    interval: Duration,
 }
 
-impl Pacer {
-    pub fn new() -> Self {
-        Self {
-            settled_at: Instant::now(),
-        }
+impl Budget {
+    pub fn advance_time(&mut self, now: Instant, interval: Duration) {
+        let elapsed = now - self.updated_at.replace(now).unwrap_or(now);
+        self.debt = (self.debt - elapsed.div_duration_f64(interval)).max(0.0);
+        self.interval = interval;
     }
 
-    /// Returns how long further datagrams must wait. Unused allowance accumulates for a
-    /// [`HEARTBEAT_INTERVAL`], so that a single join or failure is not delayed. The result is bounded,
-    /// because a suspicion and its refutation must still travel within the suspicion timeout.
-    pub fn charge_datagrams(&mut self, count: usize, queuing_delay: Duration) -> Duration {
-        let now = Instant::now();
-        let interval = MIN_DATAGRAM_INTERVAL.max(queuing_delay / MAX_QUEUED_DATAGRAMS);
-        self.settled_at = (self.settled_at.max(now) + interval * count as u32).min(
-            now + HEARTBEAT_INTERVAL + SLOW_ROUND_TRIP + compute_saturation_delay(queuing_delay),
-        );
-        (self.settled_at - now).saturating_sub(HEARTBEAT_INTERVAL)
+    /// Charges `count` datagrams, unless the debt would then exceed `max_debt`.
+    pub fn try_charge(&mut self, count: usize, max_debt: usize) -> bool {
+        let is_affordable = count == 0 || self.get_delay(count, max_debt).is_zero();
+        if is_affordable {
+            self.debt += count as f64;
+        }
+        is_affordable
+    }
+
+    /// The time until [`Self::try_charge`] succeeds.
+    pub fn get_delay(&self, count: usize, max_debt: usize) -> Duration {
+        (self.interval).mul_f64((self.debt + count as f64 - max_debt as f64).max(0.0))
     }
 }

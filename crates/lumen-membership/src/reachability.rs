@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
@@ -14,13 +15,14 @@ use tokio::time::sleep;
 use super::message::{Query, Reply, Request, Scope};
 use super::record::{create_connected_address, is_address_bounded};
 use super::routing::MAX_SAMPLE_CONTACTS;
-use super::timing::{REQUEST_TIMEOUT, SLOW_ROUND_TRIP};
+use super::timing::{REQUEST_TIMEOUT, SLOW_ROUND_TRIP, TYPICAL_ROUND_TRIP};
 use super::{Membership, PeerRecord};
 
 /// The number of known peers whose pings decide whether this peer is in a minority.
 const SAMPLE_SIZE: usize = 8;
 /// The most peers that one search returns.
 const MAX_RESPONDER_COUNT: usize = 8;
+const WAVE_INTERVAL: Duration = TYPICAL_ROUND_TRIP.saturating_mul(2);
 
 impl Membership {
     /// Whether at most half of a random sample of the view and the routes responds. Stored contacts
@@ -35,11 +37,12 @@ impl Membership {
             && self.ping_addresses(addresses, majority_count).await.len() < majority_count
     }
 
-    /// Pings every known peer, and then those that the responders know. Returns the records of a few
+    /// Pings the known peers until a few respond, and then those that the responders know. Returns the records of a few
     /// responders.
     pub async fn find_responsive_peers(&self) -> Vec<Arc<PeerRecord>> {
         let mut known = self.list_known_addresses();
-        let addresses = known.values().cloned().collect();
+        let mut addresses = Vec::from_iter(known.values().cloned());
+        addresses.sort_by_key(|it| !self.network.is_recent_peer(&it.peer_id));
         let mut responders = self.ping_addresses(addresses, MAX_RESPONDER_COUNT).await;
         if responders.len() < MAX_RESPONDER_COUNT {
             let samples = join_all(responders.iter().map(|it| self.fetch_sample(it))).await;
@@ -67,18 +70,23 @@ impl Membership {
         })
     }
 
-    /// The first `max_count` of `addresses` that respond within two slow round trips.
+    /// The first `max_count` of `addresses` that respond. The pings start in waves of doubling size,
+    /// and the last has two slow round trips.
     async fn ping_addresses(
         &self,
         addresses: Vec<PeerAddress>,
         max_count: usize,
     ) -> Vec<PeerAddress> {
-        let pings = FuturesUnordered::from_iter(addresses.into_iter().map(|address| async move {
+        let get_delay = |index: usize| WAVE_INTERVAL * (index / SAMPLE_SIZE + 1).ilog2();
+        let timeout = get_delay(addresses.len().saturating_sub(1)) + 2 * SLOW_ROUND_TRIP;
+        let pings = addresses.into_iter().enumerate();
+        let pings = FuturesUnordered::from_iter(pings.map(|(index, address)| async move {
+            sleep(get_delay(index)).await;
             let result = (self.send_request(&address, &Request::Ping, REQUEST_TIMEOUT)).await;
             result.is_ok().then_some(address)
         }));
         let responders = pings.filter_map(std::future::ready).take(max_count);
-        (responders.take_until(sleep(2 * SLOW_ROUND_TRIP)).collect()).await
+        (responders.take_until(sleep(timeout)).collect()).await
     }
 
     async fn fetch_sample(&self, address: &PeerAddress) -> Vec<PeerAddress> {

@@ -78,7 +78,7 @@ impl MachineHash {
 }
 
 /// Identifies one signed record when two peers compare their views.
-pub(super) type Fingerprint = u64;
+pub(super) type Fingerprint = u32;
 
 /// What a peer signs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -135,10 +135,10 @@ impl SignedRecord {
         Fingerprint::from_le_bytes(std::array::from_fn(|index| self.signature.0[1][index]))
     }
 
-    /// Orders the records of one peer. The fingerprint decides between equal versions, which a
+    /// Orders the records of one peer. The signature decides between equal versions, which a
     /// peer can sign before and after a restart.
-    pub fn precedence(&self) -> (u64, Fingerprint) {
-        (self.record.version, self.fingerprint())
+    pub fn precedence(&self) -> (u64, [u8; 32]) {
+        (self.record.version, self.signature.0[1])
     }
 }
 

@@ -39,16 +39,28 @@ pub(super) fn handle_request(
         Request::Heartbeat {
             known_range,
             covered_range,
+            entry,
         } => {
             state
                 .links
                 .record_heartbeat(remote_id, known_range, covered_range, state.now);
+            state.apply_entries(Vec::from_iter(entry), Source::Peer(remote_id))?;
             Reply::Digest(compute_digest(state, known_range))
         }
         Request::Compare {
             known_range,
             fingerprints,
-        } => compute_difference(state, known_range, fingerprints),
+            suspected_fingerprints,
+        } => {
+            state.apply_suspicions(&suspected_fingerprints, remote_id);
+            state.links.record_comparison(remote_id, true, state.now);
+            compute_difference(state, known_range, fingerprints)
+        }
+        Request::Suspect(fingerprints) => {
+            state.links.record_push(remote_id, state.now);
+            state.apply_suspicions(&fingerprints, remote_id);
+            return Ok(None);
+        }
         Request::Push(entries) if entries.len() > MAX_PUSH_ENTRIES => {
             let message = format!(
                 "a push has {} entries, but the maximum is {MAX_PUSH_ENTRIES}",
@@ -137,8 +149,11 @@ fn compute_difference(
         .filter(|member| !fingerprints.remove(&member.fingerprint()))
         .map(|member| member.to_entry(state.now))
         .collect();
+    let mut suspected_fingerprints = state.list_suspicions(remote_range);
+    suspected_fingerprints.retain(|fingerprint| fingerprints.remove(fingerprint));
     Reply::Difference {
         entries,
+        suspected_fingerprints,
         unknown_fingerprints: fingerprints,
     }
 }

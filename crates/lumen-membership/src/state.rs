@@ -9,15 +9,15 @@ use tokio::time::Instant;
 
 use super::contacts::Contacts;
 use super::duplicate_identity::DuplicateDetector;
-use super::links::Links;
+use super::links::{Change, Links};
 use super::mass_loss::MassLossDetector;
 use super::message::{Contact, Entry};
 use super::network_time::{ClockReading, NetworkTime};
 use super::probe_scheduler::ProbeScheduler;
 use super::public_contacts::PublicContact;
-use super::record::{MachineHash, SignedRecord, is_address_bounded};
+use super::record::{Fingerprint, MachineHash, SignedRecord, is_address_bounded};
 use super::routing::{Route, RoutingTable};
-use super::timing::{DETECTION_TIME, HEARTBEAT_INTERVAL};
+use super::timing::{DETECTION_TIME, HEARTBEAT_INTERVAL, SUSPICION_TIMEOUT};
 use super::view::{JOINING_PERIOD, Liveness, Member, Novelty, Transition, Uptime, View};
 use super::{Neighborhood, PeerRecord, extent};
 
@@ -359,6 +359,30 @@ impl State {
         })
     }
 
+    /// The records relevant to `remote_range` that are suspected, or that every view should have as offline soon.
+    pub fn list_suspicions(&self, remote_range: AddressRange) -> BTreeSet<Fingerprint> {
+        let members = self.view.iter().filter(|member| {
+            member.has_failed()
+                && (member.is_online() || self.now - member.changed_at < SUSPICION_TIMEOUT)
+                && member.is_relevant_to(remote_range)
+        });
+        members.map(Member::fingerprint).collect()
+    }
+
+    /// Suspects the peers whose current records `sender_id` suspects, and refutes a suspicion of this peer.
+    pub fn apply_suspicions(&mut self, fingerprints: &BTreeSet<Fingerprint>, sender_id: PeerId) {
+        if fingerprints.contains(&self.own.fingerprint()) && !self.has_departed {
+            self.update_own_record(|_| {});
+        }
+        let members = (self.view.iter()).filter(|it| fingerprints.contains(&it.fingerprint()));
+        for (peer_id, liveness) in Vec::from_iter(members.map(|it| (it.peer_id(), it.liveness))) {
+            if liveness == Liveness::Alive {
+                self.suspect_member(peer_id);
+            }
+            self.links.cancel_for_link(sender_id, peer_id);
+        }
+    }
+
     /// Merges `entries` into the view, up to the first one with an invalid record.
     pub fn apply_entries(&mut self, entries: Vec<Entry>, source: Source) -> Result<(), NetError> {
         for entry in entries {
@@ -371,7 +395,7 @@ impl State {
                 (Novelty::NewRecord, _) => self.insert_entry(entry, source)?,
                 (Novelty::NewSuspicion, _) => self.suspect_member(peer_id),
                 (Novelty::Outdated, Source::Peer(sender_id)) => {
-                    self.links.queue_for_link(sender_id, peer_id);
+                    self.links.queue_correction(sender_id, peer_id);
                     continue;
                 }
                 _ => {}
@@ -401,17 +425,13 @@ impl State {
         let previous = self.view.get_member(entry.signed.record.peer_id());
         let has_moved = entry.seconds_until_established == 0
             && previous.is_some_and(|old| old.signed.record.address != entry.signed.record.address);
-        if has_moved {
-            // An introducer may have failed, and dropped the pushes of its other clients' records.
-            self.links.request_verification();
-        }
         // These changes follow a failure, which may have broken links too.
         let is_urgent = has_moved
             || previous
                 .is_some_and(|old| entry.is_suspected || old.liveness == Liveness::Suspected);
         let forward_entry = |links: &mut Links, member: &Member| match source {
             Source::Lookup => {}
-            Source::Peer(_) if is_urgent => links.queue_where_relevant(member),
+            Source::Peer(_) if is_urgent => links.queue_where_relevant(member, Change::Entry),
             Source::Peer(sender_id) => links.queue_onward(member, sender_id, &self.own),
         };
         if let Source::Peer(_) = source {
@@ -450,7 +470,7 @@ impl State {
         self.view.suspect_member(peer_id, self.now);
         self.has_changed = true;
         if let Some(member) = self.view.get_member(peer_id) {
-            self.links.queue_where_relevant(member);
+            self.links.queue_where_relevant(member, Change::Suspicion);
             self.links.request_selection();
         }
     }

@@ -148,6 +148,7 @@ fn members_and_subscribers_are_bounded() {
         let heartbeat = Request::Heartbeat {
             known_range: AddressRange::FULL,
             covered_range: AddressRange::FULL,
+            entry: None,
         };
         handle_request(&mut state, create_key(index).peer_id(), heartbeat).unwrap();
     }

@@ -37,7 +37,7 @@ pub use listing::{UNFILTERED_QUERY, list_all_pages};
 pub use mock_peer::MockPeer;
 pub use network::{
     Direction, HostKind, IDLE_TIMEOUT, LinkProfile, MAPPING_TIMEOUT, MachineIndex, MessageCounts,
-    PacketFaults, SimulatedNetwork, TRAFFIC_CLASS_NAMES,
+    PACKET_ROLE_NAMES, PacketFaults, SimulatedNetwork, TRAFFIC_CLASS_NAMES,
 };
 pub use peer::{DiskImage, SimulatedPeer, StartError, WRITE_TIMEOUT};
 pub use process::Process;

@@ -32,7 +32,7 @@ use crossbeam_utils::sync::{ShardedLock, ShardedLockReadGuard, ShardedLockWriteG
 pub(crate) use endpoint::Endpoint;
 use lumen_core::PeerId;
 pub use nat::{HostKind, MAPPING_TIMEOUT};
-pub(crate) use packet_kinds::PACKET_ROLE_NAMES;
+pub use packet_kinds::PACKET_ROLE_NAMES;
 use packet_kinds::PacketKinds;
 use parking_lot::Mutex;
 use processor::Processor;
@@ -266,7 +266,7 @@ impl SimulatedNetwork {
     }
 
     /// The packets since the previous call, by kind and [`PACKET_ROLE_NAMES`].
-    pub(crate) fn take_packet_kinds(&self) -> BTreeMap<String, [u64; PACKET_ROLE_NAMES.len()]> {
+    pub fn take_packet_kinds(&self) -> BTreeMap<String, [u64; PACKET_ROLE_NAMES.len()]> {
         (self.packet_kinds.get_or_init(Mutex::default).lock()).take_counts()
     }
 

@@ -8,8 +8,7 @@ use lumen_core::{ChunkState, RING_LENGTH};
 use lumen_peer::PeerStatus;
 use tokio::time::{Instant, sleep};
 
-use crate::network::PACKET_ROLE_NAMES;
-use crate::{MessageCounts, Simulation, TRAFFIC_CLASS_NAMES};
+use crate::{MessageCounts, PACKET_ROLE_NAMES, Simulation, TRAFFIC_CLASS_NAMES};
 
 const ROW_INTERVAL: Duration = Duration::from_secs(10);
 
