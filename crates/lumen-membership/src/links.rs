@@ -43,7 +43,7 @@ const MAX_LINKS: usize = 96;
 /// The budget of pushes and comparisons repays one datagram in this time, or in the queuing delay.
 const DATAGRAM_INTERVAL: Duration = Duration::from_millis(330);
 /// Suffices for a join or a failure, and for the refutation of a suspicion.
-const MAX_PUSH_DEBT: usize = 24;
+const MAX_PUSH_DEBT: usize = 16;
 /// The first comparisons after the end of the pushes need not wait.
 const MAX_COMPARISON_DEBT: usize = MAX_PUSH_DEBT + 3 * DATAGRAMS_PER_COMPARISON;
 /// The request, the reply and the push of what the remote side lacks.
@@ -173,7 +173,7 @@ impl Links {
         }
         for side in Side::BOTH {
             let mut members = side.list_members(own_position, view);
-            self.select_monitored_peers(&members, now);
+            self.select_monitored_peers(&members, view, now);
             members.retain(|member| member.is_online());
             self.select_shortcuts(own_id, side, view, &members, now);
         }
@@ -217,14 +217,28 @@ impl Links {
         link
     }
 
+    /// Whether `peer_id` leaves a request unanswered. While no other link is heard, the fault may be
+    /// local, and further links would only be suspected.
+    fn is_failing(&self, peer_id: PeerId, view: &View, now: Instant) -> bool {
+        let timeout = UNRESPONSIVE_LINK_TIMEOUT + compute_saturation_delay(view.queuing_delay);
+        self.links.get(&peer_id).is_some_and(|link| {
+            link.is_unanswered_for(timeout, now)
+                && (self.links.values())
+                    .any(|it| it.heard_at.max(it.pushed_at) > link.unanswered_since)
+        })
+    }
+
     /// Monitors one side up to the nearest peer that answers.
-    fn select_monitored_peers(&mut self, members: &[&Member], now: Instant) {
+    fn select_monitored_peers(&mut self, members: &[&Member], view: &View, now: Instant) {
         let mut remaining_count = 1;
         for member in members {
             if member.liveness == Liveness::Alive {
+                let is_failing = self.is_failing(member.peer_id(), view, now);
                 let link = self.select_link(member, HEARTBEAT_INTERVAL, Some(0));
-                remaining_count -= 1;
-                if remaining_count == 0 || link.was_heard_within(HEARTBEAT_INTERVAL * 3 / 2, now) {
+                remaining_count -= usize::from(!is_failing);
+                if remaining_count == 0
+                    || (!is_failing && link.was_heard_within(HEARTBEAT_INTERVAL * 3 / 2, now))
+                {
                     return;
                 }
             } else if member.has_failed()
@@ -247,10 +261,6 @@ impl Links {
         now: Instant,
     ) {
         let own_position = own_id.position();
-        // While no link is heard, the fault may be local, and further links would only be suspected.
-        let last_heard_at = (self.links.values())
-            .filter_map(|link| link.heard_at.max(link.pushed_at))
-            .max();
         let extent = match view.known_range() {
             AddressRange::FULL => u32::MAX / 2,
             range => side.get_extent(own_position, range),
@@ -274,10 +284,8 @@ impl Links {
             {
                 continue;
             }
+            let is_failing = member.has_failed() || self.is_failing(member.peer_id(), view, now);
             let link = self.select_link(member, SHORTCUT_INTERVAL, level);
-            let timeout = UNRESPONSIVE_LINK_TIMEOUT + compute_saturation_delay(view.queuing_delay);
-            let is_failing = member.has_failed()
-                || (link.is_unanswered_for(timeout, now) && link.unanswered_since < last_heard_at);
             let covered_extent = match link.known_range {
                 // A failing link is kept, so that it learns of a suspicion, but not relied on.
                 _ if is_failing => 0,
@@ -408,8 +416,17 @@ impl Links {
         }
     }
 
+    /// The time until a comparison can start or a monitored link counts as failing.
+    pub fn get_next_delay(&self, view: &View, now: Instant) -> Option<Duration> {
+        let timeout = UNRESPONSIVE_LINK_TIMEOUT + compute_saturation_delay(view.queuing_delay);
+        let monitored = self.links.values().filter(|link| link.is_monitored());
+        let failure_times = monitored.filter_map(|link| Some(link.unanswered_since? + timeout));
+        let delays = failure_times.filter_map(|time| time.checked_duration_since(now));
+        delays.chain(self.get_comparison_delay(now)).min()
+    }
+
     /// The time until [`Self::start_comparison`] returns a link; `None` if none needs a comparison.
-    pub fn get_comparison_delay(&self, now: Instant) -> Option<Duration> {
+    fn get_comparison_delay(&self, now: Instant) -> Option<Duration> {
         let spacing = (self.compared_at).map(|time| time + MIN_COMPARISON_INTERVAL - now);
         let delay = (self.change_budget).get_delay(DATAGRAMS_PER_COMPARISON, MAX_COMPARISON_DEBT);
         let is_needed = self.links.values().any(Link::is_comparison_due);

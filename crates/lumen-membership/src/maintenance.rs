@@ -73,7 +73,8 @@ pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
                     }
                 });
             }
-            (links.get_comparison_delay(now)).map_or(TICK_INTERVAL, |it| it.min(TICK_INTERVAL))
+            (links.get_next_delay(&state.view, now))
+                .map_or(TICK_INTERVAL, |it| it.min(TICK_INTERVAL))
         });
         // An introducer may have moved, and the NAT drops its packets from the new address.
         let introducer_addresses = membership.update_state(|state| {

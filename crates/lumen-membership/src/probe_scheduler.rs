@@ -96,6 +96,7 @@ impl ProbeScheduler {
         &mut self,
         contacts: impl IntoIterator<Item = AbsentContact>,
         known_length: u64,
+        neighbor_count: usize,
         now: Instant,
         rng: &mut impl Rng,
     ) -> Vec<Probe> {
@@ -115,7 +116,10 @@ impl ProbeScheduler {
                 Some(earlier) => (earlier.interval, earlier.due_at),
                 None => {
                     let interval = match contact.is_unlisted {
-                        true => SUSPICION_TIMEOUT,
+                        true if contact.is_recent => SUSPICION_TIMEOUT,
+                        // The neighbors have lost the same contact.
+                        true => (TICK_INTERVAL * neighbor_count as u32)
+                            .clamp(SUSPICION_TIMEOUT, MAX_PROBE_INTERVAL),
                         false => self.max_interval,
                     };
                     (interval, now + interval.mul_f64(rng.random()))
@@ -255,7 +259,7 @@ mod tests {
                 is_recent: false,
             });
             let now = start + Duration::from_secs(seconds);
-            let pings = scheduler.poll_pings(contacts, known_length, now, &mut rng);
+            let pings = scheduler.poll_pings(contacts, known_length, 0, now, &mut rng);
             assert!(pings.len() <= PROBES_PER_TICK);
             for ping in pings {
                 let Probe::Ping(address) = ping else {

@@ -66,7 +66,10 @@ fn select_probes(membership: &Membership, state: &mut State) -> Vec<Probe> {
     }
     let (now, known_range) = (state.now, state.view.known_range());
     // A few peers that are cut off from a large ring first form several small rings.
-    let is_in_small_group = state.mass_losses.is_recent(now) && known_range == AddressRange::FULL;
+    let neighbor_count = state.view.iter_online().count();
+    let is_in_small_group = state.mass_losses.is_recent(now)
+        && known_range == AddressRange::FULL
+        && neighbor_count <= 2 * usize::from(state.replication);
     if !std::mem::replace(&mut state.was_in_small_group, is_in_small_group) && is_in_small_group {
         state.probes.request_burst();
     }
@@ -77,7 +80,7 @@ fn select_probes(membership: &Membership, state: &mut State) -> Vec<Probe> {
         if is_ping_due {
             let contacts = list_absent_contacts(state, membership.network.get_recent_peers());
             probes.extend(membership.environment.with_rng(|rng| {
-                (state.probes).poll_pings(contacts, known_range.length(), now, rng)
+                (state.probes).poll_pings(contacts, known_range.length(), neighbor_count, now, rng)
             }));
         }
         state.table.expire_routes(state.get_elapsed_seconds());

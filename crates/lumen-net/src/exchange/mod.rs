@@ -9,6 +9,7 @@ mod responder;
 mod segments;
 mod senders;
 mod short_stream;
+mod silence;
 mod uptime;
 
 use std::collections::BTreeMap;
@@ -27,6 +28,7 @@ use self::packet::{
 pub(crate) use self::requester::Delivery;
 use self::responder::{IncomingExchanges, Origin};
 use self::senders::RecentSenders;
+use self::silence::Silences;
 use self::uptime::{ACTIVITY_INTERVAL, Uptime};
 use crate::network_state::NetworkState;
 use crate::{Datagram, DatagramSocket, NetworkSecret, PeerAddress};
@@ -75,6 +77,7 @@ pub(crate) struct Exchanges {
     token_key: [u8; 32],
     token_count: AtomicU64,
     senders: Mutex<RecentSenders>,
+    silences: Mutex<Silences>,
     registrations: Mutex<BTreeMap<ExchangeKey, mpsc::Sender<(Arrival, u64)>>>,
     incoming: Mutex<IncomingExchanges>,
     uptime: Mutex<Uptime>,
@@ -99,6 +102,7 @@ impl Exchanges {
             clock: RequesterClock::from_reading(origin_ms),
             token_count: AtomicU64::new(0),
             senders: Mutex::default(),
+            silences: Mutex::default(),
             registrations: Mutex::default(),
             incoming: Mutex::default(),
             uptime: Mutex::new(Uptime::new(Instant::now())),
@@ -121,6 +125,7 @@ impl Exchanges {
 
     pub fn expire_entries(&self) {
         self.senders.lock().expire_senders();
+        self.silences.lock().expire_silences();
         self.incoming.lock().evict_exchanges();
     }
 
@@ -152,6 +157,7 @@ impl Exchanges {
             return;
         };
         self.senders.lock().record_arrival(remote_id);
+        self.silences.lock().record_arrival(&remote_id);
         let key = ExchangeKey {
             remote_id,
             exchange_id: packet.exchange_id,

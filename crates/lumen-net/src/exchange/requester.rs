@@ -116,7 +116,14 @@ impl<'a> Request<'a> {
         Ok(())
     }
 
-    fn send_fragments(&self, attempt: u32) {
+    fn send_fragments(&self, mut attempt: u32) {
+        if self.expects_response {
+            let mut silences = self.network.exchanges.silences.lock();
+            match silences.admit_transmission(self.key.remote_id, attempt) {
+                Some(admitted_attempt) => attempt = admitted_attempt,
+                None => return,
+            }
+        }
         for fragment in split_message(&self.message) {
             let body = Body::Request {
                 service: self.service,

@@ -16,6 +16,8 @@ use crate::{Introducer, PeerAddress, Traffic};
 const ROUTE_LIFETIME: Duration = Duration::from_secs(25);
 /// Hole punching repeats at intervals that double up to this.
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(60);
+/// The hole in the own NAT stays open, so a silent peer is pinged only this often.
+const SILENT_PUNCH_INTERVAL: Duration = Duration::from_secs(10);
 /// The bound on the socket addresses of one peer that are contacted.
 pub(super) const MAX_SOCKET_ADDRESSES: usize = 8;
 
@@ -117,6 +119,8 @@ pub(super) struct Peer {
     /// Pings on all routes while QUIC packets stay unanswered. The first attempt only starts the timer.
     pub probe_backoff: Backoff,
     punch_backoff: Backoff,
+    /// When the own NAT was last opened toward the peer, unless a packet of it has arrived since.
+    punched_at: Option<Instant>,
     /// When the peer's next request for hole punching is served.
     next_requested_punch_at: Instant,
     /// The bytes of hole punching that are not yet attributed to a datagram; `None` outside one.
@@ -174,6 +178,7 @@ impl Router {
             has_unanswered_packet: false,
             probe_backoff: Backoff::default(),
             punch_backoff: Backoff::default(),
+            punched_at: None,
             next_requested_punch_at: now,
             traversal_bytes: None,
             quic_overhead: Traffic::default(),
@@ -210,6 +215,7 @@ impl Router {
         let is_selection_validated = (self.get_route(now, peer_id))
             .is_some_and(|selected| self.links.is_validated(selected.link()));
         let peer = self.get_peer(now, peer_id);
+        peer.punched_at = None;
         if !peer.known_routes.contains(&Some(route)) {
             peer.known_routes.rotate_right(1);
             peer.known_routes[0] = Some(route);
@@ -431,8 +437,13 @@ impl Router {
             return None;
         }
         peer.traversal_bytes = Some(0);
-        let socket_addresses = peer.address.socket_addresses.clone();
-        self.punch_holes(now, peer_id, &socket_addresses);
+        if peer.punch_backoff.attempt_count == 1
+            || (peer.punched_at).is_none_or(|time| now - time >= SILENT_PUNCH_INTERVAL)
+        {
+            peer.punched_at = Some(now);
+            let socket_addresses = peer.address.socket_addresses.clone();
+            self.punch_holes(now, peer_id, &socket_addresses);
+        }
         matches!(route, Route::Forwarded { .. }).then(|| Frame::Punch {
             socket_addresses: self
                 .measurement
