@@ -42,8 +42,8 @@ const PROBED_PUBLIC_MEMBER_COUNT: usize = 2;
 const MAX_LINKS: usize = 96;
 /// The budget of pushes and comparisons repays one datagram in this time, or in the queuing delay.
 const DATAGRAM_INTERVAL: Duration = Duration::from_millis(330);
-/// Suffices for a join or a failure, and for the refutation of a suspicion.
-const MAX_PUSH_DEBT: usize = 16;
+/// Suffices for a join, for a suspicion with its refutation, and for the loss of an introducer.
+const MAX_PUSH_DEBT: usize = 40;
 /// The first comparisons after the end of the pushes need not wait.
 const MAX_COMPARISON_DEBT: usize = MAX_PUSH_DEBT + 3 * DATAGRAMS_PER_COMPARISON;
 /// The request, the reply and the push of what the remote side lacks.
