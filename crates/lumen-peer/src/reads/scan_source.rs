@@ -229,8 +229,9 @@ async fn verify_new_records(
         return Some(records);
     };
     let check_payloads = move || {
-        let is_valid =
-            (records.iter()).all(|it| filter.matches_payload(it.payload(), it.timestamp().0));
+        let is_valid = (records.iter()).all(|it| {
+            it.retraction().is_some() || filter.matches_payload(it.payload(), it.timestamp().0)
+        });
         is_valid.then_some(records)
     };
     reads.executor().run_compute_job(check_payloads).await
