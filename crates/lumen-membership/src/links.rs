@@ -43,7 +43,11 @@ const MAX_LINKS: usize = 96;
 /// The budget of pushes and comparisons repays one datagram in this time, or in the queuing delay.
 const DATAGRAM_INTERVAL: Duration = Duration::from_millis(330);
 /// Suffices for a join, for a suspicion with its refutation, and for the loss of an introducer.
-const MAX_PUSH_DEBT: usize = 40;
+const MAX_PUSH_DEBT: usize = 64;
+/// A round of pushes with more datagrams, or with more failing links, starts a burst of
+/// changes, as a merge or a partition does. It forfeits the rest of the budget.
+const MAX_ROUND_DATAGRAMS: usize = 20;
+const MAX_FAILING_LINKS: usize = 2;
 /// The first comparisons after the end of the pushes need not wait.
 const MAX_COMPARISON_DEBT: usize = MAX_PUSH_DEBT + 3 * DATAGRAMS_PER_COMPARISON;
 /// The request, the reply and the push of what the remote side lacks.
@@ -557,8 +561,14 @@ impl Links {
             let count = |kind| changes.clone().filter(|(_, it)| **it == kind).count();
             count(Change::Entry).div_ceil(ENTRIES_PER_DATAGRAM) + count(Change::Suspicion).min(1)
         });
-        let is_affordable = self.change_budget.get_delay(0, MAX_PUSH_DEBT).is_zero()
-            && (self.change_budget).try_charge(datagram_counts.sum(), MAX_PUSH_DEBT);
+        let datagram_count = datagram_counts.sum();
+        let failing_ids = (self.links.keys()).filter(|id| self.is_failing(**id, view, now));
+        if datagram_count > MAX_ROUND_DATAGRAMS
+            || (datagram_count > 0 && failing_ids.count() > MAX_FAILING_LINKS)
+        {
+            self.change_budget.raise_debt(MAX_PUSH_DEBT);
+        }
+        let is_affordable = (self.change_budget).try_charge(datagram_count, MAX_PUSH_DEBT);
         Vec::from_iter(self.links.iter_mut().filter_map(|(&link_id, link)| {
             let is_responsive = is_responsive(&link_id, link);
             let mut changes = std::mem::take(&mut link.queued_changes);

@@ -29,11 +29,15 @@ impl Budget {
 
     /// Charges `count` datagrams, unless the debt would then exceed `max_debt`.
     pub fn try_charge(&mut self, count: usize, max_debt: usize) -> bool {
-        let is_affordable = count == 0 || self.get_delay(count, max_debt).is_zero();
+        let is_affordable = self.get_delay(count, max_debt).is_zero();
         if is_affordable {
             self.debt += count as f64;
         }
         is_affordable
+    }
+
+    pub fn raise_debt(&mut self, min_debt: usize) {
+        self.debt = self.debt.max(min_debt as f64);
     }
 
     /// The time until [`Self::try_charge`] succeeds.

@@ -424,8 +424,11 @@ impl State {
     fn insert_entry(&mut self, entry: Entry, source: Source) -> Result<(), NetError> {
         let previous = self.view.get_member(entry.signed.record.peer_id());
         // These changes follow a failure, which may have broken links too.
-        let is_urgent =
-            previous.is_some_and(|old| entry.is_suspected || old.liveness == Liveness::Suspected);
+        let is_urgent = previous.is_some_and(|old| {
+            let has_moved = entry.seconds_until_established == 0
+                && old.signed.record.address != entry.signed.record.address;
+            has_moved || entry.is_suspected || old.liveness == Liveness::Suspected
+        });
         let forward_entry = |links: &mut Links, member: &Member| match source {
             Source::Lookup => {}
             Source::Peer(_) if is_urgent => links.queue_where_relevant(member, Change::Entry),
