@@ -391,6 +391,23 @@ fn check_recovery_from_a_leaving_holder(record_count: usize) {
 }
 
 #[test]
+fn recovery_collects_from_a_holder_whose_disk_takes_no_writes() {
+    run_simulation(6, async |simulation| {
+        let peers = add_voters(&simulation, 8).await;
+        let (survivors, lost_peers) = peers.split_at(4);
+        lost_peers.iter().for_each(SimulatedPeer::kill);
+        sleep(Duration::from_secs(60)).await;
+        let (holder, records) = (&survivors[3], simulation.create_records(300, 100));
+        append_records(std::slice::from_ref(holder), &records);
+        holder.disk().fail_syncs(0, u64::MAX);
+        assert!(holder.peer().store().probe_disk().is_err());
+        survivors[0].force_recovery().await;
+        let listing = list_all_pages(&survivors[0], UNFILTERED_QUERY).await;
+        assert_eq!(listing, (get_sorted_ids(&records), Vec::new()));
+    });
+}
+
+#[test]
 fn recovery_ends_and_names_a_holder_whose_disk_has_stalled() {
     run_simulation(1, async |simulation| {
         let peers = simulation.add_peers(9).await;
