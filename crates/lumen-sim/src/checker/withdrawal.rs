@@ -20,14 +20,15 @@ const MIN_BLOCKED_DURATION: Duration = Duration::from_mins(3);
 const MAX_CONFIRMATION_SECONDS: u64 = 300;
 
 /// Whether, at a time in the last 5 minutes of `interval`, `peer` had held `address` for
-/// [`MIN_BLOCKED_DURATION`] with a disk that the test had made full, and was `partial` there.
+/// [`MIN_BLOCKED_DURATION`] with a disk that the test had made full, and was online and `partial` there.
 fn was_blocked(peer: &PeerTimeline, address: Address, interval: Interval) -> bool {
     let is_blocked_at = |time| {
         let instant = Interval::from_instant(time);
         let blocked_interval = instant.extend_backward(MIN_BLOCKED_DURATION);
         peer.is_impaired_during(Interval::from_instant(blocked_interval.start))
             && peer.is_impaired_during(instant)
-            && peer.is_holder_throughout(address, blocked_interval)
+            && (peer.get_states(address, blocked_interval)).all(|it| it.is_some())
+            && peer.is_online_throughout(instant)
             && (peer.get_states(address, instant)).all(|it| it == Some(ChunkState::Partial))
     };
     let times = (0..=MAX_CONFIRMATION_SECONDS)
