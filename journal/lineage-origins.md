@@ -77,6 +77,11 @@ although a transient read error looks the same. The runner now retries for 45 s,
 
 A test of retries found another fault. Voters that found damage during a recovery raised their floors to its epoch, and each retry repeated the same proposal. They now refuse it.
 
+## An empty peer that could not leave
+
+A lost quorum made an empty store `partial`, which counted as a possible loss of records, so it waited for complete holders that could not exist. Damage resets a range to `syncing`, and a lost quorum does not, so only a reset counts now.
+A voter still waits: its vote can be the one that restores the quorum. Which of the two the one observed departure on real processes had met is unknown.
+
 ## A pending write that is dated in the future
 
 | Option | Result |

@@ -212,6 +212,11 @@ impl ChunkTable {
         merge_ranges(entries.map(|(range, _)| range))
     }
 
+    /// Whether every address has been complete since its latest reset, whatever its quorum is now.
+    pub fn has_been_complete(&self) -> bool {
+        (self.entries.iter_range(self.range)).all(|(_, entry)| entry.state == ChunkState::Complete)
+    }
+
     pub fn is_any_quorum_missing(&self) -> bool {
         (self.entries.iter_range(self.range)).any(|(_, entry)| entry.is_quorum_missing)
     }

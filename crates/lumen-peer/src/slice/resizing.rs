@@ -202,10 +202,10 @@ fn has_all_records(state: &SliceState) -> bool {
     slice.get_lowest_state(state.table.range()) == Some(ChunkState::Complete)
 }
 
-/// An empty store that has been complete and is not may have lost records.
+/// An empty store that has been complete may have lost records, unless it has caught up since its latest reset.
 pub(super) fn has_nothing_to_hand_off(slice: &SliceManager, state: &SliceState) -> bool {
     slice.store.get_index().is_empty()
-        && (state.persisted.sizing.stored_length == 0 || has_all_records(state))
+        && (state.persisted.sizing.stored_length == 0 || state.table.has_been_complete())
 }
 
 fn update_max_slice_length(slice: &SliceManager) {

@@ -448,3 +448,17 @@ fn confirmation_counts_for_the_machine_that_gave_it() {
         assert!(machine_ids.len() >= 4, "{machine_ids:?}");
     });
 }
+
+#[test]
+fn empty_peer_without_a_vote_leaves_while_its_slice_has_no_quorum() {
+    run_simulation(1, async |simulation| {
+        let voters = simulation.add_peers(9).await;
+        sleep(Duration::from_mins(1)).await;
+        let peer = simulation.add_peers(1).await.remove(0).peer();
+        voters[..5].iter().for_each(SimulatedPeer::kill);
+        sleep(Duration::from_mins(1)).await;
+        assert_eq!(peer.get_status().state, lumen_core::ChunkState::Partial);
+        let progress = peer.leave_network(Duration::from_mins(1)).await;
+        assert_eq!(progress, Default::default());
+    });
+}
