@@ -50,8 +50,8 @@ pub(crate) struct Reconfiguration {
     slice: Arc<SliceManager>,
     replication: Arc<Replication>,
     planner: Mutex<Planner>,
-    /// Wakes the proposer after a peer has been found silent.
-    peer_excluded: Notify,
+    /// Wakes the proposer after a ping with a new result.
+    reachability_changed: Notify,
     recovery_steps: Mutex<BTreeMap<RecoveryStep, RecoveryProgress>>,
     /// The proposals of the recoveries that have failed.
     unfinished_recoveries: Mutex<BTreeMap<AddressRange, RecoveryPlan>>,
@@ -65,7 +65,7 @@ impl Reconfiguration {
     ) -> Arc<Self> {
         let reconfiguration = Arc::new(Self {
             planner: Mutex::new(Planner::new(&services.environment)),
-            peer_excluded: Notify::new(),
+            reachability_changed: Notify::new(),
             services,
             slice,
             replication,
@@ -82,17 +82,21 @@ impl Reconfiguration {
     /// Asks to be replaced as a voter, and waits briefly wherever the others can do without it.
     pub async fn hand_over_votes(&self) {
         self.slice.set_stopping();
-        let has_successor = || {
+        let awaits_change = || {
             let view = self.services.voting.get_view();
             let ledger = self.services.voting.get_ledger();
-            view.is_some_and(|view| self.planner.lock().has_successor(&view, &ledger))
+            view.is_some_and(|view| self.planner.lock().awaits_change(&view, &ledger))
         };
         let margin = get_saturation_margin(&self.services);
         let deadline = Instant::now() + HANDOVER_TIMEOUT + 8 * margin;
         let is_quorum_at_risk = || {
             let view = self.services.voting.get_view();
+            let ledger = self.services.voting.get_ledger();
+            let named = (ledger.histories()).clip_to_ranges(&ledger.list_named_ranges());
             view.is_some_and(|view| {
-                planning::is_quorum_at_risk(&view, &self.services.voting.get_ledger())
+                named
+                    .iter()
+                    .any(|it| planning::is_quorum_at_risk(&view, it.1))
             })
         };
         let handover = async {
@@ -100,7 +104,7 @@ impl Reconfiguration {
             if !(self.services.membership.get_neighborhood().neighbors).is_empty() {
                 sleep(PLANNING_INTERVAL + margin / 4).await;
             }
-            while has_successor() && (Instant::now() < deadline || is_quorum_at_risk()) {
+            while awaits_change() && (Instant::now() < deadline || is_quorum_at_risk()) {
                 sleep(PLANNING_INTERVAL / 4).await;
             }
         };
@@ -140,7 +144,7 @@ async fn run_proposer_loop(reconfiguration: Arc<Reconfiguration>) {
                 _ = ledger_changes.changed() => {}
                 _ = neighborhood_changes.changed() => {}
                 _ = slice_changes.changed() => {}
-                () = reconfiguration.peer_excluded.notified() => {}
+                () = reconfiguration.reachability_changed.notified() => {}
                 () = sleep_until(replan_at) => {}
             }
         } else if Box::pin(reconfiguration.change_voters(&plan.changes, failure_count)).await {
