@@ -457,7 +457,7 @@ fn empty_peer_without_a_vote_leaves_while_its_slice_has_no_quorum() {
         let peer = simulation.add_peers(1).await.remove(0).peer();
         voters[..5].iter().for_each(SimulatedPeer::kill);
         sleep(Duration::from_mins(1)).await;
-        assert_eq!(peer.get_status().state, lumen_core::ChunkState::Partial);
+        assert_eq!(peer.get_status().state, ChunkState::Partial);
         let progress = peer.leave_network(Duration::from_mins(1)).await;
         assert_eq!(progress, Default::default());
     });
