@@ -29,6 +29,7 @@ pub(crate) const MAX_IDS_PER_FRAME: usize = 256;
 const KIND_REPLICA: u8 = 1;
 const KIND_OWN: u8 = 2;
 const KIND_CONTROL: u8 = 3;
+const KIND_ERASED: u8 = 4;
 
 /// A log entry and its position in a log file.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -69,7 +70,8 @@ pub enum ControlEntry {
     Commit,
     /// Like `Commit`, but invalid bytes since the previous commit are torn writes.
     CommitAfterTornWrite,
-    /// Deletes replicas, unless they were appended again after the named position.
+    /// Deletes replicas, unless they were appended again after the named position. An erased record
+    /// decodes as its own tombstone.
     Tombstones {
         /// The file that held the records.
         file_number: u32,
@@ -82,7 +84,8 @@ pub enum ControlEntry {
         ids: Vec<IdPrefix>,
         /// The peers that acknowledged them.
         replicas: Vec<Replica>,
-        /// The time of the save. `Timestamp::MIN` returns the records to the outbox instead.
+        /// The time of the save. `Timestamp::MIN` returns the records to the outbox instead, and the
+        /// next value removes them as withdrawn.
         saved_at: Timestamp,
     },
     /// Compaction has copied the live frames of a file, so its absence is not damage.
@@ -133,21 +136,47 @@ pub(crate) fn encode_frame(
         }
     };
     escape_body(output, body_start);
-    let (header, body) = output[start..].split_at_mut(HEADER_BYTES);
-    let length = HEADER_BYTES + body.len();
+    let length = output.len() - start;
     assert!(
         length <= MAX_FRAME_BYTES,
         "frame length {length} exceeds the limit"
     );
-    let mut descriptor = (body.len() as u32).to_le_bytes();
-    descriptor[3] = kind;
-    let checksum = compute_checksum(file_number, offset, descriptor, body);
-    header[MARKER.len()..].copy_from_slice([descriptor, checksum].as_flattened());
+    write_header(&mut output[start..], kind, file_number, offset);
     Frame {
         offset,
         length: length as u64,
         entry,
     }
+}
+
+fn write_header(frame: &mut [u8], kind: u8, file_number: u32, offset: u64) {
+    let (header, body) = frame.split_at_mut(HEADER_BYTES);
+    let mut descriptor = (body.len() as u32).to_le_bytes();
+    descriptor[3] = kind;
+    let checksum = compute_checksum(file_number, offset, descriptor, body);
+    header[MARKER.len()..].copy_from_slice([descriptor, checksum].as_flattened());
+}
+
+/// The frame that overwrites the one of the record `id`. It has the same `length`, and zeros after the ID.
+pub(crate) fn encode_erased_frame(
+    id: IdPrefix,
+    length: usize,
+    file_number: u32,
+    offset: u64,
+) -> Vec<u8> {
+    let mut frame = [&[MARKER_BYTE; HEADER_BYTES][..], &id.0].concat();
+    escape_body(&mut frame, HEADER_BYTES);
+    frame.resize(length.clamp(frame.len(), MAX_FRAME_BYTES), 0);
+    write_header(&mut frame, KIND_ERASED, file_number, offset);
+    frame
+}
+
+/// Whether `buffer` has the length and the ID of `erased_frame`, which no overwrite changes.
+pub(crate) fn is_same_frame(erased_frame: &[u8], buffer: &[u8]) -> bool {
+    let id_range = HEADER_BYTES..RECORD_OVERHEAD_BYTES as usize;
+    buffer.len() == erased_frame.len()
+        && read_frame_length(buffer) == Some(buffer.len())
+        && buffer[id_range.clone()] == erased_frame[id_range]
 }
 
 /// Decodes the frame at `buffer[start..]`, which was read from `offset` in the file `file_number`.
@@ -175,6 +204,11 @@ pub(crate) fn decode_frame(
         KIND_REPLICA => decode_record_entry(body, Origin::Replica)?,
         KIND_OWN => decode_record_entry(body, Origin::Own)?,
         KIND_CONTROL => LogEntry::Control(postcard::from_bytes(&body).ok()?),
+        // The record had superseded its earlier copies, whose files may be gone.
+        KIND_ERASED => LogEntry::Control(ControlEntry::Tombstones {
+            file_number,
+            records: vec![(IdPrefix(*body.first_chunk()?), offset)],
+        }),
         _ => return None,
     };
     Some(Frame {

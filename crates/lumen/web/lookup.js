@@ -1,8 +1,9 @@
 // Reads one record from the network.
 
 import { sendRequest } from "./api.js";
-import { createElement, createErrorNotice, getElement, setChildren } from "./dom.js";
+import { createButton, createElement, createErrorNotice, createNotice, getElement, setChildren } from "./dom.js";
 import { formatQuantity, formatTimestamp, getPayloadText, parseFields } from "./format.js";
+import { startWithdrawal } from "./withdrawal.js";
 
 const ERROR_MESSAGES = {
   not_found: "No record has this ID. Check the ID; a record from the last 10 minutes may still appear.",
@@ -17,17 +18,19 @@ const WRITE_DESCRIPTIONS = {
 
 /** The latest look-up: `{record, write}` once it has succeeded. */
 let lookup = {};
+let ownAuthor;
 
 export function initializeLookup() {
   getElement("lookup-form").addEventListener("submit", async (event) => {
     event.preventDefault();
     const current = (lookup = {});
     setChildren("lookup-result", createElement("p", { class: "muted" }, "Searching…"));
+    setChildren("record-withdrawal");
     try {
       Object.assign(current, await readRecord(getElement("lookup-id").value.trim().toLowerCase()));
       if (current === lookup) renderRecord(current);
     } catch (error) {
-      if (current === lookup) setChildren("lookup-result", createErrorNotice(error));
+      if (current === lookup) setChildren("lookup-result", error.retractions?.map(createRetractionNotice) ?? createErrorNotice(error));
     }
     if (current === lookup) getElement("lookup-panel").scrollIntoView({ block: "start" });
   });
@@ -41,7 +44,8 @@ export function showRecord(id) {
 }
 
 /** Follows a pending write until it is saved. */
-export async function updateLookup() {
+export async function updateLookup(status) {
+  ownAuthor = status.author;
   const current = lookup;
   if (current.write?.status !== "pending" || current.isUpdating) return;
   current.isUpdating = true;
@@ -65,6 +69,12 @@ function readWriteResult(id) {
   return sendRequest(`/v1/writes/${id}`).catch((error) => (error.code === "not_found" ? null : Promise.reject(error)));
 }
 
+function createRetractionNotice({ author, successor }) {
+  const signer = author === ownAuthor ? ["you"] : ["the key ", createElement("code", {}, author)];
+  const link = successor ? [" ", createButton({ class: "link", title: successor }, "Show its successor", () => showRecord(successor))] : [];
+  return createNotice("", "This record was withdrawn by ", ...signer, ".", ...link);
+}
+
 function createFieldList(attributes, fields) {
   return createElement("dl", attributes, fields.flatMap(([name, value]) => [createElement("dt", {}, name), createElement("dd", {}, value)]));
 }
@@ -78,11 +88,15 @@ function renderRecord({ record, write }) {
     ...(write && { "Write status": WRITE_DESCRIPTIONS[write.status === "pending" && write.replicas.length === 3 ? "replicated" : write.status] }),
     Payload: text === undefined ? `${size}, shown as Base64` : size,
   };
+  if (record.target) properties.Withdraws = createElement("code", {}, record.target);
   const fields = parseFields(record.payload_text);
+  const clearRecord = () => lookup.record === record && ((lookup = {}), setChildren("lookup-result"));
+  const withdraw = () => startWithdrawal({ ids: [record.id] }, getElement("record-withdrawal"), clearRecord);
   setChildren(
     "lookup-result",
     createFieldList({}, Object.entries(properties)),
     fields ? createFieldList({ class: "payload-fields" }, fields) : [],
     createElement("pre", { class: "scroll", tabindex: 0 }, text ?? record.payload_base64),
+    record.author === ownAuthor && !record.target ? createButton({ title: record.id }, "Withdraw…", withdraw) : [],
   );
 }

@@ -26,13 +26,14 @@ export function initializeOwnRecords() {
 
 export function updateOwnRecords(status) {
   ownRecordCount = status.store.own_record_count;
-  snapshot.update(JSON.stringify([ownRecordCount, status.pending_write_count, limitIndex]));
+  snapshot.update(JSON.stringify([ownRecordCount, status.store.own_record_bytes, status.pending_write_count, limitIndex]));
 }
 
 /** Has one column per payload field. A listing of the network gives no `status`. */
 export function createRecordTable(label, records) {
   const hasStatus = records.some((record) => record.status);
-  const payloads = records.map((record) => new Map(parseFields(record.payload_text) ?? [["Payload", getPayloadText(record) ?? "(binary)"]]));
+  const listFields = (record) => parseFields(record.payload_text) ?? [["Payload", getPayloadText(record) ?? "(binary)"]];
+  const payloads = records.map((record) => new Map(record.target ? [["Withdraws", record.target]] : listFields(record)));
   const names = [...new Set(payloads.flatMap((fields) => [...fields.keys()]))];
   const omittedCount = names.splice(MAX_COLUMN_COUNT).length;
   const notice = createElement("p", { class: "muted" }, `The table omits ${formatQuantity(omittedCount, "column")}. Choose an ID for all fields.`);

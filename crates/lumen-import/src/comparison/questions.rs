@@ -31,6 +31,7 @@ impl Comparison<'_> {
         .or(self.ask_about_equal_rows(plan)?)
         .or(self.ask_about_copy(plan))
         .or(self.ask_about_withheld_rows(plan))
+        .or(self.ask_about_withdrawn_rows(plan))
         .or(self.ask_about_included_rows(plan))
         .or(self.ask_about_included_values(plan))
         .or(self.ask_about_changes(plan)?)
@@ -63,9 +64,64 @@ impl Comparison<'_> {
         }
         if plan.missing_count > 0 {
             let rows = format_count(plan.missing_count, "published row");
-            let note = format!("Not in the file, but still public: {rows} of the dataset.");
+            let remedy = match self.file_rows.settings.options.replace {
+                true => "An earlier dataset has them too.",
+                false => "To withdraw them, pass --replace.",
+            };
+            let note =
+                format!("Not in the file, but still public: {rows} of the dataset. {remedy}");
             notes.push(note);
         }
+        if self.file_rows.settings.options.replace && !plan.unlogged_rows.is_empty() {
+            notes.push("Some rows were published before this peer had the dataset. It cannot tell which others were, so withdraw those by their IDs.".into());
+        }
+    }
+
+    /// One sentence for each cause of a withdrawal, with examples.
+    pub fn describe_withdrawals(&self, plan: &ImportPlan) -> Vec<String> {
+        let (mut corrected_indexes, mut private_rows, mut missing_count) =
+            (Vec::new(), Vec::new(), 0);
+        for (row, successor) in &plan.withdrawals {
+            match (successor, row.dropped_index) {
+                (Some(index), _) => corrected_indexes.push(*index),
+                (None, Some(index)) => private_rows.push(index as usize),
+                (None, None) => missing_count += 1,
+            }
+        }
+        corrected_indexes.sort_unstable();
+        private_rows.sort_unstable();
+        let dropped_rows = &self.file_rows.file.details.dropped_rows;
+        let locations = private_rows
+            .iter()
+            .map(|&index| dropped_rows[index].location.clone());
+        // Beside corrections, an example may be the predecessor of one.
+        let examples = plan
+            .missing_examples
+            .iter()
+            .filter(|_| corrected_indexes.is_empty() || !self.file_rows.keys.is_empty());
+        [
+            (
+                "corrected",
+                corrected_indexes.len(),
+                self.describe_rows(&corrected_indexes),
+            ),
+            (
+                "now private",
+                private_rows.len(),
+                format_examples(private_rows.len(), locations),
+            ),
+            (
+                "not in the file",
+                missing_count,
+                format_examples(missing_count, examples.cloned()),
+            ),
+        ]
+        .into_iter()
+        .filter(|(_, count, _)| *count > 0)
+        .map(|(cause, _, rows)| {
+            format!("Withdrawn as {cause}: {}.", rows.trim_end_matches(" (...)"))
+        })
+        .collect()
     }
 
     fn describe_exposed_rows(&self, plan: &ImportPlan) -> Option<String> {
@@ -73,7 +129,8 @@ impl Comparison<'_> {
         let locations =
             (plan.exposed_indexes.iter()).map(|&index| dropped_rows[index].location.clone());
         let rows = format_examples(plan.exposed_indexes.len(), locations);
-        let note = format!("Marked private, but already public, which no import can undo: {rows}");
+        let note =
+            format!("Marked private, but already public until --replace withdraws them: {rows}");
         (!plan.exposed_indexes.is_empty()).then_some(note)
     }
 
@@ -90,7 +147,7 @@ impl Comparison<'_> {
         let new_indexes = Vec::from_iter(plan.iter_new_indexes());
         let lacking_count = plan.missing_count + plan.changed_indexes.len();
         let is_subset = new_indexes.is_empty() && plan.changed_indexes.is_empty();
-        if settings.options.append || is_subset || lacking_count == 0 {
+        if settings.options.append || settings.options.replace || is_subset || lacking_count == 0 {
             return Ok(None);
         }
         let additions = match new_indexes.len() {
@@ -120,9 +177,13 @@ impl Comparison<'_> {
             false if new_indexes.is_empty() => "Continue without publishing the changes",
             false => "Publish the rows with new keys",
         };
-        let mut question = QuestionKind::PublishedRows
-            .ask(message)
-            .with_choice(label, "append", true);
+        let mut question = QuestionKind::PublishedRows.ask(message);
+        if settings.dataset.is_some() {
+            let label =
+                "Publish the corrections, and withdraw the rows that the file lacks or changes";
+            question = question.with_choice(label, "replace", true);
+        }
+        question = question.with_choice(label, "append", true);
         if self.file_rows.keys.is_empty() {
             let label = "Compare by the columns that identify a row";
             question = question.with_input(label, "key", "COLUMN,...");
@@ -133,7 +194,7 @@ impl Comparison<'_> {
     fn ask_about_copy(&self, plan: &ImportPlan) -> Option<Question> {
         let SimilarDataset(tag, row_index, values) = plan.similar_dataset.as_ref()?;
         // The keys have identified the copied rows.
-        if !plan.changed_indexes.is_empty() {
+        if !plan.changed_indexes.is_empty() || !plan.withdrawals.is_empty() {
             return None;
         }
         let name = self.datasets.find_name(*tag);
@@ -147,7 +208,7 @@ impl Comparison<'_> {
         let mut question = QuestionKind::PublishedRows.ask(message);
         if let Some(name) = name {
             question = question.with_choice("Compare it with that dataset", "dataset", name);
-        } else if !self.file_rows.keys.is_empty() {
+        } else if !self.file_rows.keys.is_empty() && !self.file_rows.settings.options.replace {
             question = question.with_choice("Publish only the rows with new keys", "append", true);
         }
         let action = match &self.file_rows.settings.dataset {

@@ -262,13 +262,13 @@ impl<'a> PrivacyFilter<'a> {
             }
         }
         for description in inclusions {
-            notes.push(format!("Included, and public for good: {description}."));
+            notes.push(format!("Included, and public: {description}."));
         }
         if causes.is_empty() {
             return Ok(notes);
         }
-        question.message =
-            causes.join("\n") + "\nEveryone can read a published record, and nobody can delete it";
+        question.message = causes.join("\n")
+            + "\nEveryone can read a published record, and a withdrawal does not reach their copies";
         Err(question)
     }
 }

@@ -1,7 +1,9 @@
 //! Random sequences of edits, interruptions and imports, over a list of records in place of a peer.
 
+use std::collections::HashMap;
+
 use itertools::Itertools;
-use lumen_core::{Record, SecretKey};
+use lumen_core::{Record, RecordId, SecretKey};
 use lumen_query::Members;
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
@@ -19,12 +21,25 @@ const SECRET_ROW: Row = (u32::MAX, "Orchid", 0);
 
 struct TestPeer {
     directory: tempfile::TempDir,
+    /// With the retractions, and without their targets.
     records: Vec<Record>,
+    /// The first cell of every record that was ever stored.
+    names: HashMap<RecordId, String>,
     now: Timestamp,
     has_key: bool,
 }
 
 impl TestPeer {
+    fn new(has_key: bool) -> std::io::Result<Self> {
+        Ok(Self {
+            directory: tempfile::tempdir()?,
+            records: Vec::new(),
+            names: HashMap::new(),
+            now: Timestamp(0),
+            has_key,
+        })
+    }
+
     /// The first cell, which is the same in every spelling. Without a key, several rows can be identical.
     fn get_name(&self, &(number, species, _): &Row) -> String {
         match self.has_key {
@@ -61,15 +76,29 @@ impl TestPeer {
         comparison.check_plan(&plan)?;
         self.now.0 += 1_000_000_000;
         let key = SecretKey::from_bytes([1; 32]);
-        let mut signer = RowSigner::start(&comparison, &plan, key, self.now)?;
+        let mut signer = RowSigner::start(&comparison, &plan, key.clone(), self.now)?;
         let payloads = read_payloads(&file).into_iter().map_into().collect();
         let mut is_complete = true;
         for bytes in signer.sign_new_rows(payloads)? {
             let record = Record::decode(bytes)?;
             if !is_stored() {
                 is_complete = false;
-            } else if self.records.iter().all(|other| other.id() != record.id()) {
+            } else if self
+                .names
+                .insert(record.id(), get_cell(&record, 0))
+                .is_none()
+            {
                 self.records.push(record);
+            }
+        }
+        let withdrawals = is_complete.then(|| signer.list_withdrawals(&plan));
+        for withdrawal in withdrawals.into_iter().flatten() {
+            let retraction = withdrawal.sign_retraction(&key).into_record();
+            if is_stored() {
+                self.records.retain(|record| !retraction.withdraws(record));
+                self.records.push(retraction);
+            } else {
+                is_complete = false;
             }
         }
         if is_complete {
@@ -78,24 +107,27 @@ impl TestPeer {
         Ok(is_complete)
     }
 
-    fn iter_published_names(&self) -> impl Iterator<Item = String> {
-        self.records.iter().map(|record| {
-            let members = Members::from_payload(record.payload()).unwrap();
-            assert!(members.iter_cells().all(|(name, _)| name != "nest"));
-            members.iter_cells().next().unwrap().1.into()
-        })
+    fn iter_rows(&self) -> impl Iterator<Item = &Record> {
+        self.records
+            .iter()
+            .filter(|record| record.retraction().is_none())
     }
+
+    fn iter_published_names(&self) -> impl Iterator<Item = String> {
+        self.iter_rows().map(|record| get_cell(record, 0))
+    }
+}
+
+fn get_cell(record: &Record, index: usize) -> String {
+    let members = Members::from_payload(record.payload()).unwrap();
+    assert!(members.iter_cells().all(|(name, _)| name != "nest"));
+    members.iter_cells().nth(index).unwrap().1.into()
 }
 
 fn run_sequence(seed: u64) -> anyhow::Result<usize> {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let has_key = rng.random_bool(0.5);
-    let mut peer = TestPeer {
-        directory: tempfile::tempdir()?,
-        records: Vec::new(),
-        now: Timestamp(0),
-        has_key,
-    };
+    let mut peer = TestPeer::new(has_key)?;
     let timestamps = ["", "--timestamp-column date"].choose(&mut rng).unwrap();
     let mut rows = vec![SECRET_ROW, (u32::MAX - 1, "Swan", 0)];
     let (mut observations, mut other_rows, mut import_count) = (vec![rows[1]], Vec::new(), 0);
@@ -162,5 +194,90 @@ fn run_sequence(seed: u64) -> anyhow::Result<usize> {
 fn no_sequence_of_edits_and_interruptions_omits_or_repeats_a_row() -> anyhow::Result<()> {
     let import_count: usize = (0..100).map(run_sequence).sum::<anyhow::Result<_>>()?;
     assert!(import_count > 500, "only {import_count} imports succeeded");
+    Ok(())
+}
+
+/// Returns the number of retractions that name a successor.
+fn run_replacements(seed: u64) -> anyhow::Result<usize> {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let mut peer = TestPeer::new(rng.random())?;
+    let timestamps = ["", "--timestamp-column date"].choose(&mut rng).unwrap();
+    let mut rows = vec![(100, "Swan", 0), (101, "Swan", 0)];
+    peer.import_rows(&rows, &format!("--drop-columns nest {timestamps}"), || true)?;
+    let mut versions = vec![rows.clone()];
+    let mut is_finished = true;
+    for step in 0..15 {
+        let is_settled = is_finished;
+        let index = rng.random_range(0..rows.len());
+        let edit = rng.random_range(0..5);
+        match edit {
+            0 | 1 => rows.push((step, *["Heron", "Stork"].choose(&mut rng).unwrap(), 0)),
+            2 => rows[index].2 = 100 + step,
+            3 if rows.len() > 1 => drop(rows.remove(index)),
+            _ => rows = versions.choose(&mut rng).unwrap().clone(),
+        }
+        let old_count = peer.records.len();
+        let old_ids = Vec::from_iter(peer.records.iter().map(Record::id));
+        let mut arguments = "--replace";
+        // One step in four stays interrupted while the next edit is made.
+        is_finished = loop {
+            match peer.import_rows(&rows, arguments, || rng.random_bool(0.7)) {
+                Ok(false) if rng.random_bool(0.75) => {}
+                Ok(is_finished) => break is_finished,
+                Err(error) => {
+                    let is_expected = error.to_string().contains("you have withdrawn");
+                    assert!(
+                        is_expected && arguments == "--replace",
+                        "seed {seed}: {error:#}"
+                    );
+                    arguments = "--replace --forget withdrawn-rows";
+                }
+            }
+        };
+        if !is_finished {
+            continue;
+        }
+        let expected = rows
+            .iter()
+            .counts_by(|row| (peer.get_name(row), (10 + row.2).to_string()));
+        let published = peer
+            .iter_rows()
+            .counts_by(|it| (get_cell(it, 0), get_cell(it, 2)));
+        assert_eq!(published, expected, "seed {seed}");
+        if is_settled && edit == 2 {
+            let new_records = peer.records.iter().filter(|it| !old_ids.contains(&it.id()));
+            let retraction = new_records
+                .filter_map(Record::retraction)
+                .exactly_one()
+                .ok()
+                .unwrap();
+            assert_eq!(
+                peer.names[&retraction.target],
+                peer.names[&retraction.successor.unwrap()]
+            );
+            assert_eq!(peer.records.len(), old_count + 1, "seed {seed}");
+        }
+        assert!(
+            peer.import_rows(&rows, "--replace", || false)?,
+            "seed {seed}"
+        );
+        versions.push(rows.clone());
+    }
+    let successors = peer
+        .records
+        .iter()
+        .filter_map(|record| record.retraction()?.successor);
+    Ok(successors
+        .inspect(|id| assert!(peer.names.contains_key(id), "seed {seed}"))
+        .count())
+}
+
+#[test]
+fn replacement_makes_the_dataset_equal_to_the_file_after_any_interruption() -> anyhow::Result<()> {
+    let correction_count: usize = (0..60).map(run_replacements).sum::<anyhow::Result<_>>()?;
+    assert!(
+        correction_count > 100,
+        "only {correction_count} corrections"
+    );
     Ok(())
 }

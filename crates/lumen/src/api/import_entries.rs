@@ -113,6 +113,13 @@ impl ImportEntries {
         }
     }
 
+    /// An error can quote the values of a row.
+    pub fn erase_errors(&mut self) {
+        for error in self.0.iter_mut().filter_map(|entry| entry.error.as_mut()) {
+            *error = "a withdrawal has erased this message, which may have quoted a row".into();
+        }
+    }
+
     /// No import survives a restart of the peer.
     pub fn interrupt_imports(&mut self) {
         for entry in &mut self.0 {

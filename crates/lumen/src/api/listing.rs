@@ -15,9 +15,11 @@ use serde_json::value::RawValue;
 use super::error::ApiError;
 use super::extract::{accepts_media_type, parse_parameters, read_body};
 use super::reads::{encode_binary_page, encode_record_stream};
+use super::retraction_check::remove_ineffective_retractions;
 use super::{
-    ApiState, DecodedRecord, ErrorResponse, ListParameters, MAX_PAGE_RECORDS, OWN_AUTHOR,
-    PARQUET_MEDIA_TYPE, RECORD_STREAM_MEDIA_TYPE, RecordPage, SharedState, decode_id_prefixes,
+    ApiState, DecodedRecord, DecodedRetraction, ErrorResponse, ListParameters, MAX_PAGE_RECORDS,
+    OWN_AUTHOR, PARQUET_MEDIA_TYPE, RECORD_STREAM_MEDIA_TYPE, RecordPage, SharedState,
+    decode_id_prefixes,
 };
 use crate::export::{self, write_json_line};
 
@@ -30,6 +32,7 @@ struct PageLayout {
     filter: Option<ExactFilter>,
     columns: Option<Columns>,
     copies_text: bool,
+    lists_retractions: bool,
 }
 
 /// List one page of the network's records, in ID order.
@@ -74,7 +77,8 @@ pub(super) async fn list_new_records(
     let (first_id, last_address) = (query.cursor, query.last_address);
     let decode_ids = move || {
         let mut ids = decode_id_prefixes(&body).map_err(ApiError::InvalidRequest)?;
-        ids.retain(|id| id.to_u128() >= first_id.to_u128() && id.address() <= last_address);
+        // A retraction from the cursor on can name a lower ID with its address.
+        ids.retain(|id| (first_id.address()..=last_address).contains(&id.address()));
         ids.sort_unstable_by_key(|id| id.to_u128());
         ids.dedup();
         Ok::<_, ApiError>(ids)
@@ -122,6 +126,7 @@ fn parse_query(
         filter,
         columns: Columns::parse(&parameters.columns)?,
         copies_text: parameters.text_copies.unwrap_or(false),
+        lists_retractions: parameters.retractions.unwrap_or(false),
     };
     Ok((query, layout))
 }
@@ -132,9 +137,11 @@ async fn read_page(
     layout: PageLayout,
     headers: &HeaderMap,
 ) -> Result<Response, ApiError> {
-    let encode_page = if accepts_media_type(headers, PARQUET_MEDIA_TYPE) {
+    let is_parquet = accepts_media_type(headers, PARQUET_MEDIA_TYPE);
+    let is_stream = !is_parquet && accepts_media_type(headers, RECORD_STREAM_MEDIA_TYPE);
+    let encode_page = if is_parquet {
         encode_parquet_page
-    } else if !accepts_media_type(headers, RECORD_STREAM_MEDIA_TYPE) {
+    } else if !is_stream {
         encode_json_page
     } else if layout.columns.is_none() {
         encode_stream_page
@@ -144,10 +151,14 @@ async fn read_page(
     };
     let layout = Arc::new(layout);
     loop {
-        let (page, layout) = (
+        let (mut page, layout) = (
             state.peer.list_records(query.clone()).await?,
             layout.clone(),
         );
+        match layout.lists_retractions {
+            true => remove_ineffective_retractions(&state.peer, &query, &mut page).await?,
+            false => page.retractions.clear(),
+        }
         let job = move || {
             let filter = layout.filter.as_ref();
             let (mut records, mut column_bytes) = (Vec::new(), 0);
@@ -164,8 +175,20 @@ async fn read_page(
                 }
             }
             let missing_counts = filter.map(|it| it.name_missing_counts(&page.missing_counts));
+            let retractions = page.retractions.iter().map(|record| &**record);
+            let retractions = match is_stream {
+                true => {
+                    records.extend(retractions);
+                    records.sort_by_key(|record| record.id());
+                    Vec::new()
+                }
+                false => retractions
+                    .filter_map(DecodedRetraction::from_record)
+                    .collect(),
+            };
             let page = RecordPage {
                 records,
+                retractions,
                 uncovered_ranges: page.uncovered_ranges,
                 missing_counts: missing_counts.unwrap_or_default(),
                 next_cursor: page.next_cursor,
@@ -200,7 +223,6 @@ fn encode_stream_page(page: &RecordPage<&Record>, _: &PageLayout) -> Response {
 }
 
 fn encode_parquet_page(page: &RecordPage<&Record>, layout: &PageLayout) -> Response {
-    let records = page.records.iter().copied();
-    let body = export::encode_parquet_page(records, layout.columns.clone(), layout.copies_text);
+    let body = export::encode_parquet_page(page, layout.columns.clone(), layout.copies_text);
     encode_binary_page(PARQUET_MEDIA_TYPE, body, page)
 }

@@ -6,7 +6,8 @@ use lumen_core::RecordId;
 
 use super::format::escape_control_characters;
 use super::{Context, Outcome};
-use crate::api::DecodedRecord;
+use crate::api::{DecodedRecord, DecodedRetraction};
+use crate::client::ClientError;
 
 #[derive(clap::Args)]
 pub(super) struct Arguments {
@@ -21,10 +22,13 @@ pub(super) async fn run_command(
     context: &Context,
     arguments: Arguments,
 ) -> anyhow::Result<Outcome> {
-    let Some(record) = context.create_client()?.read_record(arguments.id).await? else {
-        eprintln!("error: record {} does not exist", arguments.id);
-        return Ok(Outcome::NotFound);
-    };
+    let result = context.create_client()?.read_record(arguments.id).await;
+    if let (Err(ClientError::Withdrawn(retractions)), true) = (&result, context.json) {
+        context.print_result(&serde_json::json!({"retractions": retractions}), |_| {
+            String::new()
+        })?;
+    }
+    let record = result?.ok_or(ClientError::NotFound(arguments.id))?;
     let bytes = if arguments.raw {
         record.bytes()
     } else {
@@ -37,6 +41,10 @@ pub(super) async fn run_command(
             "{}",
             serde_json::to_string(&DecodedRecord::from(&*record))?
         )?;
+    } else if let Some(retraction) =
+        DecodedRetraction::from_record(&record).filter(|_| !arguments.raw)
+    {
+        writeln!(stdout, "A retraction, which states that {retraction}.")?;
     } else if stdout.is_terminal() {
         for line in String::from_utf8_lossy(bytes).lines() {
             writeln!(stdout, "{}", escape_control_characters(line))?;

@@ -1,0 +1,91 @@
+//! Finds the row that corrects a published one, in a file without a key.
+//!
+//! A pair only names the successor in a retraction. It never decides what is published or withdrawn.
+
+use std::io;
+
+use itertools::Itertools;
+use lumen_query::Members;
+
+use super::identity::RowIdentity;
+use crate::ValidatedFile;
+
+/// As in a new species with both coordinates rounded.
+const MAX_CHANGED_CELL_COUNT: usize = 3;
+/// A cell that more lacking rows share selects no candidate, which bounds the work per row.
+const MAX_CANDIDATES_PER_CELL: usize = 32;
+
+/// The ascending hashes of the cells that are not blank.
+pub fn hash_cells(members: &Members) -> Vec<u32> {
+    let cells = members
+        .iter_cells()
+        .filter(|(_, text)| !text.trim().is_empty());
+    let hashes = cells.map(|(name, text)| RowIdentity::hash_cell(name, &text) as u32);
+    hashes.sorted_unstable().collect()
+}
+
+/// `None` if the rows differ in too many cells, or in most of them.
+fn count_changed_cells(old_cells: &[u32], new_cells: &[u32]) -> Option<usize> {
+    let shared_count = old_cells
+        .iter()
+        .filter(|it| new_cells.binary_search(it).is_ok())
+        .count();
+    let changed_count = old_cells.len().max(new_cells.len()) - shared_count;
+    (changed_count <= MAX_CHANGED_CELL_COUNT.min(shared_count)).then_some(changed_count)
+}
+
+/// For each of `old_rows`, the index of the row of `file` that corrects it. Only rows for which
+/// `is_candidate` holds can, and none that is equally close to two different old rows.
+pub fn find_corrections(
+    old_rows: &[&[u32]],
+    file: &ValidatedFile,
+    is_candidate: impl Fn(usize) -> bool + Sync,
+) -> io::Result<Vec<Option<usize>>> {
+    let mut postings = Vec::new();
+    for (old_index, cells) in old_rows.iter().enumerate() {
+        postings.extend(cells.iter().map(|&cell| (cell, old_index as u32)));
+    }
+    rayon::slice::ParallelSliceMut::par_sort_unstable(&mut postings[..]);
+    let find_postings = |cell: &u32| {
+        let remainder = &postings[postings.partition_point(|it| it.0 < *cell)..];
+        let remainder = &remainder[..remainder.len().min(MAX_CANDIDATES_PER_CELL + 1)];
+        let matches = &remainder[..remainder.partition_point(|it| it.0 == *cell)];
+        (matches.len() <= MAX_CANDIDATES_PER_CELL).then_some(matches)
+    };
+    let find_closest_rows = |row_index: usize, payload: &[u8]| {
+        let cells = hash_cells(&Members::from_payload(
+            Some(payload).filter(|_| is_candidate(row_index))?,
+        )?);
+        // A close row has one of any cells that outnumber the changed ones.
+        let lists = cells
+            .iter()
+            .filter_map(find_postings)
+            .take(MAX_CHANGED_CELL_COUNT + 1);
+        let old_indexes = lists
+            .flatten()
+            .map(|it| it.1 as usize)
+            .sorted_unstable()
+            .dedup();
+        let pairs = old_indexes
+            .filter_map(|it| Some((count_changed_cells(old_rows[it], &cells)?, row_index, it)));
+        let closest = pairs.min_set_by_key(|pair| pair.0);
+        closest
+            .iter()
+            .map(|pair| old_rows[pair.2])
+            .all_equal()
+            .then_some(closest)
+    };
+    let mut pairs = Vec::new();
+    file.map_payloads(find_closest_rows, |closest| pairs.extend(closest))?;
+    pairs.sort_unstable();
+    let (mut successors, mut is_paired) = (
+        vec![None; old_rows.len()],
+        vec![false; file.summary.row_count],
+    );
+    for (_, row_index, old_index) in pairs {
+        if successors[old_index].is_none() && !std::mem::replace(&mut is_paired[row_index], true) {
+            successors[old_index] = Some(row_index);
+        }
+    }
+    Ok(successors)
+}
