@@ -133,10 +133,8 @@ impl RecordLister<'_> {
     async fn read_rows(&self, scope: Scope) -> anyhow::Result<(PublishedRows, bool)> {
         start_phase(self.progress, "Comparing", RING_LENGTH);
         let (file_rows, member_ids) = (&self.comparison.file_rows, &self.comparison.member_ids);
-        let mut rows = PublishedRows {
-            dataset_sample_ids: self.comparison.dataset_sample_ids.clone(),
-            ..Default::default()
-        };
+        let mut rows = PublishedRows::default();
+        rows.dataset_sample_ids = self.comparison.dataset_sample_ids.clone();
         let (ids, total_count) = match scope {
             Scope::Selection => Some(self.select_records().await?).unzip(),
             _ => (None, None),

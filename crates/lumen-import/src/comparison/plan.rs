@@ -63,8 +63,7 @@ impl Comparison<'_> {
         let replaces = file_rows.settings.options.replace;
         // A holder, or this peer, may have a record until its retraction arrives.
         (published.rows).retain(|row| !published.withdrawn_ids.contains(&row.get_id()));
-        let is_missing = |row: &PublishedRow| replaces && !file_rows.digests.contains(&row.digest);
-        let other_rows = (published.rows.iter()).filter(|row| !row.is_member || is_missing(row));
+        let other_rows = (published.rows.iter()).filter(|row| !row.is_member || replaces);
         let samples = published.sample.iter().chain(&published.dataset_sample);
         let ids = other_rows
             .map(|row| row.get_id())
@@ -141,7 +140,7 @@ impl Comparison<'_> {
         let (old_rows, successors): (Vec<_>, Vec<_>) = (plan.withdrawals.iter_mut())
             .filter(|(row, _)| row.dropped_index.is_none())
             .filter_map(|(row, successor)| {
-                Some((&published.missing_cells.get(&row.get_id())?[..], successor))
+                Some((&published.missing_cells.get(&row.digest)?[..], successor))
             })
             .unzip();
         if !old_rows.is_empty() {

@@ -132,8 +132,10 @@ pub struct PublishedRows {
     pub withdrawn_ids: IdSet,
     pub withdrawn_times: foldhash::HashSet<Timestamp>,
     pub successor_ids: IdSet,
-    /// With `--replace` and without a key: the cells of the dataset's records that the file lacks.
-    pub missing_cells: foldhash::HashMap<IdPrefix, Vec<u32>>,
+    /// With `--replace` and without a key: by digest, the cells of the dataset's records that the file
+    /// lacks, or may have less often.
+    pub missing_cells: foldhash::HashMap<u64, Vec<u32>>,
+    member_digests: foldhash::HashSet<u64>,
     /// The number of all rows of the author.
     pub total_count: usize,
     /// The values of some records of the dataset that the file lacks.
@@ -184,7 +186,12 @@ impl PublishedRows {
             }
             let Some((row, cells)) = row else { continue };
             let id = row.get_id();
-            self.missing_cells.extend(cells.map(|cells| (id, cells)));
+            self.missing_cells
+                .extend(cells.map(|cells| (row.digest, cells)));
+            if pairs_by_cells && row.is_member && !self.member_digests.insert(row.digest) {
+                let members = Members::from_payload(record.payload()).expect("it is a row");
+                self.missing_cells.insert(row.digest, hash_cells(&members));
+            }
             self.total_count += 1;
             let is_in_file = file_rows.digests.contains(&row.digest)
                 || row.key_index.or(row.dropped_index).is_some();
