@@ -29,11 +29,6 @@ pub(super) fn get_last_id(address: Address) -> IdPrefix {
     IdPrefix::from_u128(u128::from(address) << 96 | u128::MAX >> 32)
 }
 
-/// A retraction matches every filter, because its target may have.
-pub(super) fn matches_filter(filter: &Filter, record: &Record) -> bool {
-    record.retraction().is_some() || filter.matches_payload(record.payload(), record.timestamp().0)
-}
-
 fn get_address_range(scope: &ScanScope) -> AddressRange {
     get_inclusive_range(scope.first_id.address(), scope.last_id.address())
 }
@@ -296,6 +291,7 @@ impl StoreScan {
         if let Some(filter) = &self.filter {
             let discarded = records.extract_if(.., |record| {
                 let counts = &mut self.missing_counts;
+                // A retraction matches every filter, because its target may have.
                 record.retraction().is_none()
                     && !filter.match_and_count(record.payload(), record.timestamp().0, counts)
             });
