@@ -1,7 +1,6 @@
 """Retractions, and what a listing reports beside its records."""
 
 import datetime
-import json
 import pickle
 
 import pytest
@@ -39,8 +38,9 @@ def test_cursor_reports_each_withdrawal_once(writer, reader, tmp_path, method):
         AuthorKey.generate().sign_retraction(new)
 
 
-def test_peer_withdraws_only_records_of_its_own_key(writer, reader, data_directories):
-    record_id = json.loads(run_lumen(data_directories[0], "put", "orchid", "--json"))["id"]
+def test_peer_withdraws_only_records_of_its_own_key(writer, reader, data_directories, tmp_path):
+    (tmp_path / "payload").write_text("orchid")
+    record_id = run_lumen(data_directories[0], "put", tmp_path / "payload").decode().strip()
     with pytest.raises(LumenError, match=r"invalid_request.*only that key"):
         reader.withdraw_records([record_id])
     assert writer.withdraw_records([record_id])["withdrawn_count"] == 1

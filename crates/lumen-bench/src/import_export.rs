@@ -1,4 +1,4 @@
-//! Times `lumen import`, an immediate `lumen export` through another peer, and a repeated import.
+//! Times `lumen import`, each form of `lumen export` through another peer, a replacement and a withdrawal.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -53,8 +53,15 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         "load average: {}",
         std::fs::read_to_string("/proc/loadavg")?.trim()
     );
-    let measure = |label, peer, command, name| {
-        measure_command(&arguments, &cluster, label, peer, command, &get_path(name))
+    let measure = |label, peer, command: &str, name: &str| {
+        measure_command(
+            &arguments,
+            &cluster,
+            label,
+            peer,
+            &format!("{command} {name}"),
+            directory.path(),
+        )
     };
 
     measure("import", author, "import", "rows.csv")?;
@@ -63,8 +70,33 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         hash_exported_rows(&get_path("all.jsonl"))? == expected_hashes,
         "the exported rows differ from the imported ones"
     );
-    for (label, name) in [("export records", "all.records"), ("export csv", "all.csv")] {
-        let result = measure(label, reader, "export --output", name)?;
+    for (label, command, name) in [
+        ("export records", "export -o", "all.records"),
+        ("export csv", "export -o", "all.csv"),
+        ("export dwca", "export -o", "all.zip"),
+        ("export geojson", "export -o", "all.geojson"),
+        (
+            "export by date",
+            "export --range @date=0001.. -o",
+            "dated.csv",
+        ),
+        (
+            "export with a manifest",
+            "export --manifest paper.json -o",
+            "paper.csv",
+        ),
+        (
+            "export from it",
+            "export --from-manifest paper.json -o",
+            "again.csv",
+        ),
+        (
+            "export with a cursor",
+            "export --cursor copy.cursor -o",
+            "first.csv",
+        ),
+    ] {
+        let result = measure(label, reader, command, name)?;
         ensure!(
             result["record_count"] == arguments.rows,
             "{label} reports {result}"
@@ -88,6 +120,40 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         "every row matches; {copy_count} copies, {synced_count} by sync, {} B sent per copy",
         sent_bytes / copy_count
     );
+
+    let table = std::fs::read_to_string(get_path("rows.csv"))?;
+    let (header, rows) = table.split_once('\n').context("the table has no header")?;
+    std::fs::write(
+        get_path("rows.csv"),
+        format!("{header}\n{}", rows.replace('\n', "0\n")),
+    )?;
+    for (label, peer, command, name) in [
+        (
+            "correction of every row",
+            author,
+            "import --replace --yes",
+            "rows.csv",
+        ),
+        (
+            "cursor after it",
+            reader,
+            "export --cursor copy.cursor -o",
+            "second.csv",
+        ),
+        ("withdrawal", author, "withdraw --yes --dataset", "rows"),
+        (
+            "cursor after it",
+            reader,
+            "export --cursor copy.cursor -o",
+            "third.csv",
+        ),
+    ] {
+        let result = measure(label, peer, command, name)?;
+        ensure!(
+            result["withdrawn_count"] == arguments.rows,
+            "{label} reports {result}"
+        );
+    }
     Ok(())
 }
 
@@ -139,14 +205,14 @@ fn hash_exported_rows(path: &Path) -> anyhow::Result<Vec<[u8; 32]>> {
     Ok(hashes)
 }
 
-/// Runs `command` on `path` through `peer`, prints its costs and returns its result.
+/// Runs `command` in `directory` through `peer`, prints its costs and returns its result.
 fn measure_command(
     arguments: &Arguments,
     cluster: &LocalCluster,
     label: &str,
     peer: &PeerProcess,
     command: &str,
-    path: &Path,
+    directory: &Path,
 ) -> anyhow::Result<Value> {
     let read_cluster_cpu_seconds = || {
         cluster
@@ -158,11 +224,11 @@ fn measure_command(
     };
     let initial_cpu_seconds = read_cluster_cpu_seconds()?;
     let started_at = Instant::now();
-    let mut child = Command::new(&arguments.binary)
+    let mut child = Command::new(arguments.binary.canonicalize()?)
         .args(["--json", "--data-dir"])
         .arg(&peer.spec.data_directory)
         .args(command.split(' '))
-        .arg(path)
+        .current_dir(directory)
         .stdout(Stdio::piped())
         .spawn()?;
     let (mut peak_mib, mut cpu_seconds) = (0.0, 0.0);

@@ -12,6 +12,9 @@ use crate::comparison::{Comparison, DigestCache, ImportPlan, extend_history};
 use crate::datasets::{Datasets, NO_TAG};
 use crate::withdrawal::Withdrawal;
 
+/// The index, digest, timestamp and timestamp offset of a row.
+type NewRow = (usize, u64, Option<Timestamp>, u32);
+
 pub struct RowSigner {
     /// Identifies this import in the record log.
     pub import_tag: u32,
@@ -23,8 +26,8 @@ pub struct RowSigner {
     /// Network time at `started_at`. The monotonic clock keeps identical rows' timestamps distinct.
     start_time: Timestamp,
     started_at: Instant,
-    /// For each remaining row that is new: its index, digest, timestamp and timestamp offset.
-    rows: std::vec::IntoIter<Option<(usize, u64, Option<Timestamp>, u32)>>,
+    /// The remaining rows; `None` for a published one.
+    rows: std::vec::IntoIter<Option<NewRow>>,
     /// With `--replace`: the record of each row that is published or signed.
     record_ids: Vec<Option<RecordId>>,
 }

@@ -186,7 +186,7 @@ class Client:
         """Yields the network's records with timestamps in `[since_us, until_us)`, in ID order.
 
         `author` is a public key or `"me"`. The records in `cursor` are omitted, and each new one is
-        added to it when the caller asks for the next. The listing adds its other results to `report`.
+        added to it when the caller asks for the next. `report` gets the other results.
 
         Raises `IncompleteListingError` after the last record if any range was uncovered.
         """

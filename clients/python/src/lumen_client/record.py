@@ -16,9 +16,10 @@ from .zip215 import verify_signature
 MAX_PAYLOAD_BYTES = 65_536
 RECORD_VERSION = 1
 SIGNATURE_BYTES = 64
+SIGNATURE_CONTEXT = b"lumen-record-v1"
 RETRACTION_VERSION = 0x81
 SIGNATURE_CONTEXTS = {
-    RECORD_VERSION: b"lumen-record-v1",
+    RECORD_VERSION: SIGNATURE_CONTEXT,
     RETRACTION_VERSION: b"lumen-retraction-v1",
 }
 RETRACTION_ID_CONTEXT = "lumen-retraction-id-v1"
