@@ -114,6 +114,11 @@ impl Tally {
         KnownHistories(histories.map(History::digest).collect())
     }
 
+    /// Whether `ballot` needs no attached history.
+    pub fn knows_stamps(&self, ballot: &Ballot) -> bool {
+        (ballot.votes.iter()).all(|(_, vote)| self.known.contains_key(&vote.stamp))
+    }
+
     /// Merges the stamps of `ballot` into H, and counts again.
     pub fn add_ballot(&mut self, peer_id: PeerId, ballot: &Ballot) -> BallotIndex {
         let attached = ballot.histories.0.iter();
@@ -376,10 +381,10 @@ impl Tally {
     }
 
     /// Whether `peer_id` must merge H before it is asked again: as a voter, it lacks a part of H, or
-    /// has sent no ballot while there is an initial history.
+    /// has sent no ballot while there is an initial history, unless the collect before a spread has sent that.
     pub fn is_stamp_behind(&self, peer_id: PeerId) -> bool {
         let Some(ballot) = self.find_latest_ballot(peer_id) else {
-            return !self.initial.is_empty();
+            return !self.initial.is_empty() && self.rule != Rule::Spread;
         };
         self.histories.iter().any(|(range, history)| {
             let mut voters = history.iter_configurations().flat_map(|it| it.voters());
