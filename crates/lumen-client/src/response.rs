@@ -5,11 +5,11 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 use hyper::{Response, StatusCode};
-use lumen_core::{AddressRange, Record, split_record_stream};
+use lumen_core::{AddressRange, Record, RecordId, split_record_stream};
 
 use crate::types::{
-    ErrorDetail, ErrorResponse, MISSING_COUNTS_HEADER, NEXT_CURSOR_HEADER, RecordPage,
-    UNCOVERED_RANGES_HEADER,
+    DecodedRetraction, ErrorDetail, ErrorResponse, MISSING_COUNTS_HEADER, NEXT_CURSOR_HEADER,
+    RecordPage, UNCOVERED_RANGES_HEADER,
 };
 
 /// Why a request failed.
@@ -32,6 +32,12 @@ pub enum ClientError {
         /// The code and message.
         error: ErrorDetail,
     },
+    /// A record that must exist does not.
+    #[error("record {0} does not exist")]
+    NotFound(RecordId),
+    /// The record is absent, and these retractions name it.
+    #[error("{}", Vec::from_iter(.0.iter().map(ToString::to_string)).join("; "))]
+    Withdrawn(Vec<DecodedRetraction>),
     /// A listing that must be complete is not.
     #[error("no quorum of the voters of address {:08x} answered", .0.start())]
     Uncovered(AddressRange),
@@ -45,6 +51,8 @@ impl ClientError {
     pub fn code(&self) -> Option<&str> {
         match self {
             Self::Api { error, .. } => Some(&error.code),
+            Self::NotFound(_) => Some("not_found"),
+            Self::Withdrawn(_) => Some("withdrawn"),
             Self::Uncovered(_) => Some("unavailable"),
             _ => None,
         }
@@ -58,7 +66,10 @@ impl ClientError {
 /// Returns the error in `response`, or else `cause` as an invalid response.
 pub(super) fn parse_error(response: &Response<Bytes>, cause: impl ToString) -> ClientError {
     match serde_json::from_slice(response.body()) {
-        Ok(ErrorResponse { error }) => ClientError::Api {
+        Ok(ErrorResponse { retractions, .. }) if !retractions.is_empty() => {
+            ClientError::Withdrawn(retractions)
+        }
+        Ok(ErrorResponse { error, .. }) => ClientError::Api {
             status: response.status(),
             error,
         },
@@ -106,6 +117,7 @@ pub(super) fn parse_page_headers<R>(
     };
     Ok(RecordPage {
         records,
+        retractions: Vec::new(),
         uncovered_ranges: serde_json::from_str(
             get_header(UNCOVERED_RANGES_HEADER)?.unwrap_or_default(),
         )?,

@@ -4,12 +4,16 @@ use std::time::Instant;
 
 use anyhow::Context;
 use bytes::Bytes;
-use lumen_core::{SecretKey, Timestamp, VerifiedRecord};
+use lumen_core::{RecordId, SecretKey, Timestamp, VerifiedRecord};
 use rayon::prelude::*;
 
 use crate::MIN_ROWS_PER_JOB;
 use crate::comparison::{Comparison, DigestCache, ImportPlan, extend_history};
 use crate::datasets::{Datasets, NO_TAG};
+use crate::withdrawal::Withdrawal;
+
+/// The index, digest, timestamp and timestamp offset of a row.
+type NewRow = (usize, u64, Option<Timestamp>, u32);
 
 pub struct RowSigner {
     /// Identifies this import in the record log.
@@ -22,8 +26,10 @@ pub struct RowSigner {
     /// Network time at `started_at`. The monotonic clock keeps identical rows' timestamps distinct.
     start_time: Timestamp,
     started_at: Instant,
-    /// For each remaining row that is new: its digest, timestamp and timestamp offset.
-    rows: std::vec::IntoIter<Option<(u64, Option<Timestamp>, u32)>>,
+    /// The remaining rows; `None` for a published one.
+    rows: std::vec::IntoIter<Option<NewRow>>,
+    /// With `--replace`: the record of each row that is published or signed.
+    record_ids: Vec<Option<RecordId>>,
 }
 
 impl RowSigner {
@@ -40,18 +46,21 @@ impl RowSigner {
         let file_digests = file_rows.hash_file();
         let mut dataset = settings.update_dataset(file, !file_rows.keys.is_empty(), now);
         file_rows.update_private_rows(&mut dataset);
-        let dataset_tag = dataset.tag;
+        let (dataset_tag, import_tag) = (dataset.tag, rand::random_range(NO_TAG + 1..=u32::MAX));
+        (dataset.replacement_tags).extend(settings.options.replace.then_some(import_tag));
         let mut datasets = comparison.datasets.clone();
         let latest_digests = plan.iter_new_indexes().next().map(|_| file_digests);
         (datasets.record_import(dataset, &plan.adopted_ids, latest_digests))
+            .and_then(|()| Ok(comparison.update_withdrawn_rows(plan)?))
             .context("nothing was published: cannot store the dataset")?;
         let offsets = plan.timestamp_offsets.iter().enumerate();
         let rows = offsets.map(|(index, offset)| {
             let timestamp = file.timestamps.get(index).copied().flatten();
-            offset.map(|offset| (file_rows.identities[index].digest, timestamp, offset))
+            offset.map(|offset| (index, file_rows.identities[index].digest, timestamp, offset))
         });
         Ok(Self {
-            import_tag: rand::random_range(NO_TAG + 1..=u32::MAX),
+            import_tag,
+            record_ids: plan.record_ids.clone(),
             dataset_tag,
             file_digests,
             cache: DigestCache::new(&datasets.data_directory, key.public_key()),
@@ -68,14 +77,19 @@ impl RowSigner {
         let signing_time = self.start_time.saturating_add(self.started_at.elapsed());
         let rows = payloads.into_iter().zip(&mut self.rows);
         let new_rows = Vec::from_iter(rows.filter_map(|(payload, row)| Some((payload, row?))));
-        let (records, mut entries): (Vec<_>, Vec<_>) = (new_rows.into_par_iter())
+        let (records, rows): (Vec<_>, Vec<_>) = (new_rows.into_par_iter())
             .with_min_len(MIN_ROWS_PER_JOB)
-            .map(|(payload, (digest, timestamp, offset))| {
+            .map(|(payload, (index, digest, timestamp, offset))| {
                 let timestamp = Timestamp(timestamp.unwrap_or(signing_time).0 + i64::from(offset));
                 let record = VerifiedRecord::sign(&self.key, timestamp, &payload)?;
-                Ok((record.bytes().clone(), (record.id().prefix(), digest)))
+                Ok((record.bytes().clone(), (index, record.id(), digest)))
             })
             .collect::<anyhow::Result<_>>()?;
+        let mut entries = Vec::new();
+        for (index, id, digest) in rows {
+            entries.push((id.prefix(), digest));
+            self.record_ids.get_mut(index).map(|it| it.replace(id));
+        }
         let ids = entries.iter().map(|(id, _)| *id);
         let log = &self.datasets.record_log;
         log.append_ids(ids, self.dataset_tag, self.import_tag)
@@ -84,8 +98,23 @@ impl RowSigner {
         Ok(records)
     }
 
-    /// Call this once every record is on the peer's disk. Blocks.
-    pub fn finish(&self) {
+    /// Call this once every new row of `plan` is signed.
+    pub fn list_withdrawals(&self, plan: &ImportPlan) -> Vec<Withdrawal> {
+        let withdrawals = plan.withdrawals.iter().map(|(row, successor)| Withdrawal {
+            target: row.record_id,
+            timestamp: row.timestamp,
+            successor: successor.and_then(|index| self.record_ids[index]),
+        });
+        withdrawals.collect()
+    }
+
+    /// Call this once every record and retraction is on the peer's disk. Blocks.
+    pub fn finish(&mut self) {
+        if !self.record_ids.is_empty()
+            && let Err(error) = self.datasets.finish_replacement()
+        {
+            tracing::warn!(%error, "cannot store the dataset");
+        }
         if let Err(error) = extend_history(&self.datasets.data_directory, &self.file_digests) {
             tracing::warn!(%error, "cannot write the import history");
         }

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use anyhow::bail;
-use lumen_core::{IdPrefix, Record, Timestamp};
+use lumen_core::{IdPrefix, Record, RecordId, Timestamp};
 use lumen_query::Members;
 use rayon::prelude::*;
 
+use super::corrections::hash_cells;
 use super::identity::{RowIdentity, list_key_columns};
 use crate::columns::Column;
 use crate::datasets::{IdSet, Settings};
@@ -107,8 +108,9 @@ impl<'a> FileRows<'a> {
 /// A record of the author that is in the dataset, or that has the content or key of a row of the file.
 #[derive(Clone, Copy)]
 pub struct PublishedRow {
-    pub id: IdPrefix,
+    pub record_id: RecordId,
     pub digest: u64,
+    pub key: Option<u64>,
     pub timestamp: Timestamp,
     /// The index of the file's row with its key.
     pub key_index: Option<u32>,
@@ -117,9 +119,23 @@ pub struct PublishedRow {
     pub is_member: bool,
 }
 
+impl PublishedRow {
+    pub fn get_id(&self) -> IdPrefix {
+        self.record_id.prefix()
+    }
+}
+
 #[derive(Default)]
 pub struct PublishedRows {
     pub rows: Vec<PublishedRow>,
+    /// The targets, the timestamps and the successors of the author's retractions.
+    pub withdrawn_ids: IdSet,
+    pub withdrawn_times: foldhash::HashSet<Timestamp>,
+    pub successor_ids: IdSet,
+    /// With `--replace` and without a key: by digest, the cells of the dataset's records that the file
+    /// lacks, or may have less often.
+    pub missing_cells: foldhash::HashMap<u64, Vec<u32>>,
+    member_digests: foldhash::HashSet<u64>,
     /// The number of all rows of the author.
     pub total_count: usize,
     /// The values of some records of the dataset that the file lacks.
@@ -134,6 +150,7 @@ pub struct PublishedRows {
 impl PublishedRows {
     /// `records` are the author's, and were not added before. `member_ids` are those of the dataset.
     pub fn add_records(&mut self, records: &[Record], file_rows: &FileRows, member_ids: &IdSet) {
+        let pairs_by_cells = file_rows.settings.options.replace && file_rows.keys.is_empty();
         let parse_record = |record: &Record| {
             let members = Members::from_payload(record.payload())?;
             let RowIdentity { digest, key, .. } =
@@ -144,20 +161,37 @@ impl PublishedRows {
             });
             let key_index = key.and_then(|key| file_rows.keys.get(&key).copied());
             let row = PublishedRow {
-                id: record.id().prefix(),
+                record_id: record.id(),
                 digest,
+                key,
                 timestamp: record.timestamp(),
                 key_index: key_index.map(|index| index as u32),
                 dropped_index: (file_rows.find_dropped_row(&members, key))
                     .map(|index| index as u32),
                 is_member: member_ids.contains(&record.id().prefix()),
             };
-            Some(row).filter(|_| has_source || file_rows.digests.contains(&digest))
+            let has_digest = file_rows.digests.contains(&digest);
+            let cells =
+                (pairs_by_cells && row.is_member && !has_digest).then(|| hash_cells(&members));
+            (has_source || has_digest).then_some((row, cells))
         };
         let parallel_records = records.par_iter().with_min_len(MIN_ROWS_PER_JOB);
         let rows: Vec<_> = parallel_records.map(parse_record).collect();
         for (record, row) in records.iter().zip(rows) {
-            let Some(row) = row else { continue };
+            if let Some(retraction) = record.retraction() {
+                self.withdrawn_ids.insert(retraction.target.prefix());
+                self.successor_ids
+                    .extend(retraction.successor.map(|id| id.prefix()));
+                self.withdrawn_times.insert(record.timestamp());
+            }
+            let Some((row, cells)) = row else { continue };
+            let id = row.get_id();
+            self.missing_cells
+                .extend(cells.map(|cells| (row.digest, cells)));
+            if pairs_by_cells && row.is_member && !self.member_digests.insert(row.digest) {
+                let members = Members::from_payload(record.payload()).expect("it is a row");
+                self.missing_cells.insert(row.digest, hash_cells(&members));
+            }
             self.total_count += 1;
             let is_in_file = file_rows.digests.contains(&row.digest)
                 || row.key_index.or(row.dropped_index).is_some();
@@ -166,12 +200,11 @@ impl PublishedRows {
             if row.is_member && !is_in_file && self.missing_examples.len() < MAX_EXAMPLE_COUNT {
                 self.missing_examples.push(format_values(record.payload()));
             }
-            if self.dataset_sample_ids.contains(&row.id) {
-                self.dataset_sample.insert(row.id, record.payload().into());
+            if self.dataset_sample_ids.contains(&id) {
+                self.dataset_sample.insert(id, record.payload().into());
             }
-            if self.sample.len() < SAMPLE_RECORD_COUNT || self.sample.keys().last() > Some(&row.id)
-            {
-                self.sample.insert(row.id, record.payload().into());
+            if self.sample.len() < SAMPLE_RECORD_COUNT || self.sample.keys().last() > Some(&id) {
+                self.sample.insert(id, record.payload().into());
                 if self.sample.len() > SAMPLE_RECORD_COUNT {
                     self.sample.pop_last();
                 }

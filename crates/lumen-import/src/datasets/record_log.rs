@@ -87,10 +87,11 @@ impl RecordLog {
         }
     }
 
-    pub fn list_members(&self, dataset_tag: u32) -> io::Result<IdSet> {
+    /// The records that have an entry for which `is_selected` holds, unless a later one voids it.
+    pub fn list_ids(&self, is_selected: impl Fn(&LogEntry) -> bool) -> io::Result<IdSet> {
         let mut ids = IdSet::default();
         self.read_entries(|entry| {
-            if entry.dataset_tag == dataset_tag {
+            if is_selected(&entry) {
                 ids.insert(entry.id);
             } else if entry.is_signing() {
                 ids.remove(&entry.id);

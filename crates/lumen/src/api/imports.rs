@@ -140,6 +140,11 @@ async fn write_log(state: &Arc<ApiState>) -> Result<(), StoreError> {
     state.executor.run_disk_job(job).await
 }
 
+pub(super) async fn erase_errors(state: &Arc<ApiState>) -> Result<(), StoreError> {
+    state.imports.entries.lock().erase_errors();
+    write_log(state).await
+}
+
 fn update_pending_counts(state: &Arc<ApiState>) {
     let mut entries = state.imports.entries.lock();
     // Read under the lock, so that the count includes the writes of every ended import.
@@ -193,6 +198,7 @@ pub(super) async fn get_datasets(state: SharedState) -> Result<Json<DatasetList>
         list_datasets(
             &job_state.data_directory,
             create_own_record_filter(job_state.peer.store()),
+            |id| job_state.peer.store().may_be_withdrawn(id),
         )
     };
     let result = state.executor.run_disk_job(job).await;

@@ -38,13 +38,18 @@ pub(super) struct UploadSlot {
 }
 
 impl UploadSlot {
+    /// A running import keeps the file until it ends, and then still shows its result.
+    pub fn delete_file(&self) {
+        let mut upload = self.upload.lock();
+        upload.take_if(|upload| upload.expiry_timer.is_some());
+        upload.iter_mut().for_each(|upload| upload.file = None);
+    }
+
     fn lock_upload(&self, id: u32) -> Result<MappedMutexGuard<'_, Upload>, ApiError> {
         MutexGuard::try_map(self.upload.lock(), |upload| {
             upload.as_mut().filter(|upload| upload.id == id)
         })
-        .map_err(|_| {
-            ApiError::NotFound("the upload expired or was replaced: upload the file again".into())
-        })
+        .map_err(|_| create_expiry_error())
     }
 
     fn start_work(&self) -> Result<tokio::sync::OwnedMutexGuard<()>, ApiError> {
@@ -53,10 +58,15 @@ impl UploadSlot {
     }
 }
 
+fn create_expiry_error() -> ApiError {
+    ApiError::NotFound("the upload expired or was replaced: upload the file again".into())
+}
+
 struct Upload {
     id: u32,
     /// On Linux and Windows, even a killed peer leaves no copy of private columns.
-    file: Arc<TemporaryPath>,
+    /// `None` after a withdrawal.
+    file: Option<Arc<TemporaryPath>>,
     content_hash: blake3::Hash,
     import: ImportState,
     options: Option<ImportOptions>,
@@ -129,7 +139,7 @@ pub(super) async fn create_upload(
     state.uploads.upload.lock().take();
     let (file, content_hash) = receive_file(body, MAX_UPLOAD_BYTES).await?;
     let upload = Upload {
-        file: Arc::new(file),
+        file: Some(Arc::new(file)),
         content_hash,
         id: rand::random(),
         import: ImportState::Uploaded,
@@ -155,7 +165,7 @@ pub(super) async fn get_upload(
     Ok(state.uploads.lock_upload(id)?.get_status())
 }
 
-/// Start importing an upload with the options of `lumen import`. Without `dry_run`, this cannot be undone.
+/// Start importing an upload with the options of `lumen import`.
 #[utoipa::path(
     post, path = "/v1/uploads/{id}/import", params(("id" = u32, Path, description = "The upload ID")),
     request_body = Object,
@@ -177,15 +187,12 @@ pub(super) async fn start_import(
     options.file_name.get_or_insert_default();
     let guard = state.uploads.start_work()?;
     let mut upload = state.uploads.lock_upload(id)?;
+    let file = upload.file.clone().ok_or_else(create_expiry_error)?;
     upload.import = ImportState::Running;
     upload.options = Some(options.clone());
     upload.progress = ProgressBar::hidden();
     upload.expiry_timer = None;
-    let (state, file, progress) = (
-        state.0.clone(),
-        upload.file.clone(),
-        upload.progress.clone(),
-    );
+    let (state, progress) = (state.0.clone(), upload.progress.clone());
     // A separate task, so that closing the page does not interrupt the publication.
     tokio::spawn(async move {
         let result = import_file(&state, &file.path, &options, &progress).await;
@@ -247,7 +254,7 @@ async fn import_file(
     options: &ImportOptions,
     progress: &ProgressBar,
 ) -> ImportState {
-    match run_import(&state.data_directory, path, options, progress).await {
+    match run_import(&state.data_directory, path, options, progress, &|_| true).await {
         Ok(result) => ImportState::Finished {
             summary: Box::new(result.summary),
             report: result.report,

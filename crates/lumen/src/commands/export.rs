@@ -1,5 +1,6 @@
 //! `lumen export`.
 
+use std::io::{BufWriter, Write};
 use std::path::PathBuf;
 
 use clap::ValueEnum;
@@ -10,7 +11,10 @@ use super::format::{create_progress_bar, format_range};
 use super::input::parse_time;
 use super::{Context, Outcome};
 use crate::api::OWN_AUTHOR;
-use crate::export::{ExportFormat, ExportQuery, ExportSelection, export_to_file, export_to_stream};
+use crate::export::{
+    ExportFormat, ExportQuery, ExportSelection, export_to_file, export_to_stream,
+    get_withdrawal_path,
+};
 
 #[derive(Clone, Copy)]
 enum Author {
@@ -141,11 +145,18 @@ pub(super) async fn run_command(
     };
     match &output {
         Some(path) => {
-            let message = format!(
+            let mut message = format!(
                 "Exported {} records to {}.",
                 report.record_count,
                 path.display()
             );
+            if query.cursor_path.is_some() && report.withdrawn_count > 0 {
+                message += &format!(
+                    "\n{} records of earlier exports were withdrawn. Delete them from your copy: {} lists them.",
+                    report.withdrawn_count,
+                    get_withdrawal_path(path).display()
+                );
+            }
             // The cursor has advanced, so a script must not discard the output as that of a failure.
             if let Err(error) = context.print_result(&report, |_| message) {
                 tracing::warn!(%error, "the export is finished, but stdout cannot be written");
@@ -169,12 +180,23 @@ pub(super) async fn run_command(
             "note: {count} records in the scope have no usable value for {field:?}{consequence}."
         );
     }
+    let mut stderr = BufWriter::new(std::io::stderr());
+    for retraction in &report.retractions {
+        writeln!(stderr, "withdrawn: {retraction}.")?;
+    }
     for id in &report.absent_ids {
-        eprintln!("absent: record {id} of the manifest does not exist in this network.");
+        writeln!(
+            stderr,
+            "absent: record {id} of the manifest does not exist in this network."
+        )?;
     }
     for id in &report.unavailable_ids {
-        eprintln!("incomplete: too few holders answered for record {id} of the manifest.");
+        writeln!(
+            stderr,
+            "incomplete: too few holders answered for record {id} of the manifest."
+        )?;
     }
+    stderr.flush()?;
     for &range in &report.uncovered_ranges {
         eprintln!(
             "incomplete: the range {} is uncovered. Too few of its holders answered, or they suspect a partition, so records may be missing.",

@@ -26,6 +26,7 @@ mod service;
 mod status;
 mod sync;
 mod terminal;
+mod withdraw;
 
 use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
@@ -83,11 +84,13 @@ enum Command {
     Get(get::Arguments),
     /// Save each row of a file as a record
     Import(Box<import::Arguments>),
+    /// Withdraw your records, or a whole dataset, from the network
+    Withdraw(withdraw::Arguments),
     /// List the recent and the unfinished imports
     Imports(imports::Arguments),
     /// List the datasets, with the options that their next imports reuse
     Datasets,
-    /// Write the network's records as JSON Lines, CSV or a backup
+    /// Write the network's records as a table, a standard format or a backup
     Export(export::Arguments),
     /// Show this peer's state and problems
     Status(status::Arguments),
@@ -130,6 +133,7 @@ impl Command {
             Self::Run(_)
                 | Self::Service(_)
                 | Self::Import(_)
+                | Self::Withdraw(_)
                 | Self::Open(_)
                 | Self::Key(key::Arguments::Import { .. })
         )
@@ -144,6 +148,7 @@ impl Command {
             Self::Put(arguments) => put::run_command(context, arguments).await,
             Self::Get(arguments) => get::run_command(context, arguments).await,
             Self::Import(arguments) => import::run_command(context, *arguments).await,
+            Self::Withdraw(arguments) => withdraw::run_command(context, arguments).await,
             Self::Imports(arguments) => imports::run_command(context, arguments).await,
             Self::Datasets => datasets::run_command(context).await,
             Self::Export(arguments) => export::run_command(context, arguments).await,
@@ -312,7 +317,7 @@ fn report_error(error: &anyhow::Error) -> Outcome {
         eprintln!("error: {error:#}");
     }
     match error.downcast_ref().and_then(ClientError::code) {
-        Some("not_found") => Outcome::NotFound,
+        Some("not_found" | "withdrawn") => Outcome::NotFound,
         Some("unavailable" | "overloaded") => Outcome::Incomplete,
         _ => Outcome::Failure,
     }

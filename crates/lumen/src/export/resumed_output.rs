@@ -3,11 +3,12 @@
 //! A resumed export walks the whole ring again without fetching them, and merges them into its pages.
 //! Its output therefore depends on the network and the cursor as they are at the resumption.
 
+use std::collections::HashSet;
 use std::io::{self, BufRead, BufReader};
 use std::iter::Peekable;
 
 use fs_err::File;
-use lumen_core::{IdPrefix, RecordId};
+use lumen_core::{IdPrefix, RETRACTION_VERSION, RecordId};
 use lumen_store::platform::PositionedReader;
 
 use super::ExportFormat;
@@ -15,16 +16,22 @@ use super::cursor_file::CursorFile;
 use super::encoding::parse_line_id;
 use crate::backup_marker::BackupMarker;
 use crate::record_file::{read_entry, write_entry};
-use crate::ring_walk::IdSource;
+use crate::ring_walk::{IdSource, get_first_id};
 
-/// A record's ID, and its bytes in the partial file.
-type Entry = (RecordId, Vec<u8>);
+/// A record or a retraction in the partial file.
+pub(super) struct Entry {
+    pub id: RecordId,
+    bytes: Vec<u8>,
+    is_retraction: bool,
+}
 
 /// The entries of a partial file that are not merged yet.
 pub(super) struct ResumedOutput {
     format: ExportFormat,
     entries: Peekable<Box<dyn Iterator<Item = io::Result<Entry>> + Send>>,
     cursor_ids: Peekable<IdSource>,
+    /// The targets of the latest page's retractions.
+    pub withdrawn_ids: HashSet<RecordId>,
 }
 
 impl ResumedOutput {
@@ -33,10 +40,11 @@ impl ResumedOutput {
         format: ExportFormat,
         cursor: Option<&CursorFile>,
     ) -> io::Result<Self> {
-        let entries = read_entries(BufReader::new(PositionedReader::new(file)?), format);
+        let entries = read_records(BufReader::new(PositionedReader::new(file)?), format);
         let cursor_ids = cursor.map(CursorFile::read_ids).transpose()?;
         Ok(Self {
             format,
+            withdrawn_ids: HashSet::new(),
             entries: (Box::new(entries) as Box<dyn Iterator<Item = _> + Send>).peekable(),
             cursor_ids: (Box::new(cursor_ids.into_iter().flatten()) as IdSource).peekable(),
         })
@@ -56,33 +64,37 @@ impl ResumedOutput {
     ) -> io::Result<u64> {
         let mut record_count = 0;
         for entry in read_entries(content, self.format) {
-            let (id, bytes) = entry?;
+            let Entry { id, bytes, .. } = entry?;
             record_count += self.copy_entries(Some(id.prefix()), output)?;
             output.write_all(&bytes)?;
         }
-        Ok(record_count + self.copy_entries(next_id, output)?)
+        // The next page may have a retraction for the address of `next_id`.
+        let end_id = next_id.map(|id| get_first_id(id.address()));
+        Ok(record_count + self.copy_entries(end_id, output)?)
     }
 
-    /// Omits the entries that another export has added to the cursor.
+    /// Omits the entries that another export has added to the cursor, and the withdrawn ones.
     fn copy_entries(
         &mut self,
         end_id: Option<IdPrefix>,
         output: &mut impl io::Write,
     ) -> io::Result<u64> {
-        let is_beyond_end = |(id, _): &Entry| end_id.is_some_and(|end_id| id.prefix() >= end_id);
+        let is_beyond_end =
+            |entry: &Entry| end_id.is_some_and(|end_id| entry.id.prefix() >= end_id);
         let mut record_count = 0;
         while let Some(entry) =
             (self.entries).next_if(|entry| !entry.as_ref().is_ok_and(is_beyond_end))
         {
-            let (id, bytes) = entry.map(|(id, bytes)| (id.prefix(), bytes))?;
+            let entry = entry?;
+            let id = entry.id.prefix();
             let mut last_cursor_id = None;
             while let Some(cursor_id) =
                 (self.cursor_ids).next_if(|next| !next.as_ref().is_ok_and(|next| *next > id))
             {
                 last_cursor_id = Some(cursor_id?);
             }
-            if last_cursor_id != Some(id) {
-                output.write_all(&bytes)?;
+            if last_cursor_id != Some(id) && !self.withdrawn_ids.contains(&entry.id) {
+                output.write_all(&entry.bytes)?;
                 record_count += 1;
             }
         }
@@ -95,12 +107,20 @@ pub(super) fn read_ids(
     file: &File,
     format: ExportFormat,
 ) -> io::Result<impl Iterator<Item = io::Result<IdPrefix>> + use<>> {
-    let entries = read_entries(BufReader::new(PositionedReader::new(file)?), format);
-    Ok(entries.map(|entry| Ok(entry?.0.prefix())))
+    let entries = read_records(BufReader::new(PositionedReader::new(file)?), format);
+    Ok(entries.map(|entry| Ok(entry?.id.prefix())))
 }
 
-/// Splits the encoded pages of an export into their records.
-pub(super) fn read_entries(
+/// Omits the retractions of a backup, so that a resumed export lists and reports them again.
+pub(super) fn read_records(
+    reader: impl BufRead,
+    format: ExportFormat,
+) -> impl Iterator<Item = io::Result<Entry>> {
+    read_entries(reader, format).filter(|entry| !entry.as_ref().is_ok_and(|it| it.is_retraction))
+}
+
+/// Splits the encoded pages of an export.
+fn read_entries(
     mut reader: impl BufRead,
     format: ExportFormat,
 ) -> impl Iterator<Item = io::Result<Entry>> {
@@ -111,13 +131,21 @@ pub(super) fn read_entries(
                 return Ok(None);
             }
             let id = parse_line_id(&line).map_err(io::Error::other)?;
-            return Ok(Some((id, line.into_bytes())));
+            return Ok(Some(Entry {
+                id,
+                bytes: line.into_bytes(),
+                is_retraction: false,
+            }));
         }
         while let Some(entry) = read_entry(&mut reader)? {
             if BackupMarker::from_entry(&entry).is_none() {
                 let mut bytes = Vec::new();
                 write_entry(&mut bytes, &entry)?;
-                return Ok(Some((RecordId::from_record_bytes(&entry), bytes)));
+                return Ok(Some(Entry {
+                    id: RecordId::from_record_bytes(&entry),
+                    bytes,
+                    is_retraction: entry.first() == Some(&RETRACTION_VERSION),
+                }));
             }
         }
         Ok(None)
