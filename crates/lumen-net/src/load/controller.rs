@@ -45,6 +45,8 @@ const MAX_JITTER_SECONDS: f64 = 0.75;
 /// An overloaded author sheds load for [`SHEDDING_DURATION`] after this many requests have waited, or
 /// after it has refused one behind others.
 const MIN_SHEDDING_REQUEST_COUNT: usize = 3;
+/// An author with fewer records per second is not the cause of an overload, although its requests wait.
+const MIN_SHEDDING_RECORD_RATE: f64 = 2.0;
 const SHEDDING_DURATION: Duration = Duration::from_secs(15);
 /// Any other author admits this many records more, because jitter and slow disks also cause delays.
 const EXEMPT_RECORD_COUNT: usize = 50;
@@ -130,6 +132,7 @@ pub(super) struct LoadController {
     write_bytes: f64,
     total_bytes: f64,
     saved_record_count: f64,
+    submitted_record_count: f64,
     /// The part of the delay that writes cause, from 0 to 1.
     write_attribution: f64,
     shedding_until: Instant,
@@ -151,6 +154,7 @@ impl LoadController {
             write_bytes: 0.0,
             total_bytes: 0.0,
             saved_record_count: 0.0,
+            submitted_record_count: 0.0,
             write_attribution: 0.0,
             shedding_until: now,
         }
@@ -171,6 +175,7 @@ impl LoadController {
         self.write_bytes *= decay;
         self.total_bytes *= decay;
         self.saved_record_count *= decay;
+        self.submitted_record_count *= decay;
         self.write_attribution *= (-seconds / ATTRIBUTION_DECAY_SECONDS).exp();
         if !delay.is_zero() {
             let Range { start, end } = WRITE_SHARE_RANGE;
@@ -214,6 +219,10 @@ impl LoadController {
         if service == Service::Write {
             self.write_bytes += byte_count as f64;
         }
+    }
+
+    pub fn add_submitted_records(&mut self, record_count: usize) {
+        self.submitted_record_count += record_count as f64;
     }
 
     pub fn add_saved_records(&mut self, record_count: usize) {
@@ -277,7 +286,10 @@ impl LoadController {
         }
         let delay_seconds = self.get_delay_seconds(Priority::Request);
         let is_overloaded = delay_seconds > target_seconds;
-        if is_overloaded && waiting_count >= MIN_SHEDDING_REQUEST_COUNT {
+        if is_overloaded
+            && waiting_count >= MIN_SHEDDING_REQUEST_COUNT
+            && self.submitted_record_count / DECAY_SECONDS >= MIN_SHEDDING_RECORD_RATE
+        {
             self.shedding_until = self.now + SHEDDING_DURATION;
         }
         let mut unsaved_count = waiting_count + backlog_count;

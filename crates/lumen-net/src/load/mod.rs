@@ -83,6 +83,7 @@ impl Load {
         max_wait: Duration,
         count_backlog: impl Fn() -> usize,
     ) -> Result<Option<LoadPermit>, Duration> {
+        self.lock_controller().add_submitted_records(record_count);
         let waiting_count = self.count_waiting_requests();
         let backlog_count = count_backlog();
         (self.lock_controller()).admit_request(waiting_count, backlog_count, record_count)?;

@@ -65,6 +65,12 @@ async fn save_page(writes: &Arc<Writes>, mut unsaved: Vec<OutgoingRecord>) {
         .buffer_unordered(MAX_ATTEMPT_COUNT)
         .concat()
         .await;
+        // `stalled_records` may have parked a record meanwhile, which a poll retries at less cost.
+        writes.update_queue(|queue| {
+            let parked =
+                Vec::from_iter(unsaved.extract_if(.., |it| queue.copies.is_parked(&it.id)));
+            parked.iter().for_each(|it| queue.release_record(&it.id));
+        });
         if unsaved.is_empty() {
             return;
         }
@@ -99,6 +105,8 @@ async fn save_group(
     });
     // Only a fresh look-up shows that the holders are too few.
     let allows_temporary_holders = freshness == Freshness::Fresh;
+    // The copies for `stalled_records` may have saved it.
+    records.retain(|record| writes.queue.lock().is_in_flight(&record.id));
     let mut ids = Vec::from_iter(records.iter().map(|record| record.id));
     ids.retain(|id| needs_attempt(writes, &holders, id));
     if !ids.is_empty()
@@ -118,6 +126,7 @@ async fn save_group(
         tracing::trace!(byte_count, unfinished_count, ?latency, "attempt ended");
         writes.network.load().add_saved_records(finished_ids.len());
         writes.update_queue(|queue| {
+            finished_ids.iter().for_each(|id| queue.release_record(id));
             // Without saturation, a short batch is slow because of offline peers and not of the link.
             if is_saturated || byte_count > MAX_SHORT_BATCH_BYTES || latency < TARGET_SAVE_LATENCY {
                 queue.adjust_window(byte_count, latency, records.is_empty());
@@ -150,7 +159,7 @@ fn needs_attempt(writes: &Writes, holders: &Holders, id: &IdPrefix) -> bool {
         || copies.try_offer_to_full_holders(id)
 }
 
-/// Returns the records that the attempt has saved or parked, and released.
+/// Returns the records that the attempt has saved or parked.
 pub(super) async fn run_attempt(
     writes: &Arc<Writes>,
     holders: &Holders,
@@ -196,12 +205,7 @@ async fn try_run_attempt(
             let obstacle = Some(find_obstacle(writes, holders, ids[0].address()));
             let obstacle = obstacle.filter(|it| *it == Obstacle::FullHolders);
             (writes.obstacles.lock()).set_obstacle(&writes.store, obstacle, &ids);
-            writes.update_queue(|queue| {
-                for id in &ids {
-                    queue.copies.park_record(id);
-                    queue.release_record(id);
-                }
-            });
+            writes.update_queue(|queue| ids.iter().for_each(|id| queue.copies.park_record(id)));
             finished_ids.extend(ids);
         }
     }

@@ -171,6 +171,10 @@ impl SendQueue {
         page
     }
 
+    pub fn is_in_flight(&self, id: &IdPrefix) -> bool {
+        self.in_flight.contains_key(id)
+    }
+
     /// Marks a record as no longer in flight.
     pub fn release_record(&mut self, id: &IdPrefix) {
         self.in_flight_bytes -= self.in_flight.remove(id).unwrap_or(0);

@@ -79,9 +79,9 @@ async fn poll_voters(
     poll_timeout: Duration,
 ) -> bool {
     let overdue_ids = {
-        let copies = &writes.queue.lock().copies;
-        ids.retain(|id| copies.is_due(id));
-        Vec::from_iter(ids.extract_if(.., |id| copies.is_overdue(id)))
+        let queue = writes.queue.lock();
+        ids.retain(|id| queue.copies.is_due(id) && !queue.is_in_flight(id));
+        Vec::from_iter(ids.extract_if(.., |id| queue.copies.is_overdue(id)))
     };
     let is_idle = ids.is_empty();
     // The size does not matter to a poll.

@@ -106,8 +106,19 @@ fn batch_holds_back_further_requests_until_it_ends() {
 
 fn create_shedding_controller(delay_ms: u64) -> LoadController {
     let mut controller = create_controller(delay_ms, 100);
+    controller.add_submitted_records(10);
     assert!(controller.admit_request(10, 0, 1).is_err());
     controller
+}
+
+#[test]
+fn author_of_one_record_per_second_does_not_shed() {
+    let mut controller = create_controller(4000, 100);
+    for _ in 0..30 {
+        (0..10).for_each(|_| advance_step(&mut controller, 4000, 100));
+        controller.add_submitted_records(1);
+        assert_eq!(controller.admit_request(6, 20, 1), Ok(()));
+    }
 }
 
 #[test]
