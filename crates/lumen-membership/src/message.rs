@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lumen_core::{Address, AddressRange, PeerId, Timestamp};
-use lumen_net::PeerAddress;
+use lumen_net::{Compressed, PeerAddress};
 use serde::{Deserialize, Serialize};
 
 use super::record::{Fingerprint, MachineHash, PeerRecord, SignedRecord};
@@ -15,6 +15,7 @@ pub(super) const MAX_REQUEST_BYTES: usize = 256 << 10;
 const REFERRAL_BYTES: usize = 900;
 const DIFFERENCE_BYTES: usize = 2400;
 const PEER_LIST_BYTES: usize = 3384;
+const HOLDERS_BYTES: usize = 4400;
 const VIEW_BYTES: usize = 20_000;
 /// The most entries in one push.
 pub(super) const MAX_PUSH_ENTRIES: usize = 48;
@@ -112,7 +113,8 @@ impl Request {
                     Scope::View {
                         excluded_range: AddressRange::EMPTY,
                     } => VIEW_BYTES,
-                    _ => PEER_LIST_BYTES,
+                    Scope::View { .. } => PEER_LIST_BYTES,
+                    Scope::Holders => HOLDERS_BYTES,
                 }
             }
         }
@@ -154,7 +156,7 @@ pub(super) enum Reply {
     /// nothing: a responder can omit any peer, and sign records of peers that it invents.
     Holders {
         range: AddressRange,
-        records: Vec<Arc<PeerRecord>>,
+        records: Compressed<Vec<Arc<PeerRecord>>>,
     },
     /// The former neighbors that the responder still probes.
     LostContacts(Vec<PeerAddress>),

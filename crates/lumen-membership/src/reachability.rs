@@ -99,7 +99,7 @@ impl Membership {
         });
         let response = self.send_request(address, &request, REQUEST_TIMEOUT).await;
         let records = match response.ok()?.reply {
-            Reply::Holders { records, .. } => records,
+            Reply::Holders { records, .. } => records.0,
             Reply::Referral { responder, .. } => vec![responder.signed.record.clone()],
             _ => return None,
         };

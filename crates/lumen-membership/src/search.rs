@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::stream::{FusedStream, FuturesUnordered};
 use futures::{Stream, StreamExt};
 use lumen_core::{Address, AddressRange, PeerId};
-use lumen_net::PeerAddress;
+use lumen_net::{Compressed, PeerAddress};
 use rand::RngExt;
 use tokio::time::sleep;
 
@@ -261,7 +261,10 @@ impl<'a> Search<'a> {
         self.claimed_ranges.push(response.known_range);
         let expects_holders = matches!(self.query.scope, Scope::Holders);
         match response.reply {
-            Reply::Holders { range, records } if expects_holders => {
+            Reply::Holders {
+                range,
+                records: Compressed(records),
+            } if expects_holders => {
                 let is_valid = range.contains(self.query.target)
                     && records.len() <= MAX_MEMBERS + 1
                     && records.iter().all(|record| record.is_bounded());

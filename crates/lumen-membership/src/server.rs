@@ -23,7 +23,7 @@ pub(super) const MAX_NEAREST_CONTACTS: usize = 6;
 /// The range of a holders reply extends this fraction of the known range to each side of the
 /// target. The reply then has about 35 records.
 const HOLDERS_RADIUS_DIVISOR: u64 = 8;
-/// The range is shortened if the reply then has at most this many records, which fit in 3 datagrams.
+/// The range is shortened if the reply then has at most this many records, which compress to at most 4 datagrams.
 const MAX_PREFERRED_HOLDERS: usize = 38;
 /// The range of a view is shortened if the reply then fits in an exchange, which saves a handshake.
 const MAX_PREFERRED_VIEW_BYTES: usize = 34_000;
@@ -184,6 +184,7 @@ fn answer_query(state: &mut State, query: Query) -> Reply {
                 .map(list_holders)
                 .find(|(_, records)| records.len() <= MAX_PREFERRED_HOLDERS)
                 .unwrap_or_else(|| list_holders(radius));
+            let records = lumen_net::Compressed(records);
             Reply::Holders { range, records }
         }
         Scope::View { excluded_range } => {

@@ -8,7 +8,8 @@ use std::ops::Deref;
 use bytes::Bytes;
 use postbag::cfg::Slim;
 use serde::de::{DeserializeOwned, Error, Visitor};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, ser};
+use zstd::zstd_safe::get_frame_content_size;
 
 use crate::NetError;
 
@@ -17,6 +18,8 @@ use crate::NetError;
 pub const WIRE_REVISION: u16 = 0;
 
 const FORMAT: Slim = Slim::new().with_header(false);
+const COMPRESSION_LEVEL: i32 = 1;
+const MAX_DECOMPRESSED_BYTES: u64 = 2 << 20;
 
 /// Encodes `message` for the wire.
 pub fn encode_message<T: Serialize + ?Sized>(message: &T) -> Result<Vec<u8>, NetError> {
@@ -112,4 +115,39 @@ impl<'de, T: DeserializeOwned> Deserialize<'de> for Encoded<T> {
         let value = decode_message(&bytes).map_err(Error::custom)?;
         Ok(Self { value, bytes })
     }
+}
+
+/// A value that travels as one zstd frame of its encoding, for a message that repeats IDs.
+#[derive(Clone, Debug)]
+pub struct Compressed<T>(pub T);
+
+impl<T: Serialize> Serialize for Compressed<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let bytes = encode_message(&self.0).map_err(ser::Error::custom)?;
+        let frame = zstd::bulk::compress(&bytes, COMPRESSION_LEVEL).map_err(ser::Error::custom)?;
+        serializer.serialize_bytes(&frame)
+    }
+}
+
+impl<'de, T: DeserializeOwned> Deserialize<'de> for Compressed<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let frame = Bytes::deserialize(deserializer)?;
+        let Ok(Some(length @ ..=MAX_DECOMPRESSED_BYTES)) = get_frame_content_size(&frame) else {
+            let message = format!("expected a zstd frame of at most {MAX_DECOMPRESSED_BYTES} B");
+            return Err(Error::custom(message));
+        };
+        let bytes = zstd::bulk::decompress(&frame, length as usize).map_err(Error::custom)?;
+        decode_message(&bytes).map(Self).map_err(Error::custom)
+    }
+}
+
+#[test]
+fn compressed_value_is_decoded_only_up_to_the_limit() {
+    let decode = |length: u64| {
+        let message = encode_message(&Compressed("a".repeat(length as usize))).unwrap();
+        assert!(message.len() < 200);
+        decode_message::<Compressed<String>>(&message).map(|it| it.0.len())
+    };
+    assert_eq!(decode(1000).unwrap(), 1000);
+    assert!(decode(MAX_DECOMPRESSED_BYTES).is_err());
 }

@@ -31,7 +31,7 @@ mod write_backoff;
 
 pub use address::{Introducer, PeerAddress, Reachability};
 pub use batch::{BatchDecoder, BatchEncoder, MAX_BATCH_BYTES, decode_batch, encode_batch};
-pub use codec::{Encoded, WIRE_REVISION, decode_message, encode_message};
+pub use codec::{Compressed, Encoded, WIRE_REVISION, decode_message, encode_message};
 pub use error::NetError;
 pub use executor::{Executor, Job, Task};
 pub use fair_quota::{FairQuota, Reservation};

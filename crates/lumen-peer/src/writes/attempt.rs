@@ -5,12 +5,13 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::{Either, join, select};
 use lumen_net::Task;
 use rand::RngExt;
 use tokio::sync::watch;
-use tokio::time::{timeout, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::fan_out::Delivery;
 use super::message::Batch;
@@ -24,6 +25,8 @@ use crate::membership::{Holders, PeerRecord};
 
 /// An author with more attempts in progress leaves the copy per holder to coordinators.
 const MAX_DIRECT_ATTEMPT_COUNT: usize = 3;
+/// So does a busy author whose attempts follow each other sooner.
+const MIN_COORDINATING_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A running attempt. Dropping it ends its streams.
 pub(super) struct Attempt {
@@ -51,6 +54,7 @@ impl Attempt {
             batch,
         );
         sender.temporary_holders = temporary_holders;
+        sender.starts_minimal = can_coordinate(writes, &sender.batch);
         let (has_ended, sender) = (sender.updates.subscribe(), Arc::new(sender));
         let mut neighborhood = writes.membership.watch_neighborhood();
         let task_sender = sender.clone();
@@ -105,6 +109,18 @@ impl Attempt {
     }
 }
 
+/// Whether a busy author is as good a coordinator as any: it holds the records, so it knows their
+/// voters and its routes to them are in use.
+fn can_coordinate(writes: &Writes, batch: &Batch) -> bool {
+    let range = writes.slice.get_slice().range();
+    let previous_time = writes.last_attempt_time.lock().replace(Instant::now());
+    batch.is_short()
+        && writes.is_busy()
+        && !writes.network.is_saturated()
+        && previous_time.is_none_or(|time| time.elapsed() >= MIN_COORDINATING_INTERVAL)
+        && (batch.ids.iter()).all(|id| range.contains(id.address()) && !writes.has_copies(id))
+}
+
 impl BatchSender {
     /// A record that has reached other peers before is offered by its ID. Any other is sent at once.
     async fn send_batch(&self) {
@@ -120,7 +136,10 @@ impl BatchSender {
         }
         let sending = async {
             // Otherwise the fan-out from here saves a round trip, and nothing lacks the capacity for it.
-            if !is_short || writes.is_busy() || attempt_count > MAX_DIRECT_ATTEMPT_COUNT {
+            if !is_short
+                || writes.is_busy() && !self.starts_minimal
+                || attempt_count > MAX_DIRECT_ATTEMPT_COUNT
+            {
                 Box::pin(self.send_through_coordinators(new_indices)).await;
             } else {
                 self.send_directly(&new_indices, Delivery::First).await;

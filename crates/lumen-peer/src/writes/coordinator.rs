@@ -36,6 +36,7 @@ pub(super) async fn coordinate_write(
     let mut sender = BatchSender::new(writes, author_machine_id, header.nonce, holders, batch);
     sender.relay = Some(relay.clone());
     sender.is_exchange_coordinator = matches!(header.content, Content::Inline(_));
+    sender.starts_minimal = sender.is_exchange_coordinator && writes.is_busy();
     let (sender, indices) = (&sender, &indices);
 
     // The fan-out waits for the own acknowledgement like for any other, but cannot cancel its work.

@@ -1,6 +1,6 @@
 //! Sends records straight to their voters, from their author or its coordinator.
 //!
-//! All voters are asked at once, so the fastest quorum decides the latency. A busy coordinator starts with
+//! All voters are asked at once, so the fastest quorum decides the latency. A busy peer starts with
 //! a quorum and one spare. If too few respond, other holders are asked, and then temporary holders, until
 //! the records are on 3 other machines.
 
@@ -89,7 +89,8 @@ impl BatchSender {
             awaited.push(own_record);
         }
         // Until this time, only a quorum and one spare are asked.
-        let mut minimal_until = (self.is_exchange_coordinator && writes.is_busy())
+        let mut minimal_until = self
+            .starts_minimal
             .then(|| asked_at + REMAINING_VOTER_DELAY + get_saturation_margin(writes));
         let mut needs_spare = minimal_until.is_some() && needs_push;
         if minimal_until.is_some() {
@@ -118,7 +119,11 @@ impl BatchSender {
                     false => self.upload_records(recipient, indices).boxed(),
                 });
             }
-            let missing_voters = self.tally.lock().list_missing_voters(indices);
+            // The list is expensive, and the awaited peers probably complete the quorum.
+            let missing_voters = match minimal_until.is_some() && !awaited.is_empty() {
+                true => BTreeMap::new(),
+                false => self.tally.lock().list_missing_voters(indices),
+            };
             for (peer_id, stored_indices) in missing_voters {
                 let voter = self.find_holder(peer_id);
                 let revote_count = revote_counts.entry(peer_id).or_default();

@@ -157,6 +157,7 @@ pub(crate) struct Writes {
     /// One permit per byte of client requests.
     submission_permits: Semaphore,
     attempt_permits: Semaphore,
+    last_attempt_time: Mutex<Option<tokio::time::Instant>>,
     late_holders: Mutex<LateHolders>,
     obstacles: Mutex<Obstacles>,
     signing_clock: Mutex<SigningClock>,
@@ -191,6 +192,7 @@ impl Writes {
             repair,
             submission_permits: Semaphore::new(MAX_SUBMITTED_BYTES),
             attempt_permits: Semaphore::new(MAX_ATTEMPT_COUNT),
+            last_attempt_time: Mutex::default(),
             late_holders: Mutex::default(),
             obstacles: Mutex::default(),
             signing_clock: Mutex::default(),

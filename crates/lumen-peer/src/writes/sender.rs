@@ -28,6 +28,8 @@ pub(super) struct BatchSender {
     pub relay: Option<mpsc::UnboundedSender<Acknowledgement>>,
     /// Whether this peer coordinates an exchange, whose author waits only briefly for the one response.
     pub is_exchange_coordinator: bool,
+    /// Whether the fan-out starts with only a quorum and one spare.
+    pub starts_minimal: bool,
     ballot_ranges: Vec<AddressRange>,
     pub nonce: Nonce,
     pub epoch: u64,
@@ -69,6 +71,7 @@ impl BatchSender {
             batch,
             relay: None,
             is_exchange_coordinator: false,
+            starts_minimal: false,
             ballot_ranges,
             nonce,
             epoch: writes.membership.get_neighborhood().epoch,
@@ -102,7 +105,7 @@ impl BatchSender {
     }
 
     /// Counts the response to a request for the records at `request_indices`. Only peers from the
-    /// own look-ups count, so a coordinator cannot invent replicas.
+    /// own look-ups count, so a coordinator cannot invent replicas. Only the author verifies signatures.
     pub fn count_response(&self, response: Response, request_indices: &[usize]) {
         for acknowledgement in response.into_acknowledgements() {
             let replica = &acknowledgement.replica;
@@ -117,14 +120,15 @@ impl BatchSender {
             if is_known
                 && self.is_current()
                 && !self.is_finished()
-                && acknowledgement.verify(&self.nonce, &self.batch.ids, &indices)
+                && (self.is_coordinator()
+                    || acknowledgement.verify(&self.nonce, &self.batch.ids, &indices))
             {
                 self.add_acknowledgement(acknowledgement, request_indices);
             }
         }
     }
 
-    /// Counts an acknowledgement that is verified, or this peer's.
+    /// Counts an acknowledgement without any check.
     pub fn add_acknowledgement(&self, acknowledgement: Acknowledgement, request_indices: &[usize]) {
         let indices = acknowledgement.select_indices(request_indices);
         if acknowledgement.has_retraction && self.relay.is_none() {

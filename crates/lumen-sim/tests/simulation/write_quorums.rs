@@ -208,6 +208,18 @@ fn leaving_peers_keep_copies_if_too_few_others_are_reachable() {
 }
 
 #[test]
+fn busy_holder_saves_its_own_write_in_one_round_trip() {
+    run_simulation(9, async |simulation| {
+        let peers = start_ring(&simulation, 9).await;
+        for index in 0..40 {
+            let author = &peers[index % peers.len()];
+            let latency = measure_save(author, &simulation.create_records(1, 300)).await;
+            assert!(latency < Duration::from_millis(120), "{index}: {latency:?}");
+        }
+    });
+}
+
+#[test]
 fn dead_voters_delay_no_small_write_and_no_large_one_for_long() {
     run_simulation(4, async |simulation| {
         let peers = start_ring(&simulation, 9).await;
