@@ -54,6 +54,9 @@ impl Attempt {
             batch,
         );
         sender.temporary_holders = temporary_holders;
+        if sender.batch.is_short() {
+            writes.ingest.arrivals.count_own_short_write();
+        }
         sender.starts_minimal = can_coordinate(writes, &sender.batch);
         let (has_ended, sender) = (sender.updates.subscribe(), Arc::new(sender));
         let mut neighborhood = writes.membership.watch_neighborhood();
@@ -109,14 +112,15 @@ impl Attempt {
     }
 }
 
-/// Whether a busy author is as good a coordinator as any: it holds the records, so it knows their
-/// voters and its routes to them are in use.
+/// Whether a busy author is as good a coordinator as any: it is a public holder of the records. Other
+/// holders coordinate too rarely to batch their pushes.
 fn can_coordinate(writes: &Writes, batch: &Batch) -> bool {
     let range = writes.slice.get_slice().range();
     let previous_time = writes.last_attempt_time.lock().replace(Instant::now());
     batch.is_short()
         && writes.is_busy()
         && !writes.network.is_saturated()
+        && writes.membership.get_own_record().address.is_public
         && previous_time.is_none_or(|time| time.elapsed() >= MIN_COORDINATING_INTERVAL)
         && (batch.ids.iter()).all(|id| range.contains(id.address()) && !writes.has_copies(id))
 }
@@ -131,9 +135,6 @@ impl BatchSender {
         let (resent_indices, new_indices): (Vec<_>, Vec<_>) = (0..self.batch.ids.len())
             .partition(|&index| !skips_offer && writes.has_copies(&self.batch.ids[index]));
         let attempt_count = MAX_ATTEMPT_COUNT - writes.attempt_permits.available_permits();
-        if is_short {
-            writes.ingest.arrivals.count_own_short_write();
-        }
         let sending = async {
             // Otherwise the fan-out from here saves a round trip, and nothing lacks the capacity for it.
             if !is_short

@@ -208,7 +208,7 @@ fn leaving_peers_keep_copies_if_too_few_others_are_reachable() {
 }
 
 #[test]
-fn busy_holder_saves_its_own_write_in_one_round_trip() {
+fn busy_public_holder_saves_its_own_write_in_one_round_trip() {
     run_simulation(9, async |simulation| {
         let peers = start_ring(&simulation, 9).await;
         for index in 0..40 {
