@@ -17,7 +17,7 @@ use super::comparison::DroppedRow;
 use super::datasets::NamedLines;
 use super::formats::InputFile;
 use super::locations::RowLocations;
-use super::submission::{BATCH_BYTES, read_batch};
+use super::submission::iter_batches;
 use super::{
     FileSummary, ImportFormat, ImportOptions, MIN_ROWS_PER_JOB, TableSummary, format_count,
 };
@@ -58,15 +58,10 @@ pub struct ValidatedFile {
 impl ValidatedFile {
     /// Passes all entries to `visit_batch`, and rewinds them.
     pub fn read_batches(&self, mut visit_batch: impl FnMut(&[Bytes])) -> io::Result<()> {
-        let mut reader = BufReader::new(&self.entries);
-        loop {
-            let mut batch = Vec::new();
-            read_batch(&mut reader, &mut batch, BATCH_BYTES)?;
-            if batch.is_empty() {
-                return reader.rewind();
-            }
-            visit_batch(&batch);
+        for batch in iter_batches(BufReader::new(&self.entries)) {
+            visit_batch(&batch?);
         }
+        (&self.entries).rewind()
     }
 
     /// Applies `convert` in parallel to each row's index and payload, and visits the results in order.

@@ -14,6 +14,7 @@ import { initializeRecordSearch } from "./record-search.js";
 import { initializeRegions, updateRegions } from "./regions.js";
 import { renderNeighbors, renderRing } from "./ring.js";
 import { updateTraffic } from "./traffic.js";
+import { initializeDatasets } from "./withdrawal.js";
 
 const POLL_INTERVAL_MS = 1000;
 const CATCH_UP_POLL_INTERVAL_MS = 250;
@@ -36,7 +37,7 @@ async function updatePanels() {
   updateRegions(status);
   updateCoverage(status, peers);
   updateOwnRecords(status);
-  updateLookup();
+  updateLookup(status);
   updatedAt = Date.now();
   return status;
 }
@@ -67,6 +68,7 @@ async function pollPeer() {
 
 initializeAuthorRecords();
 initializeCoverage();
+initializeDatasets();
 initializeLookup();
 initializeOwnRecords();
 initializeRecordSearch();

@@ -32,8 +32,8 @@ IdRange = tuple[str, int]
 
 def walk_ring(
     request_page: Callable[[Parameters, bytes], httpx.Response], known_ids: IdList
-) -> Iterator[bytes]:
-    """Yields the body of each page. Raises `IncompleteListingError` at the end if needed."""
+) -> Iterator[httpx.Response]:
+    """Yields each page. Raises `IncompleteListingError` at the end if needed."""
     is_closed = threading.Event()
     max_id_count = MAX_KNOWN_ID_COUNT
 
@@ -43,7 +43,8 @@ def walk_ring(
         pages: list[httpx.Response] = []
         first_id, last_address = id_range
         while sum(len(page.content) for page in pages) < MAX_BUFFERED_BYTES:
-            start_index = bisect.bisect_left(known_ids, bytes.fromhex(first_id))
+            # A retraction from `first_id` on can name a lower ID with its address.
+            start_index = bisect.bisect_left(known_ids, bytes.fromhex(first_id[:8]))
             id_limit = max_id_count
             page_last_address = _limit_address(last_address, known_ids, start_index + id_limit)
             end_index = _count_ids_through(known_ids, page_last_address)
@@ -87,7 +88,7 @@ def walk_ring(
     executor = ThreadPoolExecutor(CONCURRENT_RANGE_COUNT)
     try:
         for page in read_ranges(_split_ring(known_ids)):
-            yield page.content
+            yield page
             for fields in json.loads(page.headers["lumen-uncovered-ranges"]):
                 _append_range(uncovered_ranges, fields["start"], fields["length"])
     finally:

@@ -34,7 +34,7 @@ use std::path::Path;
 use anyhow::{Context, bail, ensure};
 use flate2::read::MultiGzDecoder;
 use indicatif::ProgressBar;
-use lumen_core::{RECORD_VERSION, Timestamp};
+use lumen_core::{RECORD_VERSION, RETRACTION_VERSION, Timestamp};
 
 use super::rows::RowCollector;
 use super::{ImportFormat, ImportOptions, Question, QuestionKind, ValidatedFile, start_phase};
@@ -199,8 +199,10 @@ fn read_prefix(source: impl Read) -> io::Result<Vec<u8>> {
 
 fn is_backup(prefix: &[u8]) -> bool {
     let first_entry = read_entry(&mut &prefix[..]).ok().flatten();
-    matches!(prefix, [0, 0 | 1, _, _, RECORD_VERSION, ..])
-        || first_entry.is_some_and(|entry| BackupMarker::from_entry(&entry).is_some())
+    matches!(
+        prefix,
+        [0, 0 | 1, _, _, RECORD_VERSION | RETRACTION_VERSION, ..]
+    ) || first_entry.is_some_and(|entry| BackupMarker::from_entry(&entry).is_some())
 }
 
 fn recognize_signature(prefix: &[u8]) -> Result<Signature, Question> {

@@ -5,6 +5,7 @@ use std::io::ErrorKind;
 use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use lumen_client::ClientError;
 use lumen_peer::reads::ReadError;
 use lumen_peer::replication::SyncError;
 use lumen_peer::ring_recovery::PartitionSuspected;
@@ -12,7 +13,7 @@ use lumen_peer::writes::WriteError;
 use lumen_query::QueryError;
 use lumen_store::StoreError;
 
-use super::{ErrorDetail, ErrorResponse};
+use super::{DecodedRetraction, ErrorDetail, ErrorResponse};
 
 /// Why a whole request failed.
 #[derive(Debug, thiserror::Error)]
@@ -29,6 +30,8 @@ pub(super) enum ApiError {
     Forbidden(&'static str),
     #[error("{0}")]
     NotFound(String),
+    #[error("{}", ClientError::Withdrawn(.0.clone()))]
+    Withdrawn(Vec<DecodedRetraction>),
     #[error("the path does not support this method")]
     MethodNotAllowed,
     #[error(
@@ -60,6 +63,7 @@ impl IntoResponse for ApiError {
             Self::Unauthorized => (StatusCode::UNAUTHORIZED, "unauthorized"),
             Self::Forbidden(_) => (StatusCode::FORBIDDEN, "forbidden"),
             Self::NotFound(_) => (StatusCode::NOT_FOUND, "not_found"),
+            Self::Withdrawn(_) => (StatusCode::GONE, "withdrawn"),
             Self::MethodNotAllowed => (StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed"),
             Self::PartitionSuspected(_) => (StatusCode::CONFLICT, "partition_suspected"),
             Self::RequestTimeout => (StatusCode::REQUEST_TIMEOUT, "request_timeout"),
@@ -97,16 +101,33 @@ impl IntoResponse for ApiError {
         };
         let headers = extra_header.map(|header| [header]);
         // The server closes a connection with an unread body, so the client must not reuse it.
-        let may_leave_body_unread = status.is_client_error() && status != StatusCode::NOT_FOUND;
+        let may_leave_body_unread =
+            status.is_client_error() && !matches!(status, StatusCode::NOT_FOUND | StatusCode::GONE);
         let closure = may_leave_body_unread.then_some([(header::CONNECTION, "close")]);
-        (status, headers, closure, Json(ErrorResponse { error })).into_response()
+        let retractions = match self {
+            Self::Withdrawn(retractions) => retractions,
+            _ => Vec::new(),
+        };
+        (
+            status,
+            headers,
+            closure,
+            Json(ErrorResponse { error, retractions }),
+        )
+            .into_response()
     }
 }
 
 impl From<ReadError> for ApiError {
     fn from(error: ReadError) -> Self {
         match error {
-            ReadError::NotFound | ReadError::Withdrawn(_) => Self::NotFound(error.to_string()),
+            ReadError::NotFound => Self::NotFound(error.to_string()),
+            ReadError::Withdrawn(records) => Self::Withdrawn(
+                records
+                    .iter()
+                    .filter_map(DecodedRetraction::from_record)
+                    .collect(),
+            ),
             ReadError::Unavailable => Self::Unavailable(error.to_string()),
             ReadError::Overloaded => Self::Overloaded,
         }

@@ -16,10 +16,12 @@ use parquet::schema::types::{ColumnDescPtr, Type};
 use rayon::prelude::*;
 
 use super::table::{TIMESTAMP_COLUMN_INDEX, Table};
+use crate::client::types::DecodedRetraction;
 
 /// A row group has about 32 MiB of records.
 const JOBS_PER_ROW_GROUP: usize = 128;
 const FIELDS_KEY: &str = "lumen.fields";
+const RETRACTIONS_KEY: &str = "lumen.retractions";
 const TEXT_COPIES_KEY: &str = "lumen.text_copies";
 
 /// Consecutive cells of one column. Only the values of its type are used.
@@ -76,7 +78,7 @@ impl ColumnValues {
 
 /// How much work a table is worth.
 #[derive(Clone, Copy)]
-pub(super) enum Destination {
+pub(super) enum Destination<'a> {
     /// The rows of a row group are parsed in parallel, and its columns are then compressed in parallel.
     File,
     /// One thread and no compression, whose setup would take most of a small page's CPU time.
@@ -84,6 +86,8 @@ pub(super) enum Destination {
         /// Appends a text copy of each column with another inferred type. The file's metadata lists
         /// the indexes of those columns under [`TEXT_COPIES_KEY`].
         copies_text: bool,
+        /// The file's metadata has them under [`RETRACTIONS_KEY`], unless there are none.
+        retractions: &'a [DecodedRetraction],
     },
 }
 
@@ -99,7 +103,10 @@ pub(super) fn write_table(
     };
     let mut header = table.build_header(|name: Cow<str>| name);
     let (mut copied_indexes, mut metadata) = (Vec::new(), None);
-    if let Destination::ApiPage { copies_text: true } = destination {
+    if let Destination::ApiPage {
+        copies_text: true, ..
+    } = destination
+    {
         for (index, name) in table.iter_converted_columns() {
             header.append_column(format!("{name}:text"), ColumnType::Text);
             copied_indexes.push(index);
@@ -109,6 +116,14 @@ pub(super) fn write_table(
             KeyValue::new(TEXT_COPIES_KEY.into(), value),
             KeyValue::new(FIELDS_KEY.into(), table.describe_fields()),
         ]);
+    }
+    if let Destination::ApiPage {
+        retractions: retractions @ [_, ..],
+        ..
+    } = destination
+    {
+        let entry = KeyValue::new(RETRACTIONS_KEY.into(), serde_json::to_string(retractions)?);
+        metadata.get_or_insert_default().push(entry);
     }
     let types = Vec::from_iter(header.columns.iter().map(|(_, column_type)| *column_type));
     let fields = (header.columns.iter().enumerate())

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use fs_err::{File, PathExt};
-use lumen_core::IdPrefix;
+use lumen_core::{IdPrefix, Record};
 use lumen_store::platform::{rename_file, sync_file, truncate_appended_file};
 use serde::{Deserialize, Serialize};
 use tempfile::TempPath;
@@ -84,6 +84,9 @@ impl PartialFile {
             );
             open_for_appending(&marker_path)?;
         }
+        // Only a new walk tells which records of a manifest were withdrawn.
+        let is_resumable = query.source_manifest_path.is_none();
+        let checkpoint = checkpoint.filter(|_| is_resumable);
         truncate_appended_file(
             &file,
             checkpoint
@@ -150,6 +153,14 @@ impl PartialFile {
         HashingWriter(&merged_file, &mut self.hasher).write_all(&header)?;
         self.resumption = Some((resumed, merged_file));
         Ok(Some(ids))
+    }
+
+    /// Makes the next page omit the targets of its `retractions` from the interrupted export.
+    pub fn omit_withdrawn_records(&mut self, retractions: &[Record]) {
+        if let Some((resumed, _)) = &mut self.resumption {
+            let retractions = retractions.iter().filter_map(Record::retraction);
+            resumed.withdrawn_ids = retractions.map(|it| it.target).collect();
+        }
     }
 
     /// Appends the encoded page that ends before `next_id`. Returns how many records of the

@@ -93,6 +93,7 @@ impl ExportSelection {
             area: filter.area,
             equalities: filter.equalities,
             ranges: filter.ranges,
+            retractions: Some(true),
             ..ListParameters::default()
         };
         RingWalk::new(client, Listing::Network(Box::new(parameters)))
@@ -168,7 +169,10 @@ impl ExportQuery {
                 .format
                 .encode_marker(BackupMarker::Incomplete { has_cursor });
         }
-        footer.extend(self.format.encode_trailer(report.record_count));
+        footer.extend(
+            self.format
+                .encode_trailer(report.record_count + report.retraction_count),
+        );
         footer
     }
 
