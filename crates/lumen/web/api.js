@@ -17,12 +17,12 @@ export const sleep = (milliseconds) => new Promise((resolve) => setTimeout(resol
  */
 export async function sendRequest(path, options = {}, token = sessionStorage.getItem(TOKEN_KEY)) {
   const headers = { Authorization: `Bearer ${token}`, Accept: "application/json" };
-  const { code, message, body } = await fetch(path, { signal: AbortSignal.timeout(TIMEOUT_MS), ...options, headers, cache: "no-store" })
-    .then(async (response) => (response.ok ? { body: await response.json() } : (await response.json()).error))
+  const { code, message, body, retractions } = await fetch(path, { signal: AbortSignal.timeout(TIMEOUT_MS), ...options, headers, cache: "no-store" })
+    .then(async (response) => (response.ok ? { body: await response.json() } : response.json().then(({ error, ...details }) => ({ ...error, ...details }))))
     .catch(() => ({ code: "unreachable" }));
   if (!code) return body;
   const fallback = `The peer reports: ${message}. Run \`lumen status\` for the cause, then try again.`;
-  throw Object.assign(new Error(options.messages?.[code] ?? ERROR_MESSAGES[code] ?? fallback), { code });
+  throw Object.assign(new Error(options.messages?.[code] ?? ERROR_MESSAGES[code] ?? fallback), { code, retractions });
 }
 
 /** Exchanges the login code in the URL, if there is one, for a session token. Returns whether it did. */

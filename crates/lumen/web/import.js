@@ -226,7 +226,8 @@ function describeUpload() {
 }
 
 function createOutcome(entry) {
-  return createElement("p", { id: "import-outcome", class: `notice ${entry.state}` }, describeImport(entry));
+  const withdrawnCount = upload.report?.withdrawn_count;
+  return createElement("p", { id: "import-outcome", class: `notice ${entry.state}` }, describeImport(entry), withdrawnCount > 0 ? ` ${formatQuantity(withdrawnCount, "record")} withdrawn.` : "");
 }
 
 /** Offers the choices that the command line prints. A choice changes the form and previews again. */
@@ -264,8 +265,11 @@ function createPreview(preview) {
   if (submissionCount > 0) {
     const includesPrivateData = Object.entries(options).some(([name, value]) => name.startsWith("private") && value === "include");
     const scope = includesPrivateData ? ", including the private data," : "";
-    const warning = `Publication cannot be undone. Every member of the network can read these records${scope} and nobody can delete them.`;
-    elements.push(createNotice(scope ? "error" : "", warning), createButton({ class: "primary" }, `Publish ${formatQuantity(submissionCount, "record")}`, publish));
+    const warning = `Every member of the network can read these records${scope} and a withdrawal does not reach their copies.`;
+    const label = `Publish ${formatQuantity(submissionCount, "record")}${report.withdrawn_count > 0 ? ` and withdraw ${formatCount(report.withdrawn_count)}` : ""}`;
+    elements.push(createNotice(scope ? "error" : "", warning), createButton({ class: "primary" }, label, publish));
+  } else if (report.withdrawn_count > 0) {
+    elements.push(createButton({ class: "primary" }, `Withdraw ${formatQuantity(report.withdrawn_count, "record")}`, publish));
   } else if (imports.some((entry) => entry.state === "unfinished" && mayBeSameFile(entry, preview))) {
     // An import can stop after its last row is stored. Repeating it publishes nothing, and records that.
     elements.push(createButton({ class: "primary" }, "Record this file as fully imported", publish));

@@ -8,16 +8,17 @@ import json
 import os
 import re
 import time
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal
 
 import httpx
 
 from .cursor import Cursor, IdList
-from .errors import LumenError
-from .record import Record, decode_record_stream, encode_record_stream
+from .errors import LumenError, WithdrawnError
+from .record import Record, decode_record_stream, encode_record_stream, parse_retraction
 from .ring_walk import walk_ring
 from .selection import Filter, Parameters, Selection, list_texts
 
@@ -52,6 +53,16 @@ class WriteResult:
     status: Literal["saved", "pending", "refused", "lost"]
     replicas: tuple[Replica, ...]
     error: LumenError | None
+
+
+@dataclass
+class ListingReport:
+    """What a listing has found beside its records."""
+
+    # For each filtered field, the records in the scope that have no usable value.
+    missing_counts: Counter[str] = field(default_factory=Counter)
+    # The retractions of the cursor's records since the last listing that had a report.
+    retractions: list[Record] = field(default_factory=list)
 
 
 class Client:
@@ -130,6 +141,19 @@ class Client:
                         raise ValueError(f"expected result {record.id}, got {results[-1].id}")
         return results
 
+    def withdraw_records(
+        self, ids: Iterable[str] = (), *, dataset: str | None = None, timeout_s: float = 3600.0
+    ) -> dict[str, int]:
+        """Withdraws records of the peer's key, and returns the fields of `POST /v1/withdrawals`.
+
+        Copies that others have exported stay. For another key, write `AuthorKey.sign_retraction`.
+        """
+        record_ids = [ids] if isinstance(ids, str) else list(ids)
+        body = json.dumps({"ids": record_ids, "dataset": dataset}).encode()
+        response = self._send_request("POST", "/v1/withdrawals", None, body, timeout_s)
+        with _convert_parse_errors():
+            return dict(response.json())
+
     def get_write_result(self, record_id: str) -> WriteResult | None:
         """Returns the state of an earlier write, or `None` if this peer never took the record."""
         response = self._get_by_id("/v1/writes", record_id)
@@ -137,7 +161,10 @@ class Client:
             return None if response is None else _parse_write_result(response.json())
 
     def read_record(self, record_id: str) -> Record | None:
-        """Returns `None` for a confirmed absence. An unconfirmed one raises `unavailable`."""
+        """Returns `None` for a confirmed absence. An unconfirmed one raises `unavailable`.
+
+        Raises `WithdrawnError` if the record was withdrawn.
+        """
         response = self._get_by_id("/v1/records", record_id)
         if response is None:
             return None
@@ -154,18 +181,22 @@ class Client:
         author: str | None = None,
         filter: Filter | None = None,
         cursor: Cursor | None = None,
+        report: ListingReport | None = None,
     ) -> Iterator[Record]:
         """Yields the network's records with timestamps in `[since_us, until_us)`, in ID order.
 
         `author` is a public key or `"me"`. The records in `cursor` are omitted, and each new one is
-        added to it when the caller asks for the next.
+        added to it when the caller asks for the next. `report` gets the other results.
 
         Raises `IncompleteListingError` after the last record if any range was uncovered.
         """
         with _use_cursor(cursor):
             selection = self._build_selection(since_us, until_us, author, filter)
-            for page in self._list_pages(selection, cursor, RECORD_STREAM_MEDIA_TYPE, {}):
+            for page in self._list_pages(selection, cursor, report, RECORD_STREAM_MEDIA_TYPE, {}):
                 for record in decode_record_stream(page):
+                    if record.target is not None:
+                        _add_retraction(record, cursor, report)
+                        continue
                     yield record
                     if cursor is not None:
                         cursor.add_id(record.id)
@@ -179,6 +210,7 @@ class Client:
         author: str | None = None,
         filter: Filter | None = None,
         cursor: Cursor | None = None,
+        report: ListingReport | None = None,
     ) -> "pyarrow.Table":
         """Returns the records of `list_records` as the table of a Parquet export. Needs `pyarrow`.
 
@@ -188,14 +220,18 @@ class Client:
         Raises `IncompleteListingError` if any range was uncovered, and adds nothing to `cursor`.
         """
         with _use_cursor(cursor):
-            from .table import join_pages
+            from .table import Page, join_pages
 
             selection = self._build_selection(since_us, until_us, author, filter)
             names = None if columns is None else list_texts("columns", columns)
             if names is not None and not isinstance(columns, str):
                 names = [name.replace(",", "\\,") for name in names]
             layout: Parameters = {"columns": names, "text_copies": "true"}
-            table = join_pages(self._list_pages(selection, cursor, PARQUET_MEDIA_TYPE, layout))
+            contents = self._list_pages(selection, cursor, report, PARQUET_MEDIA_TYPE, layout)
+            pages = [Page(content) for content in contents]
+            table = join_pages(pages)
+            for fields in itertools.chain.from_iterable(page.retractions for page in pages):
+                _add_retraction(parse_retraction(fields), cursor, report)
         if cursor is not None:
             for record_id in table["record_id"].to_pylist():
                 cursor.add_id(record_id)
@@ -215,10 +251,13 @@ class Client:
         self,
         selection: Selection,
         cursor: Cursor | None,
+        report: ListingReport | None,
         media_type: str,
         layout: Parameters,
     ) -> Iterator[bytes]:
         query = {**selection.build_parameters(), **layout}
+        if cursor is not None and report is not None:
+            query["retractions"] = "true"
 
         def request_page(position: Parameters, known_ids: bytes) -> httpx.Response:
             method, path = ("POST", "/v1/new-records") if known_ids else ("GET", "/v1/records")
@@ -229,7 +268,11 @@ class Client:
             return response
 
         known_ids = IdList(b"") if cursor is None else cursor.start_listing(selection)
-        return walk_ring(request_page, known_ids)
+        for page in walk_ring(request_page, known_ids):
+            if report is not None:
+                counts = json.loads(page.headers.get("lumen-missing-counts", "{}"))
+                report.missing_counts.update(counts)
+            yield page.content
 
     def _get_by_id(self, path: str, record_id: str) -> httpx.Response | None:
         _check_hex_digits("record_id", record_id)
@@ -294,9 +337,22 @@ class Client:
             return response
         try:
             api_error = _parse_error(response.json()["error"])
+            if api_error.code == "withdrawn":
+                retractions = map(parse_retraction, response.json()["retractions"])
+                api_error = WithdrawnError(api_error.message, list(retractions))
         except (ValueError, KeyError, TypeError):
             api_error = LumenError("invalid_response", f"HTTP status {response.status_code}")
         raise api_error
+
+
+def _add_retraction(record: Record, cursor: Cursor | None, report: ListingReport | None) -> None:
+    if cursor is None or report is None or record.target is None:
+        raise LumenError("invalid_response", f"the retraction {record.id} was not requested")
+    if cursor.has_saved_id(record.target):
+        report.retractions.append(record)
+    cursor.add_id(record.id)
+    # No later listing then takes the target from a holder that lacks the retraction.
+    cursor.add_id(record.target)
 
 
 @contextlib.contextmanager

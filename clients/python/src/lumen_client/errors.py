@@ -1,6 +1,9 @@
 """The exceptions of this package."""
 
-from typing import Any, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+if TYPE_CHECKING:
+    from .record import Record
 
 
 class LumenError(Exception):
@@ -16,6 +19,17 @@ class LumenError(Exception):
 
     def __reduce__(self) -> tuple[Any, ...]:
         return type(self), (self.code, self.message), vars(self)
+
+
+class WithdrawnError(LumenError):
+    """The record is gone. Trust only those `retractions` whose author you expect."""
+
+    def __init__(self, message: str, retractions: "list[Record]") -> None:
+        super().__init__("withdrawn", message)
+        self.retractions = retractions
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return type(self), (self.message, self.retractions), vars(self)
 
 
 class AddressRange(NamedTuple):

@@ -31,6 +31,7 @@ const PARTITION_LENGTH: u64 = RING_LENGTH / PARTITION_COUNT;
 const HASH_CONTEXT: &str = "lumen import cache 16";
 /// The digest of a record that is no row of the author.
 pub const NO_DIGEST: u64 = 0;
+pub const RETRACTION_DIGEST: u64 = 1;
 
 /// An ID and its digest.
 pub type CacheEntry = (IdPrefix, u64);
@@ -112,6 +113,7 @@ impl DigestCache {
         let payload = (record.author() == self.author).then(|| record.payload());
         let members = payload.and_then(Members::from_payload);
         let digest = members.map(|members| RowIdentity::from_members(&members, &[], &[]).digest);
+        let digest = digest.or(record.retraction().map(|_| RETRACTION_DIGEST));
         (record.id().prefix(), digest.unwrap_or(NO_DIGEST))
     }
 

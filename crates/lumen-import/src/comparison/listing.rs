@@ -9,11 +9,11 @@ use lumen_client::data_directory::is_author_key_imported;
 use lumen_client::ring_walk::{Listing, RingWalk};
 use lumen_client::types::{ListParameters, WriteListParameters};
 use lumen_client::{Client, ClientError, retry_while_overloaded};
-use lumen_core::{IdPrefix, RING_LENGTH, Record};
+use lumen_core::{IdPrefix, PublicKey, RING_LENGTH, Record};
 use tokio::task::block_in_place;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::digest_cache::{DigestCache, NO_DIGEST, PARTITION_COUNT};
+use super::digest_cache::{DigestCache, NO_DIGEST, PARTITION_COUNT, RETRACTION_DIGEST};
 use super::published_rows::{PublishedRows, SAMPLE_RECORD_COUNT};
 use super::stamp::{commit_stamp, invalidate_stamp, is_stamp_valid, prepare_stamp};
 use super::{Comparison, ImportPlan};
@@ -52,7 +52,7 @@ impl RecordLister<'_> {
         }
         let searches_network = match options.duplicate_check {
             Some(scope) => scope == DuplicateCheck::Network,
-            None => is_author_key_imported(directory)? || !is_stamp_valid(directory),
+            None => needs_network_search(directory)?,
         };
         let min_record_count =
             MIN_RECORDS_PER_ROW_FOR_SELECTION * file_rows.identities.len() as u64;
@@ -133,10 +133,8 @@ impl RecordLister<'_> {
     async fn read_rows(&self, scope: Scope) -> anyhow::Result<(PublishedRows, bool)> {
         start_phase(self.progress, "Comparing", RING_LENGTH);
         let (file_rows, member_ids) = (&self.comparison.file_rows, &self.comparison.member_ids);
-        let mut rows = PublishedRows {
-            dataset_sample_ids: self.comparison.dataset_sample_ids.clone(),
-            ..Default::default()
-        };
+        let mut rows = PublishedRows::default();
+        rows.dataset_sample_ids = self.comparison.dataset_sample_ids.clone();
         let (ids, total_count) = match scope {
             Scope::Selection => Some(self.select_records().await?).unzip(),
             _ => (None, None),
@@ -146,7 +144,7 @@ impl RecordLister<'_> {
             ids: ids.map(Into::into),
         };
         let (mut own_ids, mut has_remote_rows) = (IdSet::default(), false);
-        self.visit_records(listing, |records| {
+        self.visit_records(Some(listing), |records| {
             if scope == Scope::Network {
                 own_ids.extend(records.iter().map(|record| record.id().prefix()));
             }
@@ -154,12 +152,7 @@ impl RecordLister<'_> {
         })
         .await?;
         if scope == Scope::Network {
-            start_phase(self.progress, "Searching the network", RING_LENGTH);
-            let listing = Listing::Network(Box::new(ListParameters {
-                author: Some(self.cache.author),
-                ..ListParameters::default()
-            }));
-            self.visit_records(listing, |mut records| {
+            self.visit_records(None, |mut records| {
                 records.retain(|record| !own_ids.contains(&record.id().prefix()));
                 has_remote_rows |= !records.is_empty();
                 rows.add_records(&records, file_rows, member_ids);
@@ -184,6 +177,8 @@ impl RecordLister<'_> {
         let (mut ids, mut total_count) = (Vec::new(), 0);
         while let Some(result) = partitions.next().await {
             let mut entries = result??;
+            let retractions = entries.extract_if(.., |(_, digest)| *digest == RETRACTION_DIGEST);
+            ids.extend(retractions.map(|(id, _)| id));
             entries.retain(|(_, digest)| *digest != NO_DIGEST);
             if comparison.may_ask_about_copy() && total_count < SAMPLE_RECORD_COUNT {
                 entries.sort_unstable();
@@ -202,27 +197,62 @@ impl RecordLister<'_> {
         Ok((ids, total_count))
     }
 
-    /// Passes each page of the author's records to `visit_page`, which may block.
     async fn visit_records(
         &self,
-        listing: Listing,
-        mut visit_page: impl FnMut(Vec<Record>),
+        listing: Option<Listing>,
+        visit_page: impl FnMut(Vec<Record>),
     ) -> anyhow::Result<()> {
-        let mut walk = RingWalk::new(self.client, listing);
-        while let Some(mut page) = walk.read_page().await? {
-            if let Some(range) = page.uncovered_ranges.first() {
-                return Err(ClientError::Uncovered(*range)).context(
-                    "nothing was published, because the author's earlier records cannot all be listed. \
-                     Retry later, or pass --duplicate-check local if no other peer has imported these rows",
-                );
-            }
-            let position = page.next_cursor.map(|cursor| cursor.address().into());
-            self.progress.set_position(position.unwrap_or(RING_LENGTH));
-            (page.records).retain(|record| record.author() == self.cache.author);
-            block_in_place(|| visit_page(page.records));
-        }
-        Ok(())
+        let result = visit_author_records(
+            self.client,
+            self.cache.author,
+            listing,
+            self.progress,
+            visit_page,
+        )
+        .await;
+        result.map_err(|error| match error.downcast_ref() {
+            Some(ClientError::Uncovered(_)) => error.context(
+                "nothing was published, because the author's earlier records cannot all be listed. \
+                 Retry later, or pass --duplicate-check local if no other peer has imported these rows",
+            ),
+            _ => error,
+        })
     }
+}
+
+/// Whether the author may have records that the peer in `data_directory` lacks.
+pub fn needs_network_search(data_directory: &Path) -> anyhow::Result<bool> {
+    Ok(is_author_key_imported(data_directory)? || !is_stamp_valid(data_directory))
+}
+
+/// Passes each page of the records and retractions of `author` to `visit_page`, which may block. They are
+/// those of the peer's `listing`, or else those of the network.
+pub async fn visit_author_records(
+    client: &Client,
+    author: PublicKey,
+    listing: Option<Listing>,
+    progress: &ProgressBar,
+    mut visit_page: impl FnMut(Vec<Record>),
+) -> anyhow::Result<()> {
+    let listing = listing.unwrap_or_else(|| {
+        start_phase(progress, "Searching the network", RING_LENGTH);
+        Listing::Network(Box::new(ListParameters {
+            author: Some(author),
+            retractions: Some(true),
+            ..ListParameters::default()
+        }))
+    });
+    let mut walk = RingWalk::new(client, listing);
+    while let Some(mut page) = walk.read_page().await? {
+        if let Some(range) = page.uncovered_ranges.first() {
+            bail!(ClientError::Uncovered(*range));
+        }
+        let position = page.next_cursor.map(|cursor| cursor.address().into());
+        progress.set_position(position.unwrap_or(RING_LENGTH));
+        page.records.retain(|record| record.author() == author);
+        block_in_place(|| visit_page(page.records));
+    }
+    Ok(())
 }
 
 pub async fn list_pending_ids(client: &Client) -> anyhow::Result<IdSet> {

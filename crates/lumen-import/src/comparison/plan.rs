@@ -2,11 +2,12 @@
 //!
 //! Only the records say what is published, so nothing can disagree with them after a crash.
 
-use lumen_core::{IdPrefix, Timestamp};
+use lumen_core::{IdPrefix, RecordId, Timestamp};
 use rayon::prelude::*;
 
 use super::Comparison;
 use super::copy_hint::{SimilarDataset, find_similar_dataset};
+use super::corrections::find_corrections;
 use super::published_rows::{MAX_EXAMPLE_COUNT, PublishedRow, PublishedRows};
 use crate::datasets::{IdSet, NO_TAG, Owners};
 
@@ -29,7 +30,11 @@ pub struct ImportPlan {
     pub changed_indexes: Vec<usize>,
     /// The ascending indexes of the dropped private rows that are published.
     pub exposed_indexes: Vec<usize>,
-    /// The records of the dataset that the file lacks.
+    /// With `--replace`: the records to withdraw, each with the index of the row that corrects it.
+    pub withdrawals: Vec<(PublishedRow, Option<usize>)>,
+    /// With `--replace`: the record of each published row.
+    pub record_ids: Vec<Option<RecordId>>,
+    /// The records of the dataset that the file lacks, and that stay.
     pub missing_count: usize,
     pub missing_examples: Vec<String>,
     /// The records that join the dataset without being signed for it.
@@ -55,10 +60,13 @@ impl Comparison<'_> {
         pending_ids: &IdSet,
     ) -> anyhow::Result<ImportPlan> {
         let file_rows = &self.file_rows;
-        let other_rows = published.rows.iter().filter(|row| !row.is_member);
+        let replaces = file_rows.settings.options.replace;
+        // A holder, or this peer, may have a record until its retraction arrives.
+        (published.rows).retain(|row| !published.withdrawn_ids.contains(&row.get_id()));
+        let other_rows = (published.rows.iter()).filter(|row| !row.is_member || replaces);
         let samples = published.sample.iter().chain(&published.dataset_sample);
         let ids = other_rows
-            .map(|row| row.id)
+            .map(|row| row.get_id())
             .chain(samples.map(|entry| *entry.0));
         let owners = self.datasets.find_owners(&ids.collect())?;
         let mut plan = ImportPlan {
@@ -67,7 +75,13 @@ impl Comparison<'_> {
         };
         let mut rows = std::mem::take(&mut published.rows);
         let row_count = rows.len();
-        self.take_equal_rows(&mut rows, &owners, pending_ids, &mut plan);
+        self.take_equal_rows(
+            &mut rows,
+            &owners,
+            pending_ids,
+            &published.withdrawn_times,
+            &mut plan,
+        );
         plan.has_all_published_rows = row_count - rows.len() == published.total_count;
         if self.may_ask_about_copy() {
             plan.similar_dataset = find_similar_dataset(self, &published, &owners, &plan)?;
@@ -87,10 +101,17 @@ impl Comparison<'_> {
                 continue;
             }
             let key_index = row.key_index.map(|index| index as usize);
-            if let Some(index) = key_index {
+            // A record that an earlier dataset has too is withdrawn only for a change or a mark.
+            let is_shared = (self.get_owner(&owners, &row))
+                .is_some_and(|tag| tag != file_rows.settings.get_dataset_tag());
+            if replaces
+                && (row.key_index.or(row.dropped_index).is_some() || row.is_member && !is_shared)
+            {
+                plan.withdrawals.push((row, key_index));
+            } else if let Some(index) = key_index {
                 if plan.timestamp_offsets[index].take().is_some() {
                     plan.changed_indexes.push(index);
-                    plan.pending_ids.extend(pending_ids.get(&row.id));
+                    plan.pending_ids.extend(pending_ids.get(&row.get_id()));
                 }
             } else if let Some(index) = row.dropped_index {
                 plan.exposed_indexes.push(index as usize);
@@ -100,18 +121,45 @@ impl Comparison<'_> {
             } else {
                 continue;
             }
-            plan.adopted_ids.extend((!row.is_member).then_some(row.id));
+            plan.adopted_ids
+                .extend((!row.is_member).then_some(row.get_id()));
         }
+        self.pair_corrections(&published, &mut plan)?;
         plan.changed_indexes.sort_unstable();
         plan.exposed_indexes.sort_unstable();
         plan.exposed_indexes.dedup();
         Ok(plan)
     }
 
+    /// Gives the withdrawals of a file without a key their successors.
+    fn pair_corrections(
+        &self,
+        published: &PublishedRows,
+        plan: &mut ImportPlan,
+    ) -> std::io::Result<()> {
+        let (old_rows, successors): (Vec<_>, Vec<_>) = (plan.withdrawals.iter_mut())
+            .filter(|(row, _)| row.dropped_index.is_none())
+            .filter_map(|(row, successor)| {
+                Some((&published.missing_cells.get(&row.digest)?[..], successor))
+            })
+            .unzip();
+        if !old_rows.is_empty() {
+            let is_candidate = |index: usize| {
+                plan.record_ids[index].is_none_or(|id| {
+                    self.replacement_ids.contains(&id.prefix())
+                        && !published.successor_ids.contains(&id.prefix())
+                })
+            };
+            let indexes = find_corrections(&old_rows, self.file_rows.file, is_candidate)?;
+            std::iter::zip(successors, indexes).for_each(|(successor, index)| *successor = index);
+        }
+        Ok(())
+    }
+
     /// An import without a dataset is compared with all records alike.
     fn get_owner(&self, owners: &Owners, row: &PublishedRow) -> Option<u32> {
         let dataset = self.file_rows.settings.dataset.as_ref();
-        let tag = owners.get(&row.id).copied();
+        let tag = owners.get(&row.get_id()).copied();
         dataset.and(tag.filter(|&tag| tag != NO_TAG))
     }
 
@@ -121,6 +169,7 @@ impl Comparison<'_> {
         rows: &mut Vec<PublishedRow>,
         owners: &Owners,
         pending_ids: &IdSet,
+        withdrawn_times: &foldhash::HashSet<Timestamp>,
         plan: &mut ImportPlan,
     ) {
         let (identities, file) = (&self.file_rows.identities, self.file_rows.file);
@@ -128,13 +177,21 @@ impl Comparison<'_> {
         rows.par_sort_unstable_by(|left, right| {
             let get_rank = |row: &PublishedRow| {
                 let owner = self.get_owner(owners, row);
-                (!row.is_member, owner, pending_ids.contains(&row.id), row.id)
+                (
+                    !row.is_member,
+                    owner,
+                    pending_ids.contains(&row.get_id()),
+                    row.get_id(),
+                )
             };
             (left.digest.cmp(&right.digest)).then_with(|| get_rank(left).cmp(&get_rank(right)))
         });
         let mut row_indexes = Vec::from_iter(0..identities.len());
         row_indexes.par_sort_unstable_by_key(|&index| (identities[index].digest, index));
         plan.timestamp_offsets = vec![None; identities.len()];
+        if self.file_rows.settings.options.replace {
+            plan.record_ids = vec![None; identities.len()];
+        }
         let mut is_paired = vec![false; rows.len()];
         let get_digest = |index: usize| identities[index].digest;
         for indexes in row_indexes.chunk_by(|&left, &right| get_digest(left) == get_digest(right)) {
@@ -147,11 +204,14 @@ impl Comparison<'_> {
             for (&index, row) in indexes.iter().zip(matches.iter().filter(is_usable)) {
                 is_paired[start + paired_count] = true;
                 paired_count += 1;
-                plan.pending_ids.extend(pending_ids.get(&row.id));
+                if let Some(id) = plan.record_ids.get_mut(index) {
+                    *id = Some(row.record_id);
+                }
+                plan.pending_ids.extend(pending_ids.get(&row.get_id()));
                 if !row.is_member {
                     plan.equal_rows.push((index, self.get_owner(owners, row)));
-                    plan.adopted_ids.push(row.id);
-                    if !owners.contains_key(&row.id) {
+                    plan.adopted_ids.push(row.get_id());
+                    if !owners.contains_key(&row.get_id()) {
                         plan.unlogged_rows.push((index, row.timestamp));
                     }
                 }
@@ -162,8 +222,12 @@ impl Comparison<'_> {
             // Batches are sent concurrently, so an interrupted import can leave gaps in the offsets.
             let used_times = foldhash::HashSet::from_iter(matches.iter().map(|row| row.timestamp));
             let base = file.timestamps.get(indexes[0]).copied().flatten();
+            // The network never takes the bytes of a withdrawn record again.
             let is_free = |&offset: &u32| {
-                base.is_none_or(|base| !used_times.contains(&Timestamp(base.0 + i64::from(offset))))
+                let time = base.map(|base| Timestamp(base.0 + i64::from(offset)));
+                time.is_none_or(|time| {
+                    !used_times.contains(&time) && !withdrawn_times.contains(&time)
+                })
             };
             for (&index, offset) in indexes[paired_count..].iter().zip((0..).filter(is_free)) {
                 plan.timestamp_offsets[index] = Some(offset);

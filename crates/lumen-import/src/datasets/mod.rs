@@ -3,6 +3,7 @@
 mod named_lines;
 mod record_log;
 mod settings;
+mod withdrawn_rows;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -16,7 +17,8 @@ pub use named_lines::{NamedLines, hash_texts};
 use record_log::RecordLog;
 pub use record_log::{LOG_ENTRY_BYTES, NO_TAG};
 use serde::{Deserialize, Serialize};
-pub use settings::{MISSING_ROWS, Settings, WITHHELD_ROWS, WithheldColumns};
+pub use settings::{MISSING_ROWS, Settings, WITHDRAWN_ROWS, WITHHELD_ROWS, WithheldColumns};
+pub use withdrawn_rows::WithdrawnRows;
 
 use crate::columns::Column;
 use crate::files::{read_optional_file, replace_file};
@@ -54,6 +56,9 @@ pub struct Dataset {
     pub included_columns: BTreeSet<String>,
     /// The hash of the file that `--last-line` applied to.
     content_hash: Option<String>,
+    /// The tags of the interrupted imports with `--replace`. Their records
+    /// may be corrections whose predecessors are not yet withdrawn.
+    pub replacement_tags: Vec<u32>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -90,6 +95,13 @@ impl Datasets {
             record_log: RecordLog::new(data_directory),
             state: read_state().with_context(|| format!("cannot read {}. Restore it, or delete it and pass each dataset's options again", path.display()))?,
         })
+    }
+
+    pub fn find_dataset(&self, name: &str) -> Option<&Dataset> {
+        self.state
+            .datasets
+            .iter()
+            .find(|dataset| dataset.name == name)
     }
 
     pub fn find_name(&self, tag: Option<u32>) -> Option<&str> {
@@ -136,6 +148,17 @@ impl Datasets {
         if let Some(digests) = file_digests {
             self.state.latest_file_digests = digests.into();
         }
+        self.write_state()
+    }
+
+    /// Call this once all retractions of a `--replace` of the latest dataset are on the peer's disk.
+    pub fn finish_replacement(&mut self) -> anyhow::Result<()> {
+        (self.state.datasets.last_mut())
+            .map(|dataset| std::mem::take(&mut dataset.replacement_tags));
+        self.write_state()
+    }
+
+    fn write_state(&self) -> anyhow::Result<()> {
         let content = serde_json::to_vec(&self.state)?;
         let path = self.data_directory.join(STATE_FILE);
         Ok(replace_file(&path, &content)?)
@@ -184,6 +207,7 @@ impl Datasets {
 pub fn list_datasets(
     data_directory: &Path,
     is_stored: impl Fn(&IdPrefix) -> bool,
+    is_withdrawn: impl Fn(&IdPrefix) -> bool,
 ) -> anyhow::Result<DatasetList> {
     let datasets = Datasets::load(data_directory)?;
     let (mut signer_tags, mut adoptions) = (Owners::default(), foldhash::HashSet::default());
@@ -194,7 +218,7 @@ pub fn list_datasets(
             signer_tags.insert(entry.id, entry.dataset_tag);
         }
     })?;
-    adoptions.retain(|(id, tag)| signer_tags.get(id) != Some(tag));
+    adoptions.retain(|(id, tag)| signer_tags.get(id) != Some(tag) && !is_withdrawn(id));
     let members = signer_tags.into_iter().chain(adoptions);
     let record_counts = members.counts_by(|(_, tag)| tag);
     let datasets = datasets.state.datasets.into_iter().rev();

@@ -32,6 +32,8 @@ const LINE_LIST_OPTIONS: &str = "skip_lines keep_lines";
 pub const MISSING_ROWS: &str = "missing-rows";
 /// The value of `--forget` for the withheld rows that have lost their mark or their dataset.
 pub const WITHHELD_ROWS: &str = "withheld-rows";
+/// The value of `--forget` for the withdrawn rows that the file has again.
+pub const WITHDRAWN_ROWS: &str = "withdrawn-rows";
 
 /// The columns that earlier imports of a dataset have dropped.
 #[derive(Clone, Debug, Default)]
@@ -109,7 +111,8 @@ impl Settings {
         options: &ImportOptions,
     ) -> anyhow::Result<Self> {
         let known_names =
-            format!("{REUSED_OPTIONS} {MISSING_ROWS} {WITHHELD_ROWS}").replace('_', "-");
+            format!("{REUSED_OPTIONS} {MISSING_ROWS} {WITHHELD_ROWS} {WITHDRAWN_ROWS}")
+                .replace('_', "-");
         let forgotten_names =
             Vec::from_iter(options.forget.iter().map(|name| name.replace('_', "-")));
         if let Some(name) = forgotten_names
@@ -124,12 +127,16 @@ impl Settings {
             .dataset
             .clone()
             .or(derive_dataset_name(input.path, options));
-        if name.is_none() && options.keep_equal_rows {
+        if name.is_none() && (options.keep_equal_rows || options.replace) {
+            let option = if options.replace {
+                "replace"
+            } else {
+                "keep_equal_rows"
+            };
             let cause = "needs a dataset. Pass --dataset";
-            bail!(Question::for_inapplicable_option("keep_equal_rows", cause));
+            bail!(Question::for_inapplicable_option(option, cause));
         }
-        let stored_dataset =
-            (datasets.state.datasets.iter()).find(|dataset| Some(&dataset.name) == name.as_ref());
+        let stored_dataset = name.as_ref().and_then(|name| datasets.find_dataset(name));
         let mut reused_options = stored_dataset.map_or_else(Map::new, Self::list_reusable_options);
         let get_line = |name| reused_options.get(name)?.as_u64();
         let is_after =
@@ -178,6 +185,11 @@ impl Settings {
             added_omission_count: 0,
             content_hash,
         })
+    }
+
+    /// The options that the next import of `dataset` reuses.
+    pub fn parse_reusable_options(dataset: &Dataset) -> serde_json::Result<ImportOptions> {
+        serde_json::from_value(Self::list_reusable_options(dataset).into())
     }
 
     pub(super) fn list_reusable_options(dataset: &Dataset) -> Map<String, Value> {
@@ -278,6 +290,10 @@ impl Settings {
         let earlier_source = options.and_then(|options| options.get("source")?.as_str());
         let source = self.get_given_source();
         source.is_some() && source != earlier_source
+    }
+
+    pub fn get_dataset_tag(&self) -> u32 {
+        self.dataset.as_ref().map_or(NO_TAG, |dataset| dataset.tag)
     }
 
     pub fn is_reused(&self, option: &str) -> bool {

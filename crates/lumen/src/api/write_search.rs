@@ -46,7 +46,7 @@ pub(super) async fn search_writes(
             read_page_records(&store, iter_writes(&store, &index, &parameters))?;
         let matches = records
             .iter()
-            .filter(|record| has_words(record.payload(), &text));
+            .filter(|record| record.retraction().is_none() && has_words(record.payload(), &text));
         let records = matches.map(DecodedRecord::from).collect();
         Ok::<_, StoreError>(RecordPage::new(records, next_cursor))
     };

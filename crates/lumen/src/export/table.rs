@@ -13,6 +13,7 @@ use rayon::prelude::*;
 use super::encoding::encode_opaque_payload;
 use super::parquet_table::{self, Destination};
 use super::{ExportFormat, csv_table, darwin_core, geojson};
+use crate::client::types::RecordPage;
 use crate::record_file::read_entry;
 pub(super) use lumen_client::export_columns::{METADATA_COLUMNS, OPAQUE_COLUMNS};
 
@@ -45,14 +46,14 @@ pub(super) struct Table {
 }
 
 /// Encodes one page of a listing as a Parquet file.
-pub(crate) fn encode_parquet_page<'a>(
-    records: impl IntoIterator<Item = &'a Record>,
+pub(crate) fn encode_parquet_page(
+    page: &RecordPage<&Record>,
     choice: Option<Columns>,
     copies_text: bool,
 ) -> Vec<u8> {
     let mut table = Table::new(ExportFormat::Parquet, choice).expect("Parquet is a table");
     let (mut stream, mut content) = (Vec::new(), Vec::new());
-    for record in records {
+    for record in &page.records {
         table.add_record(record);
         append_to_record_stream(&mut stream, record.bytes());
     }
@@ -60,7 +61,10 @@ pub(crate) fn encode_parquet_page<'a>(
         &table,
         &stream[..],
         &mut content,
-        Destination::ApiPage { copies_text },
+        Destination::ApiPage {
+            copies_text,
+            retractions: &page.retractions,
+        },
     )
     .expect("valid records are written to memory");
     content

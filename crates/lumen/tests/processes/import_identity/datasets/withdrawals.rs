@@ -1,0 +1,191 @@
+//! `lumen withdraw` and `--replace`, and what exports, cursors and backups then have.
+
+use lumen_core::{RecordId, Retraction, VerifiedRecord};
+
+use super::*;
+
+const TABLE: &str = "species,date,count,sensitive\n\
+    Heron,2024-05-01,1,\nOphrys,2024-05-02,2,\nCoot,2024-05-03,3,\nSwan,2024-05-04,4,\n";
+
+impl Importer {
+    fn build_command(&self, peer_index: usize, arguments: &str) -> Command {
+        let mut command =
+            (self.cluster).build_command(peer_index, &Vec::from_iter(arguments.split(' ')));
+        command.current_dir(self.directory.path());
+        command
+    }
+
+    fn run_command(&self, peer_index: usize, arguments: &str) -> Value {
+        get_json(&mut self.build_command(peer_index, arguments))
+    }
+
+    fn find_id(&self, species: &str) -> String {
+        let rows = export_lines(&self.cluster, 0, &["--species", species]);
+        rows[0]["id"].as_str().unwrap().into()
+    }
+
+    #[track_caller]
+    fn assert_species(&self, expected: &[&str]) {
+        let rows = export_lines(&self.cluster, 1, &[]);
+        let mut names = Vec::from_iter(
+            rows.iter()
+                .map(|it| it["payload"]["species"].as_str().unwrap()),
+        );
+        names.sort_unstable();
+        assert_eq!(names, expected);
+    }
+}
+
+#[tokio::test]
+async fn replacement_reaches_reads_cursors_manifests_and_backups() -> Result<()> {
+    let importer = Importer::start().await?;
+    importer.assert_new_count("a.csv --timestamp-column date", TABLE, 4);
+    let [heron, ophrys, coot] = ["Heron", "Ophrys", "Coot"].map(|name| importer.find_id(name));
+    let copy = "export --cursor copy.cursor --range count=..3";
+    importer.run_command(2, &format!("{copy} -o 1.csv --manifest paper.json"));
+    importer.run_command(2, "export -o old.backup");
+
+    let edited = TABLE
+        .replace("Heron", "Egret")
+        .replace(",2,", ",2,yes")
+        .replace("Coot,2024-05-03,3,\n", "");
+    importer.assert_question("a.csv --private-rows drop", &edited, &["pass --replace"]);
+    for (options, expected) in [("--dry-run", 3), ("--yes", 3), ("--yes", 0)] {
+        let arguments = format!("a.csv --private-rows drop --replace {options}");
+        let result = get_json(&mut importer.build_import(&arguments, &edited));
+        assert_eq!(result["withdrawn_count"], expected, "{result}");
+        assert_eq!(result["corrected_count"], expected / 3, "{result}");
+    }
+    importer.assert_species(&["Egret", "Swan"]);
+    let egret = importer.find_id("Egret");
+    let expected = format!("its successor is {egret}");
+    assert_failure(
+        &mut importer.build_command(0, &format!("get {heron}")),
+        3,
+        &expected,
+    );
+
+    for (name, expected_counts) in [("2.csv", [1, 3]), ("3.csv", [0, 0])] {
+        let report = importer.run_command(3, &format!("{copy} -o {name}"));
+        assert_eq!(
+            json!([report["record_count"], report["withdrawn_count"]]),
+            json!(expected_counts)
+        );
+    }
+    let list = std::fs::read_to_string(importer.directory.path().join("2.csv.withdrawn"))?;
+    for expected in [
+        format!("{heron},{egret},"),
+        format!("{ophrys},,"),
+        format!("{coot},,"),
+    ] {
+        assert!(list.contains(&expected), "{list}");
+    }
+    let report = importer.run_command(3, "export --from-manifest paper.json -o again.csv");
+    assert_eq!(
+        json!([report["record_count"], report["withdrawn_count"]]),
+        json!([0, 3])
+    );
+
+    importer.run_command(2, "export -o new.backup");
+    let result = importer.run_command(4, "import old.backup");
+    assert_eq!(result["refused_count"], 3, "{result}");
+    importer.assert_species(&["Egret", "Swan"]);
+    let other_network = Importer::start().await?;
+    for name in ["new.backup", "old.backup"] {
+        let path = importer.directory.path().join(name);
+        get_json(other_network.build_command(0, "import").arg(path));
+    }
+    other_network.assert_species(&["Egret", "Swan"]);
+
+    let arguments = "a.csv --replace --forget withheld-rows";
+    importer.assert_question(arguments, TABLE, &["you have withdrawn 3 rows"]);
+    importer.assert_new_count(&format!("{arguments},withdrawn-rows"), TABLE, 3);
+    importer.assert_species(&["Coot", "Heron", "Ophrys", "Swan"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn withdrawn_row_stays_out_of_later_imports_and_of_the_import_log() -> Result<()> {
+    let importer = Importer::start().await?;
+    importer.assert_new_count("a.csv", TABLE, 4);
+    importer.assert_question("a.csv", &TABLE.replace("Ophrys", "Orchis"), &["Ophrys"]);
+    let id = importer.find_id("Ophrys");
+    let unknown_id = "0".repeat(64);
+    assert_failure(
+        &mut importer.build_command(1, &format!("withdraw {id}")),
+        1,
+        "only that key",
+    );
+    assert_failure(
+        &mut importer.build_command(0, &format!("withdraw {id} {unknown_id}")),
+        3,
+        "nothing was withdrawn",
+    );
+    for expected in [[1, 0], [0, 1]] {
+        let report = importer.run_command(0, &format!("withdraw {id} {id}"));
+        assert_eq!(
+            json!([report["withdrawn_count"], report["repeated_count"]]),
+            json!(expected)
+        );
+    }
+    let log = std::fs::read(importer.cluster.get_data_directory(0).join("imports.state"))?;
+    assert!(!String::from_utf8_lossy(&log).contains("Ophrys"));
+    for arguments in ["a.csv", "a.csv --replace", "b.csv --skip-equal-rows"] {
+        importer.assert_question(arguments, TABLE, &["you have withdrawn 1 row (line 3)"]);
+    }
+    importer.assert_new_count("a.csv --skip-lines 3", TABLE, 0);
+
+    let extended = TABLE.replace("Ophrys", "Kite");
+    importer.assert_new_count("b.csv --skip-equal-rows", &extended, 1);
+    let report = importer.run_command(0, "withdraw --dataset b");
+    assert_eq!(
+        json!([report["withdrawn_count"], report["shared_count"]]),
+        json!([1, 3])
+    );
+    importer.assert_species(&["Coot", "Heron", "Swan"]);
+    assert_eq!(
+        importer.run_command(0, "withdraw --dataset a")["withdrawn_count"],
+        3
+    );
+    importer.assert_species(&[]);
+    let list = importer.run_command(0, "datasets");
+    assert!(
+        list["datasets"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .all(|it| it["record_count"] == 0)
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn restored_key_withdraws_and_another_key_is_never_reported() -> Result<()> {
+    let mut importer = Importer::start().await?;
+    importer.assert_new_count("a.csv", TABLE, 4);
+    importer.run_command(2, "export --cursor copy.cursor -o 1.csv");
+    let (client, mut retractions) = (importer.cluster.get_client(1), Vec::new());
+    let target: RecordId = importer.find_id("Coot").parse()?;
+    let timestamp = client.read_record(target).await?.unwrap().timestamp();
+    let retraction = Retraction {
+        target,
+        successor: None,
+    };
+    retractions.push(
+        VerifiedRecord::sign_retraction(&create_author_key(9), timestamp, retraction)
+            .bytes()
+            .clone(),
+    );
+    save_records(client, &retractions).await?;
+    importer.cluster.copy_author_key(0, 4).await?;
+    importer.cluster.wait_until_complete(TIMEOUT).await?;
+    let id = importer.find_id("Swan");
+    assert_eq!(
+        importer.run_command(4, &format!("withdraw {id}"))["withdrawn_count"],
+        1
+    );
+    let report = importer.run_command(2, "export --cursor copy.cursor -o 2.csv");
+    assert_eq!(report["withdrawn_count"], 1, "{report}");
+    importer.assert_species(&["Coot", "Heron", "Ophrys"]);
+    Ok(())
+}
