@@ -1,6 +1,6 @@
 //! Counts the ballots of one operation.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use lumen_core::ranges::{RangeSet, split_at_boundaries};
@@ -53,6 +53,8 @@ pub struct Tally {
     decided: HistoryMap,
     known: BTreeMap<Digest, History>,
     ballots: Vec<ReceivedBallot>,
+    /// The ranges of the votes of `ballots`, most of which have the same ones.
+    vote_ranges: BTreeSet<AddressRange>,
     is_founder_accepted: bool,
 }
 
@@ -71,6 +73,7 @@ impl Tally {
             histories: HistoryMap::default(),
             decided: HistoryMap::default(),
             ballots: Vec::new(),
+            vote_ranges: BTreeSet::new(),
             is_founder_accepted: false,
         }
     }
@@ -135,6 +138,7 @@ impl Tally {
         }
         let merged = self.histories.iter();
         (self.known).extend(merged.map(|(_, history)| (history.digest(), history.clone())));
+        (self.vote_ranges).extend(votes.iter_range(AddressRange::FULL).map(|it| it.0));
         self.ballots.push(ReceivedBallot {
             peer_id,
             store_id: ballot.store_id,
@@ -304,10 +308,10 @@ impl Tally {
     /// Divides the undecided addresses so that each history and each ballot is uniform in a part.
     pub fn list_undecided_parts(&self) -> Vec<AddressRange> {
         let split_range = |range: AddressRange| {
-            let votes = (self.ballots.iter()).flat_map(|ballot| ballot.votes.iter_range(range));
+            let votes = self.vote_ranges.iter().copied();
             let histories = self.iter_expected_parts(range);
             let histories = histories.chain(self.initial.iter_parts(range));
-            split_at_boundaries(range, votes.map(|it| it.0).chain(histories.map(|it| it.0)))
+            split_at_boundaries(range, votes.chain(histories.map(|it| it.0)))
         };
         self.undecided.iter().flat_map(split_range).collect()
     }

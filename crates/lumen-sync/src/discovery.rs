@@ -12,6 +12,7 @@ use crate::comparison::{
 use crate::error::check_limit;
 use crate::estimation::{TwoSidedEstimator, estimate_false_matches};
 use crate::histogram::{Histogram, HistogramPair};
+use crate::opening_sketches::OpeningSketches;
 use crate::policy::{Cause, Mismatch, Plan, choose_plan, plan_address_split, plan_description};
 use crate::region::{Region, Split};
 use crate::sketch::MAX_CAPACITY;
@@ -41,7 +42,6 @@ struct OpenRegion {
 enum LastSent {
     List,
     Filter,
-    Sketch,
     Other,
 }
 
@@ -74,35 +74,58 @@ impl Discovery {
         self.open_regions.is_empty() && self.unsent_actions.is_empty()
     }
 
-    /// Starts discovery on the side that receives the first action, which can answer a sketch in the request.
+    /// Starts discovery on the side that receives the first action.
     pub fn expect_root(&mut self, snapshot: &Snapshot) {
-        let (region, last_sent) = (self.create_root(snapshot), LastSent::Sketch);
-        (self.open_regions).push_front(OpenRegion { region, last_sent });
+        let region = self.create_root(snapshot);
+        self.expect_action(region);
     }
 
-    /// Starts discovery on the side that sends the first action. `remote_sums` and `remote_count` can
-    /// cover a wider scope. The other side then ignores the requests for records outside the round.
+    /// Starts discovery on the side that sends the first action.
     pub fn resolve_root(
         &mut self,
         snapshot: &mut Snapshot,
         remote_count: usize,
-        remote_sums: Option<Vec<u32>>,
+        OpeningSketches { mut parts }: OpeningSketches,
     ) -> Result<(), RoundError> {
-        let region = self.create_root(snapshot);
-        let cause = match remote_sums.map(|it| compare_sketch(snapshot, &region, remote_count, &it))
-        {
-            Some(Ok(Difference { surplus, reply })) => {
-                self.records_to_send = surplus;
-                self.unsent_actions.push_back((reply, None));
-                return Ok(());
+        let mut root = self.create_root(snapshot);
+        let capacity = parts.iter().map(|(_, sums)| sums.len()).sum();
+        if root.count().abs_diff(remote_count) >= capacity {
+            parts.clear();
+        }
+        let regions = match parts.len() {
+            0 => return self.resolve_mismatch(snapshot, root, remote_count, Cause::Fingerprint),
+            1 => vec![root],
+            fanout => {
+                let split = Split::Address { fanout };
+                let action = Action::Split(split.clone());
+                record_action(&mut root, &action);
+                self.unsent_actions.push_back((action, None));
+                self.split_region(snapshot, root, &split)?
             }
-            Some(Err(cause @ Cause::SketchOverflow(capacity)))
-                if region.count().abs_diff(remote_count) < capacity =>
-            {
-                cause
-            }
-            _ => Cause::Fingerprint,
         };
+        for (region, (remote_count, sums)) in regions.into_iter().zip(parts) {
+            match compare_sketch(snapshot, &region, remote_count, &sums) {
+                Ok(Difference { surplus, reply }) => {
+                    self.records_to_send.extend(surplus);
+                    self.unsent_actions.push_back((reply, None));
+                }
+                // Its tags can be outside the round.
+                Err(Cause::TagCollision(_)) => {
+                    self.resolve_mismatch(snapshot, region, remote_count, Cause::Fingerprint)?
+                }
+                Err(cause) => self.resolve_mismatch(snapshot, region, remote_count, cause)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn resolve_mismatch(
+        &mut self,
+        snapshot: &mut Snapshot,
+        region: Region,
+        remote_count: usize,
+        cause: Cause,
+    ) -> Result<(), RoundError> {
         let mismatch = Mismatch {
             count: region.count(),
             remote_count,
@@ -185,7 +208,7 @@ impl Discovery {
                 }
                 return Ok(None);
             }
-            (Action::TagRequest(tags), LastSent::Sketch) => {
+            (Action::TagRequest(tags), LastSent::Other) => {
                 self.records_to_send
                     .extend(snapshot.find_tags(&region, &tags));
                 return Ok(None);
@@ -369,7 +392,7 @@ impl Discovery {
                     count,
                     sums: snapshot.compute_sketch(&region, *capacity),
                 },
-                Some(LastSent::Sketch),
+                Some(LastSent::Other),
             ),
             Plan::List => {
                 let items = iter_list_items(snapshot, &region, count, u32::BITS);

@@ -250,7 +250,7 @@ pub(crate) fn plan_description(region: &Region) -> Plan {
     }
 }
 
-fn choose_fanout(difference_count: f64) -> usize {
+pub(crate) fn choose_fanout(difference_count: f64) -> usize {
     (difference_count / DIFFERENCES_PER_SKETCH).ceil().max(1.0) as usize
 }
 

@@ -2,13 +2,12 @@
 
 use lumen_core::{AddressRange, IdPrefix, Timestamp};
 
-use crate::action::{read_words, write_words};
 use crate::bits::{BitReader, BitWriter};
 use crate::discovery::Discovery;
 use crate::error::check_limit;
 use crate::handshake::{Handshake, MAX_EXCLUDED_COUNT};
 use crate::lthash::LtHash;
-use crate::sketch::MAX_CAPACITY;
+use crate::opening_sketches::OpeningSketches;
 use crate::snapshot::{Snapshot, to_short_id};
 use crate::{IndexEntry, RegionIndex, RoundError};
 
@@ -71,7 +70,7 @@ enum Phase {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Opening {
     Digest,
-    Sketch,
+    Sketches { expected_count: usize },
     Fallback,
     Probe,
 }
@@ -105,10 +104,14 @@ impl Round {
         Self::create_initiator(input, options, Opening::Digest)
     }
 
-    /// Like `initiate`, for sets that probably differ. The message has 257 more bytes, and the
-    /// responder finds up to 63 differences in it, so its records arrive one round trip sooner.
-    pub fn initiate_with_sketch(input: RoundInput, options: RoundOptions) -> (Self, Vec<u8>) {
-        Self::create_initiator(input, options, Opening::Sketch)
+    /// Like `initiate`, with sketches for about `expected_count` differences, and for at least 63. If they
+    /// suffice, the records arrive one round trip sooner. They take 260 bytes per 40 differences.
+    pub fn initiate_with_sketches(
+        input: RoundInput,
+        options: RoundOptions,
+        expected_count: usize,
+    ) -> (Self, Vec<u8>) {
+        Self::create_initiator(input, options, Opening::Sketches { expected_count })
     }
 
     /// Like `initiate`, with salted fingerprints only, so crafted records cannot hide a difference.
@@ -274,15 +277,13 @@ impl Round {
         writer.write_flag(round.is_probe);
         writer.write_flag(options.excludes_recent_arrivals);
         round.create_handshake(excluded).write_to(&mut writer);
-        let root = round.snapshot.create_root_region();
-        let has_sketch = opening == Opening::Sketch && root.count() > 0;
-        writer.write_flag(has_sketch);
-        if has_sketch {
-            write_words(
-                &mut writer,
-                &round.snapshot.compute_sketch(&root, MAX_CAPACITY),
-            );
-        }
+        let sketches = match opening {
+            Opening::Sketches { expected_count } => {
+                OpeningSketches::compute(&mut round.snapshot, expected_count)
+            }
+            _ => OpeningSketches::default(),
+        };
+        sketches.write_to(&mut writer);
         (round, writer.into_bytes())
     }
 
@@ -305,8 +306,7 @@ impl Round {
             0
         };
         let request = Handshake::read_from(reader)?;
-        let sums = reader.read_flag()?.then(|| read_words(reader));
-        let sums = sums.transpose()?;
+        let mut sketches = OpeningSketches::read_from(reader)?;
         check_limit("excluded records", request.excluded.len(), max_count)?;
         self.snapshot.restrict_ranges(request.range, self.own_range);
         self.apply_handshake(&request);
@@ -321,6 +321,8 @@ impl Round {
         let is_range_unchanged = self.own_range.contains_range(request.range);
         if is_range_unchanged {
             response.range = AddressRange::FULL;
+        } else {
+            sketches.parts.clear();
         }
         let is_time_bound_unchanged = response.time_bound == request.time_bound;
         if is_time_bound_unchanged {
@@ -339,7 +341,7 @@ impl Round {
         let has_verdict = is_agreed || is_scope_unchanged || response.count >= request.count;
         writer.write_flag(has_verdict);
         if has_verdict {
-            self.write_verdict(writer, is_agreed, request.count, sums)
+            self.write_verdict(writer, is_agreed, request.count, sketches)
         } else {
             Ok(Phase::AwaitingVerdict)
         }
@@ -367,7 +369,12 @@ impl Round {
             });
         }
         if !reader.read_flag()? {
-            return self.write_verdict(writer, is_agreed, response.count, None);
+            return self.write_verdict(
+                writer,
+                is_agreed,
+                response.count,
+                OpeningSketches::default(),
+            );
         }
         match (reader.read_flag()?, is_agreed) {
             (true, true) => Ok(Phase::Agreed),
@@ -381,14 +388,14 @@ impl Round {
         writer: &mut BitWriter,
         is_agreed: bool,
         remote_count: usize,
-        remote_sums: Option<Vec<u32>>,
+        sketches: OpeningSketches,
     ) -> Result<Phase, RoundError> {
         writer.write_flag(is_agreed);
         if is_agreed {
             return Ok(Phase::Agreed);
         }
         self.discovery
-            .resolve_root(&mut self.snapshot, remote_count, remote_sums)?;
+            .resolve_root(&mut self.snapshot, remote_count, sketches)?;
         Ok(Phase::Narrowing)
     }
 

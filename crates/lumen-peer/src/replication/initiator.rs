@@ -50,6 +50,8 @@ pub(super) struct Initiator<'a> {
     pub purpose: Purpose,
     pub ballot_request: Option<&'a BallotRequest>,
     pub monitor: &'a Arc<RoundMonitor>,
+    /// `None` if the two sides probably agree.
+    pub expected_missing_count: Option<usize>,
 }
 
 impl Initiator<'_> {
@@ -357,15 +359,19 @@ impl Initiator<'_> {
         &self,
         initiate: impl FnOnce(RoundInput, RoundOptions) -> (Round, Vec<u8>) + Send + 'static,
     ) -> (Round, Bytes) {
-        let input = create_round_input(
+        let mut input = create_round_input(
             self.replication,
             self.range,
             self.purpose,
             self.ballot_request,
         );
+        if self.purpose == Purpose::CatchUp {
+            // The source may await their push. An upload would delay its summary by a round trip.
+            input.recent_arrivals = self.replication.fetches.list_stored_ids();
+        }
         let options = RoundOptions {
             salt: self.replication.environment.with_rng(|rng| rng.random()),
-            excludes_recent_arrivals: self.purpose == Purpose::Gossip,
+            excludes_recent_arrivals: matches!(self.purpose, Purpose::Gossip | Purpose::CatchUp),
         };
         let (round, message) = self
             .replication
@@ -424,10 +430,11 @@ impl Initiator<'_> {
         is_fallback: bool,
         round_trips: &mut u32,
     ) -> Result<RoundOutcome, SyncError> {
-        let initiate = match self.purpose {
-            _ if is_fallback => Round::initiate_fallback,
-            Purpose::CatchUp => Round::initiate_with_sketch,
-            _ => Round::initiate,
+        let expected_count = self.expected_missing_count;
+        let initiate = move |input, options| match expected_count {
+            _ if is_fallback => Round::initiate_fallback(input, options),
+            Some(count) => Round::initiate_with_sketches(input, options, count),
+            None => Round::initiate(input, options),
         };
         let (round, message) = self.initiate_round(initiate).await;
         let (request, mut acceptance) = self.send_request(stream, is_fallback, message).await?;

@@ -132,6 +132,7 @@ async fn probe_and_run_round(
         purpose,
         ballot_request: None,
         monitor,
+        expected_missing_count: None,
     };
     let has_path = replication.network.has_datagram_path(&peer.address);
     let probed_outcome = match handoff_snapshot {

@@ -3,7 +3,7 @@
 //!
 //! The sketch can be compared at any later time, so a catch-up requests it during its transfer.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -33,9 +33,9 @@ const MAX_RECENT_TAG_COUNT: usize = 40;
 /// Recent arrivals are fetched early only beside this many missing records each, because most of them
 /// arrive from a source too.
 const MISSING_RECORDS_PER_RECENT_TAG: usize = 200;
-/// The own records that are compared with the tags of a sketch before the index is scanned.
-const RECENT_WRITE_AGE: Duration = Duration::from_secs(60);
-const MAX_RECENT_WRITE_COUNT: usize = 2048;
+/// The last records of each batch that are compared with the tags of a sketch before the index is scanned.
+const LATEST_IDS_PER_BATCH: usize = 16;
+const MAX_LATEST_ID_COUNT: usize = 1024;
 /// A voter claims records after this fraction of its response time, so the nearest one gets them.
 const CLAIM_DELAY_DIVISOR: u32 = 8;
 /// A push that needs a dial arrives within this many round trips.
@@ -96,6 +96,8 @@ pub(super) struct SharedFetches {
     /// A scan of the index takes 10 ms per million records, so it looks for the tags of all collects.
     unsearched_tags: Mutex<BTreeSet<u32>>,
     search_lock: tokio::sync::Mutex<()>,
+    /// A source sends its latest arrivals last, and those are the records that a voter usually lacks.
+    latest_ids: Mutex<VecDeque<IdPrefix>>,
 }
 
 impl SharedFetches {
@@ -104,6 +106,25 @@ impl SharedFetches {
         let fetches = shared.upgrade().unwrap_or_default();
         *shared = Arc::downgrade(&fetches);
         fetches
+    }
+
+    /// The records that the running collects have fetched or identified.
+    pub fn list_stored_ids(&self) -> Vec<IdPrefix> {
+        let get_id = |state: &FetchState| match state {
+            FetchState::Stored(id) => Some(*id),
+            _ => None,
+        };
+        self.get_fetches()
+            .borrow()
+            .values()
+            .filter_map(get_id)
+            .collect()
+    }
+
+    pub fn add_received_batch(&self, ids: &[IdPrefix]) {
+        let mut latest_ids = self.latest_ids.lock();
+        (ids.iter().rev().take(LATEST_IDS_PER_BATCH)).for_each(|id| latest_ids.push_front(*id));
+        latest_ids.truncate(MAX_LATEST_ID_COUNT);
     }
 }
 
@@ -330,23 +351,10 @@ async fn identify_own_records(
 ) {
     let shared = &replication.fetches;
     let has_surplus = |containment: &mut Containment| {
-        let states = fetches.borrow();
-        let get_id = |tag| match states.get(tag) {
-            Some(FetchState::Stored(id)) => Some(*id),
-            _ => None,
-        };
-        containment
-            .identify_own_records(Vec::from_iter(containment.tags.iter().filter_map(get_id)));
+        containment.identify_own_records(shared.list_stored_ids());
+        containment.identify_own_records(shared.latest_ids.lock().iter().copied());
         containment.surplus_count > 0
     };
-    if !has_surplus(containment) {
-        return;
-    }
-    // A record that a voter lacks is usually a recent write, and those need no scan.
-    let index = replication.store.get_index();
-    let time = (replication.membership.get_network_time()).saturating_sub(RECENT_WRITE_AGE);
-    let recent_entries = index.iter_later_entries(AddressRange::FULL, time);
-    containment.identify_own_records(recent_entries.take(MAX_RECENT_WRITE_COUNT).map(|it| it.id));
     if !has_surplus(containment) {
         return;
     }

@@ -153,6 +153,7 @@ impl<'a> VotingRound<'a> {
             purpose: self.purpose,
             ballot_request: Some(request),
             monitor,
+            expected_missing_count: None,
         }
     }
 

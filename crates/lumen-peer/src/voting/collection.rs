@@ -79,7 +79,10 @@ impl Voting {
             running.push(search.map(|it| Event::HoldersFound(it, false)).boxed());
         }
         while !tally.is_decided() {
-            for (peer_id, ranges) in tally.list_voters_to_ask() {
+            // Listing the voters of a slice takes a millisecond, so ballots that arrive together share that.
+            let ready_event = running.next().now_or_never().flatten();
+            let voters = ready_event.is_none().then(|| tally.list_voters_to_ask());
+            for (peer_id, ranges) in voters.into_iter().flatten() {
                 let request_count = request_counts.entry(peer_id).or_default();
                 // A change of voters is under way, and the running work will not count where it happens.
                 let is_outdated = !has_fallback_started
@@ -108,6 +111,7 @@ impl Voting {
             }
             let event = tokio::select! {
                 biased;
+                Some(event) = ready(ready_event) => Some(event),
                 () = &mut start, if !start.is_terminated() => {
                     fallback_timer.as_mut().reset(Instant::now() + fallback_delay);
                     continue;

@@ -26,7 +26,11 @@ fn round_finds_the_exact_difference_for_arbitrary_sets_ranges_and_timestamps() {
 fn round_that_opens_with_a_sketch_finds_the_exact_difference() {
     for seed in 0..1000 {
         let inputs = generate_inputs(seed, 9);
-        let opening = Round::initiate_with_sketch(inputs[0].clone(), create_options(seed));
+        let opening = Round::initiate_with_sketches(
+            inputs[0].clone(),
+            create_options(seed),
+            seed as usize % 400,
+        );
         let outcome = continue_round(&inputs, opening);
         assert!(
             outcome.sent_ids == compute_difference(&inputs),
@@ -37,11 +41,18 @@ fn round_that_opens_with_a_sketch_finds_the_exact_difference() {
 }
 
 #[test]
-fn sketch_in_the_request_resolves_63_differences_in_the_response() {
+fn sketches_in_the_request_resolve_the_expected_difference_in_the_response() {
     let entries = generate_entries(&mut create_rng(0), 30_000, AddressRange::FULL, 3);
-    for (missing_count, expected_message_count) in [(1, 2), (63, 2), (64, 4)] {
+    for (estimate, missing_count, expected_message_count) in [
+        (0, 1, 2),
+        (0, 63, 2),
+        (0, 64, 4),
+        (600, 640, 2),
+        (1600, 1600, 2),
+        (1601, 1601, 4),
+    ] {
         let inputs = [&entries[missing_count..], &entries].map(|it| create_input(&[it]));
-        let opening = Round::initiate_with_sketch(inputs[0].clone(), create_options(0));
+        let opening = Round::initiate_with_sketches(inputs[0].clone(), create_options(0), estimate);
         let outcome = continue_round(&inputs, opening);
         assert_eq!(outcome.sent_ids[1].len(), missing_count);
         assert_eq!(outcome.messages.len(), expected_message_count);

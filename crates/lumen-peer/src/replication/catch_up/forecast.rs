@@ -7,13 +7,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lumen_core::{AddressRange, PeerId};
+use lumen_sync::MAX_OPENING_DIFFERENCE;
 use tokio::time::Instant;
 
 use super::sources::{Link, Source};
 use crate::replication::monitor::RoundProgress;
 
-/// From the start of a round until its first records arrive.
-const DISCOVERY_ROUND_TRIPS: u32 = 2;
 /// An uplink's time for the initial congestion window, which doubles in each round trip.
 const INITIAL_WINDOW_TIME: Duration = Duration::from_millis(64);
 const MAX_SLOW_START_ROUND_TRIPS: f64 = 2.0;
@@ -81,12 +80,26 @@ impl DifferenceSample {
         }
     }
 
+    /// 0 before the first response.
+    pub fn estimate_missing_count(&self, range: AddressRange) -> usize {
+        (self.missing_count as f64 * range.length() as f64 / self.address_count.max(1) as f64)
+            as usize
+    }
+
+    /// For a new round.
+    pub fn estimate_work(&self, range: AddressRange, received_count: u64) -> Work {
+        Work {
+            transfer_time: self.estimate_transfer_time(range, received_count),
+            is_found_at_once: self.address_count > 0
+                && self.estimate_missing_count(range) <= MAX_OPENING_DIFFERENCE,
+        }
+    }
+
     /// The time that an uplink needs for the rest of `range`, of which `received_count` records have arrived.
     pub fn estimate_transfer_time(&self, range: AddressRange, received_count: u64) -> Duration {
         if self.address_count == 0 {
             return DEFAULT_TRANSFER_TIME;
         }
-        let density = self.missing_count as f64 / self.address_count as f64;
         let record_bytes = match self.received_count {
             0 => DEFAULT_RECORD_BYTES,
             count => {
@@ -97,16 +110,24 @@ impl DifferenceSample {
                     / count as f64
             }
         };
-        let record_count = density * range.length() as f64 - received_count as f64;
+        let record_count = self.estimate_missing_count(range) as f64 - received_count as f64;
         let seconds = record_count * record_bytes / UPLINK_BYTES_PER_SECOND;
         // A source can declare any count.
         MIN_TRANSFER_TIME.max(Duration::from_secs_f64(seconds.clamp(0.0, 1e6)))
     }
 }
 
+/// What a round has yet to do.
+#[derive(Clone, Copy)]
+pub(super) struct Work {
+    pub transfer_time: Duration,
+    /// Whether the sketches in its request are sized for its difference, which saves a round trip.
+    pub is_found_at_once: bool,
+}
+
 /// All times count from now.
 struct SourceTimes {
-    /// When a new round could deliver its first records.
+    /// When a new round could deliver its first records, if it needs no second round trip to find them.
     ready_time: Duration,
     /// When the records of its rounds would have arrived at the uplink's rate.
     idle_time: Duration,
@@ -119,6 +140,10 @@ struct SourceTimes {
 }
 
 impl SourceTimes {
+    fn get_ready_time(&self, work: Work) -> Duration {
+        self.ready_time + self.round_trip_time * u32::from(!work.is_found_at_once)
+    }
+
     fn estimate_slow_start_delay(&self, further_backlog: Duration) -> Duration {
         let window_count = (self.backlog + further_backlog).div_duration_f64(INITIAL_WINDOW_TIME);
         (self.round_trip_time).mul_f64(window_count.log2().clamp(0.0, MAX_SLOW_START_ROUND_TRIPS))
@@ -154,7 +179,7 @@ impl Forecast {
             };
             let round_trip_time = source.hop_count * hop_time;
             let times = SourceTimes {
-                ready_time: dial_time + DISCOVERY_ROUND_TRIPS * round_trip_time,
+                ready_time: dial_time + round_trip_time,
                 backlog: Duration::ZERO,
                 round_trip_time,
                 idle_time: Duration::ZERO,
@@ -167,9 +192,12 @@ impl Forecast {
     }
 
     /// Adds a round that started `age` ago.
-    pub fn add_round(&mut self, peer_id: PeerId, age: Duration, transfer_time: Duration) {
+    pub fn add_round(&mut self, peer_id: PeerId, age: Duration, work: Work) {
         if let Some(times) = self.0.get_mut(&peer_id) {
-            let start_time = times.ready_time.saturating_sub(age);
+            let (start_time, transfer_time) = (
+                times.get_ready_time(work).saturating_sub(age),
+                work.transfer_time,
+            );
             times.idle_time =
                 times.idle_time.max(start_time) + transfer_time.mul_f64(times.slowdown);
             times.backlog += transfer_time;
@@ -186,10 +214,11 @@ impl Forecast {
     }
 
     /// When a further round would end. Each point of a source's penalty counts as one more such round.
-    pub fn estimate_end_time(&self, peer_id: PeerId, transfer_time: Duration) -> Option<Duration> {
+    pub fn estimate_end_time(&self, peer_id: PeerId, work: Work) -> Option<Duration> {
         let times = self.0.get(&peer_id)?;
-        let start_time = times.idle_time.max(times.ready_time);
-        let delay = (times.ready_time + transfer_time) * times.penalty
+        let (ready_time, transfer_time) = (times.get_ready_time(work), work.transfer_time);
+        let start_time = times.idle_time.max(ready_time);
+        let delay = (ready_time + transfer_time) * times.penalty
             + times.estimate_slow_start_delay(transfer_time);
         Some(start_time + transfer_time.mul_f64(times.slowdown) + delay)
     }

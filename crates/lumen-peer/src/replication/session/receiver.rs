@@ -185,6 +185,9 @@ async fn ingest_batch(
     let append = (replication.ingest).accept_records(verified, session.get_ingest_source());
     let result = times.run_activity(Activity::Fsync, append).await;
     session.resources().claims.release_ids(&ids);
+    if session.purpose == Purpose::CatchUp {
+        replication.fetches.add_received_batch(&ids);
+    }
     let (results, store_error) = match result {
         Ok(results) => (results, None),
         Err(error) => (Vec::new(), Some(SyncError::from(error))),

@@ -10,7 +10,7 @@ use lumen_core::ranges::{iter_complete_ranges, subtract_ranges};
 use tokio::time::Instant;
 
 use super::{FinishedUnit, Transfer, clip_unit, filter_candidates, has_half_of_unit};
-use crate::replication::catch_up::forecast::Forecast;
+use crate::replication::catch_up::forecast::{Forecast, Work};
 use crate::replication::catch_up::sources::{Link, Source};
 use crate::replication::responder::MAX_SERVED_ROUNDS_PER_PEER;
 
@@ -46,12 +46,11 @@ impl Transfer<'_> {
         let mut forecast = Forecast::new(sources, &sample, self.sources.get_hedge_delay());
         for unit in (self.running.iter()).filter(|unit| !unit.abort_handle.is_aborted()) {
             let received_count = unit.monitor.get_progress().records_received;
-            let transfer_time = sample.estimate_transfer_time(unit.range, received_count);
-            forecast.add_round(
-                unit.source.peer_id(),
-                unit.started_at.elapsed(),
-                transfer_time,
-            );
+            let work = Work {
+                is_found_at_once: unit.is_found_at_once,
+                ..sample.estimate_work(unit.range, received_count)
+            };
+            forecast.add_round(unit.source.peer_id(), unit.started_at.elapsed(), work);
         }
         forecast
     }
@@ -90,12 +89,12 @@ impl Transfer<'_> {
             && let Some(range) = unassigned.pop()
         {
             let mut unit = self.boundaries.get_first_unit(range, slice_length);
-            let transfer_time = sample.estimate_transfer_time(unit, 0);
-            if let Some((source, _)) = self.select_source(sources, forecast, unit, transfer_time) {
+            let work = sample.estimate_work(unit, 0);
+            if let Some((source, _)) = self.select_source(sources, forecast, unit, work) {
                 unit = clip_unit(unit, source);
-                forecast.add_round(source.peer.peer_id(), Duration::ZERO, transfer_time);
+                forecast.add_round(source.peer.peer_id(), Duration::ZERO, work);
                 match source.link {
-                    Link::Connected { .. } => self.start_round(unit, source),
+                    Link::Connected { .. } => self.start_round(unit, source, &sample),
                     Link::Dialing { .. } => is_waiting_for_dial = true,
                 }
             } else {
@@ -118,12 +117,12 @@ impl Transfer<'_> {
         let sample = self.sample_difference();
         for unit in self.running.iter().rev() {
             let (source_id, progress) = (unit.source.peer_id(), unit.monitor.get_progress());
-            let transfer_time =
-                sample.estimate_transfer_time(unit.range, progress.records_received);
+            let work = sample.estimate_work(unit.range, progress.records_received);
+            let transfer_time = work.transfer_time;
             // Awaiting the response limits the moves of a unit to one per round trip.
             if (progress.missing_count).is_some_and(|count| 2 * progress.records_received <= count)
                 && let Some((target, end_time)) =
-                    self.select_source(sources, forecast, unit.range, transfer_time)
+                    self.select_source(sources, forecast, unit.range, work)
                 && end_time + transfer_time / 2 + MOVE_MARGIN + unit.started_at.elapsed() / 3
                     < forecast.get_idle_time(source_id)
                 && !self.is_slow(target)
@@ -135,7 +134,7 @@ impl Transfer<'_> {
                 tracing::debug!(range = ?unit.range, ?source_id, ?target_id, "moving a work unit");
                 unit.abort_handle.abort();
                 forecast.remove_round(source_id, transfer_time);
-                forecast.add_round(target_id, Duration::ZERO, transfer_time);
+                forecast.add_round(target_id, Duration::ZERO, work);
             }
         }
         if self.is_preempting() {
@@ -149,12 +148,12 @@ impl Transfer<'_> {
         sources: &'a [Source],
         forecast: &Forecast,
         unit: AddressRange,
-        transfer_time: Duration,
+        work: Work,
     ) -> Option<(&'a Source, Duration)> {
         let estimate_end_time = |source: &'a Source| {
             Some((
                 source,
-                forecast.estimate_end_time(source.peer.peer_id(), transfer_time)?,
+                forecast.estimate_end_time(source.peer.peer_id(), work)?,
             ))
         };
         filter_candidates(sources, unit)

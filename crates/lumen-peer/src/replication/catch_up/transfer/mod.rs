@@ -50,6 +50,7 @@ struct RunningUnit {
     has_idle_source_since: Option<Instant>,
     hop_count: u32,
     has_response: bool,
+    is_found_at_once: bool,
     started_at: Instant,
 }
 
@@ -203,7 +204,8 @@ impl Transfer<'_> {
         sample
     }
 
-    fn start_round(&mut self, range: AddressRange, source: &Source) {
+    fn start_round(&mut self, range: AddressRange, source: &Source, sample: &DifferenceSample) {
+        let expected_missing_count = Some(sample.estimate_missing_count(range));
         self.replication
             .is_catching_up
             .store(true, Ordering::Relaxed);
@@ -222,6 +224,7 @@ impl Transfer<'_> {
             has_idle_source_since: None,
             hop_count: source.hop_count,
             has_response: false,
+            is_found_at_once: sample.estimate_work(range, 0).is_found_at_once,
             started_at: Instant::now(),
         });
         self.rounds
@@ -233,6 +236,7 @@ impl Transfer<'_> {
                     purpose: Purpose::CatchUp,
                     ballot_request: None,
                     monitor: &monitor,
+                    expected_missing_count,
                 };
                 let result = Abortable::new(initiator.run_round(None), registration).await;
                 monitor.wait_for_ingest().await;
