@@ -47,6 +47,9 @@ pub struct ErrorDetail {
 pub struct ErrorResponse {
     /// The cause.
     pub error: ErrorDetail,
+    /// With the code `withdrawn`: the retractions that name the record, by any key.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub retractions: Vec<DecodedRetraction>,
 }
 
 /// How far a write has come.
@@ -120,6 +123,55 @@ pub struct DecodedRecord {
     pub payload_text: Option<String>,
     /// The signature in hexadecimal.
     pub signature: String,
+    /// The record that this one withdraws, if it is a retraction.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub target: Option<RecordId>,
+}
+
+/// The fields of a retraction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DecodedRetraction {
+    /// The retraction's own ID.
+    pub id: RecordId,
+    /// The withdrawn record.
+    pub target: RecordId,
+    /// The record that replaces it.
+    pub successor: Option<RecordId>,
+    /// The key that signed the retraction. It has an effect only if that is the target's author.
+    pub author: PublicKey,
+    /// The target's timestamp.
+    pub timestamp_us: i64,
+    /// The signature in hexadecimal.
+    pub signature: String,
+}
+
+impl DecodedRetraction {
+    /// `None` unless `record` is a retraction.
+    pub fn from_record(record: &Record) -> Option<Self> {
+        let retraction = record.retraction()?;
+        Some(Self {
+            id: record.id(),
+            target: retraction.target,
+            successor: retraction.successor,
+            author: record.author(),
+            timestamp_us: record.timestamp().0,
+            signature: hex::encode(record.signature().0.as_flattened()),
+        })
+    }
+}
+
+/// The sentence that tells a user of the withdrawal.
+impl std::fmt::Display for DecodedRetraction {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(
+            formatter,
+            "record {} was withdrawn by the key {}",
+            self.target, self.author
+        )?;
+        (self.successor).map_or(Ok(()), |id| {
+            write!(formatter, ", and its successor is {id}")
+        })
+    }
 }
 
 impl From<&Record> for DecodedRecord {
@@ -131,6 +183,7 @@ impl From<&Record> for DecodedRecord {
             payload_base64: BASE64_STANDARD.encode(record.payload()),
             payload_text: str::from_utf8(record.payload()).ok().map(str::to_owned),
             signature: hex::encode(record.signature().0.as_flattened()),
+            target: record.retraction().map(|retraction| retraction.target),
         }
     }
 }
@@ -168,6 +221,9 @@ pub struct ListParameters {
     /// In Parquet, append a text copy of each column with another inferred type, for joining pages
     /// whose types differ. The file's metadata `lumen.text_copies` lists the indexes of those columns.
     pub text_copies: Option<bool>,
+    /// Also list retractions, whatever the filters: as entries of a record stream, as `retractions` in
+    /// JSON, or in the metadata `lumen.retractions` of Parquet. One that names a known ID has taken effect.
+    pub retractions: Option<bool>,
     /// The previous page's `next_cursor`: the first 16 bytes of the lowest ID to list.
     #[param(value_type = Option<String>)]
     pub cursor: Option<IdPrefix>,
@@ -252,6 +308,9 @@ pub struct WriteSession {
 pub struct RecordPage<R> {
     /// The records. A page can be empty and still have a successor.
     pub records: Vec<R>,
+    /// The retractions of a JSON page, if they were requested.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub retractions: Vec<DecodedRetraction>,
     /// The ranges of this page in which records may be missing.
     pub uncovered_ranges: Vec<AddressRange>,
     /// For each filtered field, how many of the records that this page passed have no usable value.
@@ -266,6 +325,7 @@ impl<R> RecordPage<R> {
     pub fn new(records: Vec<R>, next_cursor: Option<IdPrefix>) -> Self {
         Self {
             records,
+            retractions: Vec::new(),
             uncovered_ranges: Vec::new(),
             missing_counts: BTreeMap::new(),
             next_cursor,
@@ -275,6 +335,7 @@ impl<R> RecordPage<R> {
     /// The same page with other `records`.
     pub fn replace_records<T>(&self, records: Vec<T>) -> RecordPage<T> {
         RecordPage {
+            retractions: self.retractions.clone(),
             uncovered_ranges: self.uncovered_ranges.clone(),
             missing_counts: self.missing_counts.clone(),
             ..RecordPage::new(records, self.next_cursor)

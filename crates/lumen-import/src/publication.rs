@@ -5,10 +5,11 @@ use std::io::BufReader;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use fs_err::File;
 use indicatif::ProgressBar;
-use lumen_core::{IdPrefix, MAX_FUTURE_OFFSET, Timestamp};
+use itertools::Itertools;
+use lumen_core::{IdPrefix, MAX_FUTURE_OFFSET, SecretKey, Timestamp};
 use lumen_peer::Identity;
 use lumen_store::{OsFileSystem, StateFiles, add_path_to_error};
 use parking_lot::Mutex;
@@ -20,10 +21,11 @@ use super::datasets::{Datasets, Settings};
 use super::quota::{check_backup_quota, check_table_quota};
 use super::recorder::ImportRecorder;
 use super::signing::RowSigner;
-use super::submission::Submitter;
+use super::submission::{Submitter, iter_batches};
+use super::withdrawal::{Confirm, WITHDRAWAL_LIMITS, submit_retractions};
 use super::{
     FileSummary, ImportFormat, ImportOptions, ImportReport, ImportResult, ValidatedFile,
-    start_phase,
+    format_count, start_phase,
 };
 use lumen_client::{Client, ClientError};
 
@@ -38,6 +40,7 @@ pub async fn run_import(
     path: &Path,
     options: &ImportOptions,
     progress: &ProgressBar,
+    confirm: Confirm<'_>,
 ) -> anyhow::Result<ImportResult> {
     let client = match Client::from_data_directory(data_directory) {
         Err(ClientError::NotRunning(_)) if options.dry_run => None,
@@ -53,6 +56,7 @@ pub async fn run_import(
         data_directory,
         recorder: recorder.as_ref(),
         progress,
+        confirm,
     };
     let result = import.import_file(client, path, options).await;
     if let Some(recorder) = recorder {
@@ -66,6 +70,7 @@ struct Import<'a> {
     /// `None` in a dry run.
     recorder: Option<&'a ImportRecorder>,
     progress: &'a ProgressBar,
+    confirm: Confirm<'a>,
 }
 
 impl Import<'_> {
@@ -115,18 +120,16 @@ impl Import<'_> {
         let (data_directory, progress) = (self.data_directory, self.progress);
         let options = &settings.options;
         // The session starts before the listing, so no request of a killed import is stored after it.
-        let session = match options.dry_run {
+        let submitter = match options.dry_run {
             true => None,
-            false => Some(client.start_write_session().await?),
+            false => Some(Submitter::start(client, progress).await?),
         };
         let row_count = file.summary.row_count;
         let (mut signer, mut summary, mut report) =
             (None, file.summary.clone(), ImportReport::default());
-        let mut pending_ids = Vec::new();
+        let (mut pending_ids, mut replacement) = (Vec::new(), None);
         if file.summary.format != ImportFormat::Records {
-            let state_files = StateFiles::new(OsFileSystem::open_without_lock(data_directory)?);
-            let key = Identity::read_author_key(&state_files)?
-                .context("the data directory has no author key")?;
+            let key = read_author_key(data_directory)?;
             let comparison = block_in_place(|| Comparison::new(&file, settings, datasets))?;
             let lister = RecordLister {
                 client,
@@ -139,20 +142,37 @@ impl Import<'_> {
             report.new_count = plan.iter_new_indexes().count();
             report.changed_count = plan.changed_indexes.len();
             report.missing_count = plan.missing_count;
+            report.duplicate_count = row_count - report.new_count;
+            report.withdrawn_count = plan.withdrawals.len();
+            report.corrected_count = plan.withdrawals.iter().filter_map(|it| it.1).count();
             pending_ids.extend(&plan.pending_ids);
             summary = block_in_place(|| file.create_preview(Some(&plan.timestamp_offsets)))?;
             comparison.update_notes(&plan, &mut summary.notes);
             check_table_quota(client, &file, &plan.timestamp_offsets).await?;
+            if !plan.withdrawals.is_empty() {
+                let mut notes = comparison.describe_withdrawals(&plan);
+                notes.push(WITHDRAWAL_LIMITS.into());
+                let text = format!("To do: {}\n{}", report.describe_counts(), notes.join("\n"));
+                match options.dry_run {
+                    true => summary.notes.extend(notes),
+                    false => ensure!(
+                        block_in_place(|| (self.confirm)(&text)),
+                        "nothing was published or withdrawn"
+                    ),
+                }
+            }
             if !options.dry_run {
                 let now = Timestamp(client.get_status().await?.network_time_us);
-                let row_signer = block_in_place(|| RowSigner::start(&comparison, &plan, key, now))?;
+                let row_signer =
+                    block_in_place(|| RowSigner::start(&comparison, &plan, key.clone(), now))?;
+                replacement = options.replace.then_some((plan, key));
                 signer = Some(Arc::new(Mutex::new(row_signer)));
             }
         } else {
             report.new_count = check_backup_quota(client, &file).await?;
+            report.duplicate_count = row_count - report.new_count;
         }
-        report.duplicate_count = row_count - report.new_count;
-        if let (Some(session), Some(recorder)) = (session, self.recorder) {
+        if let (Some(submitter), Some(recorder)) = (submitter, self.recorder) {
             // A backup is submitted whole, because the holders may have lost own records too.
             let submission_count = signer.as_ref().map_or(row_count, |_| report.new_count);
             start_phase(progress, "Saving", submission_count as u64);
@@ -161,21 +181,29 @@ impl Import<'_> {
             let record_tag = signer.as_ref().map(|signer| signer.lock().import_tag);
             (recorder.start_publication(&file.entries, report, dataset, record_tag)).await?;
             let task_signer = signer.clone();
-            let create_records = move |entries| match &task_signer {
-                Some(signer) => signer.lock().sign_new_rows(entries),
-                None => Ok(entries),
+            let create_records = move |entries: std::io::Result<_>| match &task_signer {
+                Some(signer) => signer.lock().sign_new_rows(entries?),
+                None => Ok(entries?),
             };
-            let submitter = Submitter {
-                client,
-                session,
-                progress,
-                pending_ids: Mutex::default(),
-            };
-            let submission = submitter.submit_entries(BufReader::new(file.entries), create_records);
+            let batches = iter_batches(BufReader::new(file.entries)).map(create_records);
+            let submission = submitter.submit_batches(batches);
             let failure =
                 "the import is incomplete; repeating it publishes only the remaining rows";
             submission.await.context(failure)?;
+            // A correction is on the peer's disk before a retraction names it.
+            if let (Some(signer), Some((plan, key))) = (&signer, replacement) {
+                let withdrawals = signer.lock().list_withdrawals(&plan);
+                let submission = submit_retractions(&submitter, data_directory, key, withdrawals);
+                pending_ids.extend(submission.await.context(failure)?);
+            }
             pending_ids.extend(submitter.pending_ids.into_inner());
+            report.refused_count = submitter.refused_count.into_inner();
+            if report.refused_count > 0 {
+                let records = format_count(report.refused_count, "record");
+                summary.notes.push(format!(
+                    "Not published, because the author has withdrawn them: {records}."
+                ));
+            }
             if let Some(signer) = signer {
                 block_in_place(|| signer.lock().finish());
             }
@@ -195,7 +223,10 @@ impl Import<'_> {
 }
 
 /// Counts those of `ids`, which were pending, that are not saved by now.
-async fn count_pending_records(client: &Client, ids: &[IdPrefix]) -> anyhow::Result<usize> {
+pub(super) async fn count_pending_records(
+    client: &Client,
+    ids: &[IdPrefix],
+) -> anyhow::Result<usize> {
     if ids.is_empty() {
         return Ok(0);
     }
@@ -206,10 +237,15 @@ async fn count_pending_records(client: &Client, ids: &[IdPrefix]) -> anyhow::Res
         || status.has_uncounted_loss
         || status.store.missing_pending_record_count > 0;
     let is_pending = |id: &&IdPrefix| is_damaged || pending_ids.contains(id);
-    Ok(ids.iter().filter(is_pending).count())
+    Ok(ids.iter().filter(is_pending).unique().count())
 }
 
-struct ImportLock(File);
+pub(super) fn read_author_key(data_directory: &Path) -> anyhow::Result<SecretKey> {
+    let state_files = StateFiles::new(OsFileSystem::open_without_lock(data_directory)?);
+    Identity::read_author_key(&state_files)?.context("the data directory has no author key")
+}
+
+pub(super) struct ImportLock(File);
 
 impl Drop for ImportLock {
     /// Closing would not release the lock while a child process that another thread is starting has
@@ -219,7 +255,7 @@ impl Drop for ImportLock {
     }
 }
 
-fn lock_imports(data_directory: &Path) -> anyhow::Result<ImportLock> {
+pub(super) fn lock_imports(data_directory: &Path) -> anyhow::Result<ImportLock> {
     let file = File::create(data_directory.join(LOCK_FILE))?;
     match file.try_lock() {
         Err(TryLockError::WouldBlock) => {

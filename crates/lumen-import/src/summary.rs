@@ -72,6 +72,33 @@ pub struct ImportReport {
     pub changed_count: usize,
     /// The published rows of the dataset that the file lacks.
     pub missing_count: usize,
-    /// The new or published rows that are on the peer's disk, but not yet saved.
+    /// The records that `--replace` withdraws.
+    #[serde(default)]
+    pub withdrawn_count: usize,
+    /// Those of them that a row of the file corrects.
+    #[serde(default)]
+    pub corrected_count: usize,
+    /// The records that the network refused, because they were withdrawn.
+    #[serde(default)]
+    pub refused_count: usize,
+    /// The rows and retractions that are on the peer's disk, but not yet saved.
     pub pending_count: usize,
+}
+
+impl ImportReport {
+    /// The counts of a table's rows, as sentences.
+    pub fn describe_counts(&self) -> String {
+        let (new_count, duplicate_count) = (self.new_count, self.duplicate_count);
+        let row_count = new_count + duplicate_count;
+        let text =
+            format!("{row_count} rows: {new_count} new, {duplicate_count} already published.");
+        match (self.withdrawn_count, self.corrected_count) {
+            (0, _) => text,
+            (count, corrected_count) => {
+                format!(
+                    "{text} {count} earlier records withdrawn, {corrected_count} of them with a correction."
+                )
+            }
+        }
+    }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lumen_core::{Address, AddressRange, PeerId, Timestamp};
-use lumen_net::PeerAddress;
+use lumen_net::{Compressed, PeerAddress};
 use serde::{Deserialize, Serialize};
 
 use super::record::{Fingerprint, MachineHash, PeerRecord, SignedRecord};
@@ -15,6 +15,7 @@ pub(super) const MAX_REQUEST_BYTES: usize = 256 << 10;
 const REFERRAL_BYTES: usize = 900;
 const DIFFERENCE_BYTES: usize = 2400;
 const PEER_LIST_BYTES: usize = 3384;
+const HOLDERS_BYTES: usize = 4400;
 const VIEW_BYTES: usize = 20_000;
 /// The most entries in one push.
 pub(super) const MAX_PUSH_ENTRIES: usize = 48;
@@ -69,11 +70,14 @@ pub(super) enum Request {
         known_range: AddressRange,
         /// The range whose changes the sender's nearest links report.
         covered_range: AddressRange,
+        /// The sender's entry, if it has changed since the receiver was last heard.
+        entry: Option<Entry>,
     },
-    /// Lists the records behind a digest that differed. Answered by [`Reply::Difference`].
+    /// Lists the records relevant to both known ranges. Answered by [`Reply::Difference`].
     Compare {
         known_range: AddressRange,
         fingerprints: BTreeSet<Fingerprint>,
+        suspected_fingerprints: BTreeSet<Fingerprint>,
     },
     /// Changed entries. Not answered.
     Push(Vec<Entry>),
@@ -93,6 +97,8 @@ pub(super) enum Request {
     Probe,
     /// Not answered.
     ProbeReply,
+    /// The records whose peers have failed a probe. Not answered.
+    Suspect(BTreeSet<Fingerprint>),
 }
 
 impl Request {
@@ -102,7 +108,8 @@ impl Request {
         match self {
             Self::Ping | Self::Heartbeat { .. } => 0,
             Self::Nearest(_) => REFERRAL_BYTES / 2,
-            Self::Push(_) | Self::Unsubscribe | Self::Probe | Self::ProbeReply => 0,
+            Self::Push(_) | Self::Suspect(_) => 0,
+            Self::Unsubscribe | Self::Probe | Self::ProbeReply => 0,
             Self::Compare { .. } => DIFFERENCE_BYTES,
             Self::Sample(_) | Self::LostContacts => PEER_LIST_BYTES,
             Self::Query(Query { target, scope }) => {
@@ -112,7 +119,8 @@ impl Request {
                     Scope::View {
                         excluded_range: AddressRange::EMPTY,
                     } => VIEW_BYTES,
-                    _ => PEER_LIST_BYTES,
+                    Scope::View { .. } => PEER_LIST_BYTES,
+                    Scope::Holders => HOLDERS_BYTES,
                 }
             }
         }
@@ -136,8 +144,10 @@ pub(super) enum Reply {
     Difference {
         /// The online peers that the requester did not list.
         entries: Vec<Entry>,
-        /// The listed records that are not online in the responder's view.
+        /// The listed records that are not in the responder's view.
         unknown_fingerprints: BTreeSet<Fingerprint>,
+        /// The listed records that the responder suspects.
+        suspected_fingerprints: BTreeSet<Fingerprint>,
     },
     Found {
         range: AddressRange,
@@ -154,7 +164,7 @@ pub(super) enum Reply {
     /// nothing: a responder can omit any peer, and sign records of peers that it invents.
     Holders {
         range: AddressRange,
-        records: Vec<Arc<PeerRecord>>,
+        records: Compressed<Vec<Arc<PeerRecord>>>,
     },
     /// The former neighbors that the responder still probes.
     LostContacts(Vec<PeerAddress>),

@@ -23,7 +23,7 @@ const MAX_NAMED_HOLDERS: usize = 6;
 /// The range of a holders reply extends this fraction of the known range to each side of the
 /// target. The reply then has about 35 records.
 const HOLDERS_RADIUS_DIVISOR: u64 = 8;
-/// The range is shortened if the reply then has at most this many records, which fit in 3 datagrams.
+/// The range is shortened if the reply then has at most this many records, which compress to at most 4 datagrams.
 const MAX_PREFERRED_HOLDERS: usize = 38;
 /// The range of a view is shortened if the reply then fits in an exchange, which saves a handshake.
 const MAX_PREFERRED_VIEW_BYTES: usize = 34_000;
@@ -39,16 +39,28 @@ pub(super) fn handle_request(
         Request::Heartbeat {
             known_range,
             covered_range,
+            entry,
         } => {
             state
                 .links
                 .record_heartbeat(remote_id, known_range, covered_range, state.now);
+            state.apply_entries(Vec::from_iter(entry), Source::Peer(remote_id))?;
             Reply::Digest(compute_digest(state, known_range))
         }
         Request::Compare {
             known_range,
             fingerprints,
-        } => compute_difference(state, known_range, fingerprints),
+            suspected_fingerprints,
+        } => {
+            state.apply_suspicions(&suspected_fingerprints, remote_id);
+            state.links.record_comparison(remote_id, true, state.now);
+            compute_difference(state, known_range, fingerprints)
+        }
+        Request::Suspect(fingerprints) => {
+            state.links.record_push(remote_id, state.now);
+            state.apply_suspicions(&fingerprints, remote_id);
+            return Ok(None);
+        }
         Request::Push(entries) if entries.len() > MAX_PUSH_ENTRIES => {
             let message = format!(
                 "a push has {} entries, but the maximum is {MAX_PUSH_ENTRIES}",
@@ -137,8 +149,11 @@ fn compute_difference(
         .filter(|member| !fingerprints.remove(&member.fingerprint()))
         .map(|member| member.to_entry(state.now))
         .collect();
+    let mut suspected_fingerprints = state.list_suspicions(remote_range);
+    suspected_fingerprints.retain(|fingerprint| fingerprints.remove(fingerprint));
     Reply::Difference {
         entries,
+        suspected_fingerprints,
         unknown_fingerprints: fingerprints,
     }
 }
@@ -184,6 +199,7 @@ fn answer_query(state: &mut State, query: Query) -> Reply {
                 .map(list_holders)
                 .find(|(_, records)| records.len() <= MAX_PREFERRED_HOLDERS)
                 .unwrap_or_else(|| list_holders(radius));
+            let records = lumen_net::Compressed(records);
             Reply::Holders { range, records }
         }
         Scope::View { excluded_range } => {

@@ -2,7 +2,6 @@
 
 import json
 import math
-from collections.abc import Iterable
 
 import pyarrow
 import pyarrow.compute
@@ -23,6 +22,7 @@ class Page:
         table = file.read(use_threads=False)
         copied_indexes = json.loads(file.metadata.metadata[b"lumen.text_copies"])
         fields = json.loads(file.metadata.metadata.get(b"lumen.fields", b"[]"))
+        self.retractions = json.loads(file.metadata.metadata.get(b"lumen.retractions", b"[]"))
         names, columns = table.column_names, table.columns
         column_count = len(names) - len(copied_indexes)
         self.hints = {(True, field["name"]): field["hint"] for field in fields}
@@ -49,9 +49,8 @@ class Page:
         return column.cast(column_type)
 
 
-def join_pages(contents: Iterable[bytes]) -> pyarrow.Table:
+def join_pages(pages: list[Page]) -> pyarrow.Table:
     """The peer infers types per page, so a column gets the type that fits all of its pages."""
-    pages = [Page(content) for content in contents]
     names: dict[ColumnKey, str] = {}
     types: dict[str, pyarrow.DataType] = {}
     lowercase_names: set[str] = set()

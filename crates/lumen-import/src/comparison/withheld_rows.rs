@@ -1,10 +1,10 @@
-//! Asks before a new row is published that the user has withheld before, or has marked private.
+//! Asks before a new row is published that the user has withheld or withdrawn before, or has marked private.
 
 use std::collections::BTreeSet;
 
 use super::identity::RowIdentity;
 use super::{Comparison, FileRows, ImportPlan};
-use crate::datasets::{Dataset, MISSING_ROWS, WITHHELD_ROWS};
+use crate::datasets::{Dataset, MISSING_ROWS, WITHDRAWN_ROWS, WITHHELD_ROWS, WithdrawnRows};
 use crate::{Question, QuestionKind, SOURCE_COLUMN, format_names};
 
 impl FileRows<'_> {
@@ -52,6 +52,62 @@ impl FileRows<'_> {
 }
 
 impl Comparison<'_> {
+    fn hash_row(&self, index: usize) -> impl Iterator<Item = u64> {
+        let (row, tag) = (
+            self.file_rows.identities[index],
+            self.file_rows.settings.get_dataset_tag(),
+        );
+        WithdrawnRows::hash_row(row.digest, row.key, tag)
+    }
+
+    /// `lumen withdraw` leaves the row in the file, and an older version of the file has it again.
+    pub(super) fn ask_about_withdrawn_rows(&self, plan: &ImportPlan) -> Option<Question> {
+        let (settings, hashes) = (self.file_rows.settings, &self.withdrawn_rows.hashes);
+        let is_withdrawn = |&index: &usize| self.hash_row(index).any(|hash| hashes.contains(&hash));
+        let indexes = Vec::from_iter(plan.iter_new_indexes().filter(is_withdrawn));
+        let message = format!(
+            "you have withdrawn {} that this import would publish again",
+            self.describe_rows(&indexes)
+        );
+        let question = QuestionKind::PrivateData
+            .ask(message)
+            .with_input(
+                "Delete them from the file, or omit them",
+                "skip_lines",
+                "LINE,...",
+            )
+            .with_choice(
+                "Publish them",
+                "forget",
+                settings.extend_forget_list(WITHDRAWN_ROWS),
+            );
+        (!indexes.is_empty() && !settings.is_forgotten(WITHDRAWN_ROWS)).then_some(question)
+    }
+
+    /// Durably forgets the rows that `plan` publishes, and remembers those that it withdraws.
+    pub fn update_withdrawn_rows(&self, plan: &ImportPlan) -> std::io::Result<()> {
+        let settings = self.file_rows.settings;
+        if plan.withdrawals.is_empty() && !settings.is_forgotten(WITHDRAWN_ROWS) {
+            return Ok(());
+        }
+        let mut rows = self.withdrawn_rows.clone();
+        for hash in plan
+            .iter_new_indexes()
+            .flat_map(|index| self.hash_row(index))
+        {
+            rows.hashes.remove(&hash);
+        }
+        for (row, successor) in &plan.withdrawals {
+            let key = row.key.filter(|_| successor.is_none());
+            rows.hashes.extend(WithdrawnRows::hash_row(
+                row.digest,
+                key,
+                settings.get_dataset_tag(),
+            ));
+        }
+        rows.save()
+    }
+
     /// A mark is lost with its column, or when a workbook is saved as CSV. A copy under another name,
     /// or on stdin, does not have the options of its dataset.
     pub(super) fn ask_about_withheld_rows(&self, plan: &ImportPlan) -> Option<Question> {

@@ -78,6 +78,15 @@ pub(crate) async fn list_records(
                 scan.last_id = scan.records[max_record_count - 1].id().prefix();
                 scan.records.truncate(max_record_count);
             }
+            // A retraction has its target's address, and must be in the same step to remove it.
+            let end_address = scan.last_id.address();
+            if scan.last_id < get_last_id(end_address)
+                && (scan.records.last()).is_some_and(|record| record.address() == end_address)
+                && scan.records[0].address() < end_address
+            {
+                scan.last_id = get_last_id(end_address - 1);
+                scan.records.retain(|record| record.address() < end_address);
+            }
             match scan.get_missing_counts() {
                 Some(counts) => break (scan, undecided_ranges, counts),
                 // The next step would count some records again, so this one is repeated up to its end.

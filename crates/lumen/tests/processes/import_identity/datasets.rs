@@ -3,6 +3,8 @@
 use assert_cmd::Command;
 use serde_json::Value;
 
+mod withdrawals;
+
 use super::*;
 use crate::import_export::export_lines;
 
@@ -203,7 +205,7 @@ async fn published_row_that_is_marked_private_is_reported_as_public() -> Result<
     let marked = table.replace("Eagle,1,no", "Eagle,1,yes");
     let notes = importer.assert_new_count("a.csv --private-rows drop", &marked, 0);
     assert!(
-        notes.contains("already public, which no import can undo: 1 row (line 3)")
+        notes.contains("already public until --replace withdraws them: 1 row (line 3)")
             && !notes.contains("Dropped"),
         "{notes}"
     );
