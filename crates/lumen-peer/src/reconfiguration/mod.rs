@@ -52,6 +52,8 @@ pub(crate) struct Reconfiguration {
     planner: Mutex<Planner>,
     /// Wakes the proposer after a ping with a new result.
     reachability_changed: Notify,
+    /// Wakes the pings.
+    plan_finished: Notify,
     recovery_steps: Mutex<BTreeMap<RecoveryStep, RecoveryProgress>>,
     /// The proposals of the recoveries that have failed.
     unfinished_recoveries: Mutex<BTreeMap<AddressRange, RecoveryPlan>>,
@@ -66,6 +68,7 @@ impl Reconfiguration {
         let reconfiguration = Arc::new(Self {
             planner: Mutex::new(Planner::new(&services.environment)),
             reachability_changed: Notify::new(),
+            plan_finished: Notify::new(),
             services,
             slice,
             replication,
@@ -137,6 +140,7 @@ async fn run_proposer_loop(reconfiguration: Arc<Reconfiguration>) {
                 .plan_changes(&view, &ledger, &slice, margin, lacks_room)
         });
         let plan = plan.unwrap_or_default();
+        reconfiguration.plan_finished.notify_one();
         if plan.changes.is_empty() {
             let replan_at = plan.replan_at.unwrap_or(Instant::now() + MAX_IDLE_DURATION);
             tokio::select! {

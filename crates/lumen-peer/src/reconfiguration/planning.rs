@@ -7,7 +7,8 @@ use std::time::Duration;
 use lumen_core::ranges::{iter_complete_ranges, split_at_boundaries, subtract_ranges};
 use lumen_core::{Address, AddressRange, ChunkState, PeerId, RingMap, Slice, Timestamp};
 use lumen_quorum::{
-    Candidate, Configuration, Fitness, History, Ledger, MAX_VOTER_COUNT, Voter, choose_voters,
+    Candidate, Configuration, Fitness, History, HistoryMap, Ledger, MAX_VOTER_COUNT, Voter,
+    choose_voters,
 };
 use rand::RngExt;
 use tokio::time::Instant;
@@ -69,8 +70,8 @@ pub(super) struct Change {
     situation: Situation,
     /// The number of holders that propose before this peer.
     rank: usize,
-    /// The holder of rank 0.
-    first_proposer_id: PeerId,
+    /// Whether several voters are offline or silent.
+    pub is_endangered: bool,
     /// How long the first proposer waits. `None` if the range needs no change.
     pub delay: Option<Duration>,
 }
@@ -93,8 +94,8 @@ pub(super) struct Planner {
     next_full_plan_at: Instant,
     /// The peers whose latest ping has failed, while the pings go on.
     pub unreachable_ids: BTreeSet<PeerId>,
-    /// By the latest plan: the voters of a range, and the peers to ping after one of them has failed.
-    pub watched_groups: BTreeSet<(Vec<PeerId>, Vec<PeerId>)>,
+    /// The histories for which this peer was among the first proposers in the latest plan.
+    pub watched_histories: HistoryMap,
 }
 
 /// The configuration that the next one continues.
@@ -111,7 +112,7 @@ impl Planner {
             needs: RingMap::default(),
             next_full_plan_at: Instant::now(),
             unreachable_ids: BTreeSet::new(),
-            watched_groups: BTreeSet::new(),
+            watched_histories: HistoryMap::default(),
         }
     }
 
@@ -161,11 +162,13 @@ impl Planner {
         let mut changes = self.list_changes(view, ledger, &ranges);
         let absent_ids = &view.neighborhood.suspected_ids | &self.unreachable_ids;
         changes.retain(|it| !view.excludes_quorum(&it.history, &absent_ids));
-        self.watched_groups = changes.iter().filter_map(find_watched_group).collect();
+        let watched_changes = changes.iter().filter(|it| it.rank < MIN_STANDBY_RANK);
+        self.watched_histories =
+            (watched_changes.map(|it| (it.range, it.history.clone()))).collect();
         for (index, change) in changes.iter().enumerate() {
             let Some(delay) = change.delay else { continue };
             let need = self.continue_need(change);
-            let divisor = match self.is_endangered(view, &change.history) {
+            let divisor = match change.is_endangered {
                 true => ENDANGERED_DELAY_DIVISOR,
                 false => 1,
             };
@@ -317,6 +320,7 @@ impl Planner {
                         .map(|position| create_suffix(range, *position)),
                 );
             let preferred_voters = list_preferred_voters(view, current);
+            let is_endangered = self.is_endangered(view, history);
             let is_own_duty = history.is_founding() || ledger.has_lost_vote(range, history);
             if history.is_founding() && current.voters()[0].peer_id != ledger.peer_id() {
                 continue;
@@ -333,8 +337,8 @@ impl Planner {
                     .or(has_lost_vote.then_some(Duration::ZERO));
                 let holders = peers.iter().copied().zip(positions.iter().copied());
                 let holders = holders.filter(|it| !self.is_silent(view, it.0.peer_id()));
-                let (rank, first_proposer_id) = match is_own_duty {
-                    true => (0, ledger.peer_id()),
+                let rank = match is_own_duty {
+                    true => 0,
                     false => compute_rank(own_holder, &preferred_voters, holders, address),
                 };
                 changes.push(Change {
@@ -349,7 +353,7 @@ impl Planner {
                     .collect(),
                     voters,
                     rank,
-                    first_proposer_id,
+                    is_endangered,
                     delay,
                 });
             }
@@ -583,14 +587,14 @@ fn list_preferred_voters<'a>(
     voters
 }
 
-/// The number of complete holders that propose before this peer, and the first proposer. The preferred
+/// The number of complete holders that propose before this peer. The preferred
 /// voters come first within their target ranges, and then the other holders: fit ones, and nearer ones.
 fn compute_rank<'a>(
     (own_record, own_position): (&Arc<PeerRecord>, Address),
     preferred_voters: &[&Arc<PeerRecord>],
     holders: impl Iterator<Item = (&'a Arc<PeerRecord>, Address)>,
     address: Address,
-) -> (usize, PeerId) {
+) -> usize {
     let get_order = |record: &Arc<PeerRecord>, position: Address| {
         let index = preferred_voters
             .iter()
@@ -598,30 +602,14 @@ fn compute_rank<'a>(
         let index = index.filter(|_| record.target_range.contains(address));
         let is_reluctant = record.is_full() || record.target_range.is_empty();
         let distance = address.wrapping_sub(position);
-        (
-            (index.unwrap_or(usize::MAX), is_reluctant, distance),
-            record.peer_id(),
-        )
+        (index.unwrap_or(usize::MAX), is_reluctant, distance)
     };
     let own_order = get_order(own_record, own_position);
-    let earlier_orders = holders
-        .filter(|it| it.0.slice.get_state_at(address) == Some(ChunkState::Complete))
-        .map(|(record, position)| get_order(record, position))
-        .filter(|order| *order < own_order);
-    let (rank, first_order) = earlier_orders.fold((0, own_order), |(count, min_order), order| {
-        (count + 1, min_order.min(order))
-    });
-    (rank, first_order.1)
-}
-
-/// The first proposer watches the voters, and the second one the first.
-fn find_watched_group(change: &Change) -> Option<(Vec<PeerId>, Vec<PeerId>)> {
-    let voters = (change.history.iter_configurations()).flat_map(|it| it.voters());
-    let voter_ids = (change.rank <= 1).then(|| Vec::from_iter(voters.map(|it| it.peer_id)))?;
-    Some(match change.rank {
-        0 => (voter_ids.clone(), voter_ids),
-        _ => (voter_ids, vec![change.first_proposer_id]),
-    })
+    let precedes_self = |(record, position): &(&Arc<PeerRecord>, Address)| {
+        get_order(record, *position) < own_order
+            && record.slice.get_state_at(address) == Some(ChunkState::Complete)
+    };
+    holders.filter(precedes_self).count()
 }
 
 /// Selects the due changes, and those that can share their attempt. Adjacent ranges with the same next

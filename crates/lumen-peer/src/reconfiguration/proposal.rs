@@ -10,7 +10,8 @@ use futures::stream::FuturesUnordered;
 use lumen_core::ranges::{RangeSet, subtract_ranges};
 use lumen_core::{Address, AddressRange, PeerId, RING_LENGTH};
 use lumen_quorum::{
-    Attempt, Ballot, Configuration, Epoch, HistoryMap, KnownHistories, Probe, Rule, Tally,
+    Attempt, Ballot, Configuration, Epoch, HistoryMap, KnownHistories, MAX_VOTER_COUNT, Probe,
+    Rule, Tally,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
@@ -146,11 +147,14 @@ impl Reconfiguration {
         let deadline = Instant::now() + PROBE_GRACE_PERIOD + get_saturation_margin(&self.services);
         let mut probe = Probe::new(epoch);
         loop {
+            let has_configuration =
+                |change: &Change| create_configuration(&probe, change).is_some();
             let may_end = tally.is_decided()
                 && (probe.find_retry_epoch().is_some()
+                    || changes.iter().all(has_configuration)
                     || changes
                         .iter()
-                        .all(|it| create_configuration(&probe, it).is_some()));
+                        .any(|it| it.is_endangered && has_configuration(it)));
             let next = match may_end {
                 true => timeout_at(deadline, requests.next()).await.unwrap_or(None),
                 false => requests.next().await,
@@ -290,9 +294,13 @@ fn create_configuration(probe: &Probe, change: &Change) -> Option<Arc<Configurat
         let find_named = || current.voters().iter().find(|it| it.peer_id == *peer_id);
         (probe.identify_voter(*peer_id, machine_id)).or_else(|| find_named().cloned())
     }));
-    // A configuration shrinks only by plan.
+    // A configuration shrinks only by plan, unless it is endangered and the successors may be dead too.
+    let min_count = match change.is_endangered {
+        true => current.voters().len().min(MAX_VOTER_COUNT / 2 + 1),
+        false => current.voters().len(),
+    };
     let is_whole = voters.len() == change.voters.len()
-        || voters.len() >= current.voters().len().max(3) && voters != current.voters();
+        || voters.len() >= min_count.max(3) && voters != current.voters();
     probe.create_configuration(voters).filter(|_| is_whole)
 }
 

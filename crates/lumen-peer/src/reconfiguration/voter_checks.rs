@@ -2,12 +2,12 @@
 //!
 //! Membership needs up to 20 s for each failure, in which fast churn can use up a quorum.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use lumen_core::PeerId;
+use lumen_core::{AddressRange, PeerId, RingMap};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Reconfiguration;
@@ -23,25 +23,38 @@ const CHECK_DURATION: Duration = Duration::from_secs(12);
 struct Checks {
     /// The watched voters that had failed at the previous check.
     failed_ids: BTreeSet<PeerId>,
-    deadlines: BTreeMap<PeerId, Instant>,
+    /// Until when the voters of an address are pinged, also those that are named meanwhile.
+    deadlines: RingMap<Instant>,
 }
 
 impl Checks {
-    /// Starts the checks of the groups with a new failure, and returns the peers to ping now.
+    /// Forgets the past deadlines, and returns whether any remains.
+    fn is_running(&mut self) -> bool {
+        let deadlines = self.deadlines.iter_range(AddressRange::FULL);
+        let future_deadlines = deadlines.filter(|it| Instant::now() < *it.1);
+        self.deadlines = future_deadlines.map(|(range, it)| (range, *it)).collect();
+        self.deadlines != RingMap::default()
+    }
+
+    /// Starts the checks of the ranges with a new failure, and returns the peers to ping now.
     fn select_peers(&mut self, planner: &Planner, view: &VoterView) -> Vec<PeerId> {
         let previous_ids = std::mem::take(&mut self.failed_ids);
-        for (voter_ids, checked_ids) in &planner.watched_groups {
-            let mut failed_ids = voter_ids.iter().filter(|id| planner.has_failed(view, **id));
-            self.failed_ids.extend(failed_ids.clone());
-            if failed_ids.any(|id| !previous_ids.contains(id)) {
-                let deadline = Instant::now() + CHECK_DURATION;
-                (self.deadlines).extend(checked_ids.iter().map(|id| (*id, deadline)));
+        let mut peer_ids = BTreeSet::new();
+        for (range, history) in planner.watched_histories.iter() {
+            let voters = history.iter_configurations().flat_map(|it| it.voters());
+            let (failed_ids, other_ids): (Vec<_>, Vec<_>) =
+                (voters.map(|it| it.peer_id)).partition(|id| planner.has_failed(view, *id));
+            if failed_ids.iter().any(|id| !previous_ids.contains(id)) {
+                (self.deadlines).insert(range, Instant::now() + CHECK_DURATION);
+            }
+            self.failed_ids.extend(failed_ids);
+            if self.deadlines.iter_range(range).next().is_some() {
+                peer_ids.extend(other_ids);
             }
         }
-        let peer_ids = (self.deadlines.keys()).filter(|id| !planner.has_failed(view, **id));
         // A peer that answers again after a short partition must not be replaced.
-        let peer_ids = peer_ids.chain(&planner.unreachable_ids).copied();
-        Vec::from_iter(peer_ids.filter(|id| {
+        peer_ids.extend(&planner.unreachable_ids);
+        Vec::from_iter(peer_ids.into_iter().filter(|id| {
             view.records.contains_key(id) && !view.neighborhood.suspected_ids.contains(id)
         }))
     }
@@ -49,15 +62,13 @@ impl Checks {
 
 pub(super) async fn run_check_loop(reconfiguration: Arc<Reconfiguration>) {
     let (services, planner) = (&reconfiguration.services, &reconfiguration.planner);
-    let mut neighborhood_changes = services.membership.watch_neighborhood();
     let mut checks = Checks::default();
     loop {
-        (checks.deadlines).retain(|_, deadline| Instant::now() < *deadline);
-        if checks.deadlines.is_empty() {
+        if !checks.is_running() {
             if !std::mem::take(&mut planner.lock().unreachable_ids).is_empty() {
                 reconfiguration.reachability_changed.notify_one();
             }
-            let _ = neighborhood_changes.changed().await;
+            reconfiguration.plan_finished.notified().await;
         }
         let next_check_at = Instant::now() + CHECK_INTERVAL;
         if let Some(view) = services.voting.get_view().filter(|it| !it.is_saturated) {
@@ -73,6 +84,8 @@ pub(super) async fn run_check_loop(reconfiguration: Arc<Reconfiguration>) {
                 }
             }
         }
-        sleep_until(next_check_at).await;
+        if checks.is_running() {
+            sleep_until(next_check_at).await;
+        }
     }
 }
