@@ -290,10 +290,11 @@ fn print_statistics(runs: &[&(Scenario, Report)]) {
         sum_counts(|report| report.has_recovery.into()),
     );
     println!(
-        "reads: {} found, {} unavailable, {} not_found; {} runs with a miss outside the fault model",
+        "reads: {} found, {} unavailable, {} not_found, {} withdrawn; {} runs with a miss outside the fault model",
         sum_counts(|report| report.found_read_count),
         sum_counts(|report| report.unavailable_read_count),
         sum_counts(|report| report.not_found_read_count),
+        sum_counts(|report| report.withdrawn_read_count),
         sum_counts(|report| (report.unjudged_miss_count > 0).into()),
     );
 }

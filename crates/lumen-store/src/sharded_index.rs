@@ -268,6 +268,23 @@ mod tests {
     }
 
     #[test]
+    fn entries_of_one_address_are_found_across_leaves_and_shards() {
+        let mut entries = create_entries(0..200_000);
+        let crowded_address = entries[50_000].id.address();
+        for entry in &mut entries[50_000..150_000] {
+            entry.id.0[..4].copy_from_slice(&crowded_address.to_be_bytes());
+        }
+        entries.sort_unstable_by_key(|entry| entry.id);
+        let index = ShardedIndex::default();
+        index.insert_batch(&entries);
+        let mut addresses = Vec::from_iter(entries.iter().step_by(7).map(|it| it.id.address()));
+        addresses.push(Address::MAX);
+        entries.retain(|entry| addresses.binary_search(&entry.id.address()).is_ok());
+        addresses.reverse();
+        assert!(index.shards.read().len() > 3 && index.list_entries_at(addresses) == entries);
+    }
+
+    #[test]
     fn shards_of_unequal_height_join_and_emptied_ranges_refill() {
         let entries = create_entries(0..200_000);
         let index = ShardedIndex::default();

@@ -189,6 +189,8 @@ pub enum Observation {
         peer_id: PeerId,
         neighbor_ids: Vec<PeerId>,
     },
+    /// A search of all files of the online peer found the payloads of these records. Optional.
+    BytesFound { peer_id: PeerId, ids: Vec<RecordId> },
 }
 
 /// The records for which a response to a listing accounts.
@@ -236,6 +238,8 @@ pub enum ReadOutcome {
     NotFound,
     /// `unavailable`, another error, or no response.
     Unavailable,
+    /// A confirmed absence, with the hashes of the returned retractions.
+    Withdrawn(Vec<RecordId>),
 }
 
 /// Appends `events` to a history in JSON Lines.

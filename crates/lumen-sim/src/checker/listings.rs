@@ -1,9 +1,11 @@
 //! P3: a listing or an export has every saved record outside the ranges that it names as uncovered.
-//! An incremental one has exactly those that its earlier runs have not returned.
+//! An incremental one has exactly those that its earlier runs have not returned. It may omit a
+//! record whose author has submitted a retraction.
 
 use lumen_core::RecordId;
 
 use super::absence::{Verdict, judge_misses};
+use super::retractions::read_target;
 use super::timeline::{Interval, RecordTimeline, Timeline};
 use super::{ListingScope, Observation, Property, Report};
 
@@ -25,6 +27,7 @@ pub(super) fn check_listings(timeline: &Timeline, report: &mut Report) {
             .filter(|(id, record, _)| {
                 is_in_scope(scope, id, record)
                     && ids.binary_search(id).is_err()
+                    && !timeline.retractions.is_submitted(id, event.time)
                     && !(uncovered_ranges.iter()).any(|range| range.contains(id.address()))
             })
             .map(|(id, ..)| id);
@@ -53,7 +56,8 @@ fn is_in_scope(scope: &ListingScope, id: &RecordId, record: &RecordTimeline) -> 
             scope.since.is_none_or(|since| since <= record.timestamp())
                 && scope.until.is_none_or(|until| record.timestamp() < until)
                 && scope.author.is_none_or(|author| author == record.author())
-                && (record.payload()).starts_with(scope.payload_prefix.as_bytes())
+                && (read_target(record).is_some()
+                    || (record.payload()).starts_with(scope.payload_prefix.as_bytes()))
         })
 }
 

@@ -18,6 +18,7 @@ mod leave;
 mod listings;
 mod reads;
 mod recovery;
+mod retractions;
 mod timeline;
 mod withdrawal;
 
@@ -31,6 +32,7 @@ pub use inventory::{DiskInspector, Inventory};
 pub use judged_peers::{JudgedPeers, PeerCounts};
 use lumen_core::{PeerId, Timestamp};
 pub use recovery::{FailureRate, RECOVERY_DEADLINE, SATURATED_RECOVERY_DEADLINE};
+use retractions::Retractions;
 use serde::Serialize;
 use timeline::Timeline;
 pub(crate) use timeline::{CONTACT_SAMPLING_INTERVAL, INDEX_SAMPLING_INTERVAL, RING_MERGE_TIME};
@@ -66,6 +68,8 @@ pub enum Property {
     Listing,
     /// `leave` succeeds only once 4 other machines have every record of the peer.
     Leave,
+    /// Only its author withdraws a record, which then leaves every disk for good.
+    Retraction,
 }
 
 /// A failed predicate.
@@ -100,7 +104,9 @@ pub struct Report {
     pub found_read_count: u64,
     /// Reads that confirmed an absence.
     pub not_found_read_count: u64,
-    /// Reads without either result.
+    /// Reads that returned retractions.
+    pub withdrawn_read_count: u64,
+    /// Reads without any such result.
     pub unavailable_read_count: u64,
     /// Misses of saved records after `lumen recover` gave them up, or too many disks were reverted.
     pub unjudged_miss_count: u64,
@@ -140,7 +146,10 @@ impl Report {
 
 /// Checks `events`, which may be in any order, against every [`Property`].
 pub fn check_history(events: &[Event]) -> Report {
-    let timeline = Timeline::from_events(events);
+    let retractions = Retractions::from_events(events);
+    let substituted_events = retractions.substitute_targets(events);
+    let mut timeline = Timeline::from_events(&substituted_events);
+    timeline.retractions = retractions;
     let mut report = Report {
         saved_record_count: timeline.get_saved_records().count() as u64,
         has_recovery: !timeline.recoveries.is_empty(),
@@ -178,6 +187,7 @@ pub fn check_history(events: &[Event]) -> Report {
     for predicate in predicates {
         predicate(&timeline, &mut report);
     }
+    retractions::check_retractions(events, &timeline, &mut report);
     report
 }
 

@@ -10,6 +10,7 @@ use lumen_core::{
 };
 
 use super::recovery::{RECOVERY_DEADLINE, SATURATED_RECOVERY_DEADLINE};
+use super::retractions::Retractions;
 use super::{Event, Inventory, MachineName, Observation, WriteOutcome};
 
 /// Two rings merge within this time after one has got an address of the other.
@@ -274,6 +275,8 @@ pub(super) struct RecordTimeline<'a> {
     /// `None` if the verification fails.
     pub content: Option<VerifiedRecord>,
     pub submitted_at: Timestamp,
+    /// The peer and the start of each submission.
+    pub writes: Vec<(PeerId, Timestamp)>,
     pub is_always_refused: bool,
     pub save: Option<Save<'a>>,
 }
@@ -293,6 +296,7 @@ pub(super) struct Timeline<'a> {
     /// Where and when `lumen recover` ran.
     pub recoveries: Vec<(PeerId, Interval)>,
     pub is_truncated: bool,
+    pub retractions: Retractions,
     /// When each record was in which peer's index.
     indexed_copies: BTreeMap<IdPrefix, Vec<(PeerId, Interval)>>,
     /// Whether each machine is behind NAT.
@@ -612,16 +616,18 @@ impl<'a> Timeline<'a> {
                 outcome,
             } => {
                 let id = RecordId::from_record_bytes(record);
-                self.records.entry(id).or_insert_with(|| {
+                let entry = self.records.entry(id).or_insert_with(|| {
                     let result = VerifiedRecord::verify(Bytes::copy_from_slice(record));
                     RecordTimeline {
                         content: result.clone().ok(),
                         verification: result.map(|record| record.timestamp()),
                         submitted_at: *started_at,
+                        writes: Vec::new(),
                         is_always_refused: true,
                         save: None,
                     }
                 });
+                entry.writes.push((*peer_id, *started_at));
                 self.add_write_outcome(time, *peer_id, &id, outcome);
             }
             Observation::WriteQueried {
@@ -635,6 +641,7 @@ impl<'a> Timeline<'a> {
             }
             Observation::PeerFailed { .. }
             | Observation::Read { .. }
+            | Observation::BytesFound { .. }
             | Observation::Listing { .. }
             | Observation::Round { .. }
             | Observation::CaughtUp { .. }

@@ -11,7 +11,7 @@ use lumen_peer::PeerStatus;
 use tokio::time::{sleep, timeout};
 
 use super::cluster::Cluster;
-use super::{Fault, contacts, recovery, round_probes, workload};
+use super::{Fault, contacts, recovery, retractions, round_probes, workload};
 use crate::SimulatedPeer;
 use crate::checker::{CONVERGENCE_DEADLINE, Observation, REQUIRED_MACHINE_COUNT};
 
@@ -56,6 +56,7 @@ pub(super) async fn inspect_until_converged(cluster: &Cluster<'_>) {
         wait_until_settled(cluster, &mut missing_counts),
     )
     .await;
+    retractions::wait_for_erasure(cluster).await;
     workload::query_unresolved_writes(cluster, true).await;
     inspect_all_disks(cluster);
 }
@@ -112,7 +113,9 @@ async fn wait_until_settled(cluster: &Cluster<'_>, missing_counts: &mut BTreeMap
             }
             let index = peer.peer().store().get_index();
             let missing_writes = list_missing_writes(&saved_writes, status.slice, |id| {
-                index.get(&id.prefix()).is_some()
+                cluster
+                    .observer
+                    .has_copy(id, |id| index.get(&id.prefix()).is_some())
             });
             if status.state == ChunkState::Syncing || has_online_replica(cluster, &missing_writes) {
                 is_settled = false;
@@ -123,7 +126,11 @@ async fn wait_until_settled(cluster: &Cluster<'_>, missing_counts: &mut BTreeMap
                 continue;
             }
             let (peer_id, inventory) = (status.peer_id, cluster.observer.take_inventory(peer));
-            let is_on_disk = |id: &RecordId| inventory.valid_ids.contains(id);
+            let is_on_disk = |id: &RecordId| {
+                cluster
+                    .observer
+                    .has_copy(id, |id| inventory.valid_ids.contains(id))
+            };
             if has_online_replica(
                 cluster,
                 &list_missing_writes(&saved_writes, status.slice, is_on_disk),
@@ -157,8 +164,9 @@ fn list_missing_writes(
 }
 
 fn iter_online_copies(cluster: &Cluster<'_>, id: RecordId) -> impl Iterator<Item = SimulatedPeer> {
-    (cluster.simulation.iter_predecessors(id.address()))
-        .filter(move |peer| peer.is_online() && peer.has_record(id))
+    (cluster.simulation.iter_predecessors(id.address())).filter(move |peer| {
+        peer.is_online() && cluster.observer.has_copy(&id, |id| peer.has_record(*id))
+    })
 }
 
 /// Whether any of `writes` has an online copy other than one outside the slice of its author.

@@ -88,7 +88,14 @@ impl Listing {
                 return uncovered_ranges;
             };
             uncovered_ranges.extend(&page.uncovered_ranges);
-            let records = page.records.iter();
+            let mut records = Vec::from_iter(&page.records);
+            for retraction in &page.retractions {
+                records.insert(
+                    records.partition_point(|it| it.id() < retraction.id()),
+                    retraction,
+                );
+            }
+            let records = records.into_iter();
             let ids =
                 Vec::from_iter(records.map(|record| RecordId::from_record_bytes(record.bytes())));
             (self.query.known_ids).extend(ids.iter().map(RecordId::prefix));

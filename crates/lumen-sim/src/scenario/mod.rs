@@ -19,6 +19,7 @@ mod observer;
 mod outage_faults;
 mod process_faults;
 mod recovery;
+mod retractions;
 mod round_probes;
 mod schedule;
 mod workload;
@@ -28,7 +29,7 @@ use std::time::Duration;
 
 use cluster::Cluster;
 pub use fault::Fault;
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, join3};
 pub use growth::{GrowthTest, GrowthTimes};
 pub use load_test::LoadTest;
 use lumen_peer::NetworkChoice;
@@ -58,6 +59,9 @@ const MAX_COMBINED_FAULT_DURATION: Duration = Duration::from_hours(2);
 const MAX_LARGE_NETWORK_DURATION: Duration = Duration::from_hours(1);
 /// The peer counts of a run whose first fault has stages.
 const STAGED_PEER_COUNTS: RangeInclusive<usize> = 8..=20;
+
+/// The seeds from this one on withdraw records. Lower ones keep the schedules with which they found bugs.
+pub const FIRST_RETRACTION_SEED: u64 = 1_000_000_000;
 
 /// The parameters of one run. All of them derive from the seed.
 #[derive(Clone, Debug)]
@@ -172,14 +176,20 @@ impl Scenario {
         simulation.set_replication(self.replication);
         let cluster = &Cluster::new(simulation, self);
         let phases = async {
-            self.found_network(cluster).await;
+            let targets = self.found_network(cluster).await;
             tracing::info!("growth phase");
             let duration = GROWTH_DURATION + self.fault_duration;
             let requests = workload::run_load(cluster, duration);
+            let withdrawals = async {
+                if !targets.is_empty() {
+                    retractions::run_load(cluster, targets, duration).await;
+                }
+            };
             let mut copies = listings::create_copies(cluster);
             tokio::select! {
                 biased;
-                _ = join(requests, self.grow_and_inject_faults(cluster)) => {}
+                _ = join3(requests, self.grow_and_inject_faults(cluster), withdrawals) => {}
+                () = retractions::search_disks_periodically(cluster) => {}
                 () = round_probes::probe_rounds_under_load(cluster, duration) => {}
                 () = listings::update_copies(cluster, &mut copies, duration) => {}
             }
@@ -194,7 +204,7 @@ impl Scenario {
         (cluster.run_observed(phases).await).expect("every request gets a response");
     }
 
-    async fn found_network(&self, cluster: &Cluster<'_>) {
+    async fn found_network(&self, cluster: &Cluster<'_>) -> Vec<retractions::Target> {
         for _ in 0..self.machine_count {
             cluster.create_machine();
         }
@@ -210,7 +220,12 @@ impl Scenario {
             churn_faults::prepare_stale_group(cluster).await;
         }
         workload::write_archive(cluster).await;
+        let targets = match self.seed >= FIRST_RETRACTION_SEED {
+            true => retractions::write_archived_targets(cluster).await,
+            false => Vec::new(),
+        };
         sleep(CONVERGENCE_DEADLINE).await;
+        targets
     }
 
     async fn grow_and_inject_faults(&self, cluster: &Cluster<'_>) {

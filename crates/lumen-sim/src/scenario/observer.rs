@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use lumen_core::{AddressRange, IdPrefix, PeerId, RecordId, Timestamp};
+use lumen_core::{AddressRange, IdPrefix, PeerId, Record, RecordId, Timestamp};
 use lumen_store::{Store, StoreOptions};
 use lumen_sync::RegionIndex;
 use tokio::time::sleep;
@@ -27,6 +27,8 @@ pub(super) struct Observer<'a> {
     samples: RefCell<BTreeMap<PeerId, RegionIndex>>,
     saved_ids: RefCell<BTreeMap<IdPrefix, RecordId>>,
     inspector: RefCell<DiskInspector>,
+    /// The target of each retraction, with the IDs of those by its author.
+    pub targets: RefCell<BTreeMap<RecordId, (Record, Vec<RecordId>)>>,
 }
 
 /// The stores that a power loss at one instant would leave, recovered on demand, by peer index.
@@ -57,7 +59,14 @@ impl<'a> Observer<'a> {
             samples: RefCell::default(),
             saved_ids: RefCell::default(),
             inspector: RefCell::default(),
+            targets: RefCell::default(),
         }
+    }
+
+    /// Whether `contains_id` is true of `id`, or of a retraction by its author.
+    pub fn has_copy(&self, id: &RecordId, mut contains_id: impl FnMut(&RecordId) -> bool) -> bool {
+        contains_id(id)
+            || (self.targets.borrow().get(id)).is_some_and(|(_, ids)| ids.iter().any(contains_id))
     }
 
     pub async fn sample_periodically(&self) {
@@ -76,12 +85,18 @@ impl<'a> Observer<'a> {
 
     /// Records which of `peers`, the author and replicas of a newly saved record, have it fsynced.
     pub fn inspect_save(&self, id: RecordId, peers: &[SimulatedPeer], stores: &mut DurableStores) {
-        self.saved_ids.borrow_mut().insert(id.prefix(), id);
-        if !self
+        // The checker knows only the first save of a record.
+        let is_repeated = self
             .saved_ids
-            .borrow()
-            .len()
-            .is_multiple_of(self.sampling_factor.pow(2))
+            .borrow_mut()
+            .insert(id.prefix(), id)
+            .is_some();
+        if is_repeated
+            || !self
+                .saved_ids
+                .borrow()
+                .len()
+                .is_multiple_of(self.sampling_factor.pow(2))
         {
             return;
         }
@@ -91,7 +106,7 @@ impl<'a> Observer<'a> {
             .for_each(|peer| self.sample_peer(peer));
         let durable_peer_ids = peers
             .iter()
-            .filter(|peer| stores.contains_record(peer, &id))
+            .filter(|peer| self.has_copy(&id, |id| stores.contains_record(peer, id)))
             .map(SimulatedPeer::peer_id)
             .collect();
         self.simulation
@@ -119,7 +134,7 @@ impl<'a> Observer<'a> {
         let find_copies = |id| {
             let copies = peers
                 .iter()
-                .filter(|other| stores.contains_record(other, &id));
+                .filter(|other| self.has_copy(&id, |id| stores.contains_record(other, id)));
             (id, Vec::from_iter(copies.map(SimulatedPeer::peer_id)))
         };
         self.simulation.record_observation(Observation::Left {
@@ -153,6 +168,7 @@ impl<'a> Observer<'a> {
                 .iter_range(status.slice.complement())
                 .filter(|entry| index.get(&entry.id).is_none())
                 .filter_map(|entry| saved_ids.get(&entry.id))
+                .filter(|id| !self.has_copy(id, |id| index.get(&id.prefix()).is_some()))
                 .collect();
             let step = deleted_ids
                 .len()
@@ -196,7 +212,10 @@ impl<'a> Observer<'a> {
         };
         iter_peers(true)
             .chain(iter_peers(false))
-            .filter(|peer| stores.contains_record(peer, &id) && machines.insert(peer.machine()))
+            .filter(|peer| {
+                self.has_copy(&id, |id| stores.contains_record(peer, id))
+                    && machines.insert(peer.machine())
+            })
             .take(REQUIRED_MACHINE_COUNT)
             .map(|peer| peer.peer_id())
             .collect()

@@ -34,7 +34,7 @@ const SECOND_US: i64 = 1_000_000;
 
 /// What the clients know about their writes.
 pub(super) struct ClientState {
-    author_keys: Vec<SecretKey>,
+    pub author_keys: Vec<SecretKey>,
     /// Each saved record with the peer that took it, oldest first.
     pub saved_writes: Vec<(RecordId, PeerId)>,
     /// The writes that are pending or got no response, with the peers that took them.
@@ -189,6 +189,12 @@ pub(super) async fn read_record(
     let outcome = match response {
         Some(Ok(record)) => ReadOutcome::Found(record.bytes().to_vec()),
         Some(Err(ReadError::NotFound)) => ReadOutcome::NotFound,
+        Some(Err(ReadError::Withdrawn(records))) => {
+            let ids = records
+                .iter()
+                .map(|it| RecordId::from_record_bytes(it.bytes()));
+            ReadOutcome::Withdrawn(ids.collect())
+        }
         _ => ReadOutcome::Unavailable,
     };
     let is_available = outcome != ReadOutcome::Unavailable;
@@ -276,7 +282,7 @@ impl Drop for UnansweredWrite<'_> {
     }
 }
 
-async fn write_records(
+pub(super) async fn write_records(
     cluster: &Cluster<'_>,
     peer: &SimulatedPeer,
     records: Vec<Bytes>,
@@ -420,7 +426,7 @@ pub(super) fn draw_author(cluster: &Cluster<'_>) -> PublicKey {
 }
 
 /// A fifth of the records are late uploads, from an hour to 80 years old.
-fn draw_past_offset_us(cluster: &Cluster<'_>) -> i64 {
+pub(super) fn draw_past_offset_us(cluster: &Cluster<'_>) -> i64 {
     let age_hours = if cluster.draw_bool(0.2) {
         700_000_f64.powf(cluster.draw_number(0.0..1.0))
     } else {
@@ -459,7 +465,7 @@ fn sign_record(cluster: &Cluster<'_>, offset_us: i64) -> Bytes {
     )
 }
 
-fn sign_payload(cluster: &Cluster<'_>, offset_us: i64, payload_bytes: usize) -> Bytes {
+pub(super) fn sign_payload(cluster: &Cluster<'_>, offset_us: i64, payload_bytes: usize) -> Bytes {
     let mut payload = vec![0; payload_bytes];
     cluster
         .simulation

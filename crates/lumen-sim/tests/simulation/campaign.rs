@@ -1,7 +1,7 @@
 //! A fixed subset of the campaign's seeds.
 
 use lumen_sim::checker::check_history;
-use lumen_sim::scenario::{Fault, Scenario};
+use lumen_sim::scenario::{FIRST_RETRACTION_SEED, Fault, Scenario};
 use rayon::iter::{ParallelBridge, ParallelIterator};
 
 /// Bounds the time of the slowest seed.
@@ -28,6 +28,14 @@ fn every_fault_passes_alone_and_combined() {
         machine_count: scenario.machine_count.min(MAX_PEER_COUNT),
         ..scenario
     }));
+}
+
+#[test]
+fn combined_faults_pass_with_retractions() {
+    let scenarios = (FIRST_RETRACTION_SEED..).map(Scenario::from_seed);
+    let is_short =
+        |it: &Scenario| it.peer_count <= MAX_PEER_COUNT && it.fault_duration.as_secs() < 900;
+    assert_scenarios_pass(scenarios.filter(is_short).take(8));
 }
 
 #[test]

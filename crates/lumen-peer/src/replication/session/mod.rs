@@ -238,13 +238,13 @@ impl Session {
         })
     }
 
-    /// Stores the retractions of own records, which no other round brings from outside the slice.
+    /// Stores the retractions of offered records, which no other round brings from outside the slice.
     async fn ingest_retractions(&self, encoded: Vec<Bytes>) -> Result<(), SyncError> {
         let replication = &self.replication;
         let mut verified = verify_records(replication, encoded).await;
         verified.retain(|result| {
             let retraction = result.as_ref().ok().and_then(|record| record.retraction());
-            retraction.is_some_and(|it| replication.store.is_own_record(&it.target.prefix()))
+            retraction.is_some_and(|it| replication.store.contains_record(&it.target.prefix()))
         });
         (replication
             .ingest

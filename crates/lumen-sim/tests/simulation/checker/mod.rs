@@ -11,6 +11,7 @@ mod leave;
 mod listings;
 mod reads;
 mod recovery;
+mod retractions;
 
 use lumen_sim::checker::{Observation, Property, check_history, read_history, write_history};
 

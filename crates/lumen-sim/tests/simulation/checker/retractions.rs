@@ -1,0 +1,96 @@
+//! False and missed retractions, bytes that stay, and records that return.
+
+use lumen_core::{Retraction, SecretKey, VerifiedRecord};
+use lumen_sim::checker::{Observation, Property, ReadOutcome, WriteOutcome};
+
+use super::history::{History, LOAD_END_SECONDS, PEER_COUNT, SAVE_SECONDS, get_peer_id};
+
+/// Adds a saved retraction, which every disk has at the end. Key seed 1 is the author's.
+fn add_retraction(key_seed: u8, keeps_target: bool) -> (History, VerifiedRecord) {
+    let history = History::new();
+    let (key, target) = (
+        SecretKey::from_bytes([key_seed; 32]),
+        history.record.clone(),
+    );
+    let retraction = Retraction {
+        target: target.id(),
+        successor: None,
+    };
+    let record = VerifiedRecord::sign_retraction(&key, target.timestamp(), retraction);
+    let outcome = WriteOutcome::Saved([1, 2, 3].map(get_peer_id).into());
+    let mut history = history.add_write(record.bytes(), outcome);
+    (history.events).retain(|it| !matches!(it.observation, Observation::DiskInspected { .. }));
+    for index in 0..PEER_COUNT {
+        history = history.add_inventory(10, index, &[&record, &target][..=keeps_target.into()]);
+    }
+    (history, record)
+}
+
+fn add_to_index(history: History, seconds: i64, record: &VerifiedRecord) -> History {
+    let observation = Observation::IndexChanged {
+        peer_id: get_peer_id(0),
+        added_ids: vec![record.id().prefix()],
+        removed_ids: Vec::new(),
+    };
+    history.add_event(seconds, observation)
+}
+
+#[test]
+fn only_a_retraction_by_the_author_replaces_a_saved_record() {
+    let (history, retraction) = add_retraction(1, false);
+    let outcome = ReadOutcome::Withdrawn(vec![retraction.id()]);
+    history.add_read(1, outcome).assert_violations(&[]);
+    assert!(
+        add_retraction(2, false)
+            .0
+            .has_violation(Property::Durability)
+    );
+    let (history, retraction) = add_retraction(2, true);
+    history.assert_violations(&[]);
+    let outcome = ReadOutcome::Withdrawn(vec![retraction.id()]);
+    (history.add_read(1, outcome)).assert_violations(&[Property::Retraction]);
+    let (history, _) = add_retraction(2, true);
+    let (record, outcome) = (
+        history.record.clone(),
+        WriteOutcome::Refused("withdrawn".into()),
+    );
+    assert!((history.add_write(record.bytes(), outcome)).has_violation(Property::Admission));
+}
+
+#[test]
+fn miss_without_the_saved_retraction_fails() {
+    let record_id = History::new().record.id();
+    for outcome in [
+        ReadOutcome::NotFound,
+        ReadOutcome::Withdrawn(vec![record_id]),
+    ] {
+        assert!(
+            (add_retraction(1, false).0.add_read(1, outcome)).has_violation(Property::Retraction)
+        );
+    }
+}
+
+#[test]
+fn bytes_fail_after_10_minutes_with_the_retraction_or_without_load() {
+    for (start_seconds, is_indexed) in [(SAVE_SECONDS + 10, true), (LOAD_END_SECONDS, false)] {
+        for (age_seconds, expected) in [(599, &[][..]), (601, &[Property::Retraction])] {
+            let (mut history, retraction) = add_retraction(1, false);
+            if is_indexed {
+                history = add_to_index(history, start_seconds, &retraction);
+            }
+            let (peer_id, ids) = (get_peer_id(0), vec![history.record.id()]);
+            (history.add_event(
+                start_seconds + age_seconds,
+                Observation::BytesFound { peer_id, ids },
+            ))
+            .assert_violations(expected);
+        }
+    }
+}
+
+#[test]
+fn target_must_not_enter_an_index_with_its_retraction() {
+    let (history, retraction) = add_retraction(1, false);
+    (add_to_index(history, SAVE_SECONDS + 10, &retraction).add_copies(SAVE_SECONDS + 20, &[0]))
+        .assert_violations(&[Property::Retraction]);
+}
