@@ -9,7 +9,7 @@ time, so its mechanisms and figures may have been replaced. The [manual](../docs
 | Catch-up | [where-the-time-goes](where-the-time-goes.md), [baseline](baseline.md), [catch-up-scheduling](catch-up-scheduling.md), [catch-up-round-trips](catch-up-round-trips.md), [overlapped-check](overlapped-check.md), [join-round-trips](join-round-trips.md), [catch-up-pipeline](catch-up-pipeline.md), [catch-up-memory](catch-up-memory.md), [batch-columns](batch-columns.md), [stream-dictionaries](stream-dictionaries.md), [batch-verification](batch-verification.md), [batch-hashing](batch-hashing.md), [pacing-headroom](pacing-headroom.md), [source-latency](source-latency.md), [mass-returns](mass-returns.md), [kitsune2-comparison](kitsune2-comparison.md), [all-public-catch-up](all-public-catch-up.md) |
 | Voter quorums | [voter-quorums](voter-quorums.md), [voter-changes](voter-changes.md), [lineage-origins](lineage-origins.md), [rehearsal-with-voters](rehearsal-with-voters.md), [catch-up-under-quorums](catch-up-under-quorums.md), [quorum-fault-test](quorum-fault-test.md), [catch-up-and-write-fault-test](catch-up-and-write-fault-test.md) |
 | Inferred completeness, **replaced** by [voter quorums](voter-quorums.md) | [completeness-state-machine](completeness-state-machine.md), [lagging-stores](lagging-stores.md), [catch-up-completeness](catch-up-completeness.md), [completeness-and-absence](completeness-and-absence.md), [outdated-stores](outdated-stores.md), [store-lineage](store-lineage.md), [handoff-announcements](handoff-announcements.md) |
-| Placement and repair | [slices-under-quorums](slices-under-quorums.md), [saturation-collapse](saturation-collapse.md), [room-for-votes](room-for-votes.md), [slices-and-handoff](slices-and-handoff.md), [slice-hysteresis](slice-hysteresis.md), [repair-queue](repair-queue.md), [author-audit](author-audit.md), [full-network](full-network.md), [fault-recovery](fault-recovery.md) |
+| Placement and repair | [slices-under-quorums](slices-under-quorums.md), [saturation-collapse](saturation-collapse.md), [room-for-votes](room-for-votes.md), [confirmations-of-full-holders](confirmations-of-full-holders.md), [slices-and-handoff](slices-and-handoff.md), [slice-hysteresis](slice-hysteresis.md), [repair-queue](repair-queue.md), [author-audit](author-audit.md), [full-network](full-network.md), [fault-recovery](fault-recovery.md) |
 | Writes, reads and load | [write-path](write-path.md), [direct-writes](direct-writes.md), [write-obstacles](write-obstacles.md), [quorum-writes](quorum-writes.md), [cheap-requests](cheap-requests.md), [faults-of-merged-changes](faults-of-merged-changes.md), [read-path](read-path.md), [quorum-reads](quorum-reads.md), [load-controller](load-controller.md), [overload](overload.md) |
 | Membership and time | [neighborhood](neighborhood.md), [skip-graph](skip-graph.md), [routing](routing.md), [rejoining](rejoining.md), [join-cost](join-cost.md), [probe-scheduler](probe-scheduler.md), [evicted-contacts](evicted-contacts.md), [ring-merge](ring-merge.md), [second-ring](second-ring.md), [network-time](network-time.md), [network-time-votes](network-time-votes.md), [suspend](suspend.md) |
 | Transport and NAT | [transport](transport.md), [nat-transport](nat-transport.md), [tcp-links](tcp-links.md), [transfer-start](transfer-start.md), [link-shares](link-shares.md), [home-network](home-network.md), [exchanges](exchanges.md), [datagram-budget](datagram-budget.md), [relay](relay.md), [send-buffers](send-buffers.md), [stream-response-times](stream-response-times.md), [wire-evolution](wire-evolution.md) |
@@ -18,7 +18,7 @@ time, so its mechanisms and figures may have been replaced. The [manual](../docs
 | Platforms | [platforms](platforms.md) |
 | Import, queries and the web page | [import-content](import-content.md), [import-formats](import-formats.md), [import-datasets](import-datasets.md), [import-remaining-faults](import-remaining-faults.md), [import-duplicates](import-duplicates.md), [import-cache](import-cache.md), [import-log](import-log.md), [import-throughput](import-throughput.md), [incremental-listing](incremental-listing.md), [researcher-queries](researcher-queries.md), [web-page](web-page.md), [peer-process](peer-process.md), [interface-timings](interface-timings.md) |
 | Simulation and the checker | [crate-interfaces](crate-interfaces.md), [simulation](simulation.md), [checker-for-absence](checker-for-absence.md), [strict-checker](strict-checker.md), [quorum-model](quorum-model.md), [campaign-triage](campaign-triage.md), [misbehaving-peers](misbehaving-peers.md), [large-simulation](large-simulation.md) |
-| Large runs | [full-stores](full-stores.md), [archive-loader](archive-loader.md), [real-scale-runs](real-scale-runs.md), [all-public-scale](all-public-scale.md) |
+| Large runs | [emulation-cost](emulation-cost.md), [full-stores](full-stores.md), [archive-loader](archive-loader.md), [real-scale-runs](real-scale-runs.md), [all-public-scale](all-public-scale.md) |
 | Independent checks, in order | [independent-check](independent-check.md), [final-check](final-check.md), [third-check](third-check.md), [fourth-check](fourth-check.md), [fifth-check](fifth-check.md), [sixth-check](sixth-check.md), [seventh-check](seventh-check.md) |
 | Reviews | [code-review](code-review.md), [ci-time](ci-time.md), [checker-review](checker-review.md), [caveat-review](caveat-review.md), [cryptography-review](cryptography-review.md), [transport-review](transport-review.md), [import-review](import-review.md), [import-fault-test](import-fault-test.md), [test-change-review](test-change-review.md), [test-change-review-2](test-change-review-2.md), [test-change-review-3](test-change-review-3.md), [test-change-review-4](test-change-review-4.md), [test-change-review-5](test-change-review-5.md), [test-change-review-6](test-change-review-6.md), [test-change-review-7](test-change-review-7.md), [test-change-review-8](test-change-review-8.md), [exception-review](exception-review.md), [exception-review-2](exception-review-2.md), [transport-review-2](transport-review-2.md), [release-0.2.0-user-check](release-0.2.0-user-check.md) |
 
