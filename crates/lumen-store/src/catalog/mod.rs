@@ -180,6 +180,12 @@ impl Catalog {
                 file_number: target_file_number,
                 records,
             } => {
+                // Erased frames would split replay into small batches. A later entry removes a staged copy.
+                if (*target_file_number, records.first().map(|it| it.1))
+                    != (file_number, Some(frame.offset))
+                {
+                    self.index_staged_records();
+                }
                 self.apply_tombstones(*target_file_number, records);
                 self.files
                     .add_tombstone_bytes(file_number, *target_file_number, frame.length);
@@ -305,8 +311,8 @@ impl Catalog {
         }
     }
 
+    /// Ignores the staged records.
     pub fn apply_tombstones(&mut self, file_number: u32, records: &[(IdPrefix, u64)]) {
-        self.index_staged_records();
         self.applied_id_count += records.len() as u64;
         let is_deleted = |(id, offset): &&(IdPrefix, u64)| {
             self.get_location(id)
