@@ -34,6 +34,12 @@ impl Client {
         self.request_json(Method::POST, &path, Bytes::new()).await
     }
 
+    /// Has the peer erase what may quote a row: the errors in its import log, and the uploaded file.
+    pub async fn erase_row_excerpts(&self) -> Result<(), ClientError> {
+        let request = self.build_request(Method::DELETE, "/v1/row-excerpts");
+        require_success(self.send_request(request, Bytes::new()).await?).map(drop)
+    }
+
     /// Records a running import.
     pub async fn start_import(&self, source: &ImportSource) -> Result<ImportLease, ClientError> {
         let exchange = async {

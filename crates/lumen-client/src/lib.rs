@@ -161,7 +161,7 @@ impl Client {
     }
 
     /// Reads a record from the network and verifies its hash and signature. `None` is a confirmed
-    /// absence; an unconfirmed one is the error `unavailable`.
+    /// absence; an unconfirmed one is the error `unavailable`, and a retraction gives `withdrawn`.
     pub async fn read_record(&self, id: RecordId) -> Result<Option<VerifiedRecord>, ClientError> {
         self.read_verified_record(id, false).await
     }

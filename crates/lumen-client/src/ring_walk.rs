@@ -95,7 +95,12 @@ impl Listing {
                     limit: Some(MAX_PAGE_RECORDS),
                     ..*filters.clone()
                 };
-                match range.select_ids(&range.known_ids) {
+                // A retraction from the cursor on can name a lower ID with its address.
+                let addresses = IdRange {
+                    cursor: get_first_id(range.cursor.address()),
+                    ..range.clone()
+                };
+                match addresses.select_ids(&range.known_ids) {
                     [] => client.list_records(&parameters).await,
                     known_ids => client.list_new_records(&parameters, known_ids).await,
                 }
@@ -365,6 +370,7 @@ mod tests {
                     is_uncovered.then(|| AddressRange::new(address, 1)),
                 ),
                 missing_counts: Default::default(),
+                retractions: Vec::new(),
                 next_cursor: get_cursor_after(address).filter(|_| address < last_address),
             })
         };

@@ -55,6 +55,10 @@ pub struct ImportOptions {
     /// Publish the new rows although the file also lacks or changes published ones
     #[arg(long)]
     pub append: bool,
+    /// Make the dataset equal to the file: publish changed rows as corrections, and withdraw the rows
+    /// that are gone or now private
+    #[arg(long)]
+    pub replace: bool,
     /// Publish these columns although the dataset has not seen them, or has dropped them
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     pub add_columns: Vec<String>,
@@ -162,6 +166,8 @@ impl ImportOptions {
             Err(refuse("keep_lines", "names a line of --skip-lines"))
         } else if self.core_only && !self.table.is_empty() {
             Err(refuse("core_only", "cannot be combined with --table"))
+        } else if self.replace && self.append {
+            Err(refuse("append", "contradicts --replace"))
         } else if self.keep_equal_rows && self.skip_equal_rows {
             Err(refuse("keep_equal_rows", "contradicts --skip-equal-rows"))
         } else {
@@ -273,7 +279,7 @@ pub enum CellLabels {
 pub enum PrivateRows {
     /// Do not publish them
     Drop,
-    /// Publish them, irrevocably
+    /// Publish them for everyone to read
     Include,
 }
 
@@ -283,7 +289,7 @@ pub enum PrivateRows {
 pub enum PrivateColumns {
     /// Publish the rows without them
     Drop,
-    /// Publish them, irrevocably
+    /// Publish them for everyone to read
     Include,
 }
 

@@ -51,6 +51,7 @@ class Cursor:
         self.path = Path(path).expanduser().resolve()
         self._selection_fields: dict[str, Any] | None = None
         self._new_ids: set[bytes] = set()
+        self._saved_ids = IdList(b"")
         self._update_path = self.path.with_name(f"{self.path.name}.next")
         self._lock: tuple[BinaryIO, Callable[[], object]] | None = None
 
@@ -60,10 +61,16 @@ class Cursor:
         try:
             self._acquire_lock()
             self._selection_fields = selection.build_cursor_fields()
-            return self._read_ids()
+            self._saved_ids = self._read_ids()
+            return self._saved_ids
         except BaseException:
             self.close()
             raise
+
+    def has_saved_id(self, record_id: str) -> bool:
+        """Returns whether the file had `record_id` at the start of the latest listing."""
+        prefix = bytes.fromhex(record_id[: 2 * ID_BYTES])
+        return self._saved_ids[bisect.bisect_left(self._saved_ids, prefix)] == prefix
 
     def add_id(self, record_id: str) -> None:
         """Adds a record that the caller has received."""

@@ -3,8 +3,9 @@
 import secrets
 import struct
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
+from typing import Any
 
 from blake3 import blake3
 from nacl.signing import SigningKey
@@ -16,6 +17,13 @@ MAX_PAYLOAD_BYTES = 65_536
 RECORD_VERSION = 1
 SIGNATURE_BYTES = 64
 SIGNATURE_CONTEXT = b"lumen-record-v1"
+RETRACTION_VERSION = 0x81
+SIGNATURE_CONTEXTS = {
+    RECORD_VERSION: SIGNATURE_CONTEXT,
+    RETRACTION_VERSION: b"lumen-retraction-v1",
+}
+RETRACTION_ID_CONTEXT = "lumen-retraction-id-v1"
+ID_BYTES = 32
 # Version, author and timestamp.
 HEADER = struct.Struct(">B32sq")
 LENGTH_PREFIX_BYTES = 4
@@ -33,17 +41,32 @@ class Record:
         if payload_bytes < 0:
             raise LumenError("malformed_record", f"the record has only {len(self.encoded)} bytes")
         _check_payload_size(payload_bytes)
-        if self.encoded[0] != RECORD_VERSION:
+        if self.encoded[0] not in SIGNATURE_CONTEXTS:
             raise LumenError("malformed_record", f"record version {self.encoded[0]} is unknown")
-        message = SIGNATURE_CONTEXT + self.encoded[:-SIGNATURE_BYTES]
+        if self.encoded[0] == RETRACTION_VERSION and payload_bytes not in (ID_BYTES, 2 * ID_BYTES):
+            raise LumenError("malformed_record", f"a retraction has {payload_bytes} payload bytes")
+        message = SIGNATURE_CONTEXTS[self.encoded[0]] + self.encoded[:-SIGNATURE_BYTES]
         signature = self.encoded[-SIGNATURE_BYTES:]
         if not verify_signature(bytes.fromhex(self.author), message, signature):
             raise LumenError("invalid_signature", f"the signature of record {self.id} is not valid")
 
     @property
     def id(self) -> str:
-        """The hash of the record, in hexadecimal."""
-        return blake3(self.encoded).hexdigest()
+        """The hash of the record, in hexadecimal. A retraction has its target's address."""
+        if self.target is None:
+            return blake3(self.encoded).hexdigest()
+        digest = blake3(self.encoded, derive_key_context=RETRACTION_ID_CONTEXT).hexdigest()
+        return self.target[:8] + digest[8:]
+
+    @property
+    def target(self) -> str | None:
+        """The ID of the record that this one withdraws, if it is a retraction."""
+        return self.payload[:ID_BYTES].hex() if self.encoded[0] == RETRACTION_VERSION else None
+
+    @property
+    def successor(self) -> str | None:
+        """The ID of the record that replaces the `target`, if a retraction names one."""
+        return None if self.target is None else self.payload[ID_BYTES:].hex() or None
 
     @property
     def address(self) -> int:
@@ -98,9 +121,19 @@ class AuthorKey:
             raise TypeError(f"timestamp_us must be an integer of microseconds, not {kind}")
         if not -(2**63) <= timestamp_us < 2**63:
             raise LumenError("malformed_record", f"timestamp_us {timestamp_us} exceeds 64 bits")
-        content = HEADER.pack(RECORD_VERSION, bytes(self._key.verify_key), timestamp_us) + payload
+        return self._sign_content(RECORD_VERSION, timestamp_us, payload)
+
+    def sign_retraction(self, target: Record, successor: Record | None = None) -> Record:
+        """Signs the record that withdraws `target` once it is written."""
+        if target.author != self.author or target.target is not None:
+            raise LumenError("invalid_request", f"this key cannot withdraw record {target.id}")
+        payload = bytes.fromhex(target.id + ("" if successor is None else successor.id))
+        return self._sign_content(RETRACTION_VERSION, target.timestamp_us, payload)
+
+    def _sign_content(self, version: int, timestamp_us: int, payload: bytes) -> Record:
+        content = HEADER.pack(version, bytes(self._key.verify_key), timestamp_us) + payload
         _check_payload_size(len(content) - HEADER.size)
-        signature = self._key.sign(SIGNATURE_CONTEXT + content).signature
+        signature = self._key.sign(SIGNATURE_CONTEXTS[version] + content).signature
         # Bypasses the constructor, whose verification takes longer than the signing.
         record = object.__new__(Record)
         object.__setattr__(record, "encoded", content + signature)
@@ -120,6 +153,15 @@ def _check_payload_size(payload_bytes: int) -> None:
             "record_too_large",
             f"the payload has {payload_bytes} bytes, but the maximum is {MAX_PAYLOAD_BYTES}",
         )
+
+
+def parse_retraction(fields: Mapping[str, Any]) -> Record:
+    """Verifies a retraction in the JSON form of the HTTP API."""
+    header = HEADER.pack(
+        RETRACTION_VERSION, bytes.fromhex(fields["author"]), fields["timestamp_us"]
+    )
+    ids = fields["target"] + (fields["successor"] or "")
+    return Record(header + bytes.fromhex(ids + fields["signature"]))
 
 
 def encode_record_stream(records: Iterable[Record]) -> bytes:

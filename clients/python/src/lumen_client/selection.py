@@ -1,5 +1,6 @@
 """The records that a listing selects."""
 
+import datetime
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any
@@ -8,6 +9,7 @@ from .errors import LumenError
 
 Parameters = Mapping[str, int | str | list[str] | None]
 Value = str | float | bool
+Bound = float | str | datetime.date | None
 
 
 @dataclass(frozen=True)
@@ -16,13 +18,13 @@ class Filter:
 
     `species` is one or several scientific names. `area` is `(west, south, east, north)` in degrees.
     `where` maps a field to a value or a list of alternatives. `ranges` maps a field to its
-    inclusive `(minimum, maximum)`, one of which may be `None`.
+    inclusive `(minimum, maximum)` of numbers or dates, one of which may be `None`.
     """
 
     species: str | Sequence[str] | None = None
     area: Sequence[float] | None = None
     where: Mapping[str, Value | Sequence[Value]] = field(default_factory=dict)
-    ranges: Mapping[str, tuple[float | None, float | None]] = field(default_factory=dict)
+    ranges: Mapping[str, tuple[Bound, Bound]] = field(default_factory=dict)
 
     def build_options(self) -> dict[str, Any]:
         """Returns the texts that `lumen export` takes for this filter."""

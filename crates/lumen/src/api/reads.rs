@@ -33,6 +33,7 @@ pub(super) struct ReadParameters {
         (status = 200, description = "The record",
             content(("application/octet-stream"), (DecodedRecord = "application/json"))),
         (status = 404, description = "The record does not exist", body = ErrorResponse),
+        (status = 410, description = "The record was withdrawn", body = ErrorResponse),
         (status = 503, description = "Not found, but absence is not established", body = ErrorResponse),
         (status = "default", description = "Error", body = ErrorResponse),
     ),

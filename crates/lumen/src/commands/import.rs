@@ -2,9 +2,8 @@
 
 use std::path::PathBuf;
 
-use super::format::{
-    create_progress_bar, describe_pending_location, escape_control_characters, format_fields,
-};
+use super::format::{create_progress_bar, escape_control_characters, format_fields};
+use super::withdraw::{confirm_withdrawal, report_pending_records};
 use super::{Context, Outcome};
 use crate::import::{FileSummary, ImportFormat, ImportOptions, ImportResult, run_import};
 
@@ -16,36 +15,26 @@ pub(super) struct Arguments {
     file: PathBuf,
     #[command(flatten)]
     options: ImportOptions,
+    /// With --replace, do not ask for confirmation in a terminal
+    #[arg(long, short, requires = "replace")]
+    yes: bool,
 }
 
 pub(super) async fn run_command(
     context: &Context,
-    Arguments { file, options }: Arguments,
+    Arguments { file, options, yes }: Arguments,
 ) -> anyhow::Result<Outcome> {
     let data_directory = context.get_data_directory()?;
     let progress = create_progress_bar(0);
+    let confirm = |plan: &str| confirm_withdrawal(plan, yes, &progress);
     // An error loses its API code, because the exit code 4 promises that the peer saves the rows later.
-    let result = run_import(&data_directory, &file, &options, &progress)
+    let result = run_import(&data_directory, &file, &options, &progress, &confirm)
         .await
         .map_err(|error| anyhow::anyhow!("{error:#}"))?;
     progress.finish_and_clear();
     context.print_result(&result, format_result)?;
-    if let Some(report) = result
-        .report
-        .filter(|report| report.pending_count > 0 && !options.dry_run)
-    {
-        let status = async { anyhow::Ok(context.create_client()?.get_status().await?) }.await;
-        let location = describe_pending_location(
-            status.is_ok_and(|it| it.replicated_write_count == it.pending_write_count),
-        );
-        eprintln!(
-            "pending: {} records are {location}. The peer keeps trying. `lumen status` shows the \
-             cause.",
-            report.pending_count
-        );
-        return Ok(Outcome::Incomplete);
-    }
-    Ok(Outcome::Success)
+    let report = result.report.filter(|_| !options.dry_run);
+    report_pending_records(context, report.map_or(0, |report| report.pending_count)).await
 }
 
 fn format_result(
@@ -67,8 +56,8 @@ fn format_result(
     let row_count = summary.row_count;
     lines.push(match (summary.format, report) {
         (ImportFormat::Records, _) if *dry_run => format!("{row_count} valid records."),
-        (ImportFormat::Records, _) => format!("{row_count} records restored."),
-        (_, Some(report)) => format!("{row_count} rows: {} new, {} already published.", report.new_count, report.duplicate_count),
+        (ImportFormat::Records, _) => format!("{} records restored.", row_count - report.map_or(0, |it| it.refused_count)),
+        (_, Some(report)) => report.describe_counts(),
         (_, None) => format!("{row_count} valid rows. No peer is running, so they were not compared with published rows."),
     });
     if *dry_run {

@@ -13,6 +13,7 @@ mod partial_file;
 mod query;
 mod resumed_output;
 mod table;
+mod withdrawals;
 
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, BufWriter, Seek, Write};
@@ -33,12 +34,15 @@ pub(crate) use self::output_files::{rename_without_replacing, sync_parent_direct
 use self::page_source::PageSource;
 use self::partial_file::PartialFile;
 pub use self::query::{ExportFormat, ExportQuery, ExportSelection};
-use self::resumed_output::read_entries;
+use self::resumed_output::{read_ids, read_records};
 use self::table::Table;
 pub(crate) use self::table::encode_parquet_page;
+use self::withdrawals::Withdrawals;
+pub use self::withdrawals::get_withdrawal_path;
 use crate::client::Client;
-use crate::client::types::RecordPage;
+use crate::client::types::{DecodedRetraction, RecordPage};
 use crate::record_file::write_entry;
+use crate::ring_walk::merge_ids;
 
 /// The result of an export.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -50,6 +54,16 @@ pub struct ExportReport {
     /// For each filtered field, the number of records in the scope that have no usable value.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub missing_counts: BTreeMap<String, u64>,
+    /// The number of retractions in a backup.
+    #[serde(skip)]
+    pub retraction_count: u64,
+    /// The number of records of earlier exports with the cursor, or of the source manifest, that were
+    /// withdrawn since.
+    #[serde(default)]
+    pub withdrawn_count: u64,
+    /// The retractions of the records of the source manifest.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub retractions: Vec<DecodedRetraction>,
     /// The records of the source manifest that do not exist in this network.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub absent_ids: Vec<RecordId>,
@@ -76,13 +90,14 @@ pub async fn export_to_stream(
         .transpose()?;
     let mut report = ExportReport::default();
     let mut source = PageSource::start(client, query, source_manifest.take()).await?;
-    while let Some(page) = source.read_page(&mut report).await? {
+    while let Some(mut page) = source.read_page(&mut report).await? {
+        let content = encode_page(&page, query.format, columns.as_ref(), &mut report, progress)?;
+        page.records.retain(|record| record.retraction().is_none());
         if let Some(manifest) = &mut manifest {
             page.records
                 .iter()
                 .for_each(|record| manifest.add_id(record.id()));
         }
-        let content = encode_page(&page, query.format, columns.as_ref(), &mut report, progress)?;
         match &mut table {
             Some((table, file)) => {
                 page.records
@@ -125,29 +140,40 @@ pub async fn export_to_file(
     let mut source = PageSource::start(client, query, source_manifest.take()).await?;
     let resumed_ids = file.start_resumption(cursor_file.as_ref())?;
     let is_resumed = resumed_ids.is_some();
-    source.skip_known_ids(resumed_ids.into_iter().flatten())?;
+    source.skip_known_ids(resumed_ids.into_iter().flatten());
     if let Some(cursor_file) = &cursor_file {
-        source.skip_known_ids(cursor_file.read_ids()?)?;
+        source.skip_known_ids(cursor_file.read_ids()?);
     }
-    while let Some(page) = source.read_page(&mut report).await? {
+    let mut withdrawals = Withdrawals::default();
+    while let Some(mut page) = source.read_page(&mut report).await? {
+        let content = encode_page(&page, query.format, columns.as_ref(), &mut report, progress)?;
+        let retractions =
+            Vec::from_iter(page.records.extract_if(.., |it| it.retraction().is_some()));
+        if cursor_file.is_some() {
+            withdrawals.add_retractions(&retractions);
+        }
         if let Some(table) = table.as_mut().filter(|_| !is_resumed) {
             page.records
                 .iter()
                 .for_each(|record| table.add_record(record));
         }
-        let content = encode_page(&page, query.format, columns.as_ref(), &mut report, progress)?;
+        file.omit_withdrawn_records(&retractions);
         report.record_count += file.append_page(&content, page.next_cursor)?;
     }
     if let Some(table) = table.as_mut().filter(|_| is_resumed) {
         table.add_stream(read_from_start(&file.file)?)?;
     }
     if let Some(cursor_file) = &cursor_file {
-        let entries = read_entries(read_from_start(&file.file)?, query.format);
-        cursor_file.prepare_update(entries.map(|entry| Ok(entry?.0.prefix())))?;
+        let ids = read_ids(&file.file, query.format)?;
+        cursor_file.prepare_update(merge_ids(
+            ids,
+            withdrawals.list_cursor_ids().into_iter().map(Ok),
+        ))?;
+        report.withdrawn_count = withdrawals.write_list(cursor_file, &get_withdrawal_path(path))?;
     }
     if let Some(manifest) = &mut manifest {
-        for entry in read_entries(read_from_start(&file.file)?, query.format) {
-            manifest.add_id(entry?.0);
+        for entry in read_records(read_from_start(&file.file)?, query.format) {
+            manifest.add_id(entry?.id);
         }
     }
     file.finish_output(table.as_ref(), &report)?;
@@ -194,11 +220,15 @@ fn encode_page(
     let mut content = Vec::new();
     for record in &page.records {
         match format {
+            ExportFormat::Backup if record.retraction().is_some() => report.retraction_count += 1,
+            _ if record.retraction().is_some() => continue,
+            _ => report.record_count += 1,
+        }
+        match format {
             ExportFormat::Jsonl => write_json_line(&mut content, record, columns)?,
             _ => write_entry(&mut content, record.bytes())?,
         }
     }
-    report.record_count += page.records.len() as u64;
     page.add_missing_counts(&mut report.missing_counts);
     for &range in &page.uncovered_ranges {
         let adjacent = report

@@ -8,8 +8,8 @@ use lumen_core::{IdPrefix, RING_LENGTH, Record, RecordId};
 
 use super::manifest::Manifest;
 use super::{ExportQuery, ExportReport};
-use crate::client::types::RecordPage;
-use crate::client::{Client, retry_while_overloaded};
+use crate::client::types::{DecodedRetraction, RecordPage};
+use crate::client::{Client, ClientError, retry_while_overloaded};
 use crate::ring_walk::RingWalk;
 
 /// A walk passes about this many records in the time of one read by ID.
@@ -50,18 +50,10 @@ impl PageSource {
     pub fn skip_known_ids(
         &mut self,
         ids: impl Iterator<Item = io::Result<IdPrefix>> + Send + 'static,
-    ) -> io::Result<()> {
-        let Some(expected_ids) = &mut self.expected_ids else {
-            let walk = self.walk.as_mut().expect("only a manifest has no walk");
-            walk.skip_known_ids(ids);
-            return Ok(());
-        };
-        let ids: Vec<_> = ids.collect::<io::Result<_>>()?;
-        expected_ids.retain(|id| ids.binary_search(&id.prefix()).is_err());
+    ) {
         if let Some(walk) = &mut self.walk {
-            walk.skip_known_ids(ids.into_iter().map(Ok));
+            walk.skip_known_ids(ids);
         }
-        Ok(())
     }
 
     /// Adds the records of the manifest that the page lacks to `report`.
@@ -86,7 +78,22 @@ impl PageSource {
         self.is_finished = next_cursor.is_none();
         let is_passed = |id: &RecordId| next_cursor.is_none_or(|cursor| id.prefix() < cursor);
         let mut ids = Vec::from_iter(expected_ids.drain(..expected_ids.partition_point(is_passed)));
-        records.retain(|record| ids.binary_search(&record.id()).is_ok());
+        records.retain(|record| {
+            let id = record.retraction().map_or(record.id(), |it| it.target);
+            ids.binary_search(&id).is_ok()
+        });
+        let retractions = records.extract_if(.., |record| record.retraction().is_some());
+        let retractions = retractions.filter_map(|record| DecodedRetraction::from_record(&record));
+        let mut retractions = Vec::from_iter(retractions);
+        retractions.sort_by_key(|retraction| retraction.target);
+        let expected_count = ids.len();
+        ids.retain(|id| {
+            retractions
+                .binary_search_by_key(id, |it| it.target)
+                .is_err()
+        });
+        report.withdrawn_count += (expected_count - ids.len()) as u64;
+        report.retractions.extend(retractions);
         ids.retain(|id| records.binary_search_by_key(id, Record::id).is_err());
         let client = &self.client;
         let read_record = async |id| (id, retry_while_overloaded(|| client.read_record(id)).await);
@@ -97,6 +104,10 @@ impl PageSource {
             match result {
                 Ok(Some(record)) => records.push(Record::clone(&record)),
                 Ok(None) => report.absent_ids.push(id),
+                Err(ClientError::Withdrawn(retractions)) => {
+                    report.withdrawn_count += 1;
+                    report.retractions.extend(retractions);
+                }
                 Err(error) if error.code() == Some("unavailable") => {
                     report.unavailable_ids.push(id)
                 }

@@ -1,0 +1,63 @@
+//! Handlers that withdraw the records of the peer's author key.
+
+use axum::Json;
+use axum::body::Body;
+use axum::http::StatusCode;
+use indicatif::ProgressBar;
+
+use super::error::ApiError;
+use super::extract::read_body;
+use super::imports::erase_errors;
+use super::{ErrorResponse, MAX_BATCH_BODY_BYTES, SharedState};
+use crate::client::ClientError;
+use crate::import::{Question, WithdrawalReport, WithdrawalRequest, withdraw_records};
+
+/// Withdraw records, or a whole dataset. Copies that others have exported stay with them. The request
+/// can be repeated, and continues if its connection closes.
+#[utoipa::path(
+    post, path = "/v1/withdrawals", request_body = WithdrawalRequest,
+    responses(
+        (status = 200, description = "The retractions are on this peer's disk", body = WithdrawalReport),
+        (status = "default", description = "Error", body = ErrorResponse),
+    ),
+)]
+pub(super) async fn create_withdrawal(
+    state: SharedState,
+    body: Body,
+) -> Result<Json<WithdrawalReport>, ApiError> {
+    let request: WithdrawalRequest =
+        serde_json::from_slice(&read_body(&state, body, MAX_BATCH_BODY_BYTES).await?.0)
+            .map_err(|error| ApiError::InvalidRequest(format!("invalid request body: {error}")))?;
+    let task = tokio::spawn(async move {
+        withdraw_records(
+            &state.data_directory,
+            &request,
+            &ProgressBar::hidden(),
+            &|_| true,
+        )
+        .await
+    });
+    let result = task.await.expect("the task is never aborted");
+    result.map(Json).map_err(|error| {
+        let message = format!("{error:#}");
+        match error.downcast_ref().and_then(ClientError::code) {
+            Some("not_found") => ApiError::NotFound(message),
+            _ if error.is::<Question>() => ApiError::InvalidRequest(message),
+            _ => ApiError::Unavailable(message),
+        }
+    })
+}
+
+/// Erase what may quote a withdrawn row: the errors in the import log, and the uploaded file.
+#[utoipa::path(
+    delete, path = "/v1/row-excerpts",
+    responses(
+        (status = 204, description = "The erasure is durable"),
+        (status = "default", description = "Error", body = ErrorResponse),
+    ),
+)]
+pub(super) async fn erase_row_excerpts(state: SharedState) -> Result<StatusCode, ApiError> {
+    state.uploads.delete_file();
+    erase_errors(&state).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
