@@ -245,11 +245,14 @@ impl LoadController {
         self.round_trips.get_queuing_delay(self.now, Duration::MAX)
     }
 
-    /// Takes `cost` tokens if there is at least one, or returns the time until there is.
+    /// Takes `cost` tokens if there is at least one, or returns the time until there is. One write at a
+    /// time needs none: its latency paces it, and unlike the delay, that falls as soon as an overload ends.
     pub fn try_start_work(&mut self, priority: Priority, cost: usize) -> Result<(), Duration> {
         let rate = self.get_token_rate(priority);
         let bucket = &mut self.buckets[priority as usize];
-        if bucket.token_count < 1.0 {
+        let is_only_write =
+            bucket.running_count == 0 && matches!(priority, Priority::Write | Priority::Request);
+        if bucket.token_count < 1.0 && !is_only_write {
             return Err(Duration::from_secs_f64((1.0 - bucket.token_count) / rate));
         }
         bucket.token_count -= cost as f64;

@@ -90,7 +90,7 @@ impl Load {
         let _waiting_request = self.waiting_requests.clone();
         let acquisition = self.acquire_tokens(Priority::Request, record_count);
         let permit = timeout(max_wait, acquisition).await.ok();
-        if permit.is_none() && self.lock_controller().is_shedding() {
+        if permit.is_none() && self.is_shedding() {
             return Err(max_wait);
         }
         let backlog_count = count_backlog();
@@ -101,7 +101,7 @@ impl Load {
     /// The requests ahead of a new one. A burst shows no overload until it has waited.
     fn count_waiting_requests(&self) -> usize {
         let waiting_count = Arc::strong_count(&self.waiting_requests) - 1;
-        let is_shedding = self.lock_controller().is_shedding();
+        let is_shedding = self.is_shedding();
         let mut waiting_since = self.waiting_since.lock();
         if waiting_count == 0 {
             *waiting_since = Instant::now();
@@ -110,6 +110,11 @@ impl Load {
             true => waiting_count,
             false => 0,
         }
+    }
+
+    /// Whether this author has recently had more demand than capacity while writes caused a delay.
+    pub fn is_shedding(&self) -> bool {
+        self.lock_controller().is_shedding()
     }
 
     /// Reports how long this peer, as a holder, took to verify and store `byte_count` bytes.

@@ -30,6 +30,8 @@ const COPY_AGES: [Duration; 3] = [
     Duration::from_secs(16),
     Duration::from_secs(22),
 ];
+/// Added to them in an overload of writes, to which the copies and their handoffs add.
+const SHEDDING_DELAY: Duration = Duration::from_secs(6);
 const CHECK_INTERVAL: Duration = SLOW_SAVE_LATENCY;
 /// A neighbor counts as responsive for this long after its latest datagram.
 const MAX_SILENCE: Duration = Duration::from_secs(6);
@@ -52,12 +54,16 @@ impl CopyDeadlines {
         }
     }
 
-    /// Removes the deadlines of the records that fail `is_kept`, and those that have passed.
+    /// Removes the deadlines of the records that fail `is_kept`, and those that passed `delay` ago.
     /// Returns the kept records of the latter.
-    fn take_due_records(&self, is_kept: impl Fn(&IdPrefix) -> bool) -> Vec<OutgoingRecord> {
+    fn take_due_records(
+        &self,
+        delay: Duration,
+        is_kept: impl Fn(&IdPrefix) -> bool,
+    ) -> Vec<OutgoingRecord> {
         let (deadlines, now) = (&mut *self.0.lock(), Instant::now());
         deadlines.retain(|(_, record)| is_kept(&record.id));
-        let due = deadlines.extract_if(.., |(time, _)| *time <= now);
+        let due = deadlines.extract_if(.., |(time, _)| *time + delay <= now);
         Vec::from_iter(BTreeSet::from_iter(due.map(|(_, record)| record)))
     }
 
@@ -72,7 +78,8 @@ pub(super) async fn run_deadline_loop(writes: Arc<Writes>) {
     loop {
         (writes.wait_for_queue(|_| (!deadlines.0.lock().is_empty()).then_some(()))).await;
         sleep(CHECK_INTERVAL).await;
-        let records = deadlines.take_due_records(|id| lacks_copies(&writes, id));
+        let delay = SHEDDING_DELAY * u32::from(writes.network.load().is_shedding());
+        let records = deadlines.take_due_records(delay, |id| lacks_copies(&writes, id));
         if !records.is_empty() && is_online(&writes) {
             let task_writes = writes.clone();
             (writes.executor())

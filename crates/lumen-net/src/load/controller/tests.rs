@@ -59,7 +59,7 @@ fn work_that_times_out_does_not_raise_the_concurrency() {
     for _ in 0..started_count {
         controller.finish_work(Priority::Write, 1, Duration::from_secs(12));
     }
-    assert_eq!(start_all_work(&mut controller, Priority::Write), 0);
+    assert_eq!(start_all_work(&mut controller, Priority::Write), 1);
 }
 
 #[test]
@@ -89,7 +89,12 @@ fn listing_takes_a_step_per_second_under_a_short_delay() {
 #[test]
 fn no_priority_starves() {
     for priority in Priority::ALL {
-        assert!((1..=5).contains(&count_started_work(priority, 5000, 100)));
+        let expected_counts = match priority {
+            // One at a time.
+            Priority::Write | Priority::Request => 100..=100,
+            _ => 1..=5,
+        };
+        assert!(expected_counts.contains(&count_started_work(priority, 5000, 100)));
     }
 }
 
