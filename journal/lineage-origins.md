@@ -38,6 +38,9 @@ That left two gaps: a peer told only the ranges that it had held, and only at it
 | Every peer that learns of it tells the ring | Rejected. The cost is the square of the ring's size. |
 | Two origins that have met at one address are rivals, and each goes wherever the other is | Chosen. The ledger shows that without a message, so a normal run sends nothing more. |
 
+On real processes (one run each; 5 peers with a holder that had left, and 14 with a replication of 5), reads were denied only in the first sample after the holder's start, and in none from the next one on, about 5 s later.
+In that first sample, the holder that had left denied 16 of 16 records itself. Checking each decided read against the reader's former origins would end that where it has been a holder; it is not built.
+
 Only a peer that finds a rival by itself, or has been told for a part of its slice, tells the ring. If it dies meanwhile, the periodic exchange of a holder at the edge starts over, within 3 minutes.
 The founder had drawn a lineage per attempt, so one network could have several origins, and a foreign one would never have found its voters. It now uses its process's incarnation, which an image cannot repeat.
 
@@ -76,6 +79,11 @@ That gave 181, because a round in which every read fails has no vote, like one o
 although a transient read error looks the same. The runner now retries for 45 s, by which time the holder has read the record or has taken it for damaged.
 
 A test of retries found another fault. Voters that found damage during a recovery raised their floors to its epoch, and each retry repeated the same proposal. They now refuse it.
+
+## An empty peer that could not leave
+
+A lost quorum made an empty store `partial`, which counted as a possible loss of records, so it waited for complete holders that could not exist. Damage resets a range to `syncing`, and a lost quorum does not, so only a reset counts now.
+A voter still waits: its vote can be the one that restores the quorum. Which of the two the one observed departure on real processes had met is unknown.
 
 ## A pending write that is dated in the future
 
