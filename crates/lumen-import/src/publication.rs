@@ -152,7 +152,11 @@ impl Import<'_> {
             if !plan.withdrawals.is_empty() {
                 let mut notes = comparison.describe_withdrawals(&plan);
                 notes.push(WITHDRAWAL_LIMITS.into());
-                let text = format!("To do: {}\n{}", report.describe_counts(), notes.join("\n"));
+                let text = format!(
+                    "Planned: {}\n{}",
+                    report.describe_counts(),
+                    notes.join("\n")
+                );
                 match options.dry_run {
                     true => summary.notes.extend(notes),
                     false => ensure!(

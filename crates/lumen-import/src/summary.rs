@@ -96,7 +96,7 @@ impl ImportReport {
             (0, _) => text,
             (count, corrected_count) => {
                 format!(
-                    "{text} {count} earlier records withdrawn, {corrected_count} of them with a correction."
+                    "{text} Withdrawals: {count}, of which {corrected_count} with a correction."
                 )
             }
         }

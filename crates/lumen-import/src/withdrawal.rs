@@ -165,7 +165,7 @@ pub async fn withdraw_records(
     };
     if report.withdrawn_count > 0 {
         let records = format_count(report.withdrawn_count, "record");
-        let plan = format!("To do: withdraw {records}.\n{WITHDRAWAL_LIMITS}");
+        let plan = format!("Planned: withdraw {records}.\n{WITHDRAWAL_LIMITS}");
         ensure!(block_in_place(|| confirm(&plan)), "nothing was withdrawn");
         block_in_place(|| targets.withdrawn_rows.save()).context("nothing was withdrawn")?;
         targets.withdrawals[0].successor = request.successor;

@@ -13,9 +13,12 @@ use crate::{ColumnType, Members, get_cell_text};
 
 /// The usual names of an observation's date, in descending order of precedence.
 const DATE_PATHS: &str = "eventDate|observed_on|observationDate|date|obsDt|dateObserved|\
-    collectionDate|dateCollected|datum|fecha|datetime|time_observed_at|observed_at|\
+    collectionDate|dateCollected|earliestDateCollected|datum|fecha|datetime|\
+    time_observed_at|observed_at|\
     properties.eventDate|properties.observed_on|properties.date";
 const DATE_PART_PATHS: [&str; 3] = ["year|jaar|jahr", "month|maand|monat", "day|dag"];
+/// The years 0 and 9999 are placeholders.
+const KNOWN_YEARS: std::ops::Range<i16> = 1..9999;
 
 /// Consecutive days, inclusive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,13 +50,27 @@ impl DateSpan {
     /// can be swapped, `timestamp_us` decides when it has one of the two dates; otherwise the span
     /// includes both.
     pub fn parse(text: &str, timestamp_us: i64) -> Option<Self> {
+        Self::parse_in_orders(text, timestamp_us, &DATE_ORDERS)
+    }
+
+    fn parse_in_orders(text: &str, timestamp_us: i64, orders: &[DateOrder]) -> Option<Self> {
         let text = text.trim();
+        if let Some((date_text, time_text)) = text.split_at_checked("2024-01-31".len())
+            && (time_text.is_empty()
+                || time_text.starts_with(['T', ' ']) && !time_text.contains('/'))
+            && let Ok(date) = date_text.parse::<Date>()
+        {
+            let (first, last) = (date, date);
+            return KNOWN_YEARS
+                .contains(&date.year())
+                .then_some(Self { first, last });
+        }
         if !text.starts_with(|character: char| character.is_alphanumeric() || character == '?') {
             return None;
         }
         let start_text = strip_interval_end(text);
         let (date_text, ..) = split_time(start_text)?;
-        let start = Self::parse_date(date_text, timestamp_us)?;
+        let start = Self::parse_date(date_text, timestamp_us, orders)?;
         let end_text = text[start_text.len()..].trim_start_matches('/');
         let end_text = end_text.split(['T', ' ']).next()?;
         if end_text.is_empty() || end_text.contains(':') {
@@ -65,22 +82,19 @@ impl DateSpan {
             _ => date_text.len().checked_sub(end_text.len())?,
         };
         let end_text = [date_text.get(..shared_length)?, end_text].concat();
-        let last = Self::parse_date(&end_text, timestamp_us)?.last;
+        let last = Self::parse_date(&end_text, timestamp_us, orders)?.last;
         (start.first <= last).then_some(Self { last, ..start })
     }
 
-    fn parse_date(text: &str, timestamp_us: i64) -> Option<Self> {
-        let from_days = |[first, last]: [Date; 2]| Self { first, last };
-        if let Some(date) = (text.len() == 10).then(|| text.parse().ok()).flatten() {
-            return (1..9999)
-                .contains(&Date::year(date))
-                .then(|| from_days([date; 2]));
-        }
+    fn parse_date(text: &str, timestamp_us: i64, orders: &[DateOrder]) -> Option<Self> {
         let spans = DATE_ORDERS.map(|order| {
             // No country that separates with periods puts the month first.
-            let is_possible = order == DateOrder::DayFirst || text.matches('.').count() != 2;
-            let days = is_possible.then(|| parse_partial_date(text, order))??.0;
-            (1..9999).contains(&days[0].year()).then(|| from_days(days))
+            let is_possible = orders.contains(&order)
+                && (order == DateOrder::DayFirst || text.matches('.').count() != 2);
+            let [first, last] = is_possible.then(|| parse_partial_date(text, order))??.0;
+            KNOWN_YEARS
+                .contains(&first.year())
+                .then_some(Self { first, last })
         });
         let [Some(day_first), Some(month_first)] = spans else {
             return spans[0].or(spans[1]);
@@ -100,8 +114,17 @@ impl DateSpan {
 
     /// The value of `@date`: the first usual column with a date, or else `year`, `month` and `day`.
     pub fn from_members(members: &Members, timestamp_us: i64) -> Option<Self> {
-        let parse_value = |value| Self::parse(&get_cell_text(value), timestamp_us);
-        let find_date = |path| find_in_members(members, path, &parse_value);
+        let find_date = |path| {
+            // Every language with this name for a date puts the day first.
+            let orders = if path == "datum" {
+                &[DateOrder::DayFirst][..]
+            } else {
+                &DATE_ORDERS
+            };
+            let parse_value =
+                |value| Self::parse_in_orders(&get_cell_text(value), timestamp_us, orders);
+            find_in_members(members, path, &parse_value)
+        };
         DATE_PATHS.split('|').find_map(find_date).or_else(|| {
             let parse_part = |value| {
                 let text = get_cell_text(value);
@@ -116,7 +139,7 @@ impl DateSpan {
             });
             let parts = Vec::from_iter(parts);
             parts.first().filter(|year| year.len() == 4)?;
-            Self::parse_date(&parts.join(" "), timestamp_us)
+            Self::parse_date(&parts.join(" "), timestamp_us, &DATE_ORDERS)
         })
     }
 

@@ -69,10 +69,8 @@ impl Comparison<'_> {
             .map(|row| row.get_id())
             .chain(samples.map(|entry| *entry.0));
         let owners = self.datasets.find_owners(&ids.collect())?;
-        let mut plan = ImportPlan {
-            missing_examples: std::mem::take(&mut published.missing_examples),
-            ..ImportPlan::default()
-        };
+        let mut plan = ImportPlan::default();
+        let mut missing_rows = Vec::new();
         let mut rows = std::mem::take(&mut published.rows);
         let row_count = rows.len();
         self.take_equal_rows(
@@ -112,12 +110,14 @@ impl Comparison<'_> {
                 if plan.timestamp_offsets[index].take().is_some() {
                     plan.changed_indexes.push(index);
                     plan.pending_ids.extend(pending_ids.get(&row.get_id()));
+                } else if !self.replacement_ids.is_empty() {
+                    // An interrupted `--replace` has published its correction.
+                    missing_rows.push(row);
                 }
             } else if let Some(index) = row.dropped_index {
                 plan.exposed_indexes.push(index as usize);
             } else if row.is_member {
-                plan.missing_count += 1;
-                self.add_copy_example(&row, &mut plan.missing_examples);
+                missing_rows.push(row);
             } else {
                 continue;
             }
@@ -125,6 +125,18 @@ impl Comparison<'_> {
                 .extend((!row.is_member).then_some(row.get_id()));
         }
         self.pair_corrections(&published, &mut plan)?;
+        plan.missing_count = missing_rows.len();
+        if replaces {
+            let rows = plan
+                .withdrawals
+                .iter()
+                .filter(|it| it.1.is_none() && it.0.dropped_index.is_none());
+            missing_rows = rows.map(|it| it.0).collect();
+        }
+        let examples = missing_rows
+            .iter()
+            .filter_map(|row| self.describe_missing_row(row, &published));
+        plan.missing_examples = examples.take(MAX_EXAMPLE_COUNT).collect();
         plan.changed_indexes.sort_unstable();
         plan.exposed_indexes.sort_unstable();
         plan.exposed_indexes.dedup();
@@ -238,15 +250,25 @@ impl Comparison<'_> {
         rows.retain(|_| is_paired.next() == Some(false));
     }
 
-    /// Describes the missing `row` if the file has it, but less often than the dataset.
-    fn add_copy_example(&self, row: &PublishedRow, examples: &mut Vec<String>) {
-        let mut identities = self.file_rows.identities.iter();
-        if examples.len() < MAX_EXAMPLE_COUNT
-            && self.file_rows.digests.contains(&row.digest)
-            && let Some(index) = identities.position(|identity| identity.digest == row.digest)
-        {
-            let location = self.file_rows.file.locations.describe_row(index);
-            examples.push(format!("another copy of {location}"));
+    /// The values of `row`, or its location if the file has it, but less often than the dataset.
+    fn describe_missing_row(
+        &self,
+        row: &PublishedRow,
+        published: &PublishedRows,
+    ) -> Option<String> {
+        if !self.file_rows.digests.contains(&row.digest) {
+            let mut examples = published.missing_examples.iter();
+            return Some(
+                examples
+                    .find(|(digest, _)| *digest == row.digest)?
+                    .1
+                    .clone(),
+            );
         }
+        let index = (self.file_rows.identities.iter()).position(|it| it.digest == row.digest)?;
+        Some(format!(
+            "another copy of {}",
+            self.file_rows.file.locations.describe_row(index)
+        ))
     }
 }

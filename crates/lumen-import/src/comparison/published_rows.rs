@@ -138,8 +138,8 @@ pub struct PublishedRows {
     member_digests: foldhash::HashSet<u64>,
     /// The number of all rows of the author.
     pub total_count: usize,
-    /// The values of some records of the dataset that the file lacks.
-    pub missing_examples: Vec<String>,
+    /// The digest and the values of some records of the dataset that the file lacks.
+    pub missing_examples: Vec<(u64, String)>,
     /// The payloads with the lowest IDs.
     pub sample: BTreeMap<IdPrefix, Vec<u8>>,
     /// Selects `dataset_sample`.
@@ -197,8 +197,9 @@ impl PublishedRows {
                 || row.key_index.or(row.dropped_index).is_some();
             self.rows
                 .extend((is_in_file || row.is_member).then_some(row));
-            if row.is_member && !is_in_file && self.missing_examples.len() < MAX_EXAMPLE_COUNT {
-                self.missing_examples.push(format_values(record.payload()));
+            if row.is_member && !is_in_file && self.missing_examples.len() < SAMPLE_RECORD_COUNT {
+                self.missing_examples
+                    .push((row.digest, format_values(record.payload())));
             }
             if self.dataset_sample_ids.contains(&id) {
                 self.dataset_sample.insert(id, record.payload().into());

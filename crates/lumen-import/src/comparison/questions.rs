@@ -94,11 +94,7 @@ impl Comparison<'_> {
         let locations = private_rows
             .iter()
             .map(|&index| dropped_rows[index].location.clone());
-        // Beside corrections, an example may be the predecessor of one.
-        let examples = plan
-            .missing_examples
-            .iter()
-            .filter(|_| corrected_indexes.is_empty() || !self.file_rows.keys.is_empty());
+        let examples = plan.missing_examples.iter();
         [
             (
                 "corrected",
@@ -119,7 +115,10 @@ impl Comparison<'_> {
         .into_iter()
         .filter(|(_, count, _)| *count > 0)
         .map(|(cause, _, rows)| {
-            format!("Withdrawn as {cause}: {}.", rows.trim_end_matches(" (...)"))
+            format!(
+                "To withdraw as {cause}: {}.",
+                rows.trim_end_matches(" (...)")
+            )
         })
         .collect()
     }

@@ -281,3 +281,21 @@ fn replacement_makes_the_dataset_equal_to_the_file_after_any_interruption() -> a
     );
     Ok(())
 }
+
+#[test]
+fn predecessor_that_an_interrupted_replacement_has_left_causes_a_question() -> anyhow::Result<()> {
+    let mut peer = TestPeer::new(true)?;
+    peer.import_rows(&[(1, "Swan", 0)], "--drop-columns nest", || true)?;
+    let mut outcomes = [true, false].into_iter();
+    assert!(!peer.import_rows(&[(1, "Swan", 1)], "--replace", || outcomes.next().unwrap())?);
+    let error = peer
+        .import_rows(&[(1, "Swan", 1), (2, "Coot", 0)], "", || true)
+        .unwrap_err();
+    assert!(
+        error
+            .to_string()
+            .contains("lacks or changes 1 published row"),
+        "{error}"
+    );
+    Ok(())
+}

@@ -76,9 +76,12 @@ impl ImportEntries {
         }
         if is_publication_start {
             let successor = entry.clone();
+            // Only a replacement withdraws what an interrupted one has left.
+            let replaces = |entry: &ImportEntry| entry.source.options.contains_key("replace");
             for entry in &mut self.0 {
                 if entry.id < id
                     && entry.is_open()
+                    && (replaces(&successor) || !replaces(entry))
                     && (is_repeated_by(entry, &successor)
                         || update.extended_ids.contains(&entry.id))
                 {
@@ -291,6 +294,22 @@ mod tests {
             entries.apply_update(id, create_update(digest, 0, None));
             entries.interrupt_imports();
             assert_eq!(list_states(&entries), expected);
+        }
+    }
+
+    #[test]
+    fn only_a_replacement_continues_an_unfinished_replacement() {
+        let mut entries = ImportEntries::default();
+        for (replaces, expected) in [
+            (true, ImportState::Unfinished),
+            (false, ImportState::Unfinished),
+            (true, ImportState::Continued),
+        ] {
+            let id = start_import(&mut entries, false);
+            (entries.0[0].source.options).extend(replaces.then(|| ("replace".into(), true.into())));
+            entries.apply_update(id, create_update(Some("monday"), 0, None));
+            entries.interrupt_imports();
+            assert_eq!(list_states(&entries)[0], expected);
         }
     }
 

@@ -32,14 +32,16 @@ pub(super) async fn remove_ineffective_retractions(
         BTreeSet::from_iter(targets.filter(|id| query.known_ids.binary_search(id).is_ok()));
     let mut existing_ids = BTreeSet::<RecordId>::from_iter(page.records.iter().map(|it| it.id()));
     let mut uncovered_ranges = page.uncovered_ranges.clone();
-    if !known_targets.is_empty() {
+    if let Some(last_target) = known_targets.last() {
         let retractions = RetractionSet::from_iter(page.retractions.iter().map(|it| &**it));
         let listed_ids = page
             .records
             .iter()
             .chain(&page.retractions)
             .map(|it| it.id().prefix());
-        let other_ids = (query.known_ids.iter().copied()).filter(|id| !known_targets.contains(id));
+        let other_ids = (query.known_ids.iter().copied())
+            .take_while(|id| id.address() <= last_target.address())
+            .filter(|id| !known_targets.contains(id));
         let known_ids = Vec::from_iter(other_ids.chain(listed_ids));
         let addresses = Vec::from_iter(known_targets.iter().map(|id| id.address()));
         let group_length = match addresses.len() {

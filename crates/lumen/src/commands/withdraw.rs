@@ -26,18 +26,19 @@ pub(super) async fn run_command(
     let report = withdraw_records(&data_directory, &request, &progress, &confirm).await?;
     progress.finish_and_clear();
     context.print_result(&report, |report| {
-        let verb = if request.dry_run {
-            "would be"
+        let label = if request.dry_run {
+            "To withdraw"
         } else {
-            "are now"
+            "Withdrawn"
         };
-        let mut text = format!("{} records {verb} withdrawn.", report.withdrawn_count);
+        let suffix = if report.withdrawn_count == 1 { "" } else { "s" };
+        let mut text = format!("{label}: {} record{suffix}.", report.withdrawn_count);
         if report.repeated_count > 0 {
-            text += &format!(" {} were withdrawn before.", report.repeated_count);
+            text += &format!(" Withdrawn before: {}.", report.repeated_count);
         }
         if report.shared_count > 0 {
             text += &format!(
-                " {} stay, because an earlier dataset has them too.",
+                " Kept, because an earlier dataset has them too: {}.",
                 report.shared_count
             );
         }

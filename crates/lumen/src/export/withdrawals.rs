@@ -1,13 +1,16 @@
 //! Reports the records of earlier exports with a cursor that were withdrawn since.
 
-use std::io::{self, BufWriter};
+use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
 
+use anyhow::ensure;
 use fs_err::File;
 use lumen_core::{IdPrefix, PublicKey, Record, RecordId};
-use lumen_store::platform::sync_file;
+use lumen_store::platform::{sync_file, truncate_appended_file};
 
 use super::cursor_file::CursorFile;
+
+const HEADER: &[u8] = b"record_id,successor_id,withdrawn_by\n";
 
 struct Withdrawal {
     retraction_id: IdPrefix,
@@ -51,7 +54,7 @@ impl Withdrawals {
         ids
     }
 
-    /// Durably lists the withdrawn records of `cursor` as CSV at `path`, unless there are none. Returns
+    /// Durably adds the withdrawn records of `cursor` to the CSV file at `path`, unless there are none. Returns
     /// their number.
     pub fn write_list(mut self, cursor: &CursorFile, path: &Path) -> anyhow::Result<u64> {
         if self.0.is_empty() {
@@ -70,21 +73,50 @@ impl Withdrawals {
             for withdrawal in remainder.iter().take_while(has_id) {
                 let writer = match &mut writer {
                     Some(writer) => writer,
-                    None => writer.insert(create_list(path)?),
+                    None => writer.insert(open_list(path)?),
                 };
                 writer.serialize((withdrawal.target, withdrawal.successor, withdrawal.author))?;
             }
         }
         if let Some(mut writer) = writer {
             writer.flush()?;
-            sync_file(writer.get_ref().get_ref())?;
+            sync_file(writer.get_ref())?;
         }
         Ok(count)
     }
 }
 
-fn create_list(path: &Path) -> io::Result<csv::Writer<BufWriter<File>>> {
-    let mut writer = csv::Writer::from_writer(BufWriter::new(File::create(path)?));
-    writer.write_record(["record_id", "successor_id", "withdrawn_by"])?;
-    Ok(writer)
+/// Keeps the whole lines of an earlier export to the same path, which may be unread.
+fn open_list(path: &Path) -> anyhow::Result<csv::Writer<File>> {
+    let mut file = File::options()
+        .read(true)
+        .append(true)
+        .create(true)
+        .open(path)?;
+    let mut content = Vec::new();
+    file.read_to_end(&mut content)?;
+    ensure!(
+        content.starts_with(HEADER) || HEADER.starts_with(&content),
+        "{} is no list of withdrawals: move it, or choose another --output",
+        path.display()
+    );
+    let byte_count = content
+        .iter()
+        .rposition(|&byte| byte == b'\n')
+        .map_or(0, |index| index + 1);
+    truncate_appended_file(&file, byte_count as u64)?;
+    file.write_all(if byte_count == 0 { HEADER } else { &[] })?;
+    Ok(csv::Writer::from_writer(file))
+}
+
+#[test]
+fn list_keeps_its_earlier_lines_and_no_other_file_is_replaced() -> anyhow::Result<()> {
+    let directory = tempfile::tempdir()?;
+    let path = directory.path().join("list");
+    std::fs::write(&path, [HEADER, b"a,,k\nb,"].concat())?;
+    open_list(&path)?.write_record(["c", "", "k"])?;
+    assert_eq!(std::fs::read(&path)?, [HEADER, b"a,,k\nc,,k\n"].concat());
+    std::fs::write(&path, "notes\n")?;
+    assert!(open_list(&path).is_err());
+    Ok(())
 }

@@ -13,7 +13,7 @@ def test_rows_are_corrected_and_withdrawn(page, quorum, tmp_path):
     choose_file(page, write_file(tmp_path / "<b>.csv", rows.replace("Ardea", "Egretta")))
     result = preview_file(page)
     page.get_by_role("button", name="Publish the corrections").click()
-    expect(result).to_contain_text("Withdrawn as corrected: 1 row (line 2)")
+    expect(result).to_contain_text("To withdraw as corrected: 1 row (line 2)")
     get_publish_button(page).click()
     expect(result).to_contain_text("1 record withdrawn.")
 

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use anyhow::Result;
+use lumen_core::{Record, Retraction, VerifiedRecord};
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -93,5 +94,23 @@ async fn resumed_export_follows_the_present_records_and_cursor() -> Result<()> {
     write_interrupted_export(&get_path("incremental.jsonl"), &earlier_lines, &checkpoint)?;
     assert_eq!(run_export("incremental.jsonl", &cursor_arguments).0, 300);
     assert_eq!(run_export("empty.jsonl", &cursor_arguments).0, 0);
+
+    let target = Record::decode(create_records(0..1).remove(0))?;
+    let key = (0..=u8::MAX)
+        .map(create_author_key)
+        .find(|key| key.public_key() == target.author());
+    let retraction = Retraction {
+        target: target.id(),
+        successor: None,
+    };
+    let retraction = VerifiedRecord::sign_retraction(&key.unwrap(), target.timestamp(), retraction);
+    save_records(cluster.get_client(1), &[retraction.bytes().clone()]).await?;
+    write_interrupted_export(
+        &get_path("withdrawn.csv"),
+        &earlier_records,
+        &table_checkpoint,
+    )?;
+    let resumed = run_export("withdrawn.csv", &[]);
+    assert!(resumed.0 == 499 && resumed == run_export("present.csv", &[]));
     Ok(())
 }
