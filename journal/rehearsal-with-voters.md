@@ -79,3 +79,9 @@ The tail of the returns got worse. Its five slowest started within 25 s after th
 
 80 real peers on loopback, without status requests: 1.0 ms of CPU and 12.6 wake-ups per second each. By `perf`, 37% is the runtime's parking and waking, and no function of lumen has over 7%; `start_probes` has 6%.
 About ten loops have timers of 0.5 to 5 s, and the runtime's timer wheel wakes two or three times for each. Aligning them to one tick would save about a third (arithmetic), or 1.4% of a core with 40 peers. It was not built.
+
+## The questions of the next runs
+
+1. With [the cheaper emulation](emulation-cost.md), do the changes to membership, voter changes and writes end the violations in a partition? And what do a return of 30% of the peers and 100 times the load do among 4,000 peers?
+2. Do returns, the loss of 5% of the machines and a partition of 10 minutes meet their targets with slices of a million records? 500 such stores take 270 GB, which one machine does not have.
+3. Do the hubs, the set-up's times and the checker hold beyond 256 machines, where [the machines' tunnels](real-scale-runs.md) cost most? The full run has one try, so 300 machines rehearse it.
