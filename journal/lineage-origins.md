@@ -39,7 +39,8 @@ That left two gaps: a peer told only the ranges that it had held, and only at it
 | Two origins that have met at one address are rivals, and each goes wherever the other is | Chosen. The ledger shows that without a message, so a normal run sends nothing more. |
 
 On real processes (one run each; 5 peers with a holder that had left, and 14 with a replication of 5), reads were denied only in the first sample after the holder's start, and in none from the next one on, about 5 s later.
-In that first sample, the holder that had left denied 16 of 16 records itself. Checking each decided read against the reader's former origins would end that where it has been a holder; it is not built.
+In that first sample, the holder that had left denied 16 of 16 records itself. A read now requires the origins under which its peer has held the address, which ends that; two simulated cases failed without it.
+Elsewhere a denial lasts until the news arrives. The other peers have no trace before that, and the returned one cannot know that its origin covered a range that it never held, because an upgrade draws one per range.
 
 Only a peer that finds a rival by itself, or has been told for a part of its slice, tells the ring. If it dies meanwhile, the periodic exchange of a holder at the edge starts over, within 3 minutes.
 The founder had drawn a lineage per attempt, so one network could have several origins, and a foreign one would never have found its voters. It now uses its process's incarnation, which an image cannot repeat.

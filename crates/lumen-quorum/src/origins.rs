@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use lumen_core::{AddressRange, PeerId};
 
-use crate::{Branch, History, HistoryMap, Ledger, Lineage};
+use crate::{Branch, History, HistoryMap, Ledger, Lineage, Tally};
 
 impl Branch {
     /// The founder, if it is still the sole voter of the first configuration.
@@ -38,10 +38,17 @@ impl History {
     }
 
     /// Those of `origins` that no lineage of this history can have.
-    fn select_foreign_origins(&self, origins: &Self) -> Self {
+    pub(crate) fn select_foreign_origins(&self, origins: &Self) -> Self {
         origins.select_lineages(|origin| {
             !(self.branches().keys()).any(|lineage| lineage.may_share_origin(origin))
         })
+    }
+}
+
+impl Tally {
+    /// Denies a quorum to the voters of another origin than the one under which `ledger` has held `ranges`.
+    pub fn require_former_origins(&mut self, ledger: &Ledger, ranges: &[AddressRange]) {
+        self.required_origins = ledger.former_origins.clip_to_ranges(ranges);
     }
 }
 

@@ -46,6 +46,8 @@ pub struct Tally {
     undecided: RangeSet,
     /// Whom to ask first. No result depends on these.
     hints: HistoryMap,
+    /// The origins that the requester has known. Each becomes a part of H where the stamps have only others.
+    pub(crate) required_origins: HistoryMap,
     /// What the voters must merge before their work.
     initial: HistoryMap,
     histories: HistoryMap,
@@ -69,6 +71,7 @@ impl Tally {
             ranges,
             known: known.map(|history| (history.digest(), history)).collect(),
             hints,
+            required_origins: HistoryMap::default(),
             initial: HistoryMap::default(),
             histories: HistoryMap::default(),
             decided: HistoryMap::default(),
@@ -134,6 +137,10 @@ impl Tally {
             for part in self.ranges.iter_overlaps(*range) {
                 votes.insert(part, (stamp.clone(), vote.vote_floor));
                 self.histories.merge_history(part, stamp);
+                let origins = self.required_origins.iter_parts(part);
+                for (part, origins) in origins.filter(|it| !it.1.is_empty() && !stamp.is_empty()) {
+                    (self.histories).merge_history(part, &stamp.select_foreign_origins(origins));
+                }
             }
         }
         let merged = self.histories.iter();

@@ -138,7 +138,11 @@ impl Voting {
         for (range, history) in own.iter() {
             hints.insert(range, history.clone());
         }
-        Tally::new(rule, ranges, hints)
+        let mut tally = Tally::new(rule, ranges, hints);
+        if rule == Rule::Read {
+            self.read_state(|state| tally.require_former_origins(state.ledger(), ranges));
+        }
+        tally
     }
 
     /// Merges the histories of `tally` into the ledger where it has a use for them, and caches them.

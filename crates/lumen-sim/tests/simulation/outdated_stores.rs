@@ -295,7 +295,12 @@ fn check_founder_image_exposure(reader_count: usize, stop: WitnessStop) {
         witness.start().await;
         let has_neighbor = || !witness.peer().get_neighbors().is_empty();
         (simulation.wait_until("the witness joins", Duration::from_mins(2), has_neighbor)).await;
-        sleep(Duration::from_secs(5)).await;
+        let held_records = records
+            .iter()
+            .filter(|it| held_range.contains(it.address()));
+        let own_reads = held_records.map(async |it| witness.peer().read_record(it.id()).await);
+        let (own_results, ()) = tokio::join!(join_all(own_reads), sleep(Duration::from_secs(5)));
+        assert!(!own_results.is_empty() && !own_results.contains(&Err(ReadError::NotFound)));
         witness.kill();
         let reads = (records.iter().zip(readers.iter().cycle()))
             .map(async |(record, reader)| reader.peer().read_record(record.id()).await);
