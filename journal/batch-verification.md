@@ -43,3 +43,5 @@ therefore stay with dalek. For those the flag still matters: one signature takes
 A failed batch falls back to ed25519-zebra for each record, so a wrong sum costs only time unless it is exactly a point of small order.
 Tests compare exact sums with dalek on non-canonical, small-order and invalid encodings, and check field identities at the limb bounds.
 The fuzz target `batch_equation` ran 8 minutes per instruction set (92,515 inputs in all) without a finding.
+
+[floating-point-lanes.md](floating-point-lanes.md) has since replaced the AVX2 field.

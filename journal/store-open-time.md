@@ -81,3 +81,18 @@ Each change affects one row.
   Threads split a batch only between shards, so the tree does not depend on their order. Short tails start no thread, which keeps simulations deterministic.
 
 The rebuild misses its target in two runs of three. The main thread is busy for 3.6 to 4.4 s of it, because the parallel steps alternate with serial accounting. In a profile, LtHash and the sketches have 30%, since a split branch hashes half of its entries again.
+
+### One pass for an empty index
+
+Replay now collects entries until the first frame that needs the index, such as a tombstone. If the index is still empty then, the sorted entries become full shards, on 4 threads.
+Each entry is hashed and copied once. The shards are built from the end of the list, which shrinks meanwhile, so the peak is lower than before.
+
+| Open of 11 million records without a snapshot | Seconds | Peak MiB |
+|---|---|---|
+| Batches of a sixteenth | 5.6, 5.9, 5.9 | 496 |
+| One pass | 3.6, 4.3, 4.2 | 395 |
+
+Real processes, alternately, on 4 cores of a loaded Zen 5, with the log in memory. A log with an early tombstone gains nothing. Full leaves split at their next insert, so the memory later rises to its usual level.
+
+**A million records with a snapshot** open in 62 to 71 ms there, mostly in the kernel, for the copy and the page faults. A second thread could hide a third of that (arithmetic).
+It was not built: the join runs meanwhile, and needs at least two round trips.

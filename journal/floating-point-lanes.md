@@ -1,0 +1,50 @@
+# Verification without AVX-512
+
+## Problem
+
+Most volunteers' machines have only AVX2 or NEON. There, `peak_week` on one core took 9.2 s against a target of 7 s, and ARM had no lanes at all.
+In a profile with AVX-512 disabled, verification had 60% of the peer's CPU time. Of that, the field multiplication had 37%, the squarings and additions 35%, SHA-512 9% and BLAKE3 8%.
+An AVX2 multiplication was 370 instructions, of which 90 moved values between the 16 registers and memory.
+
+## Options
+
+Figures are µs per record for `verify_batch`, with 1,300 records of 400 B from Zipf-distributed authors: the best of 160 calls in one process, with link-time optimization.
+The Zen 5 was shared, and the same binary varied by a third with its sibling thread's load, so each row gives the lowest figure seen.
+
+| Version | AVX-512 disabled | With IFMA |
+|---|---|---|
+| Ten integer limbs, as in [batch-verification.md](batch-verification.md) | 7.9 | 3.05 |
+| Six `f64` limbs as plain arrays, and signed digits | 16.9: a third of the operations were scalar | |
+| The same with intrinsics | 6.3 | 2.6 |
+| Also BLAKE3 by the crate's kernels, and two square roots at once (kept) | 5.5 | 3.0 |
+
+The IFMA figures are within the noise of each other, except that BLAKE3 there rose from 0.10 to about 0.25 µs. The last row's two changes were not separated: by the profiles, BLAKE3 gave 0.55 µs.
+
+| Change | Why it gains |
+|---|---|
+| Limbs of 42.5 bits in `f64` | A fused multiply-add gives a product's high part, and a second one the exact low part. A multiplication is 180 operations instead of 280, half of which use the adders. Sums need no carries. |
+| Signed digits | 128 buckets instead of 255: a tenth of the point additions (arithmetic). The coefficients have 127 bits, so that no 17th digit arises. |
+| `blake3`'s `hash_many` for all but a message's last block | It exists for SSE, AVX2 and NEON too, and replaces our own AVX-512 code. It is outside the crate's stable interface, so the version is pinned, and a test compares every length. |
+
+The same field code now runs on ARM. Its tests pass under QEMU; **its speed there is unmeasured.** By instruction counts it should beat the scalar code that it replaces.
+
+| Not built | Estimate |
+|---|---|
+| Five limbs of 51 bits | 160 operations, but no room for unreduced sums |
+| Twelve limbs with exact products | 200 operations, all on the two multipliers |
+| Verifying four waiting batches as one | 0.5 µs, by arithmetic; a forged record would cost four times as much |
+| A cache of the authors' x coordinates | 0.4 µs, by arithmetic |
+| SHA-512 in four AVX2 lanes | 0.3 µs, by arithmetic |
+
+A wrong guess: writing the multiplication column by column did not reduce the spills (131 moves against 127), because the compiler orders the instructions itself.
+
+## Why the arithmetic is exact
+
+The bounds are in `fma.rs`. The largest column of a product of reduced elements has 2^47.4 of the 2^51 units that the rounding bias allows, so the factors may be sums whose lengths multiply to 12.
+The point formulas need 9. A test multiplies such sums at the bound, with every combination of signs. The differential tests against curve25519-dalek are unchanged, except for scalars at the digits' carry boundary.
+
+## The rest of the core
+
+Outside verification, the profile is flat: the kernel has 35% of the remainder, the index with its fingerprints 13%, `malloc` and copies 10%, and decoding 5%.
+Sleeping 1 or 3 ms between reads of a busy socket should have saved thread switches and acknowledgements. It took 8.7 to 9.2 s of CPU time on 4 cores in 6 runs, and 6.0 to 8.8 s on one core against 6.7 and 8.3 s without it.
+The link's bytes did not change. That is within the noise, and it would blur the delays that congestion control measures, so it was not kept.
