@@ -22,6 +22,8 @@ const FULL_DOWNLINK_SOURCE_COUNT: usize = 5;
 const FULL_DOWNLINK_STALL_FACTOR: u32 = 4;
 /// Multiplies the stall threshold for a round whose frames arrive without new records.
 const UNPRODUCTIVE_STALL_FACTOR: u32 = 4;
+/// Each part repeats the authors' keys, so the unit of a source that is not slow is split into few.
+const MAX_ORDINARY_PART_COUNT: usize = 3;
 /// With four round trips, the estimated time until a new round delivers records.
 const RESTART_MARGIN: Duration = Duration::from_millis(200);
 /// With two round trips, how far a unit may exceed 1.25 times the longest finished unit.
@@ -34,6 +36,12 @@ const OUTLIER_FACTOR: u32 = 8;
 const OUTLIER_MARGIN: Duration = Duration::from_secs(5);
 /// The download limiter delays reads for up to this long after a burst.
 const MAX_THROTTLE_DURATION: Duration = Duration::from_secs(30);
+
+/// Forwarded sources count half, because they share the uplinks of their forwarders.
+fn count_uplinks(sources: &[Source], peer_ids: &BTreeSet<PeerId>) -> usize {
+    let sources = (sources.iter()).filter(|source| peer_ids.contains(&source.peer.peer_id()));
+    sources.map(|it| 2 / it.hop_count as usize).sum::<usize>() / 2
+}
 
 impl Transfer<'_> {
     /// Whether the download limit is the bottleneck. Every source then looks slow or stalled.
@@ -138,8 +146,8 @@ impl Transfer<'_> {
             if is_outlier || remaining_wait > SLOW_SOURCE_FACTOR * usual_duration {
                 self.slow_sources.insert(unit.source.peer_id());
                 self.preempt_unit(index, SATURATING_SOURCE_COUNT);
-            } else {
-                self.preempt_unit(index, idle_count.max(2));
+            } else if count_uplinks(sources, &busy_ids) < FULL_DOWNLINK_SOURCE_COUNT {
+                self.preempt_unit(index, idle_count.clamp(2, MAX_ORDINARY_PART_COUNT));
             }
         }
     }
