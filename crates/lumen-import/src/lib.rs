@@ -1,8 +1,9 @@
 //! Publishes each row of a file as one record.
 //!
-//! Publication cannot be undone, so it has two steps. [`validate_file`] reads the whole file into a
+//! Others can copy a record at once, so an import has two steps. [`validate_file`] reads the whole file into a
 //! temporary file of payloads. [`run_import`] then compares those with the records of the file's
-//! dataset and the author's other records, and signs and saves the new ones.
+//! dataset and the author's other records, and signs and saves the new ones. [`withdraw_records`]
+//! and `--replace` publish retractions.
 
 mod booleans;
 mod columns;
@@ -31,6 +32,7 @@ mod timestamp_columns;
 mod timestamps;
 mod validation;
 mod vocabulary;
+mod withdrawal;
 
 pub use comparison::stamp::{invalidate_stamp, is_stamp_valid, renew_stamp};
 pub use datasets::{count_imported_records, list_datasets};
@@ -39,6 +41,9 @@ pub use publication::run_import;
 pub use question::*;
 pub use summary::*;
 pub use validation::{ValidatedFile, validate_file};
+pub use withdrawal::{
+    Confirm, WITHDRAWAL_LIMITS, WithdrawalReport, WithdrawalRequest, withdraw_records,
+};
 
 /// The column that `--source` adds to every row.
 const SOURCE_COLUMN: &str = "import_source";

@@ -1,10 +1,10 @@
 //! Sends batches of records to the peer.
 
 use std::io::{self, BufRead};
-
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::bail;
+use anyhow::ensure;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
@@ -54,33 +54,54 @@ pub(super) fn read_batch(
     Ok(())
 }
 
-/// Submits the batches of one import.
+/// Submits the batches of one import or withdrawal.
 pub(super) struct Submitter<'a> {
     pub client: &'a Client,
-    pub session: WriteSession,
+    session: WriteSession,
     pub progress: &'a ProgressBar,
+    /// The number of records that were refused as withdrawn.
+    pub refused_count: AtomicUsize,
     /// The records that were pending at the end of their batch.
     pub pending_ids: Mutex<Vec<IdPrefix>>,
 }
 
-impl Submitter<'_> {
-    /// Submits the records that `create_records` makes of each batch of `entries`, on a blocking thread.
-    pub async fn submit_entries(
+/// The entries of a file in batches of growing size.
+pub(super) fn iter_batches(
+    mut entries: impl BufRead,
+) -> impl Iterator<Item = io::Result<Vec<Bytes>>> {
+    let sizes = std::iter::successors(Some(FIRST_BATCH_BYTES), |it| Some(BATCH_BYTES.min(2 * it)));
+    sizes.map_while(move |max_bytes| {
+        let mut batch = Vec::new();
+        let result = read_batch(&mut entries, &mut batch, max_bytes);
+        (result.is_err() || !batch.is_empty()).then(|| result.map(|()| batch))
+    })
+}
+
+impl<'a> Submitter<'a> {
+    /// Starts a write session, so that no request of a killed import is stored later.
+    pub async fn start(client: &'a Client, progress: &'a ProgressBar) -> Result<Self, ClientError> {
+        Ok(Self {
+            client,
+            session: client.start_write_session().await?,
+            progress,
+            refused_count: AtomicUsize::new(0),
+            pending_ids: Mutex::default(),
+        })
+    }
+
+    /// Submits the records of `batches`, which are created on a blocking thread.
+    pub async fn submit_batches(
         &self,
-        mut entries: impl BufRead + Send + 'static,
-        mut create_records: impl FnMut(Vec<Bytes>) -> anyhow::Result<Vec<Bytes>> + Send + 'static,
+        batches: impl Iterator<Item = anyhow::Result<Vec<Bytes>>> + Send + 'static,
     ) -> anyhow::Result<()> {
         let (sender, mut receiver) = mpsc::channel(1);
         let producer = tokio::task::spawn_blocking(move || {
-            let mut max_bytes = FIRST_BATCH_BYTES;
-            loop {
-                let mut batch = Vec::new();
-                read_batch(&mut entries, &mut batch, max_bytes)?;
-                max_bytes = BATCH_BYTES.min(2 * max_bytes);
-                if batch.is_empty() || sender.blocking_send(create_records(batch)?).is_err() {
-                    return anyhow::Ok(());
+            for batch in batches {
+                if sender.blocking_send(batch?).is_err() {
+                    break;
                 }
             }
+            anyhow::Ok(())
         });
         let submit = |records| self.submit_within_quota(records);
         let batches = stream::poll_fn(move |context| receiver.poll_recv(context)).map(Ok);
@@ -161,7 +182,13 @@ impl Submitter<'_> {
         };
         for result in results {
             if let Some(error) = result.error {
-                bail!("record {} is refused: {}", result.id, error.message);
+                ensure!(
+                    error.code == "withdrawn",
+                    "record {} is refused: {}",
+                    result.id,
+                    error.message
+                );
+                self.refused_count.fetch_add(1, Ordering::Relaxed);
             }
             if result.status == WriteStatus::Pending {
                 pending_ids.lock().push(result.id.prefix());

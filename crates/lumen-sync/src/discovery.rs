@@ -12,6 +12,7 @@ use crate::comparison::{
 use crate::error::check_limit;
 use crate::estimation::{TwoSidedEstimator, estimate_false_matches};
 use crate::histogram::{Histogram, HistogramPair};
+use crate::opening_sketches::OpeningSketches;
 use crate::policy::{Cause, Mismatch, Plan, choose_plan, plan_address_split, plan_description};
 use crate::region::{Region, Split};
 use crate::sketch::MAX_CAPACITY;
@@ -41,7 +42,6 @@ struct OpenRegion {
 enum LastSent {
     List,
     Filter,
-    Sketch,
     Other,
 }
 
@@ -85,12 +85,51 @@ impl Discovery {
         &mut self,
         snapshot: &mut Snapshot,
         remote_count: usize,
+        OpeningSketches { mut parts }: OpeningSketches,
     ) -> Result<(), RoundError> {
-        let region = self.create_root(snapshot);
+        let mut root = self.create_root(snapshot);
+        let capacity = parts.iter().map(|(_, sums)| sums.len()).sum();
+        if root.count().abs_diff(remote_count) >= capacity {
+            parts.clear();
+        }
+        let regions = match parts.len() {
+            0 => return self.resolve_mismatch(snapshot, root, remote_count, Cause::Fingerprint),
+            1 => vec![root],
+            fanout => {
+                let split = Split::Address { fanout };
+                let action = Action::Split(split.clone());
+                record_action(&mut root, &action);
+                self.unsent_actions.push_back((action, None));
+                self.split_region(snapshot, root, &split)?
+            }
+        };
+        for (region, (remote_count, sums)) in regions.into_iter().zip(parts) {
+            match compare_sketch(snapshot, &region, remote_count, &sums) {
+                Ok(Difference { surplus, reply }) => {
+                    self.records_to_send.extend(surplus);
+                    self.unsent_actions.push_back((reply, None));
+                }
+                // Its tags can be outside the round.
+                Err(Cause::TagCollision(_)) => {
+                    self.resolve_mismatch(snapshot, region, remote_count, Cause::Fingerprint)?
+                }
+                Err(cause) => self.resolve_mismatch(snapshot, region, remote_count, cause)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn resolve_mismatch(
+        &mut self,
+        snapshot: &mut Snapshot,
+        region: Region,
+        remote_count: usize,
+        cause: Cause,
+    ) -> Result<(), RoundError> {
         let mismatch = Mismatch {
             count: region.count(),
             remote_count,
-            cause: Cause::Fingerprint,
+            cause,
             histograms: None,
         };
         self.resolve_region(snapshot, region, mismatch)
@@ -169,7 +208,7 @@ impl Discovery {
                 }
                 return Ok(None);
             }
-            (Action::TagRequest(tags), LastSent::Sketch) => {
+            (Action::TagRequest(tags), LastSent::Other) => {
                 self.records_to_send
                     .extend(snapshot.find_tags(&region, &tags));
                 return Ok(None);
@@ -353,7 +392,7 @@ impl Discovery {
                     count,
                     sums: snapshot.compute_sketch(&region, *capacity),
                 },
-                Some(LastSent::Sketch),
+                Some(LastSent::Other),
             ),
             Plan::List => {
                 let items = iter_list_items(snapshot, &region, count, u32::BITS);

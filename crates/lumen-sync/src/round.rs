@@ -7,10 +7,11 @@ use crate::discovery::Discovery;
 use crate::error::check_limit;
 use crate::handshake::{Handshake, MAX_EXCLUDED_COUNT};
 use crate::lthash::LtHash;
+use crate::opening_sketches::OpeningSketches;
 use crate::snapshot::{Snapshot, to_short_id};
 use crate::{IndexEntry, RegionIndex, RoundError};
 
-const PROTOCOL_VERSION: u8 = 5;
+const PROTOCOL_VERSION: u8 = 6;
 /// No round sends or accepts a larger message.
 pub const MAX_MESSAGE_BYTES: usize = 3 << 20;
 const MAX_MESSAGE_COUNT: usize = 256;
@@ -65,6 +66,15 @@ enum Phase {
     Failed,
 }
 
+/// What the initiator's first message asks for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Opening {
+    Digest,
+    Sketches { expected_count: usize },
+    Fallback,
+    Probe,
+}
+
 /// One side of a round.
 ///
 /// Call order: `initiate` or `respond`, then `handle_message` for each message until
@@ -91,18 +101,28 @@ pub struct Round {
 impl Round {
     /// Creates the initiator and its first message.
     pub fn initiate(input: RoundInput, options: RoundOptions) -> (Self, Vec<u8>) {
-        Self::create_initiator(input, options, false, false)
+        Self::create_initiator(input, options, Opening::Digest)
+    }
+
+    /// Like `initiate`, with sketches for about `expected_count` differences, and for at least 63. If they
+    /// suffice, the records arrive one round trip sooner. They take 260 bytes per 40 differences.
+    pub fn initiate_with_sketches(
+        input: RoundInput,
+        options: RoundOptions,
+        expected_count: usize,
+    ) -> (Self, Vec<u8>) {
+        Self::create_initiator(input, options, Opening::Sketches { expected_count })
     }
 
     /// Like `initiate`, with salted fingerprints only, so crafted records cannot hide a difference.
     pub fn initiate_fallback(input: RoundInput, options: RoundOptions) -> (Self, Vec<u8>) {
-        Self::create_initiator(input, options, true, false)
+        Self::create_initiator(input, options, Opening::Fallback)
     }
 
     /// Like `initiate`, but the round ends with the response, without discovery. `is_agreed` then
     /// tells whether the other side has exactly the own records.
     pub fn initiate_probe(input: RoundInput, options: RoundOptions) -> (Self, Vec<u8>) {
-        Self::create_initiator(input, options, false, true)
+        Self::create_initiator(input, options, Opening::Probe)
     }
 
     /// Creates the responder, whose first `handle_message` takes the initiator's first message.
@@ -233,17 +253,16 @@ impl Round {
     fn create_initiator(
         mut input: RoundInput,
         options: RoundOptions,
-        is_fallback: bool,
-        is_probe: bool,
+        opening: Opening,
     ) -> (Self, Vec<u8>) {
         let proposed = std::mem::take(&mut input.recent_arrivals);
         let mut round = Self::new(input, Phase::AwaitingResponse);
         round.snapshot.salt = options.salt;
-        round.snapshot.is_fallback = is_fallback;
+        round.snapshot.is_fallback = opening == Opening::Fallback;
         round
             .snapshot
             .restrict_ranges(round.own_range, AddressRange::FULL);
-        round.is_probe = is_probe;
+        round.is_probe = opening == Opening::Probe;
         round.update_hash();
         let max_count = if options.excludes_recent_arrivals {
             MAX_EXCLUDED_COUNT
@@ -254,10 +273,17 @@ impl Round {
         let mut writer = BitWriter::default();
         writer.write_bits(PROTOCOL_VERSION.into(), 8);
         writer.write_bits(options.salt, 64);
-        writer.write_flag(is_fallback);
+        writer.write_flag(round.snapshot.is_fallback);
         writer.write_flag(round.is_probe);
         writer.write_flag(options.excludes_recent_arrivals);
         round.create_handshake(excluded).write_to(&mut writer);
+        let sketches = match opening {
+            Opening::Sketches { expected_count } => {
+                OpeningSketches::compute(&mut round.snapshot, expected_count)
+            }
+            _ => OpeningSketches::default(),
+        };
+        sketches.write_to(&mut writer);
         (round, writer.into_bytes())
     }
 
@@ -280,6 +306,7 @@ impl Round {
             0
         };
         let request = Handshake::read_from(reader)?;
+        let mut sketches = OpeningSketches::read_from(reader)?;
         check_limit("excluded records", request.excluded.len(), max_count)?;
         self.snapshot.restrict_ranges(request.range, self.own_range);
         self.apply_handshake(&request);
@@ -294,6 +321,8 @@ impl Round {
         let is_range_unchanged = self.own_range.contains_range(request.range);
         if is_range_unchanged {
             response.range = AddressRange::FULL;
+        } else {
+            sketches.parts.clear();
         }
         let is_time_bound_unchanged = response.time_bound == request.time_bound;
         if is_time_bound_unchanged {
@@ -312,7 +341,7 @@ impl Round {
         let has_verdict = is_agreed || is_scope_unchanged || response.count >= request.count;
         writer.write_flag(has_verdict);
         if has_verdict {
-            self.write_verdict(writer, is_agreed, request.count)
+            self.write_verdict(writer, is_agreed, request.count, sketches)
         } else {
             Ok(Phase::AwaitingVerdict)
         }
@@ -340,7 +369,12 @@ impl Round {
             });
         }
         if !reader.read_flag()? {
-            return self.write_verdict(writer, is_agreed, response.count);
+            return self.write_verdict(
+                writer,
+                is_agreed,
+                response.count,
+                OpeningSketches::default(),
+            );
         }
         match (reader.read_flag()?, is_agreed) {
             (true, true) => Ok(Phase::Agreed),
@@ -354,13 +388,14 @@ impl Round {
         writer: &mut BitWriter,
         is_agreed: bool,
         remote_count: usize,
+        sketches: OpeningSketches,
     ) -> Result<Phase, RoundError> {
         writer.write_flag(is_agreed);
         if is_agreed {
             return Ok(Phase::Agreed);
         }
         self.discovery
-            .resolve_root(&mut self.snapshot, remote_count)?;
+            .resolve_root(&mut self.snapshot, remote_count, sketches)?;
         Ok(Phase::Narrowing)
     }
 

@@ -1,8 +1,8 @@
 """A client of a lumen peer that signs and verifies records itself."""
 
-from .client import Client, Replica, WriteResult
+from .client import Client, ListingReport, Replica, WriteResult
 from .cursor import Cursor
-from .errors import AddressRange, IncompleteListingError, LumenError
+from .errors import AddressRange, IncompleteListingError, LumenError, WithdrawnError
 from .record import MAX_PAYLOAD_BYTES, AuthorKey, Record
 from .selection import Filter
 
@@ -14,8 +14,10 @@ __all__ = [
     "Cursor",
     "Filter",
     "IncompleteListingError",
+    "ListingReport",
     "LumenError",
     "Record",
     "Replica",
+    "WithdrawnError",
     "WriteResult",
 ]

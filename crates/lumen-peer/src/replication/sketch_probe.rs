@@ -3,7 +3,7 @@
 //!
 //! The sketch can be compared at any later time, so a catch-up requests it during its transfer.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -33,6 +33,9 @@ const MAX_RECENT_TAG_COUNT: usize = 40;
 /// Recent arrivals are fetched early only beside this many missing records each, because most of them
 /// arrive from a source too.
 const MISSING_RECORDS_PER_RECENT_TAG: usize = 200;
+/// The last records of each batch that are compared with the tags of a sketch before the index is scanned.
+const LATEST_IDS_PER_BATCH: usize = 16;
+const MAX_LATEST_ID_COUNT: usize = 1024;
 /// A voter claims records after this fraction of its response time, so the nearest one gets them.
 const CLAIM_DELAY_DIVISOR: u32 = 8;
 /// A push that needs a dial arrives within this many round trips.
@@ -93,6 +96,8 @@ pub(super) struct SharedFetches {
     /// A scan of the index takes 10 ms per million records, so it looks for the tags of all collects.
     unsearched_tags: Mutex<BTreeSet<u32>>,
     search_lock: tokio::sync::Mutex<()>,
+    /// A source sends its latest arrivals last, and those are the records that a voter usually lacks.
+    latest_ids: Mutex<VecDeque<IdPrefix>>,
 }
 
 impl SharedFetches {
@@ -101,6 +106,25 @@ impl SharedFetches {
         let fetches = shared.upgrade().unwrap_or_default();
         *shared = Arc::downgrade(&fetches);
         fetches
+    }
+
+    /// The records that the running collects have fetched or identified.
+    pub fn list_stored_ids(&self) -> Vec<IdPrefix> {
+        let get_id = |state: &FetchState| match state {
+            FetchState::Stored(id) => Some(*id),
+            _ => None,
+        };
+        self.get_fetches()
+            .borrow()
+            .values()
+            .filter_map(get_id)
+            .collect()
+    }
+
+    pub fn add_received_batch(&self, ids: &[IdPrefix]) {
+        let mut latest_ids = self.latest_ids.lock();
+        (ids.iter().rev().take(LATEST_IDS_PER_BATCH)).for_each(|id| latest_ids.push_front(*id));
+        latest_ids.truncate(MAX_LATEST_ID_COUNT);
     }
 }
 
@@ -130,7 +154,7 @@ impl Drop for Claim<'_> {
 }
 
 impl Initiator<'_> {
-    pub async fn request_sketch(&self) -> Result<VoterSketch, SyncError> {
+    pub async fn request_sketch(&self, omits_histories: bool) -> Result<VoterSketch, SyncError> {
         let probe = async {
             let (replication, range) = (self.replication, self.range);
             let salt = replication.environment.with_rng(|rng| rng.random());
@@ -142,6 +166,7 @@ impl Initiator<'_> {
                 salt,
                 digest,
                 record_count,
+                omits_histories,
             })?;
             let request = Request {
                 is_probe: true,
@@ -326,13 +351,8 @@ async fn identify_own_records(
 ) {
     let shared = &replication.fetches;
     let has_surplus = |containment: &mut Containment| {
-        let states = fetches.borrow();
-        let get_id = |tag| match states.get(tag) {
-            Some(FetchState::Stored(id)) => Some(*id),
-            _ => None,
-        };
-        containment
-            .identify_own_records(Vec::from_iter(containment.tags.iter().filter_map(get_id)));
+        containment.identify_own_records(shared.list_stored_ids());
+        containment.identify_own_records(shared.latest_ids.lock().iter().copied());
         containment.surplus_count > 0
     };
     if !has_surplus(containment) {
@@ -366,8 +386,9 @@ fn create_fetch_session(
 pub(super) fn answer_sketch_request(
     replication: &Replication,
     request: &Request,
-) -> Result<impl Future<Output = Result<Vec<u8>, NetError>> + use<>, SyncError> {
-    let (remote, range): (SketchRequest, _) = (decode_message(&request.message)?, request.range);
+    remote: SketchRequest,
+) -> impl Future<Output = Result<Vec<u8>, NetError>> + use<> {
+    let range = request.range;
     let ballot_request = request.ballot_request.as_ref();
     let index = create_round_input(replication, range, request.purpose, ballot_request).index;
     let missing_count = (index.count_range(range)).saturating_sub(remote.record_count as usize);
@@ -383,13 +404,13 @@ pub(super) fn answer_sketch_request(
     if missing_count < MISSING_RECORDS_PER_RECENT_TAG * recent_tags.len() {
         recent_tags.clear();
     }
-    Ok(replication.executor().run_compute_job(move || {
+    replication.executor().run_compute_job(move || {
         let sketch = SetSketch::encode(index, range, remote.salt, remote.digest).into();
         encode_message(&SketchResponse {
             sketch,
             recent_tags,
         })
-    }))
+    })
 }
 
 /// The message of the response: a batch, or none if the records are too large or unreadable.

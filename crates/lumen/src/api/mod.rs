@@ -17,9 +17,11 @@ mod page_sessions;
 mod reads;
 mod recent_writes;
 mod regions;
+mod retraction_check;
 mod server;
 mod unknown_parameters;
 mod uploads;
+mod withdrawals;
 mod write_search;
 mod writes;
 
@@ -98,6 +100,7 @@ fn build_described_routes() -> OpenApiRouter<Arc<ApiState>> {
         .routes(routes!(own_records::start_write_session))
         .routes(routes!(imports::record_import))
         .routes(routes!(imports::update_import))
+        .routes(routes!(withdrawals::erase_row_excerpts))
         .routes(routes!(local_ids::list_local_ids))
         .routes(routes!(control::create_invite))
         .routes(routes!(control::sync_with_peer))
@@ -128,6 +131,7 @@ fn build_page_routes() -> OpenApiRouter<Arc<ApiState>> {
         .routes(routes!(imports::list_imports))
         .routes(routes!(imports::dismiss_import))
         .routes(routes!(imports::get_datasets))
+        .routes(routes!(withdrawals::create_withdrawal))
         .routes(routes!(import_form::list_import_options))
         .routes(routes!(uploads::create_upload))
         .routes(routes!(uploads::get_upload))
