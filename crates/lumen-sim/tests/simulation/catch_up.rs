@@ -199,10 +199,9 @@ fn sources_behind_nat_get_work_although_public_ones_connect_first() {
             let fixture = Fixture::create(simulation, LARGE_RECORD_COUNT).await;
             let peer = fixture.returning.start().await;
             sleep(DOWNLINK_TIME / 4).await;
-            assert_eq!(
-                peer.get_status().sync.active_source_count,
-                SOURCE_COUNT as u64
-            );
+            // Catch-up dials until 8 uplinks are usable, of which only 2 are public here.
+            let source_count = peer.get_status().sync.active_source_count;
+            assert!(source_count >= 8, "source_count = {source_count}");
             fixture.wait_for_catch_up().await;
         });
     }
