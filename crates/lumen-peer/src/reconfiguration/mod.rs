@@ -40,8 +40,9 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
 /// The longest time without a plan.
 const MAX_IDLE_DURATION: Duration = Duration::from_secs(60);
 /// How long a clean shutdown waits for its votes to be handed over, and the limit of that under
-/// saturation, or while a quorum depends on peers that are stopping.
-const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
+/// saturation, or while a quorum depends on peers that are stopping. In a burst of changes, voters that
+/// stop together need 5 s to learn of each other.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_HANDOVER_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The state of the proposer and of the recoveries.

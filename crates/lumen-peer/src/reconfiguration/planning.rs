@@ -146,8 +146,9 @@ impl Planner {
         let mut replan_times = self.update_timers(view, ledger);
         let mut ranges = Vec::from_iter(iter_complete_ranges(slice.chunks()));
         let (mut needs, mut due_indices) = (RingMap::default(), Vec::new());
+        let (settled_ranges, standby_ranges) = self.list_standby_ranges(view, ledger);
+        ranges = subtract_ranges(ranges, settled_ranges);
         if now < self.next_full_plan_at {
-            let standby_ranges = self.list_standby_ranges(view, ledger);
             replan_times.extend(standby_ranges.first().map(|_| self.next_full_plan_at));
             let standby_needs = standby_ranges
                 .iter()
@@ -206,24 +207,44 @@ impl Planner {
         }
     }
 
-    /// The ranges throughout which at least [`MIN_STANDBY_RANK`] voters propose before this peer.
-    fn list_standby_ranges(&self, view: &VoterView, ledger: &Ledger) -> Vec<AddressRange> {
-        let own_record = &view.records[&ledger.peer_id()];
-        let is_standby = |(range, history): &(AddressRange, &History)| {
-            let voters =
-                find_current_configuration(history).map(|it| list_preferred_voters(view, it));
-            let voters = voters.unwrap_or_default();
-            let own_index = voters.iter().position(|it| Arc::ptr_eq(it, own_record));
-            let earlier_voters = voters[..own_index.unwrap_or(voters.len())]
+    /// The ranges throughout which at least [`MIN_STANDBY_RANK`] voters propose before this peer: those
+    /// that certainly need no change, and the others.
+    fn list_standby_ranges(
+        &self,
+        view: &VoterView,
+        ledger: &Ledger,
+    ) -> (Vec<AddressRange>, Vec<AddressRange>) {
+        let (mut settled_ranges, mut other_ranges) = (Vec::new(), Vec::new());
+        for (range, history) in ledger.histories().iter() {
+            let Some(current) = find_current_configuration(history) else {
+                continue;
+            };
+            let is_ready = |it: &&&Arc<PeerRecord>| {
+                it.target_range.contains_range(range)
+                    && it.slice.get_lowest_state(range) == Some(ChunkState::Complete)
+                    && !self.is_silent(view, it.peer_id())
+            };
+            let voters = list_preferred_voters(view, current);
+            let earlier_voters = voters
                 .iter()
-                .filter(|it| {
-                    it.target_range.contains_range(*range)
-                        && it.slice.get_lowest_state(*range) == Some(ChunkState::Complete)
-                        && !self.is_silent(view, it.peer_id())
-                });
-            earlier_voters.count() >= MIN_STANDBY_RANK && !ledger.has_lost_vote(*range, history)
-        };
-        (ledger.histories().iter().filter(is_standby).map(|it| it.0)).collect()
+                .take_while(|it| it.peer_id() != ledger.peer_id());
+            if earlier_voters.filter(is_ready).count() < MIN_STANDBY_RANK
+                || ledger.has_lost_vote(range, history)
+            {
+                continue;
+            }
+            let is_settled = voters.iter().filter(is_ready).count() == MAX_VOTER_COUNT
+                && history
+                    .iter_configurations()
+                    .eq(history.iter_installed().take(1))
+                && (current.voters().iter())
+                    .all(|it| view.records[&it.peer_id].incarnation == it.incarnation);
+            match is_settled {
+                true => settled_ranges.push(range),
+                false => other_ranges.push(range),
+            }
+        }
+        (settled_ranges, other_ranges)
     }
 
     /// The need of `change`, with the times of the previous plan as far as they still apply.
