@@ -10,46 +10,120 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::try_join;
-use lumen_core::{Address, AddressRange, ChunkState, PeerId};
-use lumen_net::{NetError, Priority};
-use lumen_quorum::{Ballot, Rule};
+use lumen_core::{AddressRange, ChunkState, IdPrefix, PeerId, VerifiedRecord};
+use lumen_net::{MAX_BATCH_BYTES, Priority};
+use lumen_query::MissingCounts;
+use lumen_quorum::{Ballot, KnownHistories, Rule};
+use lumen_store::RetractionSet;
 use rand::seq::SliceRandom;
 use tokio::time::timeout;
 
 use super::comparison::{COMPARISON_TIMEOUT, Comparison, Scan};
 use super::hedging::ask_hedged;
 use super::id_summary::IdSummary;
+use super::listing_plan::StepRange;
+use super::message::ScanScope;
 use super::replicas::find_possible_replicas;
 use super::request_group::{RequestGroup, TRANSFER_HEDGE_DELAY};
 use super::scan::{get_last_id, plan_local_scan};
 use super::scan_source::{Source, SourcePage, StepQuery};
-use super::{MAX_LISTING_COUNT, Reads};
+use super::{ListQuery, Reads};
 use crate::holder_selection::{get_hedge_delay, rank_holders};
-use crate::membership::{Freshness, Holders, PeerRecord};
-use crate::ring_walk::{get_inclusive_range, get_last_address, get_last_unknown_address};
+use crate::membership::{Holders, PeerRecord};
+use crate::ring_walk::get_inclusive_range;
 
 /// Under load, a step starts after this long anyway, so that the client's request does not time out.
 const MAX_PERMIT_WAIT: Duration = Duration::from_secs(10);
+
+/// The records from the first ID of a step's range to `last_id`, in ID order.
+pub(super) struct StepResult {
+    pub last_id: IdPrefix,
+    pub records: Vec<VerifiedRecord>,
+    /// The ranges without a quorum. They may extend beyond `last_id`.
+    pub undecided_ranges: Vec<AddressRange>,
+    pub missing_counts: MissingCounts,
+}
+
+/// Lists the start of `range`. The step is one of `step_count` that share its listing's part of the window.
+pub(super) async fn list_step_records(
+    reads: &Reads,
+    query: &ListQuery,
+    range: &StepRange,
+    max_record_count: usize,
+    step_count: usize,
+) -> StepResult {
+    let mut step_query = StepQuery {
+        scope: ScanScope {
+            first_id: range.first_id,
+            last_id: range.last_id,
+            since: query.since,
+            until: query.until,
+            author: query.author,
+        },
+        filter: query.filter.as_ref(),
+        max_record_count,
+        target_bytes: MAX_BATCH_BYTES,
+        known_ids: &query.known_ids,
+        ballot_range: AddressRange::FULL,
+        known_histories: &KnownHistories::default(),
+    };
+    loop {
+        let (mut scan, undecided_ranges) =
+            run_step(reads, range.holders(), step_query, step_count).await;
+        // The author tags of a few other records are equal.
+        (scan.records).retain(|record| query.author.is_none_or(|author| record.author() == author));
+        let retractions = RetractionSet::from_iter(scan.records.iter().map(|it| &**it));
+        (scan.records).retain(|record| retractions.find_retraction(record).is_none());
+        if scan.records.len() > max_record_count {
+            scan.last_id = scan.records[max_record_count - 1].id().prefix();
+            scan.records.truncate(max_record_count);
+        }
+        // A retraction has its target's address, and must be in the same step to remove it.
+        let end_address = scan.last_id.address();
+        if scan.last_id < get_last_id(end_address)
+            && (scan.records.last()).is_some_and(|record| record.address() == end_address)
+            && scan.records[0].address() < end_address
+        {
+            scan.last_id = get_last_id(end_address - 1);
+            scan.records.retain(|record| record.address() < end_address);
+        }
+        if let Some(missing_counts) = scan.get_missing_counts() {
+            return StepResult {
+                last_id: scan.last_id,
+                records: scan.records,
+                undecided_ranges,
+                missing_counts,
+            };
+        }
+        // The next step would count some records again, so this one is repeated up to its end.
+        step_query.scope.last_id = scan.last_id;
+    }
+}
 
 /// Scans from `query.scope.first_id` on, and also returns the ranges without a quorum.
 /// They may extend beyond the scan.
 ///
 /// A step that lacks a quorum while listings congest the link is repeated once, alone.
-pub(super) async fn run_step(reads: &Reads, mut query: StepQuery<'_>) -> (Scan, Vec<AddressRange>) {
+async fn run_step(
+    reads: &Reads,
+    holders: Option<&Holders>,
+    mut query: StepQuery<'_>,
+    step_count: usize,
+) -> (Scan, Vec<AddressRange>) {
     let window = &reads.listing_window;
     let group = RequestGroup::new(reads, Some(window));
-    let count_listings = || MAX_LISTING_COUNT - reads.listing_permits.available_permits();
+    let count_shares = || reads.count_listings() * step_count;
     let acquiring = reads.network.load().acquire_permit(Priority::Listing);
     let _load_permit = timeout(MAX_PERMIT_WAIT, acquiring).await;
     let mut is_exclusive = false;
     loop {
-        let mut share = window.reserve_share(count_listings, is_exclusive).await;
+        let mut share = window.reserve_share(count_shares, is_exclusive).await;
         query.target_bytes = share.byte_count;
         let mut large_record_found = pin!(group.large_record_found.notified());
         let result = tokio::select! {
             biased;
             () = &mut large_record_found => None,
-            result = scan_holders(&group, query) => Some(result),
+            result = scan_holders(&group, holders, query) => Some(result),
         };
         let Some((scan, undecided)) =
             result.filter(|_| large_record_found.now_or_never().is_none())
@@ -65,33 +139,12 @@ pub(super) async fn run_step(reads: &Reads, mut query: StepQuery<'_>) -> (Scan, 
     }
 }
 
-/// `None` if the look-up fails. An offline peer waits for its neighborhood only once.
-async fn find_step_holders(reads: &Reads, address: Address) -> Option<Arc<Holders>> {
-    let neighborhood = reads.membership.get_neighborhood();
-    let epoch = (!neighborhood.is_known).then_some(neighborhood.epoch);
-    if epoch.is_some() && epoch == *reads.offline_epoch.lock() {
-        return None;
-    }
-    let result = reads
-        .membership
-        .find_holders(address, Freshness::Cached)
-        .await;
-    if matches!(result, Err(NetError::Timeout)) && epoch.is_some() {
-        *reads.offline_epoch.lock() = epoch;
-    }
-    result.ok()
-}
-
 async fn scan_holders(
     group: &RequestGroup<'_>,
+    holders: Option<&Holders>,
     mut query: StepQuery<'_>,
 ) -> (Scan, Vec<AddressRange>) {
     let (reads, address) = (group.reads, query.scope.first_id.address());
-    let holders = find_step_holders(reads, address).await;
-    let last_address = (holders.as_ref())
-        .and_then(|holders| get_last_equivalent_address(holders, address))
-        .unwrap_or_else(|| get_last_unknown_address(reads, address));
-    query.scope.last_id = query.scope.last_id.min(get_last_id(last_address));
     query.ballot_range = get_inclusive_range(address, query.scope.last_id.address());
     let is_own_store_complete =
         reads.slice.get_slice().get_state_at(address) == Some(ChunkState::Complete);
@@ -108,7 +161,7 @@ async fn scan_holders(
         known_histories: &tally.get_known_histories(),
         ..query
     };
-    let ranked = (holders.as_ref()).map_or(Vec::new(), |holders| rank_holders(reads, holders));
+    let ranked = holders.map_or(Vec::new(), |holders| rank_holders(reads, holders));
     let uses_own_store = is_own_store_complete && !is_predictable;
     let first_page = scan_complete_holder(group, ranked, uses_own_store, first_query).await;
     compare_stores(group, holders.is_some(), query, first_page).await
@@ -179,21 +232,6 @@ async fn compare_stores(
     // The own store can have pending writes anywhere on the ring.
     comparison.compare_own_store().await;
     (comparison.into_scan(), tally.list_undecided_ranges())
-}
-
-/// The last address from `address` on that has the same holders in the same states.
-fn get_last_equivalent_address(holders: &Holders, address: Address) -> Option<Address> {
-    let chunks = holders
-        .peers
-        .iter()
-        .flat_map(|holder| holder.slice.chunks());
-    let boundaries = chunks.flat_map(|chunk| [chunk.range.start(), chunk.range.end()]);
-    let last_addresses = boundaries
-        .filter(|&boundary| boundary > address)
-        .map(|boundary| boundary - 1);
-    last_addresses
-        .chain([get_last_address(holders.range, address)?])
-        .min()
 }
 
 /// With `uses_own_store`, it prefers that.

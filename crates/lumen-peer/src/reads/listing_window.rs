@@ -15,8 +15,11 @@ pub(super) const TARGET_TRANSFER_DURATION: Duration = Duration::from_secs(3);
 /// A smaller step would consist mostly of probes.
 const MIN_STEP_BYTES: usize = 16 << 10;
 const MIN_WINDOW_BYTES: usize = LARGE_TARGET_BYTES;
-/// Steps with hardly any records do not measure the link, and open the window only this far.
+/// Steps with hardly any records open the window beyond this only while they fill half of it.
 const MAX_UNMEASURED_WINDOW_BYTES: usize = 16 * MIN_STEP_BYTES;
+const MAX_WINDOW_BYTES: usize = 64 << 20;
+/// Bounds the memory and the connections of the running steps.
+const MAX_STEP_COUNT: usize = 256;
 /// After this long without a step, the peer may be on another link.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -42,7 +45,7 @@ struct State {
 }
 
 impl State {
-    fn try_reserve(&mut self, listing_count: usize, is_exclusive: bool) -> Option<usize> {
+    fn try_reserve(&mut self, share_count: usize, is_exclusive: bool) -> Option<usize> {
         let is_idle = self.step_count == 0;
         if is_idle && (self.released_at).is_none_or(|time| time.elapsed() > IDLE_TIMEOUT) {
             (self.window_bytes, self.min_share_bytes) = (MIN_WINDOW_BYTES, MIN_STEP_BYTES);
@@ -54,7 +57,7 @@ impl State {
         {
             return None;
         }
-        let byte_count = (self.window_bytes / listing_count.max(1))
+        let byte_count = (self.window_bytes / share_count.max(1))
             .clamp(self.min_share_bytes, free_bytes.min(MAX_BATCH_BYTES));
         self.reserved_bytes += byte_count;
         self.step_count += 1;
@@ -72,10 +75,13 @@ impl State {
         self.window_bytes = if duration > TARGET_TRANSFER_DURATION {
             capacity_bytes.clamp(MIN_WINDOW_BYTES, current_bytes)
         } else if step_bytes < MIN_STEP_BYTES / 2 && duration < TARGET_TRANSFER_DURATION / 3 {
-            MAX_UNMEASURED_WINDOW_BYTES.clamp(current_bytes, current_bytes + MIN_STEP_BYTES)
+            // The requests of so many steps have measured the link.
+            (MAX_UNMEASURED_WINDOW_BYTES.max(2 * self.step_count * MIN_STEP_BYTES))
+                .clamp(current_bytes, current_bytes + 2 * MIN_STEP_BYTES)
         } else {
             capacity_bytes.clamp(current_bytes, current_bytes + 2 * step_bytes)
-        };
+        }
+        .min(MAX_WINDOW_BYTES);
         tracing::trace!(
             self.window_bytes,
             self.reserved_bytes,
@@ -92,22 +98,29 @@ impl ListingWindow {
         self.state.lock().min_share_bytes = LARGE_TARGET_BYTES;
     }
 
+    /// The most steps that each of `listing_count` listings should run at once.
+    pub fn get_max_step_count(&self, listing_count: usize) -> usize {
+        let state = self.state.lock();
+        let step_count = state.window_bytes / state.min_share_bytes.max(MIN_STEP_BYTES);
+        (step_count.min(MAX_STEP_COUNT) / listing_count).max(1)
+    }
+
     /// The most bytes of the running steps' pages. Each can exceed its share by one record.
     pub fn get_max_queued_bytes(&self) -> usize {
         let state = self.state.lock();
         state.reserved_bytes + state.step_count * MAX_RECORD_BYTES
     }
 
-    /// Waits, in FIFO order, for the share of one of `count_listings` listings. An exclusive step
+    /// Waits, in FIFO order, for one of `count_shares` equal shares. An exclusive step
     /// runs alone.
     pub async fn reserve_share(
         &self,
-        count_listings: impl Fn() -> usize,
+        count_shares: impl Fn() -> usize,
         is_exclusive: bool,
     ) -> WindowShare<'_> {
         let _head = self.queue_head.lock().await;
         loop {
-            let reserved = (self.state.lock()).try_reserve(count_listings(), is_exclusive);
+            let reserved = (self.state.lock()).try_reserve(count_shares(), is_exclusive);
             if let Some(byte_count) = reserved {
                 return WindowShare {
                     window: self,

@@ -5,6 +5,7 @@ mod coverage;
 mod hedging;
 mod id_summary;
 mod listing;
+mod listing_plan;
 mod listing_step;
 mod listing_window;
 mod message;
@@ -171,6 +172,11 @@ impl Reads {
             index_job_permits: Semaphore::new(job_count),
             response_budget: ByteBudget::default(),
         }
+    }
+
+    /// The listing pages in progress.
+    fn count_listings(&self) -> usize {
+        MAX_LISTING_COUNT - self.listing_permits.available_permits()
     }
 }
 

@@ -31,6 +31,7 @@ mod recovery;
 mod request_costs;
 mod retractions;
 mod ring_merge;
+mod ring_queries;
 mod ring_recovery;
 mod suspend;
 mod sync_stream;
