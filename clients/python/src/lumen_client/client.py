@@ -18,7 +18,13 @@ import httpx
 
 from .cursor import Cursor, IdList
 from .errors import LumenError, WithdrawnError
-from .record import Record, decode_record_stream, encode_record_stream, parse_retraction
+from .record import (
+    Record,
+    create_unverified_record,
+    decode_record_stream,
+    encode_record_stream,
+    encode_retraction,
+)
 from .ring_walk import walk_ring
 from .selection import Filter, Parameters, Selection, list_texts
 
@@ -231,7 +237,7 @@ class Client:
             pages = [Page(content) for content in contents]
             table = join_pages(pages)
             for fields in itertools.chain.from_iterable(page.retractions for page in pages):
-                _add_retraction(parse_retraction(fields), cursor, report)
+                _add_retraction(create_unverified_record(encode_retraction(fields)), cursor, report)
         if cursor is not None:
             for record_id in table["record_id"].to_pylist():
                 cursor.add_id(record_id)
@@ -338,7 +344,7 @@ class Client:
         try:
             api_error = _parse_error(response.json()["error"])
             if api_error.code == "withdrawn":
-                retractions = map(parse_retraction, response.json()["retractions"])
+                retractions = map(Record, map(encode_retraction, response.json()["retractions"]))
                 api_error = WithdrawnError(api_error.message, list(retractions))
         except (ValueError, KeyError, TypeError):
             api_error = LumenError("invalid_response", f"HTTP status {response.status_code}")

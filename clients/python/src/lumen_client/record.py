@@ -135,9 +135,14 @@ class AuthorKey:
         _check_payload_size(len(content) - HEADER.size)
         signature = self._key.sign(SIGNATURE_CONTEXTS[version] + content).signature
         # Bypasses the constructor, whose verification takes longer than the signing.
-        record = object.__new__(Record)
-        object.__setattr__(record, "encoded", content + signature)
-        return record
+        return create_unverified_record(content + signature)
+
+
+def create_unverified_record(encoded: bytes) -> Record:
+    """Wraps bytes that this package has signed, or that only the peer is to verify."""
+    record = object.__new__(Record)
+    object.__setattr__(record, "encoded", encoded)
+    return record
 
 
 def _check_bytes(name: str, value: object, advice: str) -> None:
@@ -155,13 +160,13 @@ def _check_payload_size(payload_bytes: int) -> None:
         )
 
 
-def parse_retraction(fields: Mapping[str, Any]) -> Record:
-    """Verifies a retraction in the JSON form of the HTTP API."""
+def encode_retraction(fields: Mapping[str, Any]) -> bytes:
+    """Returns the bytes of a retraction in the JSON form of the HTTP API."""
     header = HEADER.pack(
         RETRACTION_VERSION, bytes.fromhex(fields["author"]), fields["timestamp_us"]
     )
     ids = fields["target"] + (fields["successor"] or "")
-    return Record(header + bytes.fromhex(ids + fields["signature"]))
+    return header + bytes.fromhex(ids + fields["signature"])
 
 
 def encode_record_stream(records: Iterable[Record]) -> bytes:
