@@ -2,19 +2,29 @@
 
 use std::time::Duration;
 
-use lumen_net::{NetError, PeerAddress, Service};
+use lumen_net::{Delivery, NetError, PeerAddress, Service};
 
 use super::Membership;
 use super::message::{Contact, Request, Response};
 
 impl Membership {
-    /// Sends `request`. The response also yields a clock sample, a round-trip time and a route. A
-    /// peer that fails leaves the routing table.
     pub(super) async fn send_request(
         &self,
         address: &PeerAddress,
         request: &Request,
         time_limit: Duration,
+    ) -> Result<Response, NetError> {
+        (self.exchange_messages(address, request, time_limit, Delivery::DatagramsOrStream)).await
+    }
+
+    /// Sends `request`. The response also yields a clock sample, a round-trip time and a route. A
+    /// peer that fails leaves the routing table.
+    pub(super) async fn exchange_messages(
+        &self,
+        address: &PeerAddress,
+        request: &Request,
+        time_limit: Duration,
+        delivery: Delivery<'_>,
     ) -> Result<Response, NetError> {
         let is_direct = self.network.has_direct_path(address);
         let (sent_at, known_length) =
@@ -23,12 +33,13 @@ impl Membership {
         // Saturation must not look like the failure of the remote peer.
         let time_limit = time_limit + 4 * self.network.get_queuing_delay();
         let result = (self.network)
-            .send_short_request(
+            .exchange_messages(
                 address,
                 Service::Membership,
                 request,
                 expected_bytes,
                 time_limit,
+                delivery,
             )
             .await;
         if is_remote_failure(&result) {

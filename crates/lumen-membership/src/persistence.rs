@@ -6,12 +6,12 @@ use std::sync::Arc;
 use lumen_core::PeerId;
 use lumen_net::PeerAddress;
 use lumen_store::{StateFiles, StoreError};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::contacts::Contacts;
 use crate::contacts_migration::{ContactsV1, ContactsV2};
 use crate::public_contacts::FIRST_PUBLIC_SEEDS;
-use crate::timing::{EVENT_LIFETIME, TICK_INTERVAL};
+use crate::timing::{EVENT_LIFETIME, SUSPICION_TIMEOUT, TICK_INTERVAL};
 use crate::{Environment, Membership, Neighborhood};
 
 const CONTACTS_FILE: &str = "contacts";
@@ -75,7 +75,9 @@ pub(super) async fn run_persistence_loop(membership: Arc<Membership>, has_new_ti
     if has_new_ticket {
         write_contacts(&membership).await;
     }
+    let mut pause = TICK_INTERVAL;
     loop {
+        let idle_since = Instant::now();
         let differs_from_file = |current: &Arc<Neighborhood>| {
             let has_changed = |is_counted: fn(&PeerAddress) -> bool| {
                 let addresses = current
@@ -102,13 +104,18 @@ pub(super) async fn run_persistence_loop(membership: Arc<Membership>, has_new_ti
             _ = timeout(EVENT_LIFETIME, changes.wait_for(differs_from_file)) => {}
             () = membership.refresh_signal.notified() => {}
         }
+        // Each write costs an fsync, and a burst of changes lasts for many seconds.
+        pause = match idle_since.elapsed() < pause && !written_addresses.is_empty() {
+            true => (2 * pause).min(SUSPICION_TIMEOUT),
+            false => TICK_INTERVAL,
+        };
         let neighborhood = membership.wait_until_known().await;
         written_addresses = (neighborhood.neighbors.iter())
             .map(|peer| (peer.peer_id(), peer.address.clone()))
             .collect();
         write_contacts(&membership).await;
         offer_forwarders(&membership).await;
-        sleep(TICK_INTERVAL).await;
+        sleep(pause).await;
     }
 }
 

@@ -29,6 +29,8 @@ const RETURN_HEDGE_ROUND_TRIPS: u32 = 2;
 const HEDGE_QUEUING_DELAYS: u32 = 3;
 /// The seeds without a ring that are asked again when no other candidate is left.
 const MAX_REPEATED_SEEDS: usize = 4;
+/// If this many peers and no others have responded without a ring, the peers that they name have none either.
+const MAX_RINGLESS_REFERRERS: usize = 16;
 /// The lowest result of [`rank_candidate`].
 const BEST_RANK: (bool, u32) = (false, 0);
 
@@ -318,8 +320,15 @@ impl<'a> Search<'a> {
                     entry: responder,
                     member_ids,
                 });
-                for contact in contacts.into_iter().take(MAX_REFERRAL_CONTACTS) {
-                    self.add_candidate(contact.address);
+                let has_ring = self.claimed_ranges.iter().any(|range| !range.is_empty());
+                if has_ring || self.referrers.len() < MAX_RINGLESS_REFERRERS {
+                    for contact in contacts.into_iter().take(MAX_REFERRAL_CONTACTS) {
+                        self.add_candidate(contact.address);
+                    }
+                } else if self.referrers.len() == MAX_RINGLESS_REFERRERS {
+                    for (_, peer_id) in std::mem::take(&mut self.candidates).into_keys() {
+                        self.seen_ids.remove(&peer_id);
+                    }
                 }
             }
             _ => {}

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use futures::Stream;
 use lumen_core::{Address, AddressRange, PeerId};
-use lumen_net::{PeerAddress, Service};
+use lumen_net::{Delivery, PeerAddress, Service};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::Membership;
 use super::contacts::SEED_BATCH_SIZE;
 use super::message::{Request, Response};
+use super::public_contacts::FIRST_PUBLIC_SEEDS;
 use super::routing::get_ring_distance;
 use super::search::{is_tcp_only, iter_nearest_peers};
 use super::timing::{REQUEST_TIMEOUT, SLOW_ROUND_TRIP};
@@ -46,6 +47,15 @@ struct State {
     named_distances: Vec<u32>,
     /// From the target, of the nearest peer that has responded.
     responder_distance: Option<u32>,
+    /// The public peers that have responded without a ring.
+    ringless_count: usize,
+}
+
+impl State {
+    /// Whether the whole network seems to be restarting. Only the former neighbors are then worth asking.
+    fn is_mass_restart(&self) -> bool {
+        !self.is_ring_found && self.ringless_count >= FIRST_PUBLIC_SEEDS / 2
+    }
 }
 
 /// Contacts `seeds` in batches and yields each response. Dropping the stream cancels the batches that
@@ -88,15 +98,21 @@ impl Seeds {
     async fn contact_batches(self: Arc<Self>, addresses: Vec<PeerAddress>) {
         for (index, batch) in addresses.chunks(SEED_BATCH_SIZE).enumerate() {
             // Once a seed with a ring has responded, further batches would only delay the search.
+            let interval = SLOW_ROUND_TRIP + self.membership.network.get_queuing_delay();
             if index > 0
-                && (timeout(SLOW_ROUND_TRIP, self.responses.closed())
-                    .await
-                    .is_ok()
+                && (timeout(interval, self.responses.closed()).await.is_ok()
                     || self.is_first_attempt && self.state.lock().is_ring_found)
             {
                 return;
             }
-            (batch.iter()).for_each(|address| self.start_contact(address));
+            if self.state.lock().is_mass_restart() {
+                let neighbors =
+                    (self.membership).update_state(|state| state.contacts.neighbors.clone());
+                return neighbors.iter().for_each(|it| self.start_contact(it));
+            }
+            // Each contact costs a key agreement, and the public ones respond soonest.
+            let (public, others): (Vec<_>, Vec<_>) = batch.iter().partition(|it| it.is_public);
+            (public.into_iter().chain(others)).for_each(|address| self.start_contact(address));
         }
     }
 
@@ -133,12 +149,18 @@ impl Seeds {
             self.responses.closed().await;
             sleep(SLOW_ROUND_TRIP / 4).await
         };
+        let delivery = match self.state.lock().is_mass_restart() {
+            true => Delivery::Redundant,
+            false => Delivery::DatagramsOrStream,
+        };
         let sent_at = Instant::now();
         let response = tokio::select! {
             biased;
-            Ok(response) = membership.send_request(&address, &request, REQUEST_TIMEOUT) => response,
+            Ok(response) = membership.exchange_messages(&address, &request, REQUEST_TIMEOUT, delivery) => response,
             _ = timeout(REQUEST_TIMEOUT, cancellation) => return,
         };
+        self.state.lock().ringless_count +=
+            usize::from(address.is_public && response.known_range.is_empty());
         if is_likely_source && !response.known_range.is_empty() {
             self.dial_peer(&address);
         }

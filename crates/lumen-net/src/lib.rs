@@ -33,6 +33,7 @@ pub use address::{Introducer, PeerAddress, Reachability};
 pub use batch::{BatchDecoder, BatchEncoder, MAX_BATCH_BYTES, decode_batch, encode_batch};
 pub use codec::{Compressed, Encoded, WIRE_REVISION, decode_message, encode_message};
 pub use error::NetError;
+pub use exchange::Delivery;
 pub use executor::{Executor, Job, Task};
 pub use fair_quota::{FairQuota, Reservation};
 pub use frame::{FrameReceiver, FrameSender, MAX_FRAME_BYTES};

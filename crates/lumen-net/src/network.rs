@@ -140,42 +140,6 @@ impl Network {
         .await
     }
 
-    /// Like [`Self::send_short_request`], if other requests make up for a loss. It is retransmitted only after
-    /// seconds, because at the start of an overload the retransmissions would multiply the queues.
-    pub async fn send_redundant_request<Request: Serialize + Sync, Response: DeserializeOwned>(
-        &self,
-        address: &PeerAddress,
-        service: Service,
-        request: &Request,
-        expected_response_bytes: usize,
-        timeout: Duration,
-    ) -> Result<Response, NetError> {
-        let (bytes, delivery) = (expected_response_bytes, Delivery::Redundant);
-        (self.exchange_messages(address, service, request, bytes, timeout, delivery)).await
-    }
-
-    /// Like [`Self::send_short_request`], but it never uses a stream, and adds its traffic to `meter`.
-    pub async fn send_datagram_request<Request: Serialize + Sync, Response: DeserializeOwned>(
-        &self,
-        address: &PeerAddress,
-        service: Service,
-        request: &Request,
-        expected_response_bytes: usize,
-        timeout: Duration,
-        meter: &TrafficMeter,
-    ) -> Result<Response, NetError> {
-        let delivery = Delivery::DatagramsOnly { meter };
-        self.exchange_messages(
-            address,
-            service,
-            request,
-            expected_response_bytes,
-            timeout,
-            delivery,
-        )
-        .await
-    }
-
     /// The part of [`Self::send_short_request`] that uses datagrams; `None` if the request must be
     /// repeated on a stream. It reports to `progress`, with which the caller applies the timeout.
     pub async fn try_datagram_request<Request: Serialize + Sync, Response: DeserializeOwned>(
@@ -198,7 +162,8 @@ impl Network {
         response.map(|frame| decode_message(&frame)).transpose()
     }
 
-    async fn exchange_messages<Request: Serialize + Sync, Response: DeserializeOwned>(
+    /// Like [`Self::send_short_request`], with the given `delivery`.
+    pub async fn exchange_messages<Request: Serialize + Sync, Response: DeserializeOwned>(
         &self,
         address: &PeerAddress,
         service: Service,

@@ -25,7 +25,7 @@ use tokio::time::{Instant, sleep};
 use self::packet::{
     Body, MAX_RESPONSE_FRAGMENTS, Packet, Reply, RequesterClock, StreamPacket, Token,
 };
-pub(crate) use self::requester::Delivery;
+pub use self::requester::Delivery;
 use self::responder::{IncomingExchanges, Origin};
 use self::senders::RecentSenders;
 use self::silence::Silences;

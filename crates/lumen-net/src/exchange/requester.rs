@@ -33,22 +33,23 @@ const MAX_PADDED_BYTES: usize = 2 * FRAGMENT_BYTES;
 
 /// How a short request may travel.
 #[derive(Clone, Copy)]
-pub(crate) enum Delivery<'a> {
+pub enum Delivery<'a> {
     /// In datagrams if the path and the sizes allow it, and otherwise on a stream.
     DatagramsOrStream,
-    /// The same, with late retransmissions.
+    /// The same, if other requests make up for a loss. A first contact starts no hole punching. It is retransmitted only
+    /// after seconds, because at the start of an overload the retransmissions would multiply the queues.
     Redundant,
-    /// Never on a stream. The datagrams are added to `meter`.
-    DatagramsOnly { meter: &'a TrafficMeter },
+    /// Never on a stream. The datagrams are added to the meter.
+    DatagramsOnly(&'a TrafficMeter),
 }
 
 impl Delivery<'_> {
     fn allows_stream(self) -> bool {
-        !matches!(self, Self::DatagramsOnly { .. })
+        !matches!(self, Self::DatagramsOnly(_))
     }
 
     fn update_traffic(self, update: impl FnOnce(&mut Traffic)) {
-        if let Self::DatagramsOnly { meter } = self {
+        if let Self::DatagramsOnly(meter) = self {
             meter.update_datagram_usage(|usage| update(&mut usage.traffic));
         }
     }
@@ -141,7 +142,8 @@ impl<'a> Request<'a> {
         let payload = encode_packet(self.key, exchanges.clock, body);
         // Hole punching costs 5 packets, and this peer may never contact the holder again.
         let is_first_contact = attempt == 0 && !exchanges.is_recent_sender(&self.key.remote_id);
-        if matches!(self.service, Service::Write | Service::Read)
+        if (matches!(self.service, Service::Write | Service::Read)
+            || matches!(self.delivery, Delivery::Redundant))
             && (is_first_contact || !self.expects_response)
         {
             return exchanges.socket.send_notification(self.address, &payload);

@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use lumen_net::{
-    Link, MAX_FRAME_BYTES, NetError, Network, NetworkSecret, PeerAddress, Service, Transmit,
-    Transport,
+    Delivery, Link, MAX_FRAME_BYTES, NetError, Network, NetworkSecret, PeerAddress, Service,
+    Transmit, Transport,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -313,13 +313,13 @@ async fn datagram_request_fails_instead_of_dialing() {
         let (client, start) = (switch.start_peer(2), Instant::now());
         let request = (response_bytes, create_bytes(10));
         let response: Result<Vec<u8>, _> = client
-            .send_datagram_request(
+            .exchange_messages(
                 &address,
                 Service::Read,
                 &request,
                 0,
                 TIMEOUT,
-                &Default::default(),
+                Delivery::DatagramsOnly(&Default::default()),
             )
             .await;
         assert!(response.is_err());

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use lumen_net::{Network, PeerAddress, Service, TrafficMeter};
+use lumen_net::{Delivery, Network, PeerAddress, Service, TrafficMeter};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep};
@@ -56,13 +56,13 @@ async fn request_in_datagrams(client: &Network, address: &PeerAddress) -> bool {
     let initial = client.transport().get_traffic();
     let meter = TrafficMeter::for_datagrams();
     let response: Result<Vec<u8>, _> = client
-        .send_datagram_request(
+        .exchange_messages(
             address,
             Service::Sync,
             &REQUEST,
             EXPECTED_RESPONSE_BYTES,
             TIMEOUT,
-            &meter,
+            Delivery::DatagramsOnly(&meter),
         )
         .await;
     let (traffic, total) = (meter.get_traffic(), client.transport().get_traffic());

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lumen_core::AddressRange;
 use lumen_net::{
-    MAX_FRAME_BYTES, NetError, Service, Stream, Traffic, TrafficMeter, TransferProgress,
+    Delivery, MAX_FRAME_BYTES, NetError, Service, Stream, Traffic, TrafficMeter, TransferProgress,
     decode_message, encode_message,
 };
 use lumen_quorum::Ballot;
@@ -172,14 +172,14 @@ impl Initiator<'_> {
         let (round, request) = self.create_probe().await;
         self.monitor.start_waiting();
         let response = (self.replication.network)
-            .send_datagram_request(
+            .exchange_messages(
                 &self.peer.address,
                 Service::Sync,
                 &request,
                 EXPECTED_PROBE_RESPONSE_BYTES,
                 // A user may be waiting for this very peer. Background rounds give up sooner.
                 2 * REQUEST_TIMEOUT,
-                meter,
+                Delivery::DatagramsOnly(meter),
             )
             .await;
         self.monitor.stop_waiting();

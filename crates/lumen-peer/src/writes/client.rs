@@ -1,6 +1,6 @@
 //! Sends the requests of the write service, as exchanges or on a stream.
 
-use lumen_net::{NetError, Service, Stream};
+use lumen_net::{Delivery, NetError, Service, Stream};
 use lumen_quorum::KnownHistories;
 
 use super::message::{Body, Content, MAX_RESPONSE_COUNT, Nonce, RequestHeader, Response, Role};
@@ -51,17 +51,12 @@ impl Request<'_> {
         let size_factor = 1 + usize::from(matches!(self.role, Role::Coordinator { .. }));
         let (network, address) = (&self.services.network, &self.peer.address);
         let (bytes, timeout) = (size_factor * EXPECTED_RESPONSE_BYTES, SHORT_REQUEST_TIMEOUT);
-        if self.is_redundant {
-            return (network.send_redundant_request(
-                address,
-                Service::Write,
-                &header,
-                bytes,
-                timeout,
-            ))
-            .await;
-        }
-        (network.send_short_request(address, Service::Write, &header, bytes, timeout)).await
+        let delivery = match self.is_redundant {
+            true => Delivery::Redundant,
+            false => Delivery::DatagramsOrStream,
+        };
+        (network.exchange_messages(address, Service::Write, &header, bytes, timeout, delivery))
+            .await
     }
 
     /// Sends `body` and passes on the responses. A push in datagrams has neither a response nor a

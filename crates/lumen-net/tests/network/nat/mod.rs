@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_net::{
-    Network, PeerAddress, Reachability, RelayUrl, Route, Service, Traffic, TrafficMeter,
+    Delivery, Network, PeerAddress, Reachability, RelayUrl, Route, Service, Traffic, TrafficMeter,
 };
 use tokio::time::{Instant, sleep};
 
@@ -68,13 +68,13 @@ impl Peer {
         let (address, expected_bytes) = (other.get_address(), EXPECTED_ROUND_RESPONSE_BYTES);
         let meter = TrafficMeter::for_datagrams();
         let response: Result<Vec<u8>, _> = (self.network)
-            .send_datagram_request(
+            .exchange_messages(
                 &address,
                 Service::Sync,
                 &ROUND_REQUEST,
                 expected_bytes,
                 TIMEOUT,
-                &meter,
+                Delivery::DatagramsOnly(&meter),
             )
             .await;
         response.unwrap();
