@@ -50,3 +50,16 @@ impl Silences {
         (self.0).retain(|_, silence| silence.sent_at.elapsed() < SILENCE_LIFETIME);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn requests_to_a_silent_peer_share_one_retransmission_per_interval() {
+    let (mut silences, peer_id) = (Silences::default(), PeerId([1; 32]));
+    for attempt in 0..MIN_UNANSWERED_COUNT + 1 {
+        assert_eq!(silences.admit_transmission(peer_id, attempt), Some(attempt));
+    }
+    tokio::time::advance(SILENT_INTERVAL).await;
+    let attempts = [1, 1, 0].map(|attempt| silences.admit_transmission(peer_id, attempt));
+    assert_eq!(attempts, [Some(5), None, Some(6)]);
+    silences.record_arrival(&peer_id);
+    assert_eq!(silences.admit_transmission(peer_id, 1), Some(1));
+}

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lumen_sim::scale::{MembershipPeer, MembershipRing, ReturnOptions, measure_returns};
-use lumen_sim::{HostKind, Simulation};
+use lumen_sim::{Direction, HostKind, Simulation};
 
 use super::{REPLICATION, get_epoch, run_test, sleep_seconds};
 
@@ -231,5 +231,50 @@ fn move_to_a_link_with_a_long_round_trip_is_no_overload() {
             delay < Duration::from_millis(750),
             "the queuing delay is {delay:?}"
         );
+    });
+}
+
+fn count_datagrams(simulation: &Simulation) -> u64 {
+    let classes = simulation.network().get_message_counts();
+    classes.iter().map(|counts| counts.datagram_count).sum()
+}
+
+#[test]
+fn partition_and_heal_stay_within_the_datagram_budget() {
+    run_test(async |simulation| {
+        let mut ring = MembershipRing::new(&simulation, 12);
+        ring.is_home_network = true;
+        ring.add_peers(120, Duration::from_secs(10)).await;
+        sleep_seconds(60).await;
+        let machines = ring.peers.iter().step_by(2).map(|peer| peer.setup.machine);
+        (simulation.network()).partition_machines(machines, Direction::Both);
+        let mut rates = Vec::new();
+        for window_index in 0..8 {
+            if window_index == 6 {
+                simulation.network().heal_partitions();
+            }
+            let initial_count = count_datagrams(&simulation);
+            sleep_seconds(10).await;
+            rates.push((count_datagrams(&simulation) - initial_count) / 1200);
+        }
+        ring.wait_until_exact(Duration::ZERO).await;
+        assert!(rates.iter().all(|rate| *rate < 26), "{rates:?}");
+    });
+}
+
+#[test]
+fn restart_of_all_peers_asks_few_peers_beyond_the_former_neighbors() {
+    run_test(async |simulation| {
+        let mut ring = MembershipRing::new(&simulation, REPLICATION);
+        ring.add_peers(200, Duration::from_secs(10)).await;
+        sleep_seconds(40).await;
+        ring.peers.iter().for_each(|peer| peer.process.kill());
+        simulation.network().take_packet_kinds();
+        for index in 0..200 {
+            ring.restart_peer(index).await;
+        }
+        ring.wait_until_exact(Duration::from_secs(30)).await;
+        let [nearest_count, ..] = simulation.network().take_packet_kinds()["membership#8"];
+        assert!(nearest_count / 200 < 100, "{nearest_count} requests");
     });
 }
