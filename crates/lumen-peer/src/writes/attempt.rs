@@ -25,8 +25,8 @@ use crate::membership::{Holders, PeerRecord};
 
 /// An author with more attempts in progress leaves the copy per holder to coordinators.
 const MAX_DIRECT_ATTEMPT_COUNT: usize = 3;
-/// So does a busy author whose attempts follow each other sooner.
-const MIN_COORDINATING_INTERVAL: Duration = Duration::from_millis(500);
+/// An attempt is sparse if the previous one started at least this long before.
+const MIN_SPARSE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A running attempt. Dropping it ends its streams.
 pub(super) struct Attempt {
@@ -57,7 +57,9 @@ impl Attempt {
         if sender.batch.is_short() {
             writes.ingest.arrivals.count_own_short_write();
         }
-        sender.starts_minimal = can_coordinate(writes, &sender.batch);
+        let previous_time = writes.last_attempt_time.lock().replace(Instant::now());
+        sender.is_sparse = previous_time.is_none_or(|time| time.elapsed() >= MIN_SPARSE_INTERVAL);
+        sender.starts_minimal = sender.is_sparse && can_coordinate(writes, &sender.batch);
         let (has_ended, sender) = (sender.updates.subscribe(), Arc::new(sender));
         let mut neighborhood = writes.membership.watch_neighborhood();
         let task_sender = sender.clone();
@@ -116,12 +118,10 @@ impl Attempt {
 /// holders coordinate too rarely to batch their pushes.
 fn can_coordinate(writes: &Writes, batch: &Batch) -> bool {
     let range = writes.slice.get_slice().range();
-    let previous_time = writes.last_attempt_time.lock().replace(Instant::now());
     batch.is_short()
         && writes.is_busy()
         && !writes.network.is_saturated()
         && writes.membership.get_own_record().address.is_public
-        && previous_time.is_none_or(|time| time.elapsed() >= MIN_COORDINATING_INTERVAL)
         && (batch.ids.iter()).all(|id| range.contains(id.address()) && !writes.has_copies(id))
 }
 

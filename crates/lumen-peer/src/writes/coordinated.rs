@@ -63,11 +63,15 @@ impl BatchSender {
         if self.batch.is_short() {
             holders.sort_by_cached_key(|peer| {
                 let timeliness = writes.late_holders.lock().get_timeliness(&peer.peer_id());
+                // The peer that has just answered the look-up is online, and shares a key with this one.
+                let arrival_time = writes.network.get_arrival_time(&peer.peer_id());
+                let has_answered = arrival_time.is_some_and(|it| it.elapsed() < ROUND_TRIP_TIME);
                 (
                     timeliness == Timeliness::Silent,
                     !writes.network.has_direct_path(&peer.address),
                     !peer.address.introducers.is_empty(),
                     timeliness,
+                    !(self.is_sparse && has_answered),
                 )
             });
         }

@@ -28,6 +28,8 @@ pub(super) struct BatchSender {
     pub relay: Option<mpsc::UnboundedSender<Acknowledgement>>,
     /// Whether this peer coordinates an exchange, whose author waits only briefly for the one response.
     pub is_exchange_coordinator: bool,
+    /// Whether the author's attempts are too rare to overload its uplink or one coordinator.
+    pub is_sparse: bool,
     /// Whether the fan-out starts with only a quorum and one spare.
     pub starts_minimal: bool,
     ballot_ranges: Vec<AddressRange>,
@@ -71,6 +73,7 @@ impl BatchSender {
             batch,
             relay: None,
             is_exchange_coordinator: false,
+            is_sparse: false,
             starts_minimal: false,
             ballot_ranges,
             nonce,
