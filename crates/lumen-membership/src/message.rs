@@ -151,7 +151,7 @@ pub(super) enum Reply {
     },
     Found {
         range: AddressRange,
-        entries: Vec<Entry>,
+        entries: Compressed<Vec<Entry>>,
     },
     Referral {
         responder: Entry,

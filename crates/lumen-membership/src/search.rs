@@ -296,7 +296,10 @@ impl<'a> Search<'a> {
                     records,
                 });
             }
-            Reply::Found { range, entries } if !expects_holders => {
+            Reply::Found {
+                range,
+                entries: Compressed(entries),
+            } if !expects_holders => {
                 let is_valid = range.contains(self.query.target)
                     && entries.len() <= MAX_MEMBERS + 1
                     && entries

@@ -205,12 +205,14 @@ fn answer_query(state: &mut State, query: Query) -> Reply {
         Scope::View { excluded_range } => {
             let create_reply = |range| Reply::Found {
                 range,
-                entries: (state.iter_online())
-                    .filter(|member| {
-                        member.is_relevant_to(range) && !member.is_relevant_to(excluded_range)
-                    })
-                    .map(|member| member.to_entry(state.now))
-                    .collect(),
+                entries: lumen_net::Compressed(
+                    (state.iter_online())
+                        .filter(|member| {
+                            member.is_relevant_to(range) && !member.is_relevant_to(excluded_range)
+                        })
+                        .map(|member| member.to_entry(state.now))
+                        .collect(),
+                ),
             };
             let shorter_ranges = [3, 4, 6].map(|divisor| {
                 restrict_to_radius(known_range, query.target, known_range.length() / divisor)

@@ -8,10 +8,10 @@ use crate::region::Split;
 use crate::sketch::MAX_CAPACITY;
 use crate::snapshot::Snapshot;
 
-/// They fill 10 kB. For a larger difference, a round trip matters less than the bytes that a split by time saves.
-const MAX_PART_COUNT: usize = 40;
+/// They fill 26 kB. For a larger difference, a round trip matters less than the bytes that a split by time saves.
+const MAX_PART_COUNT: usize = 100;
 /// The largest difference for which a request has sketches.
-pub const MAX_OPENING_DIFFERENCE: usize = 1600;
+pub const MAX_OPENING_DIFFERENCE: usize = 4000;
 
 /// The record count and the sums of each equal address part of the initiator's range. They can cover
 /// records that the response then excludes, and the initiator ignores a request for those.

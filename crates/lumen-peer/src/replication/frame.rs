@@ -8,7 +8,7 @@ use lumen_quorum::{Ballot, KnownHistories};
 use serde::{Deserialize, Serialize};
 
 /// The size limit of a [`Request`].
-pub const MAX_REQUEST_BYTES: usize = 16 << 10;
+pub const MAX_REQUEST_BYTES: usize = 32 << 10;
 
 /// The fewest bytes that a [`Frame::Progress`] stands for.
 pub const MIN_PROGRESS_BYTES: u64 = 1000;

@@ -20,9 +20,9 @@ const ACTIVITY_NAMES: [&str; 8] = [
     "dialing",
     "checks",
     "discovery",
+    "fsync",
     "transfer",
     "verification",
-    "fsync",
 ];
 
 #[derive(Clone, Copy)]
@@ -36,11 +36,11 @@ pub(super) enum Activity {
     Checks,
     /// A round with a source has brought no record yet.
     Discovery,
+    /// A batch of any round is appended and fsynced. That delays nothing while further ones arrive.
+    Fsync,
     Transfer,
     /// A batch of any round is decoded and verified, or waits for a thread.
     Verification,
-    /// A batch of any round is appended and fsynced.
-    Fsync,
 }
 
 #[derive(Clone)]
@@ -175,6 +175,6 @@ async fn overlapping_activities_count_once() {
     assert_eq!(
         times.format_durations(),
         "waiting_for_holders_ms=5 joining_ms=0 dialing_ms=0 checks_ms=0 discovery_ms=0 \
-         transfer_ms=10 verification_ms=0 fsync_ms=88"
+         fsync_ms=48 transfer_ms=50 verification_ms=0"
     );
 }

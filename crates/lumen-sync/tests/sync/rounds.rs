@@ -48,8 +48,8 @@ fn sketches_in_the_request_resolve_the_expected_difference_in_the_response() {
         (0, 63, 2),
         (0, 64, 4),
         (600, 640, 2),
-        (1600, 1600, 2),
-        (1601, 1601, 4),
+        (4000, 3800, 2),
+        (4001, 3800, 4),
     ] {
         let inputs = [&entries[missing_count..], &entries].map(|it| create_input(&[it]));
         let opening = Round::initiate_with_sketches(inputs[0].clone(), create_options(0), estimate);

@@ -38,6 +38,8 @@ pub(super) struct DifferenceSample {
     pub received_count: u64,
     /// For each source, the start of its first round and the bytes of its batches.
     deliveries: BTreeMap<PeerId, (Instant, u64)>,
+    /// The records that each unfinished round has left, oldest first.
+    remainders: Vec<(AddressRange, u64)>,
 }
 
 impl DifferenceSample {
@@ -57,6 +59,15 @@ impl DifferenceSample {
             self.missing_count = self.missing_count.saturating_add(missing_count);
             self.received_count += progress.records_received;
         }
+    }
+
+    /// Adds a round that has ended before its last record.
+    pub fn add_remainder(&mut self, range: AddressRange, progress: &RoundProgress) {
+        let remaining_count = progress
+            .missing_count
+            .map(|count| count - progress.records_received);
+        self.remainders
+            .extend(remaining_count.map(|count| (range, count)));
     }
 
     pub fn has_source(&self, source_id: PeerId) -> bool {
@@ -82,8 +93,15 @@ impl DifferenceSample {
 
     /// 0 before the first response.
     pub fn estimate_missing_count(&self, range: AddressRange) -> usize {
-        (self.missing_count as f64 * range.length() as f64 / self.address_count.max(1) as f64)
-            as usize
+        let remainder = self
+            .remainders
+            .iter()
+            .rfind(|it| it.0.contains_range(range));
+        let (address_count, missing_count) = remainder
+            .map_or((self.address_count, self.missing_count), |it| {
+                (it.0.length(), it.1)
+            });
+        (missing_count as f64 * range.length() as f64 / address_count.max(1) as f64) as usize
     }
 
     /// For a new round.
@@ -100,20 +118,20 @@ impl DifferenceSample {
         if self.address_count == 0 {
             return DEFAULT_TRANSFER_TIME;
         }
+        let record_count =
+            (self.estimate_missing_count(range) as u64).saturating_sub(received_count);
+        self.estimate_uplink_time(record_count)
+    }
+
+    pub fn estimate_uplink_time(&self, record_count: u64) -> Duration {
+        let byte_count: u64 = self.deliveries.values().map(|it| it.1).sum();
         let record_bytes = match self.received_count {
             0 => DEFAULT_RECORD_BYTES,
-            count => {
-                self.deliveries
-                    .values()
-                    .map(|(_, byte_count)| *byte_count as f64)
-                    .sum::<f64>()
-                    / count as f64
-            }
+            count => byte_count as f64 / count as f64,
         };
-        let record_count = self.estimate_missing_count(range) as f64 - received_count as f64;
-        let seconds = record_count * record_bytes / UPLINK_BYTES_PER_SECOND;
+        let seconds = record_count as f64 * record_bytes / UPLINK_BYTES_PER_SECOND;
         // A source can declare any count.
-        MIN_TRANSFER_TIME.max(Duration::from_secs_f64(seconds.clamp(0.0, 1e6)))
+        MIN_TRANSFER_TIME.max(Duration::from_secs_f64(seconds.min(1e6)))
     }
 }
 

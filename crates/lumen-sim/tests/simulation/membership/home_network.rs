@@ -68,6 +68,23 @@ fn peers_rejoin_without_a_ticket_after_nearly_all_others_were_replaced() {
 }
 
 #[test]
+fn offline_peers_in_referrals_cost_a_return_no_timeout_each() {
+    run_test(async |simulation| {
+        let options = ReturnOptions {
+            peers: 200,
+            returns: 10,
+            survival_divisor: 10,
+            dead_percent: 60,
+            replication: REPLICATION,
+            seed: 1,
+        };
+        let times = measure_returns(&simulation, &options).await;
+        let max_time = times.iter().map(|times| times.known).max().unwrap();
+        assert!(max_time < Duration::from_millis(1400), "{times:?}");
+    });
+}
+
+#[test]
 fn idle_traffic_is_within_its_limits_and_hardly_grows_with_dead_peers() {
     run_test(async |simulation| {
         let ring = create_home_ring(&simulation, 80).await;

@@ -279,8 +279,12 @@ impl Transfer<'_> {
                 });
             }
             Ok(Err(SyncError::Store(error))) => return Err(error),
-            Ok(_) => self.sources.record_failure(unit.source.peer_id()),
-            Err(Aborted) => {}
+            result => {
+                (self.past_sample).add_remainder(range, &unit.monitor.get_progress());
+                if result.is_ok() {
+                    self.sources.record_failure(unit.source.peer_id());
+                }
+            }
         }
         Ok(())
     }

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use super::{RunningUnit, Transfer, filter_candidates, has_half_of_unit};
 use crate::replication::catch_up::PROGRESS_CHECK_INTERVAL;
 use crate::replication::catch_up::sources::{Link, Source, get_median_round_trip_time};
+use crate::replication::monitor::RoundProgress;
 
 /// This many sources fill a downlink even if some share an uplink, so a slow unit is split only
 /// while fewer are busy.
@@ -37,6 +38,10 @@ const SLOW_SOURCE_FACTOR: u32 = 3;
 /// That holds for any number of active sources, because many slow ones fill no downlink.
 const OUTLIER_FACTOR: u32 = 8;
 const OUTLIER_MARGIN: Duration = Duration::from_secs(5);
+/// A home uplink is this many times slower than its downlink.
+const UPLINK_SLOWDOWN: u64 = 5;
+/// Fewer records cross an uplink within a round trip.
+const MIN_UPLOAD_COUNT: u64 = 64;
 /// The download limiter delays reads for up to this long after a burst.
 const MAX_THROTTLE_DURATION: Duration = Duration::from_secs(30);
 
@@ -79,6 +84,13 @@ impl Transfer<'_> {
         let response_time = (self.response_times.get(self.response_times.len() / 2))
             .map(|time| *time + self.replication.network.get_queuing_delay());
         let sample = self.sample_difference();
+        let sent_counts =
+            (self.running.iter()).map(|unit| unit.monitor.get_progress().records_sent);
+        let finished_counts = self
+            .finished
+            .iter()
+            .map(|it| it.outcome.report.records_sent);
+        let upload_time = 2 * sample.estimate_uplink_time(sent_counts.chain(finished_counts).sum());
         let downlink_time = self.estimate_downlink_time();
         let busy_ids = self.list_busy_sources(restart_time);
         let stall_factor = if self.count_active_sources() >= FULL_DOWNLINK_SOURCE_COUNT {
@@ -127,7 +139,16 @@ impl Transfer<'_> {
             let transfer_time =
                 sample.estimate_transfer_time(unit.range, progress.records_received);
             let (mut stall_threshold, mut straggler_age) = (threshold, straggler_age);
-            if let Some(response_time) = response_time.filter(|_| transfer_time < RESTART_MARGIN) {
+            let is_small = sample.estimate_transfer_time(unit.range, 0) < RESTART_MARGIN;
+            // It awaits the own uplink, which another source would not change.
+            let is_uploading = progress.records_sent
+                > MIN_UPLOAD_COUNT.max(progress.records_received / UPLINK_SLOWDOWN)
+                && !is_outlier(unit);
+            if is_uploading {
+                (stall_threshold, straggler_age) = (threshold + upload_time, None);
+            } else if !is_small && is_ending(&progress, restart_time) {
+                straggler_age = None;
+            } else if let Some(response_time) = response_time.filter(|_| is_small) {
                 let response_time = response_time * unit.hop_count;
                 stall_threshold = (SMALL_UNIT_STALL_FACTOR * response_time).saturating_mul(factor);
                 if lagging_ids.contains(&unit.source.peer_id()) {
@@ -152,7 +173,10 @@ impl Transfer<'_> {
                         .min(part_count)
                         .min(1 + progress.remaining_count as usize),
                 );
-            } else if remaining_wait > downlink_time + threshold && has_fast_idle_source {
+            } else if remaining_wait > downlink_time + threshold
+                && has_fast_idle_source
+                && !is_uploading
+            {
                 slowest = slowest.max(Some((remaining_wait, index, idle_count)));
             }
         }
@@ -214,12 +238,14 @@ impl Transfer<'_> {
     /// The sources with a round that will outlast `restart_time`. The others count as idle, so that
     /// their next rounds find their records while the present ones end.
     fn list_busy_sources(&self, restart_time: Duration) -> BTreeSet<PeerId> {
-        let is_ending = |unit: &&RunningUnit| {
-            let progress = unit.monitor.get_progress();
-            progress.records_received > progress.remaining_count.into()
-                && progress.remaining_wait + progress.stall_duration < restart_time
-        };
-        let busy_units = self.running.iter().filter(|unit| !is_ending(unit));
+        let busy_units = (self.running.iter())
+            .filter(|unit| !is_ending(&unit.monitor.get_progress(), restart_time));
         busy_units.map(|unit| unit.source.peer_id()).collect()
     }
+}
+
+/// Whether a round will end before a new one would deliver.
+fn is_ending(progress: &RoundProgress, restart_time: Duration) -> bool {
+    progress.records_received > progress.remaining_count.into()
+        && progress.remaining_wait + progress.stall_duration < restart_time
 }
