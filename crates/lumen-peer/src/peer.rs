@@ -406,10 +406,19 @@ impl Peer {
         self.repair.leave_network(timeout).await
     }
 
-    /// Hands its votes over, tells the neighbors, closes the network and writes an index snapshot.
-    /// Skipping this call loses nothing.
+    /// Calls [`Self::hand_over_votes`] and [`Self::close`]. Skipping this call loses nothing.
     pub async fn shut_down(&self) {
+        self.hand_over_votes().await;
+        self.close().await;
+    }
+
+    /// Asks to be replaced as a voter, and waits for that for at most 30 s.
+    pub async fn hand_over_votes(&self) {
         self.reconfiguration.hand_over_votes().await;
+    }
+
+    /// Tells the neighbors, closes the network and writes an index snapshot.
+    pub async fn close(&self) {
         self.services.membership.announce_departure().await;
         let snapshot = self.services.run_store_job(|store| store.write_snapshot());
         self.services.network.close().await;

@@ -26,7 +26,8 @@ use crate::platform::listen_for_termination;
 use crate::runtime::{SystemClock, ThreadPoolExecutor};
 use crate::{api, data_directory};
 
-/// An unfinished shutdown loses nothing, so a stalled disk does not delay the exit beyond this.
+/// An unfinished shutdown loses nothing, so a stalled disk does not delay the exit beyond this
+/// time after the handover of the votes.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(super) async fn run_command(
@@ -137,8 +138,9 @@ pub(super) async fn run_command(
     drop((api_publication, monitor));
 
     tracing::info!("shutting down");
+    peer.hand_over_votes().await;
     let shut_down = async {
-        peer.shut_down().await;
+        peer.close().await;
         let job = move || import_stamp::finalize_stamp(&peer, &directory);
         tokio::task::spawn_blocking(job).await
     };
