@@ -223,14 +223,14 @@ fn busy_public_holder_saves_its_own_write_in_one_round_trip() {
 fn look_up_from_a_partition_delays_no_write_for_long_after_the_heal() {
     run_simulation(10, async |simulation| {
         simulation.set_replication(5);
-        let author = &start_ring(&simulation, 60).await[0];
-        (simulation.network()).partition_machines(0..30, Direction::Both);
+        let author = &start_ring(&simulation, 90).await[0];
+        (simulation.network()).partition_machines(0..45, Direction::Both);
         sleep(MINUTE).await;
-        let records = simulation.create_records(30, 300);
+        let records = simulation.create_records(60, 300);
         let read_record = |id| author.call_peer(async move |peer| drop(peer.read_record(id).await));
         join_all(records.iter().map(|record| read_record(record.id()))).await;
         simulation.network().heal_partitions();
-        sleep(MINUTE).await;
+        sleep(MINUTE * 2 / 3).await;
         for record in records.chunks(1) {
             let latency = measure_save(author, record).await;
             assert!(latency < Duration::from_secs(3), "{latency:?}");
