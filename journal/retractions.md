@@ -20,6 +20,9 @@ Chosen: the target's address, then 28 bytes of a keyed hash of the whole retract
 
 The version byte is `0x81`, because the test vectors use 2 as an unknown version. The batch codec drops that byte, so a batch with a retraction has a bitmap; other batches are unchanged.
 
+**A cost that I first missed.** A retraction chooses its address, so 70,000 signatures instead of 2^48 put more records at one address than a list holds, and every round there failed.
+Such a region is now split by a hash of the IDs.
+
 ## Rules
 
 | Case | Rule | Reason |
@@ -69,4 +72,4 @@ An own record leaves a receipt with a reserved time. It stays a known write, so 
 No round reaches an author's own records. So the summary of a handoff returns the retractions of the records that the holder dropped, and the audit of every start is such a handoff. An acknowledgement
 that may rest on a retraction starts the audit again, which covers an import that is repeated through another peer.
 
-Left open: a running peer does not learn of a retraction that another peer publishes with its key until its next start or resume. Polling would cost each author a walk of the ring every 10 minutes.
+Left open: a running peer does not learn of a retraction that another peer publishes with its key until its next start or resume, or the daily repeat of that audit. Polling would cost each author a walk of the ring every 10 minutes.

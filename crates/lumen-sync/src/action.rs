@@ -267,6 +267,7 @@ fn write_split(writer: &mut BitWriter, split: &Split) {
             writer.write_unary(3);
             write_words(writer, tags);
         }
+        Split::Hash => writer.write_unary(4),
         Split::Gap([start, end]) => {
             writer.write_unary(2);
             writer.write_bits(start.0 as u64, i64::BITS);
@@ -276,7 +277,7 @@ fn write_split(writer: &mut BitWriter, split: &Split) {
 }
 
 fn read_split(reader: &mut BitReader) -> Result<Split, RoundError> {
-    Ok(match reader.read_unary(3)? {
+    Ok(match reader.read_unary(4)? {
         0 => Split::Address {
             fanout: reader.read_number(2, MAX_FANOUT as u64 - 2)? as usize + 2,
         },
@@ -288,6 +289,7 @@ fn read_split(reader: &mut BitReader) -> Result<Split, RoundError> {
             boundary_count: reader.read_number(3, MAX_TIME_BOUNDARIES as u64 - 1)? as usize + 1,
         },
         3 => Split::Tags(read_words(reader)?),
+        4 => Split::Hash,
         _ => Split::Gap(
             [reader.read_bits(i64::BITS)?, reader.read_bits(i64::BITS)?]
                 .map(|bits| Timestamp(bits as i64)),

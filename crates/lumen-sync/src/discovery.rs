@@ -370,10 +370,10 @@ impl Discovery {
                 return self.apply_plan(snapshot, region, &plan);
             }
             Plan::List | Plan::Filter { .. } if count > MAX_LIST_LENGTH => {
-                if region.address_count() == 1 {
-                    return Err(RoundError::LimitExceeded("list length"));
-                }
-                let plan = plan_address_split(count.div_ceil(MAX_LIST_LENGTH / 8), plan.clone());
+                let plan = match region.address_count() {
+                    1 => Plan::Split(Split::Hash, vec![Plan::Summary]),
+                    _ => plan_address_split(count.div_ceil(MAX_LIST_LENGTH / 8), plan.clone()),
+                };
                 return self.apply_plan(snapshot, region, &plan);
             }
             Plan::Split(Split::Address { fanout }, child_plans)

@@ -12,6 +12,7 @@ pub(crate) const ALL_QUANTA: Range<i64> = i64::MIN >> QUANTUM_BITS..(i64::MAX >>
 pub(crate) const MAX_TIME_EXPONENT: u32 = i64::BITS - QUANTUM_BITS;
 pub(crate) const MAX_TIME_BOUNDARIES: usize = 40;
 pub(crate) const MAX_FANOUT: usize = 4096;
+pub(crate) const HASH_FANOUT: usize = 16;
 
 pub(crate) fn to_quantum(timestamp: Timestamp) -> i64 {
     timestamp.0 >> QUANTUM_BITS
@@ -136,6 +137,8 @@ pub(crate) enum Split {
     Gap([Timestamp; 2]),
     /// The records with none of these tags, and the others.
     Tags(Vec<u32>),
+    /// [`HASH_FANOUT`] parts by a hash of the ID, which divides the records of one address.
+    Hash,
 }
 
 /// The first quanta of all children of a [`Split::Time`] but the earliest, in ascending order.

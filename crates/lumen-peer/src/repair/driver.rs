@@ -5,10 +5,14 @@ use std::sync::Arc;
 
 use lumen_core::AddressRange;
 use lumen_net::Task as Spawned;
+use std::time::Duration;
 use tokio::time::{Instant, sleep_until};
 
 use super::queue::{Job, MAX_INTERVAL, Task};
 use super::{Repair, State, delivery, gossip};
+
+/// All own saves are offered again after this time, which finds the retractions that other peers have published.
+const FULL_AUDIT_INTERVAL: Duration = Duration::from_hours(24);
 
 struct Driver {
     repair: Arc<Repair>,
@@ -16,6 +20,7 @@ struct Driver {
     jobs: BTreeMap<u64, Spawned<()>>,
     /// The membership epoch of the previous update.
     epoch: Option<u64>,
+    audit_reset_at: Instant,
 }
 
 pub(super) async fn run_driver(repair: Arc<Repair>) {
@@ -26,6 +31,7 @@ pub(super) async fn run_driver(repair: Arc<Repair>) {
         repair: repair.clone(),
         jobs: BTreeMap::new(),
         epoch: None,
+        audit_reset_at: Instant::now(),
     };
     loop {
         let wake_time = (repair.slice.get_sized_range())
@@ -60,9 +66,12 @@ impl Driver {
             ..
         } = &mut *repair.state.lock();
         queue.handle_slice(now, slice_range);
-        if self.epoch.replace(epoch) != Some(epoch) {
+        let is_new_epoch = self.epoch.replace(epoch) != Some(epoch);
+        if is_new_epoch {
             queue.handle_reconnection(now);
-            *audited_lineages = Default::default();
+        }
+        if is_new_epoch || now >= self.audit_reset_at + FULL_AUDIT_INTERVAL {
+            (*audited_lineages, self.audit_reset_at) = (Default::default(), now);
         }
         while let Some(job) = queue.poll_job(now) {
             let spawned = repair.executor().spawn_task(run_job(repair.clone(), job));

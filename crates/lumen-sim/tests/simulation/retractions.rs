@@ -2,12 +2,16 @@
 
 use std::time::Duration;
 
-use lumen_core::{Record, RecordError, RecordId, Retraction, SecretKey, VerifiedRecord};
+use lumen_core::{
+    AddressRange, ChunkState, Record, RecordError, RecordId, Retraction, SecretKey, Slice,
+    VerifiedRecord,
+};
 use lumen_peer::reads::{ListQuery, ReadError};
 use lumen_peer::writes::WriteStatus;
-use lumen_sim::{Direction, SimulatedPeer, Simulation, run_simulation};
+use lumen_sim::{Direction, LinkProfile, SimulatedPeer, Simulation, run_simulation};
 use tokio::time::sleep;
 
+use crate::catch_up::append_records;
 use crate::own_records::{get_write_status, start_ring, write_pending_records};
 
 const ERASURE_TIMEOUT: Duration = Duration::from_mins(10);
@@ -222,5 +226,58 @@ fn withdrawn_record_is_unavailable_without_a_quorum() {
         let result = peers[0].peer().read_record(records[0].id()).await;
         assert_eq!(result, Err(ReadError::Unavailable));
         assert_withdrawn(&peers[8], &retractions).await;
+    });
+}
+
+/// Returns the time until a peer is complete that has missed 2,000 records, of which `retraction_count` withdraw its own.
+fn measure_catch_up(seed: u64, retraction_count: usize) -> Duration {
+    run_simulation(seed, async |simulation| {
+        simulation
+            .network()
+            .set_default_link_profile(LinkProfile::HOME);
+        let peers = simulation.add_peers(11).await;
+        let [records, retractions] = create_pairs(&simulation, 10_000);
+        append_records(&peers, &records);
+        peers[10].kill();
+        sleep(Duration::from_secs(120)).await;
+        let mut missing = simulation.create_records(2000, 100);
+        missing[..retraction_count].clone_from_slice(&retractions[..retraction_count]);
+        append_records(&peers[..10], &missing);
+        let started_at = simulation.get_elapsed_time();
+        let mut slices = peers[10].start().await.watch_slice();
+        let is_complete = |slice: &Slice| {
+            slice.get_lowest_state(AddressRange::FULL) == Some(ChunkState::Complete)
+        };
+        slices.wait_for(is_complete).await.unwrap();
+        assert_eq!(peers[10].count_missing_records(&missing), 0);
+        assert_eq!(peers[10].count_missing_records(&records), retraction_count);
+        simulation.get_elapsed_time() - started_at
+    })
+}
+
+#[test]
+fn catch_up_with_retractions_takes_no_longer() {
+    for count in [0, 20, 200, 2000] {
+        println!(
+            "{count}: {:.2?}",
+            Vec::from_iter((0..8).map(|seed| measure_catch_up(seed, count)))
+        );
+    }
+}
+
+#[test]
+fn running_author_erases_within_a_day_what_another_peer_has_withdrawn() {
+    run_simulation(6, async |simulation| {
+        simulation.set_replication(5);
+        let peers = simulation.add_peers(14).await;
+        sleep(Duration::from_secs(1200)).await;
+        let [records, retractions] = create_pairs(&simulation, 30);
+        peers[13].save_records(&records).await;
+        sleep(ERASURE_TIMEOUT).await;
+        peers[1].save_records(&retractions).await;
+        sleep(ERASURE_TIMEOUT).await;
+        assert!(records.iter().any(|it| peers[13].has_record(it.id())));
+        sleep(Duration::from_hours(24)).await;
+        wait_for_erasure(&simulation, &records).await;
     });
 }

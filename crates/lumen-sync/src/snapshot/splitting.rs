@@ -8,9 +8,9 @@ use super::{Snapshot, prefetch_leaves};
 use crate::IndexEntry;
 use crate::index::MAX_LEAF_ENTRIES;
 use crate::region::{
-    Members, Region, Split, TimeSpan, is_in_gap, list_time_boundaries, to_timestamp,
+    HASH_FANOUT, Members, Region, Split, TimeSpan, is_in_gap, list_time_boundaries, to_timestamp,
 };
-use crate::tag::TagSet;
+use crate::tag::{TagSet, compute_salted_tag};
 
 /// Each split of an indexed region by time adds its leaves to the table of handles, so deeper splits
 /// leave no child indexed.
@@ -31,6 +31,7 @@ impl Snapshot {
             }
             Split::Gap(gap) => self.split_at_gap(&region, gap).into(),
             Split::Tags(ref tags) => self.split_by_tags(&region, tags).into(),
+            Split::Hash => self.split_by_hash(&region),
         };
         let create_child = |members| region.create_child(region.offsets.clone(), members);
         members.into_iter().map(create_child).collect()
@@ -158,6 +159,17 @@ impl Snapshot {
             |handle: &mut u32| tags.contains(self.compute_tag(self.get_entry(*handle)));
         let selected = handles.extract_if(.., is_selected).collect();
         [handles, selected].map(create_segment)
+    }
+
+    fn split_by_hash(&mut self, region: &Region) -> Vec<Members> {
+        let (salt, mut parts) = (
+            self.salt ^ region.depth as u64,
+            vec![Vec::new(); HASH_FANOUT],
+        );
+        self.visit_handles(region, Timestamp::MIN, |handle, entry| {
+            parts[compute_salted_tag(&entry.id, salt) as usize % HASH_FANOUT].push(handle)
+        });
+        parts.into_iter().map(create_segment).collect()
     }
 
     /// The members of the indexed `region` without `handles`, which `narrow_span` leaves out.

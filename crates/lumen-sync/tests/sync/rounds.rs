@@ -259,3 +259,26 @@ fn missing_record_with_the_tag_of_a_shared_record_needs_no_fallback() {
         assert!(outcome.sent_ids == compute_difference(&inputs) && outcome.has_equal_digests());
     }
 }
+
+/// Retractions choose their address, so any number of them can share one.
+#[test]
+fn round_and_fallback_resolve_more_records_at_one_address_than_a_list_holds() {
+    for (seed, counts) in (0..).zip([
+        [70_000, 1, 0],
+        [70_000, 0, 300],
+        [150_000, 20_000, 20_000],
+        [100, 90_000, 80_000],
+    ]) {
+        let rng = &mut create_rng(seed);
+        let crowded = AddressRange::new(0x9876_5432, 1);
+        let [shared, first, second] = counts.map(|count| generate_entries(rng, count, crowded, 0));
+        let others = generate_entries(rng, 20_000, AddressRange::FULL, 3);
+        let inputs = [first, second].map(|own| create_input(&[&shared, &others, &own]));
+        run_round(&inputs, create_options(seed), false);
+        let outcome = run_round(&inputs, create_options(seed), true);
+        assert!(
+            outcome.has_equal_digests() && outcome.sent_ids == compute_difference(&inputs),
+            "{counts:?}"
+        );
+    }
+}
