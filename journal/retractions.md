@@ -45,6 +45,34 @@ ballot, which is every catch-up of a peer that missed a retraction, and it does 
 
 A listing may omit a record whose retraction is only pending, and on another page. The stricter rule needs pages and quorums that never end within an address.
 
+## Catch-up
+
+A returning peer has the targets that its sources lack, and used to upload them. The transfer of a catch-up is now one-way, and gossip delivers any real surplus.
+Simulation, home links, 2,000 missing records:
+
+| Retractions among them | Two-way (10,000 stored records, 8 seeds) | One-way (2,000 stored records, 3 seeds) |
+|---|---|---|
+| 0 | 364 to 372 ms | 366 to 369 ms |
+| 20 | 428 to 437 ms | 369 to 426 ms |
+| 200 | 432 to 508 ms | 430 ms |
+| 2,000 | 686 to 713 ms | 355 to 357 ms |
+
+One more round trip remains in some cases. My guess, untested, is that the counts understate a difference that has two sides.
+
+The look-up on the ingest path takes 0.13 to 0.15 µs per record in a store of a million records, and 0.15 to 0.18 µs in one of a million retractions. The whole append takes 2.1 to 2.4 µs in both,
+with one run of 3.7 (real process, tmpfs, 3 runs each).
+
+## Time of a withdrawal
+
+Real processes: 5 peers on a tmpfs of a busy machine, records of about 400 B, signed beforehand and posted in batches. The runs follow each other on one cluster.
+
+| Records | Writes | Retractions | Ratio | Until no file has a payload |
+|---|---|---|---|---|
+| 1,000 (5 runs) | 48 to 87 ms | 63 to 72 ms | 0.7 to 1.5 | 1 to 2 s |
+| 1,000,000 (3 runs) | 26, 34, 44 s | 42, 59, 75 s | 1.6 to 1.7 | 5 to 13 s |
+
+A retraction also reads its target and commits its removal, and erasure and compaction run meanwhile. The profile is flat.
+
 ## Erasure
 
 | Option | Cost of one retraction (arithmetic) |
@@ -71,5 +99,8 @@ An own record leaves a receipt with a reserved time. It stays a known write, so 
 
 No round reaches an author's own records. So the summary of a handoff returns the retractions of the records that the holder dropped, and the audit of every start is such a handoff. An acknowledgement
 that may rest on a retraction starts the audit again, which covers an import that is repeated through another peer.
+
+The first campaign failed in 1 of about 200 seeds: an import was repeated 2 s after the retraction, and its peer kept the record. The likely cause, which a directed test reproduces, is an audit that met a holder that
+still lacked the retraction. Audits within 3 minutes of such an acknowledgement are now repeated.
 
 Left open: a running peer does not learn of a retraction that another peer publishes with its key until its next start or resume, or the daily repeat of that audit. Polling would cost each author a walk of the ring every 10 minutes.

@@ -91,8 +91,6 @@ pub struct Round {
     remote_record_count: usize,
     /// Under the final bounds and exclusions.
     own_record_count: usize,
-    /// The records that discovery has found the other side to lack.
-    surplus_count: usize,
     is_probe: bool,
     /// The hash of the snapshot and of the received records.
     hash: Box<LtHash>,
@@ -157,7 +155,6 @@ impl Round {
             self.discovery.write_actions(&mut writer);
         }
         self.phase = phase;
-        self.surplus_count += self.discovery.records_to_send.len();
         if self.is_discovery_finished() {
             self.snapshot.release_records();
         }
@@ -224,12 +221,6 @@ impl Round {
             .saturating_sub(self.own_record_count)
     }
 
-    /// Whether the counts show, after discovery, that the other side has no record to send.
-    pub fn is_superset(&self) -> bool {
-        self.is_discovery_finished()
-            && self.own_record_count == self.remote_record_count + self.surplus_count
-    }
-
     /// The salted root digest of the snapshot plus the received records.
     pub fn compute_final_digest(&self) -> [u8; 16] {
         self.hash.compute_digest(self.snapshot.salt)
@@ -244,7 +235,6 @@ impl Round {
             message_count: 0,
             remote_record_count: 0,
             own_record_count: 0,
-            surplus_count: 0,
             is_probe: false,
             hash: Box::new(LtHash::EMPTY),
         }

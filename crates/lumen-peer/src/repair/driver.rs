@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use lumen_core::AddressRange;
 use lumen_net::Task as Spawned;
-use std::time::Duration;
 use tokio::time::{Instant, sleep_until};
 
 use super::queue::{Job, MAX_INTERVAL, Task};

@@ -11,6 +11,7 @@ mod leave;
 mod queue;
 
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 pub use leave::LeaveProgress;
 use lumen_core::{AddressRange, Problem, RingMap};
@@ -27,6 +28,9 @@ use crate::placement::HANDOFF_MACHINE_COUNT;
 use crate::replication::Replication;
 use crate::services::{Services, deref_to_services};
 use crate::slice::SliceManager;
+
+/// Gossip brings a record to all holders within this time.
+const RETRACTION_SPREAD_TIME: Duration = Duration::from_mins(3);
 
 /// The state of the repair queue.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -69,6 +73,8 @@ struct State {
     queue: RepairQueue,
     /// The lineages under which the holders have confirmed the own saves in this membership epoch.
     audited_lineages: RingMap<Vec<Lineage>>,
+    /// Until then, a holder may confirm a withdrawn record because it has yet to get the retraction.
+    provisional_audit_end: Instant,
     /// Alive while the peer is leaving.
     departure: Weak<Departure>,
 }
@@ -84,6 +90,7 @@ impl Repair {
         let state = State {
             queue: RepairQueue::new(Instant::now(), random_offset),
             audited_lineages: RingMap::default(),
+            provisional_audit_end: Instant::now(),
             departure: Weak::new(),
         };
         let repair = Arc::new(Self {
@@ -107,12 +114,13 @@ impl Repair {
         }
     }
 
-    /// Makes the next audit offer the saves in `ranges` again, which fetches their retractions.
+    /// Makes the next audits offer the saves in `ranges` again, which fetches their retractions.
     pub fn repeat_audit(&self, ranges: Vec<AddressRange>) {
-        let audited_lineages = &mut self.state.lock().audited_lineages;
+        let state = &mut *self.state.lock();
+        state.provisional_audit_end = Instant::now() + RETRACTION_SPREAD_TIME;
         ranges
             .into_iter()
-            .for_each(|range| audited_lineages.remove(range));
+            .for_each(|range| state.audited_lineages.remove(range));
     }
 
     fn request_task(&self, task: Task) {

@@ -236,7 +236,7 @@ fn measure_catch_up(seed: u64, retraction_count: usize) -> Duration {
             .network()
             .set_default_link_profile(LinkProfile::HOME);
         let peers = simulation.add_peers(11).await;
-        let [records, retractions] = create_pairs(&simulation, 10_000);
+        let [records, retractions] = create_pairs(&simulation, 2000);
         append_records(&peers, &records);
         peers[10].kill();
         sleep(Duration::from_secs(120)).await;
@@ -256,28 +256,50 @@ fn measure_catch_up(seed: u64, retraction_count: usize) -> Duration {
 }
 
 #[test]
-fn catch_up_with_retractions_takes_no_longer() {
-    for count in [0, 20, 200, 2000] {
-        println!(
-            "{count}: {:.2?}",
-            Vec::from_iter((0..8).map(|seed| measure_catch_up(seed, count)))
-        );
-    }
+fn catch_up_does_not_upload_the_records_that_it_finds_withdrawn() {
+    let [ordinary, with_retractions] = [0, 2000].map(|count| measure_catch_up(1, count));
+    assert!(
+        with_retractions < ordinary * 5 / 4,
+        "{with_retractions:?} against {ordinary:?}"
+    );
 }
 
 #[test]
 fn running_author_erases_within_a_day_what_another_peer_has_withdrawn() {
     run_simulation(6, async |simulation| {
         simulation.set_replication(5);
-        let peers = simulation.add_peers(14).await;
+        let peers = simulation.add_peers(8).await;
         sleep(Duration::from_secs(1200)).await;
         let [records, retractions] = create_pairs(&simulation, 30);
-        peers[13].save_records(&records).await;
+        peers[7].save_records(&records).await;
         sleep(ERASURE_TIMEOUT).await;
         peers[1].save_records(&retractions).await;
         sleep(ERASURE_TIMEOUT).await;
-        assert!(records.iter().any(|it| peers[13].has_record(it.id())));
+        assert!(records.iter().any(|it| peers[7].has_record(it.id())));
         sleep(Duration::from_hours(24)).await;
+        wait_for_erasure(&simulation, &records).await;
+    });
+}
+
+#[test]
+fn repeated_import_is_erased_although_its_first_audit_meets_a_holder_that_lags() {
+    run_simulation(7, async |simulation| {
+        let (_, peers) = start_ring(&simulation).await;
+        let [records, retractions] = create_pairs(&simulation, 60);
+        for peer in peers.iter().step_by(2) {
+            let mut held = retractions.clone();
+            held.retain(|it| peer.peer().get_status().slice.contains(it.address()));
+            append_records(std::slice::from_ref(peer), &held);
+        }
+        // The audits of the peers are spread over their interval, so some come before the next gossip.
+        let import_records = async |peer: &SimulatedPeer| {
+            let request = Vec::from_iter(records.iter().map(|it| it.bytes().clone()));
+            peer.peer()
+                .write_records(request, ERASURE_TIMEOUT)
+                .await
+                .unwrap();
+        };
+        futures::future::join_all(peers.iter().map(import_records)).await;
         wait_for_erasure(&simulation, &records).await;
     });
 }

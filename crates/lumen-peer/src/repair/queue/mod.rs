@@ -105,7 +105,7 @@ pub(super) struct Job {
     /// The whole slice for gossip. Otherwise it does not cross address 0.
     pub range: AddressRange,
     entry: Entry,
-    started_at: Instant,
+    pub started_at: Instant,
 }
 
 impl Job {

@@ -188,9 +188,8 @@ impl Session {
             unconfirmed: request.ballot_request.as_ref().map(|_| Mutex::default()),
             withheld: match (request.purpose, role) {
                 (Purpose::Gossip, _) if !request.is_fallback => Some(Withheld::PendingWrites),
-                (Purpose::Collect, Role::Initiator) | (Purpose::Spread, Role::Responder) => {
-                    Some(Withheld::All)
-                }
+                (Purpose::Collect | Purpose::CatchUp, Role::Initiator)
+                | (Purpose::Spread, Role::Responder) => Some(Withheld::All),
                 _ => {
                     (request.ballot_request.as_ref()).map(|it| Withheld::After(it.timestamp_limit))
                 }
@@ -301,14 +300,12 @@ impl Session {
         })
     }
 
-    /// Returns once this side has sent its records, if it is a source that will receive none. Its
+    /// Returns once this side has sent its records, if it is the source of a catch-up. Its
     /// summary then follows them at once, and not one round trip later.
     async fn wait_for_one_sided_end(&self) {
-        if self.purpose == Purpose::CatchUp && !self.send_queue.lock().uses_offers() {
-            self.records_ended.notified().await;
-            if self.with_round(Round::is_superset).await.unwrap_or(false) {
-                return;
-            }
+        let is_source = self.purpose == Purpose::CatchUp && self.withheld.is_none();
+        if is_source && !self.send_queue.lock().uses_offers() {
+            return self.records_ended.notified().await;
         }
         std::future::pending().await
     }
