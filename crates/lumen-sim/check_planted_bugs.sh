@@ -82,20 +82,31 @@ plant_bug leave-without-own-records 'departure Leave' \
 plant_bug leave-by-counts 'test damage_to_a_handed_off_record' \
     lumen-peer/src/repair/leave.rs '!departure.is_handed_off(&entry.id)' false
 
+# Retractions.
+plant_bug no-erasure 'random-crash Retraction.* has not erased' \
+    lumen-store/src/erasure.rs 'file_numbers.is_empty()' true
+plant_bug retraction-by-any-key 'random-crash Retraction.* missed saved record' \
+    lumen-core/src/retraction.rs '(self.author(), self.timestamp()) == (target.author(), target.timestamp())' true
+plant_bug withdrawn-record-accepted 'random-crash Retraction.* took withdrawn' \
+    lumen-store/src/writes.rs 'retraction.is_none()' true
+plant_bug retraction-not-returned 'random-crash Retraction.* missed saved record' \
+    lumen-peer/src/reads/server.rs 'reads.store.may_be_withdrawn(&id.prefix())' false
+
 export CARGO_TARGET_DIR=$copy/target CARGO_PROFILE_RELEASE_LTO=off
 packages=(--quiet --release --package lumen-sim --package lumen-peer)
 cargo build "${packages[@]}" --bins --tests &> output.txt || { cat output.txt >&2; exit 1; }
 
 # Prints what detects the bug $1, and passes without it.
 find_evidence() {
-    local fault pattern command seed
+    local fault pattern command seed seeds=0..100
     read -r fault pattern <<< "${detectors[$1]}"
     if [[ $fault == test ]]; then
         command=(cargo test "${packages[@]}" --lib --test simulation "$pattern")
         ! PLANTED_BUG=$1 "${command[@]}" &> output.txt && "${command[@]}" &> output.txt && echo "test $pattern"
     else
         command=(target/release/lumen-sim run --fault "$fault" --alone)
-        PLANTED_BUG=$1 "${command[@]}" --fail-fast 0..100 &> output.txt
+        [[ $pattern != Retraction* ]] || seeds=1000000000..1000000100
+        PLANTED_BUG=$1 "${command[@]}" --fail-fast $seeds &> output.txt
         seed=$(awk -v pattern="$pattern" '/^seed/ { seed = $2 } /^  / && $0 ~ pattern { print seed; exit }' output.txt)
         [[ -n $seed ]] && "${command[@]}" "$seed" &> output.txt && echo "seed $seed of $fault"
     fi

@@ -36,7 +36,7 @@ const MIN_ACTIVITY_BYTES: u64 = 1000;
 const ACTIVE_CONNECTION_TOLERANCE: u32 = 8;
 /// New records count as progress in units of this size, an eighth of the smallest full batch.
 const PRODUCTIVE_RECORD_BYTES: usize = 16 << 10;
-const MAX_UPLOADED_ID_COUNT: usize = 1 << 12;
+const MAX_SURPLUS_ID_COUNT: usize = 1 << 12;
 
 /// Shared by a round and its scheduler.
 pub(super) struct RoundMonitor {
@@ -78,7 +78,7 @@ struct State {
     records_sent: u64,
     records_received: u64,
     /// The first records that discovery found the remote peer to lack.
-    uploaded_ids: Vec<IdPrefix>,
+    surplus_ids: Vec<IdPrefix>,
 }
 
 /// When the connection was last seen to deliver bytes. On a congested link a whole frame can take
@@ -182,13 +182,13 @@ impl RoundMonitor {
         }
     }
 
-    pub fn add_uploaded_ids(&self, ids: impl Iterator<Item = IdPrefix>) {
-        let uploaded_ids = &mut self.state.lock().uploaded_ids;
-        uploaded_ids.extend(ids.take(MAX_UPLOADED_ID_COUNT - uploaded_ids.len()));
+    pub fn add_surplus_ids(&self, ids: impl Iterator<Item = IdPrefix>) {
+        let surplus_ids = &mut self.state.lock().surplus_ids;
+        surplus_ids.extend(ids.take(MAX_SURPLUS_ID_COUNT - surplus_ids.len()));
     }
 
-    pub fn take_uploaded_ids(&self) -> Vec<IdPrefix> {
-        std::mem::take(&mut self.state.lock().uploaded_ids)
+    pub fn take_surplus_ids(&self) -> Vec<IdPrefix> {
+        std::mem::take(&mut self.state.lock().surplus_ids)
     }
 
     fn reset_unproductive_wait(&self) {

@@ -635,7 +635,7 @@ fn complete_waits_for_a_slow_quorum_although_all_others_agree() {
 }
 
 #[test]
-fn check_does_not_rediscover_uploaded_records() {
+fn check_does_not_rediscover_surplus_records() {
     for hidden_count in [0, 5] {
         run_simulation(16, async |simulation| {
             let mut fixture = Fixture::create(simulation, 0).await;

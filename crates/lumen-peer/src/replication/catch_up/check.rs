@@ -233,8 +233,8 @@ impl Check {
         }
         let units = self.wait_for_transfer().await;
         drop(fetches);
-        let uploaded_ids = (units.iter()).flat_map(|unit| unit.uploaded_ids.iter().copied());
-        round.omitted_ids = Vec::from_iter(uploaded_ids.filter(|id| range.contains(id.address())));
+        let surplus_ids = (units.iter()).flat_map(|unit| unit.surplus_ids.iter().copied());
+        round.omitted_ids = Vec::from_iter(surplus_ids.filter(|id| range.contains(id.address())));
         round.request_ballot(known_histories).await.ok()
     }
 }

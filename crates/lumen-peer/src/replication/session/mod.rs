@@ -329,6 +329,7 @@ impl Session {
     }
 
     pub async fn queue_step(&self, mut step: RoundStep) -> Result<(), SyncError> {
+        (self.monitor).add_surplus_ids(step.records_to_send.iter().map(|entry| entry.id));
         if let Some(withheld) = self.withheld
             && !step.records_to_send.is_empty()
         {
@@ -336,7 +337,6 @@ impl Session {
                 .withhold_records(step.records_to_send, withheld)
                 .await?;
         }
-        (self.monitor).add_uploaded_ids(step.records_to_send.iter().map(|entry| entry.id));
         let record_count = step.records_to_send.len();
         if self.purpose == Purpose::Gossip && record_count > 1 {
             // The receivers of a slow source get different records, which they then exchange.

@@ -37,7 +37,7 @@ pub(super) struct FinishedUnit {
     pub range: AddressRange,
     pub source: Arc<PeerRecord>,
     /// Own records that `source` lacked, and that the other holders therefore probably lack.
-    pub uploaded_ids: Vec<IdPrefix>,
+    pub surplus_ids: Vec<IdPrefix>,
     pub outcome: RoundOutcome,
 }
 
@@ -274,7 +274,7 @@ impl Transfer<'_> {
                 self.finished.push(FinishedUnit {
                     range,
                     source: unit.source,
-                    uploaded_ids: unit.monitor.take_uploaded_ids(),
+                    surplus_ids: unit.monitor.take_surplus_ids(),
                     outcome,
                 });
             }
