@@ -48,3 +48,17 @@ The point formulas need 9. A test multiplies such sums at the bound, with every 
 Outside verification, the profile is flat: the kernel has 35% of the remainder, the index with its fingerprints 13%, `malloc` and copies 10%, and decoding 5%.
 Sleeping 1 or 3 ms between reads of a busy socket should have saved thread switches and acknowledgements. It took 8.7 to 9.2 s of CPU time on 4 cores in 6 runs, and 6.0 to 8.8 s on one core against 6.7 and 8.3 s without it.
 The link's bytes did not change. That is within the noise, and it would blur the delays that congestion control measures, so it was not kept.
+
+## Result
+
+Real processes on an AMD EPYC without AVX-512. The earlier figures are from another day and benchmark layout, so these are not alternating runs.
+
+| `peak_week` | Before | Now | Target |
+|---|---|---|---|
+| One core, median | 9.2 s | 8.3 and 8.6 s in two sets of 4 runs; 10.5 s in a [disturbed set](fewer-splits.md#against-earlier-versions) | 7 s |
+| Loopback, CPU time per record | 15.8 µs | 14.0 µs (6 runs) | |
+| The same over the roofline | 1.39 | 1.35 | 1.3 |
+| Its peak memory | 97 MiB | 90 MiB | 94 MiB |
+
+**One core still misses its target.** It uses 16 µs per record and may use 13. The roofline, which includes its waits for fsync, took 10.3 µs there; the three options that were not built would give 1.2.
+The memory fell without a change that aimed at it, and 5 runs with AVX-512 peaked at 86 to 94 MiB. With 6 instead of 8 MiB of batches in ingest those took 82 to 90 MiB and about 7% more CPU time, so the limit stays.

@@ -18,3 +18,8 @@ the first op arrives, which leaves out Kitsune2's start-up.
 
 On a quiet Zen 3, the 50 ms interval gave 19,269 records/s and the 30 ms interval 3,437, so `scripts/compare-kitsune2` runs only the first.
 lumen needs about 290,000 records/s for 15 times this rate; catch-up-pipeline.md continues from there.
+
+## At dc879a04
+
+Real processes on 32 virtual AMD EPYC cores without AVX-512, in one repetition of the script, beside another loopback benchmark. lumen took 1.29 s (median of 3 runs), or 387,643 records/s, and Kitsune2 26.0 s, or 19,228.
+That is **20.2 times, against a target of 25**, which means 1.04 s. lumen used 8.2 s of CPU time on its 8 cores, so even without its start and discovery it would need 1.03 s. Only [less CPU time per record](floating-point-lanes.md) can close the gap.

@@ -92,7 +92,7 @@ Each entry is hashed and copied once. The shards are built from the end of the l
 | Batches of a sixteenth | 5.6, 5.9, 5.9 | 496 |
 | One pass | 3.6, 4.3, 4.2 | 395 |
 
-Real processes, alternately, on 4 cores of a loaded Zen 5, with the log in memory. A log with an early tombstone gains nothing. Full leaves split at their next insert, so the memory later rises to its usual level.
+Real processes, alternately, on 4 cores of a loaded Zen 5, with the log in memory. On the idle machine above, with a cold cache, the one pass took 3.5, 3.8 and 3.8 s. A log with an early tombstone gains nothing. Full leaves split at their next insert, so the memory later rises to its usual level.
 
 **A million records with a snapshot** open in 62 to 71 ms there, mostly in the kernel, for the copy and the page faults. A second thread could hide a third of that (arithmetic).
 It was not built: the join runs meanwhile, and needs at least two round trips.
