@@ -1,0 +1,88 @@
+# Corrections, and the right, current set
+
+[Retractions](retractions.md) has the record and the store. This entry is about what users touch. All figures are from real processes on a tmpfs, with 5 peers,
+on a 32-core machine whose load average was 70 to 130. Only ratios within one run mean much.
+
+## Dates
+
+A query for May 2024 had returned 179 of 424 observations with exit 0, because of other column names and because `--since` compares the time of publication.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where `@date` is computed | One member that is added to the parsed payload, so filters and columns needed no second path. The import's date parser moved to `lumen-query`. | A list of aliases, as for `@species`: `year`, `month` and `day` are three members. |
+| `2024` in a query for May | Counted as having no usable value | Its start, as for a timestamp: it would match January, wrongly. |
+| `03/05/2024` | The reading that the record's timestamp confirms; otherwise the interval between both | Day first: silently wrong for American files. |
+| No date column | Counted | The timestamp: that was the original fault. |
+
+The first version left 174 of the 190 rows of a Dutch sample file undecided for February 2020. A column `Datum` now has the day first.
+
+## Counting missing values
+
+Holders filter, so the reader never sees a record that lacks a field. Each page carries one count per condition.
+
+| Option | Result |
+|---|---|
+| Add the counts of all pages of a step | Counts a record once per holder that rereads it. |
+| Send the ID of each lacking record | Exact, but 16 B per record that does not match (arithmetic): 4% of the archive, against a target of 2% for the whole query. |
+| The first holder's count, plus the largest count among the others' differences (chosen) | Never too high, and exact if one store has every record of the step. 15 exports directly after an import into 16 peers with replication 5 were all exact. |
+
+A count has no positions, so a step that ends before its count does is repeated up to that end. The API repeats a page whose columns are too large, which replaced the code that cut it.
+
+## Formats
+
+The archive has tabs and no quotes. Line breaks become spaces, and the original is in `dynamicProperties`. An apostrophe before `=` was rejected there: the archive's readers would keep it as data.
+python-dwca-reader and GDAL 3.12 each opened all 15,815 records of the five sample files and of one row with quotes, a formula and a line break. GDAL found a point for each.
+
+`--from-manifest` reads by ID if the archive has over 20 times as many records, and otherwise repeats the walk and reads only what that lacks. The factor is an estimate, not a measurement.
+
+## `--replace`
+
+Corrections are stored before their retractions. In the other order, an interruption would lose rows for a while, and a record without a timestamp column gets another ID when it is signed again, so
+the retraction would name a record that never exists. The price: after an interruption, a correction looks like any published row. The dataset therefore keeps the tags of its unfinished replacements.
+
+The link is only in the retraction. A field in the correction would change the row's digest and its columns in every export.
+
+| Case | Rule | Reason |
+|---|---|---|
+| No key | Pair rows that differ in at most 3 cells, through an index of cells that at most 32 lacking rows share | Comparing all pairs is quadratic. A wrong pair only misnames a successor. |
+| A withdrawn row is in a later file | Ask, by stored hashes | `lumen withdraw` leaves the row in the user's file, so the next import would publish the orchid again. |
+| It is to be published again | Avoid the timestamps of all own retractions | The same bytes are refused for ever. Finding the exact collision would need a signature per row before the plan. |
+| The record is also in an earlier dataset | It stays | Otherwise withdrawing a mistaken copy would withdraw the original. |
+
+The property test found that a correction of one of several identical rows got no successor: only records whose digest the file lacked were compared. Reading the code then showed that a plain import after an
+interrupted replacement ignored the remaining predecessors, and cleared the problem in the status.
+
+On 8 peers, 8 rounds changed half of 30,000 rows without a key and deleted 50. They had 22 SIGKILLs of the command, 2 of the peer, and one round while paused. After each, a copy kept by `--cursor` equalled the file,
+and all 119,088 corrections were named as the right successor.
+
+**Other copies on the author's disk.** The import log kept the text of each error, and questions quote rows. It and the upload are erased before the first retraction. The caches and the history have only hashes.
+
+## Cursors
+
+Any key can sign a retraction, so a cursor must not report one on sight.
+
+| Option | Result |
+|---|---|
+| Keep each record's author in the cursor | Triples the file, and changes its format. |
+| Read each target by ID | One quorum per withdrawal. |
+| List the targets' range again without them (chosen) | 1.0 s becomes 1.3 s for 100,000 retractions; 3 runs each. |
+
+The cursor keeps both the retraction and its target. With only the retraction, a holder that lacks it would list the target as new. The price is one sketch cell per withdrawal in each later run.
+
+## Times
+
+| Command | 1,000 records | 1 million | Beside | Ratio at 1 million |
+|---|---|---|---|---|
+| `dwca`, `geojson` | 69, 62 ms | 5.3, 4.4 s | `csv`: 56 ms, 4.0 s | 1.3, 1.1 |
+| `--manifest`, `--from-manifest` | 78, 56 ms | 5.8, 4.8 s | The same | 1.4, 1.2 |
+| `--range @date` | 40 ms | 18 s | `--area`: 40 ms, 12 s | 1.5 |
+| `--replace` of 1%, without a key | 50 ms | 12 s | Repeated import: 30 ms, 8.1 s | 1.5 |
+| `--replace` of every row | 230 ms | 116 s | Import: 150 ms, 37 s | **3.2** |
+| Withdrawal of a dataset, from Python through HTTP | 100 ms | 50 s | Import: 110 ms, 33 s | 1.5 |
+| `--cursor` after 1% | 40 ms | 1.1 s | First run: 50 ms, 4.3 s | 0.2 |
+| `--cursor` after everything is withdrawn | 50 ms | 17 s | The same | **4.1** |
+| `read_table` after that | 90 ms | 58 s | First run: 290 ms, 15 s | **4.0** |
+
+Each is one run. Three runs with 100,000 rows gave 2.2 to 2.4 for replacing every row, and 0.9 to 1.1 for a withdrawal. Replacing every row saves two records per row, so 2 is its floor.
+
+The first listing after 100,000 withdrawals waits for 2 to 9 s without using the CPU, also without a cursor. The wrong guess was the second listing above: the wait is the same without it. Its cause was not found.
