@@ -85,4 +85,5 @@ The cursor keeps both the retraction and its target. With only the retraction, a
 
 Each is one run. Three runs with 100,000 rows gave 2.2 to 2.4 for replacing every row, and 0.9 to 1.1 for a withdrawal. Replacing every row saves two records per row, so 2 is its floor.
 
-The first listing after 100,000 withdrawals waits for 2 to 9 s without using the CPU, also without a cursor. The wrong guess was the second listing above: the wait is the same without it. Its cause was not found.
+The first listing after 100,000 withdrawals waits for 2 to 9 s without using the CPU, also without a cursor. The wrong guess was the second listing above: the wait is the same without it. A trace shows one step per second for about 4 s, and then 60 to 80.
+That is the pace at which load control admits listings after congestion, but no run without that control has confirmed the cause.
