@@ -103,4 +103,6 @@ that may rest on a retraction starts the audit again, which covers an import tha
 The first campaign failed in 1 of about 200 seeds: an import was repeated 2 s after the retraction, and its peer kept the record. The likely cause, which a directed test reproduces, is an audit that met a holder that
 still lacked the retraction. Audits within 3 minutes of such an acknowledgement are now repeated.
 
+Four planted bugs (no erasure, any key withdraws, a withdrawn record is accepted, a read omits retractions) each failed the first seed that I tried.
+
 Left open: a running peer does not learn of a retraction that another peer publishes with its key until its next start or resume, or the daily repeat of that audit. Polling would cost each author a walk of the ring every 10 minutes.

@@ -211,3 +211,24 @@ fn changing_the_version_turns_no_record_into_a_retraction_or_back() {
         RecordError::InvalidSignature
     );
 }
+
+/// The vectors are from libsodium and the Python package `blake3`. They withdraw the first valid record.
+#[test]
+fn retraction_vectors_are_reproduced_and_verified() {
+    let valid = &load_vectors("valid")[0];
+    let key = SecretKey::from_bytes(decode_field(valid, "secret_key")[..].try_into().unwrap());
+    let target = VerifiedRecord::verify(decode_field(valid, "record")).unwrap();
+    for vector in load_vectors("retractions") {
+        let retraction = Retraction {
+            target: target.id(),
+            successor: vector["successor"].as_str().map(|id| id.parse().unwrap()),
+        };
+        let record = VerifiedRecord::verify(decode_field(&vector, "record")).unwrap();
+        assert_eq!(
+            record,
+            VerifiedRecord::sign_retraction(&key, target.timestamp(), retraction)
+        );
+        assert_eq!(record.id().to_string(), vector["id"]);
+        assert!(record.withdraws(&target));
+    }
+}

@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use lumen_core::{
     AddressRange, ChunkState, Record, RecordError, RecordId, Retraction, SecretKey, Slice,
     VerifiedRecord,
 };
+use lumen_peer::Identity;
 use lumen_peer::reads::{ListQuery, ReadError};
 use lumen_peer::writes::WriteStatus;
 use lumen_sim::{Direction, LinkProfile, SimulatedPeer, Simulation, run_simulation};
+use lumen_store::StateFiles;
 use tokio::time::sleep;
 
 use crate::catch_up::append_records;
@@ -301,5 +304,45 @@ fn repeated_import_is_erased_although_its_first_audit_meets_a_holder_that_lags()
         };
         futures::future::join_all(peers.iter().map(import_records)).await;
         wait_for_erasure(&simulation, &records).await;
+    });
+}
+
+#[test]
+fn own_record_that_is_damaged_and_then_withdrawn_is_no_loss() {
+    run_simulation(8, async |simulation| {
+        let author = &simulation.add_peers(8).await[7];
+        let payload = Bytes::from_static(b"the location of a rare orchid");
+        let result = author
+            .peer()
+            .write_payload(payload.clone(), None, ERASURE_TIMEOUT)
+            .await;
+        let target = author.peer().read_record(result.unwrap().id).await.unwrap();
+        let key = Identity::read_author_key(&StateFiles::new(author.disk().clone_image().mount()));
+        let retraction = sign_retraction(&key.unwrap().unwrap(), &target);
+        author.peer().set_paused(true);
+        let log_name = "records-0000000.log";
+        let offset = memchr::memmem::find(&author.disk().read_files()[log_name], &payload).unwrap();
+        author.disk().flip_bits(log_name, offset as u64, 1);
+        assert_eq!(
+            author
+                .peer()
+                .scrub_store()
+                .await
+                .unwrap()
+                .damaged_record_count,
+            1
+        );
+        simulation.get_peers()[0]
+            .save_records(std::slice::from_ref(&retraction))
+            .await;
+        sleep(Duration::from_secs(120)).await;
+        author.peer().set_paused(false);
+        sleep(Duration::from_secs(300)).await;
+        assert_eq!(get_write_status(author, target.id()).await, Some(WITHDRAWN));
+        assert!(!author.disk().contains_bytes(&payload[1..]));
+        assert_eq!(
+            author.peer().leave_network(ERASURE_TIMEOUT).await,
+            Default::default()
+        );
     });
 }
