@@ -38,6 +38,9 @@ const MAX_DELAYED_BACKLOG_SECONDS: f64 = 25.0;
 /// Writes cause none of a delay up to the first of these shares of the traffic, and all of it from the
 /// second. On real processes, they were 2 to 40% after a mass restart and over 70% in an overload.
 const WRITE_SHARE_RANGE: Range<f64> = 0.45..0.75;
+/// An author with this many requests per second counts any delay as that of writes. In a large ring,
+/// the look-ups of an overload of writes keep their share of the traffic low.
+const MIN_ATTRIBUTING_REQUEST_RATE: f64 = 2.0;
 /// An overload of writes causes other traffic, which must not hide it. So the attribution decays slowly.
 const ATTRIBUTION_DECAY_SECONDS: f64 = 30.0;
 /// Below this delay, which jitter can cause, an author that is not shedding ignores a request's size.
@@ -133,6 +136,7 @@ pub(super) struct LoadController {
     total_bytes: f64,
     saved_record_count: f64,
     submitted_record_count: f64,
+    request_count: f64,
     /// The part of the delay that writes cause, from 0 to 1.
     write_attribution: f64,
     shedding_until: Instant,
@@ -155,6 +159,7 @@ impl LoadController {
             total_bytes: 0.0,
             saved_record_count: 0.0,
             submitted_record_count: 0.0,
+            request_count: 0.0,
             write_attribution: 0.0,
             shedding_until: now,
         }
@@ -176,11 +181,15 @@ impl LoadController {
         self.total_bytes *= decay;
         self.saved_record_count *= decay;
         self.submitted_record_count *= decay;
+        self.request_count *= decay;
         self.write_attribution *= (-seconds / ATTRIBUTION_DECAY_SECONDS).exp();
         if !delay.is_zero() {
             let Range { start, end } = WRITE_SHARE_RANGE;
             let share = self.write_bytes / self.total_bytes.max(1.0);
-            let attribution = ((share - start) / (end - start)).min(1.0);
+            let attribution = match self.request_count / DECAY_SECONDS {
+                MIN_ATTRIBUTING_REQUEST_RATE.. => 1.0,
+                _ => ((share - start) / (end - start)).min(1.0),
+            };
             self.write_attribution = self.write_attribution.max(attribution);
         }
         for priority in Priority::ALL {
@@ -223,6 +232,7 @@ impl LoadController {
 
     pub fn add_submitted_records(&mut self, record_count: usize) {
         self.submitted_record_count += record_count as f64;
+        self.request_count += 1.0;
     }
 
     pub fn add_saved_records(&mut self, record_count: usize) {

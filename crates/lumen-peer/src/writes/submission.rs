@@ -76,7 +76,11 @@ async fn save_records(
     if permit.is_err() || writes.queue.lock().is_overloaded() {
         return Err(FULL_QUEUE_ERROR);
     }
-    let count_backlog = || writes.queue.lock().get_first_submission_count();
+    // In an overload, the records that wait for a retry or a poll are load too.
+    let count_backlog = || match writes.network.load().is_shedding() {
+        true => writes.store.get_statistics().pending_write_count as usize,
+        false => writes.queue.lock().get_first_submission_count(),
+    };
     let load_permit = (writes.network.load())
         .admit_request(
             records.len(),

@@ -117,6 +117,16 @@ fn create_shedding_controller(delay_ms: u64) -> LoadController {
 }
 
 #[test]
+fn author_of_five_requests_per_second_sheds_although_writes_are_little_of_its_traffic() {
+    let mut controller = create_controller(2000, 20);
+    for _ in 0..15 {
+        controller.add_submitted_records(1);
+        (0..2).for_each(|_| advance_step(&mut controller, 2000, 20));
+    }
+    assert!(controller.admit_request(6, 5, 1).is_err());
+}
+
+#[test]
 fn author_of_one_record_per_second_does_not_shed() {
     let mut controller = create_controller(4000, 100);
     for _ in 0..30 {
