@@ -43,7 +43,7 @@ pub(crate) struct NetworkState {
 
 impl NetworkState {
     pub fn get_queuing_delay(&self) -> Duration {
-        self.load.get_queuing_delay()
+        (self.load.get_queuing_delay()).max(self.rate_limits.get_queuing_delay())
     }
 
     pub fn is_connected(&self, peer_id: &PeerId) -> bool {

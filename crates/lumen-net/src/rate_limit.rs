@@ -28,6 +28,10 @@ const MAX_WRITE_EXCESS: Duration = Duration::from_millis(250);
 /// Added to the backlog, because each sender tries the receiver again after its avoidance.
 const MIN_AVOIDANCE: Duration = Duration::from_secs(5);
 
+/// A wait of membership for the limit counts as a queuing delay from this length, and for this long.
+const MIN_QUEUING_WAIT: Duration = Duration::from_secs(1);
+const QUEUING_WAIT_LIFETIME: Duration = Duration::from_secs(10);
+
 /// The fraction of the limit that `service` may use even while other traffic exhausts the limit.
 /// The sum leaves a quarter for transport overhead.
 fn get_guaranteed_share(service: Service) -> f64 {
@@ -71,6 +75,15 @@ impl RateLimits {
                 traffic.bytes_received
             }),
         }
+    }
+
+    /// How long the messages of membership have recently waited for a limit. Its timeouts include that
+    /// time, and would otherwise take a backlog of its own for the failure of a neighbor.
+    pub fn get_queuing_delay(&self) -> Duration {
+        let limiters = self.upload.limiter.iter().chain(&self.download.limiter);
+        let waits = limiters.filter_map(|limiter| *limiter.membership_wait.lock());
+        let recent_waits = waits.filter(|(ended_at, _)| ended_at.elapsed() < QUEUING_WAIT_LIFETIME);
+        recent_waits.map(|it| it.1).max().unwrap_or_default()
     }
 
     /// Counts a write that another peer has sent, and returns the notice for it if one is due.
@@ -131,6 +144,19 @@ struct RateLimiter {
     accounts: Mutex<Accounts>,
     /// Serves the streams of each service in FIFO order.
     queues: [tokio::sync::Mutex<()>; Service::ALL.len()],
+    /// The end and the duration of membership's latest long wait.
+    membership_wait: Mutex<Option<(Instant, Duration)>>,
+}
+
+/// Records a wait of membership since its `Instant`, also if that is canceled.
+struct WaitTimer<'a>(&'a RateLimiter, Instant);
+
+impl Drop for WaitTimer<'_> {
+    fn drop(&mut self) {
+        if self.1.elapsed() >= MIN_QUEUING_WAIT {
+            *self.0.membership_wait.lock() = Some((Instant::now(), self.1.elapsed()));
+        }
+    }
 }
 
 impl RateLimiter {
@@ -150,6 +176,7 @@ impl RateLimiter {
             }),
             read_counter,
             queues: Default::default(),
+            membership_wait: Mutex::default(),
         }
     }
 
@@ -235,6 +262,8 @@ impl Throttle {
         }
         if let Some(limiter) = &direction.limiter {
             let wait = async {
+                let _timer =
+                    (*service == Service::Membership).then(|| WaitTimer(limiter, Instant::now()));
                 let _queue_guard = limiter.queues[*service as usize].lock().await;
                 while let Err(delay) = limiter.try_charge(*service, byte_count as u64) {
                     sleep(delay.max(MIN_DELAY)).await;

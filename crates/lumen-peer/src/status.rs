@@ -78,6 +78,9 @@ pub struct PeerStatus {
     pub repair: RepairStatus,
     /// The parts of the slice in which no write is saved and no absence is confirmed.
     pub ranges_without_quorum: Vec<MissingQuorum>,
+    /// The fewest voters that an address of the slice has.
+    #[serde(default)]
+    pub min_voter_count: usize,
     /// What the operator should know or correct.
     pub problems: Vec<Problem>,
 }
@@ -125,6 +128,11 @@ pub(crate) fn get_status(
         sync,
         repair,
         ranges_without_quorum: services.voting.list_missing_quorums(),
+        min_voter_count: services.voting.read_state(|state| {
+            let parts = state.ledger().histories().iter_parts(slice.range());
+            let configurations = parts.flat_map(|it| it.1.iter_configurations());
+            (configurations.map(|it| it.voters().len()).min()).unwrap_or(0)
+        }),
         problems: Vec::new(),
     };
     // A conflict of versions comes first, because it also causes the lack of neighbors.

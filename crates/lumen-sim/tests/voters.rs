@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lumen_core::{Address, AddressRange, PeerId, VerifiedRecord};
+use lumen_peer::PeerConfig;
 use lumen_peer::reads::ReadError;
 use lumen_quorum::HistoryMap;
 use lumen_sim::disk::CrashKind;
@@ -94,6 +95,8 @@ fn small_rings_never_have_two_voters() {
                 let counts = history.iter_configurations().map(|it| it.voters().len());
                 assert_eq!(Vec::from_iter(counts), [voter_count]);
             }
+            let status = simulation.get_peers()[0].peer().get_status();
+            assert_eq!(status.min_voter_count, voter_count);
         }
     });
 }
@@ -290,6 +293,21 @@ fn all_but_two_holders_of_an_address_can_shut_down_at_once() {
                 "{online_count} of {}",
                 voters.len()
             );
+        });
+    }
+}
+
+/// A heartbeat that waits for the own limit must not make a neighbor suspected, which adds to the backlog.
+#[test]
+fn ring_with_the_lowest_upload_limit_forms_within_a_minute() {
+    for seed in 1..=3 {
+        run_simulation(seed, async |simulation| {
+            simulation.set_replication(5);
+            let limit_upload =
+                |config: &mut PeerConfig| config.limits.upload_bytes_per_second = Some(10_000);
+            simulation.add_configured_peers(20, limit_upload).await;
+            let duration = simulation.get_elapsed_time();
+            assert!(duration < Duration::from_secs(60), "{duration:?}");
         });
     }
 }

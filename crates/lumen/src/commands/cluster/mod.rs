@@ -10,7 +10,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
-use lumen_peer::NetworkChoice;
+use lumen_peer::placement::MIN_WRITABLE_MACHINE_COUNT;
+use lumen_peer::{NetworkChoice, PeerStatus};
 use tokio::time::{Instant, sleep};
 
 use self::manifest::Manifest;
@@ -26,6 +27,8 @@ const MAX_PEER_COUNT: i64 = 10_000;
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long `up` waits for the last holders of a range after all peers have started.
 const MISSING_HOLDER_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long `up` then waits for the voters.
+const VOTER_TIMEOUT: Duration = Duration::from_secs(15);
 const PROBLEM_POLL_INTERVAL: Duration = Duration::from_secs(5);
 const TICKET_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -221,7 +224,7 @@ async fn start_cluster(spec: ClusterSpec, peer_count: usize) -> anyhow::Result<O
     eprintln!("Waiting until every slice is complete");
     let outcome = tokio::select! {
         result = cluster.wait_until_complete(COMPLETION_TIMEOUT) => {
-            result?;
+            wait_for_voters(&cluster, &result?).await;
             if let Some(peer) = cluster.iter_running_peers().next() {
                 eprintln!("Ready. Try: lumen status --data-dir {:?}", peer.spec.data_directory);
             }
@@ -238,6 +241,20 @@ async fn start_cluster(spec: ClusterSpec, peer_count: usize) -> anyhow::Result<O
     };
     cluster.peers.drain(..).for_each(PeerProcess::detach);
     Ok(outcome)
+}
+
+/// Waits until no single peer is needed for a quorum, as far as the machines in `statuses` allow. Voters
+/// follow the complete slices with a delay. Full peers may never vote, so a timeout is no error.
+async fn wait_for_voters(cluster: &LocalCluster, statuses: &[PeerStatus]) {
+    let machine_count = BTreeSet::from_iter(statuses.iter().map(|it| &it.machine_id)).len();
+    let has_voters = |status: &PeerStatus| {
+        machine_count < 3 || status.min_voter_count >= machine_count.min(MIN_WRITABLE_MACHINE_COUNT)
+    };
+    let deadline = Instant::now() + VOTER_TIMEOUT;
+    for peer in cluster.iter_running_peers() {
+        let timeout = deadline.saturating_duration_since(Instant::now());
+        let _ = peer.wait_for_status(timeout, has_voters).await;
+    }
 }
 
 /// Returns a peer that has listed `possible_loss` for [`MISSING_HOLDER_TIMEOUT`].
