@@ -10,7 +10,7 @@ How much of the collapse in a partition is the emulation's, and how much the pro
 
 | Change | Reason | Rejected |
 |---|---|---|
-| A packet waits up to 10 ms for others with the same next hop, and carries the rest of its 40 ms. | The delay is unchanged, and a machine sends at most 100 datagrams per second and next hop. | The earlier bundles, by destination only: among 1,000 machines two packets rarely share one. |
+| A packet waits up to 10 ms for others with the same next hop, and carries the rest of its 40 ms. | The delay is unchanged, and a machine sends at most 100 batches per second and next hop, in datagrams of up to 32 kB. | The earlier bundles, by destination only: among 1,000 machines two packets rarely share one. |
 | With `--hubs`, a packet passes the hub of its source and that of its destination. | A machine has one next hop and one active tunnel, at any size. | A grid of 32 by 32 machines: 62 next hops still mean a datagram per packet (arithmetic). One level of hubs: each machine would hear from all of them. |
 | Deliveries are rounded by up to 2 ms either way. | One timer serves several packets. A lone packet is 2 ms late, never early. | |
 
@@ -32,7 +32,7 @@ Real processes, [the same command and machines](rehearsal-with-voters.md#method)
 | Restart of all: p50, p99 | 45, 78 s | 22, 38 s |
 | Write p50 before any failure | 0.38 s | 0.40 s |
 
-**Most of the collapse was the emulation's.** I had read "the kernel has 40%" as the cost of the peers' packets, and had not split it by process. Now a saturated core spends 63% in the peers, 8% in the emulation and the clients, 3% in the machine's tunnel,
+**Most of the collapse was probably the emulation's.** I had read "the kernel has 40%" as the cost of the peers' packets, and had not split it by process. Now a saturated core spends 63% in the peers, 8% in the emulation and the clients, 3% in the machine's tunnel,
 7% in kernel workers (mostly fsyncs), and 12% in the machine's own services and stolen time. A hub takes 0.3 cores for 33 machines, and 0.7 at the peak.
 
 The peers still nearly fill the cores in a partition, so that is no reason to leave their traffic as it is.
