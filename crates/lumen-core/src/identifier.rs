@@ -1,5 +1,6 @@
 //! Fixed-size identifiers and their hexadecimal text form.
 
+use std::cell::RefCell;
 use std::cmp::Ordering;
 use std::fmt;
 use std::str::FromStr;
@@ -149,11 +150,38 @@ impl IdPrefix {
 impl PeerId {
     /// The address from which the peer's slice runs clockwise.
     pub fn position(&self) -> Address {
-        read_address(blake3::hash(&self.0).as_bytes())
+        read_address(&self.get_hash_prefix())
+    }
+
+    /// The first 8 bytes of the BLAKE3 hash. Each packet and each pass over a view needs them, so they are cached.
+    pub fn get_hash_prefix(&self) -> [u8; 8] {
+        const CACHE_LENGTH: usize = 1024;
+        type CacheEntry = Option<(PeerId, [u8; 8])>;
+        thread_local!(static CACHE: RefCell<Vec<CacheEntry>> = RefCell::new(vec![None; CACHE_LENGTH]));
+        let index = read_address(&self.0) as usize % CACHE_LENGTH;
+        CACHE.with_borrow_mut(|cache| match cache[index] {
+            Some((peer_id, prefix)) if peer_id == *self => prefix,
+            _ => {
+                cache[index]
+                    .insert((*self, blake3::hash(&self.0).as_bytes().as_chunks().0[0]))
+                    .1
+            }
+        })
     }
 
     /// The key that verifies the peer's signatures.
     pub fn public_key(&self) -> PublicKey {
         PublicKey(self.0)
+    }
+}
+
+#[test]
+fn peer_ids_that_share_a_cache_entry_keep_their_own_hashes() {
+    for last_byte in [1, 1, 2, 1] {
+        let peer_id = PeerId(std::array::from_fn(|index| last_byte * (index / 31) as u8));
+        assert_eq!(
+            peer_id.get_hash_prefix(),
+            blake3::hash(&peer_id.0).as_bytes()[..8]
+        );
     }
 }

@@ -48,7 +48,7 @@ pub struct ShortId(pub [u8; 8]);
 
 impl From<PeerId> for ShortId {
     fn from(peer_id: PeerId) -> Self {
-        Self(blake3::hash(&peer_id.0).as_bytes().as_chunks().0[0])
+        Self(peer_id.get_hash_prefix())
     }
 }
 
