@@ -11,7 +11,7 @@ use crate::record::truncate_address;
 
 impl Membership {
     /// A ticket of under 300 characters. It lists this peer, unless that is behind NAT and public
-    /// peers are known, and online public peers with a long uptime; or else any other contacts.
+    /// peers are known, and online public peers with a long uptime, the first of them a neighbor; or else any other contacts.
     pub fn create_ticket(&self) -> Ticket {
         let own_address = truncate_address(self.network.transport().get_local_address());
         self.update_state(|state| {
@@ -23,6 +23,14 @@ impl Membership {
                     Reverse(route.public_uptime_seconds.map(u32::checked_ilog2))
                 });
             });
+            // Nothing monitors the routes outside the view, so all of them may be offline.
+            let neighbor_index = routes.iter().position(|route| {
+                let member = state.view.get_member(route.address.peer_id);
+                member.is_some_and(|it| !it.has_failed())
+            });
+            if let Some(index) = neighbor_index {
+                routes[..=index].rotate_right(1);
+            }
             let mut others = Vec::from_iter(routes.iter().map(|route| route.address.clone()));
             others.extend(
                 state

@@ -120,7 +120,8 @@ impl<'a> Request<'a> {
     }
 
     fn send_fragments(&self, mut attempt: u32) {
-        if self.expects_response {
+        // A user may be waiting for the very peer of a round.
+        if self.expects_response && self.delivery.allows_stream() {
             let mut silences = self.network.exchanges.silences.lock();
             match silences.admit_transmission(self.key.remote_id, attempt) {
                 Some(admitted_attempt) => attempt = admitted_attempt,
