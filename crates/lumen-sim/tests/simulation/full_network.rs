@@ -153,11 +153,17 @@ fn no_record_is_sent_to_a_peer_without_room() {
             assert!(peer.peer().store().get_bulk_room_bytes() < 2 * PAYLOAD_BYTES as u64);
         }
         // A first catch-up or spread may fill half of the headroom.
+        let get_room_bytes = |peer: &SimulatedPeer| peer.peer().store().get_voting_room_bytes();
+        let room_bytes: u64 = peers[..3].iter().map(get_room_bytes).sum();
+        let mut byte_count = 0;
         for peer in &peers[..3] {
-            let store = peer.start().await.store().clone();
+            peer.start().await;
+            let initial_bytes = sum_transfer_bytes(&peers);
             sleep(Duration::from_secs(20)).await;
-            assert!(store.get_voting_room_bytes() < 2 * PAYLOAD_BYTES as u64);
+            byte_count += sum_transfer_bytes(&peers) - initial_bytes;
+            assert!(get_room_bytes(peer) < 2 * PAYLOAD_BYTES as u64);
         }
+        assert!(byte_count <= 2 * room_bytes, "{byte_count}, {room_bytes}");
         // A restart adds catch-up, which otherwise sends records without offers.
         peers[0].start().await;
         let initial_bytes = sum_transfer_bytes(&peers);
