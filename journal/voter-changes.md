@@ -8,6 +8,8 @@ All figures are from the simulator, with the tests of `lumen-sim/tests/voters.rs
 and farther holders wait 4 to 6 s per rank. A departure then costs about 12 small changes that do not conflict, and no peer's load grows with the ring. Histories fragment at peers' positions, and coalesce when a gap is next changed:
 after 60 departures and joins among 24 peers, there are under 4 ranges per peer.
 
+That many changes saturated large networks, so [one proposer now takes many ranges](cost-of-voter-changes.md).
+
 Only the founder proposes its first successor, for the whole ring. Several proposers would each draw a lineage.
 
 ## Replacing a failed voter

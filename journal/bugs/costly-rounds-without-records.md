@@ -15,5 +15,6 @@ the difference, at about 30 B per record, while a push or another round delivers
 
 **Verdict.** Those peers did not agree, so P5 does not apply, and nothing was changed. A report shows agreement by `round_trips` of 1, not by its record counts.
 The original runs cannot be replayed, so that they had this cause is an inference.
+Such rounds now log their first difference. Among 500 and 4,000 real peers under faults, all 56 that did had found one: of 1 to 33,448 records, and of 150 at the median.
 
 **Tests.** `requested_round_stays_under_16_kilobytes_if_its_difference_arrives_from_elsewhere` covers small differences, and the simulator's checker covers agreement.
