@@ -99,7 +99,7 @@ Real processes: 200 peers on 5 cores of a busy machine, with the emulated home n
 |---|---|---|---|
 | 740a5990 | 15.6, 22.2 s | 9.3 s | 58 s |
 | 26370edd | 19.3, 31.8 s | 10.2 s | 63 s |
-NICEROW
+| The same, with compute threads at nice 10; not kept | 26.1, 29.0 s | 10.8 s | 64 s |
 
-Both are missed, because the cores are the limit. Verifying, appending and sending the records take about 22 s of CPU time, which is 4.4 s on 5 cores. Membership takes as much, and voter changes under 5%.
+These are single runs, whose differences may be noise. Both targets are missed, because the cores are the limit. Verifying, appending and sending the records take about 22 s of CPU time, which is 4.4 s on 5 cores. Membership takes as much, and voter changes under 5%.
 The target needs all work but the records' to shrink to a quarter.
