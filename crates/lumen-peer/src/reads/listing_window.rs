@@ -19,7 +19,7 @@ const MIN_WINDOW_BYTES: usize = LARGE_TARGET_BYTES;
 const MAX_UNMEASURED_WINDOW_BYTES: usize = 16 * MIN_STEP_BYTES;
 const MAX_WINDOW_BYTES: usize = 64 << 20;
 /// Bounds the memory and the connections of the running steps.
-const MAX_STEP_COUNT: usize = 256;
+const MAX_STEP_COUNT: usize = 512;
 /// After this long without a step, the peer may be on another link.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 

@@ -2,6 +2,7 @@
 
 mod comparison;
 mod coverage;
+mod filter_cache;
 mod hedging;
 mod id_summary;
 mod listing;
@@ -29,6 +30,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 pub(crate) use self::coverage::measure_coverage;
+use self::filter_cache::FilterCache;
 use self::hedging::TrialLimiter;
 pub use self::id_summary::IdSummary;
 pub(crate) use self::listing::list_records;
@@ -144,6 +146,7 @@ pub(crate) struct Reads {
     /// The holders whose response took long. Reads and listing steps ask them last.
     slow_holders: RecentPeers,
     trial_limiter: TrialLimiter,
+    filter_cache: Arc<Mutex<FilterCache>>,
     /// The last epoch in which a listing waited in vain for the neighborhood to become known.
     offline_epoch: Mutex<Option<u64>>,
     /// Scans run at most one disk job per two cores, and leave the other threads to writes and catch-up.
@@ -167,6 +170,7 @@ impl Reads {
             listing_window: ListingWindow::default(),
             slow_holders: RecentPeers::default(),
             trial_limiter: TrialLimiter::default(),
+            filter_cache: Arc::default(),
             offline_epoch: Mutex::default(),
             disk_job_permits: Semaphore::new(job_count),
             index_job_permits: Semaphore::new(job_count),

@@ -9,9 +9,11 @@ use lumen_net::MAX_BATCH_BYTES;
 use lumen_query::{Filter, MissingCounts};
 use lumen_store::{Store, StoreError};
 use lumen_sync::{IndexEntry, RegionIndex};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::Reads;
+use super::filter_cache::FilterCache;
 use super::id_summary::IdSummary;
 use super::message::{Mismatch, ScanOutcome, ScanPage, ScanRequest, ScanScope};
 use super::server::close_ballot;
@@ -137,6 +139,7 @@ fn iter_entries(index: &RegionIndex, scope: ScanScope) -> impl Iterator<Item = I
 /// Decides which index entries are candidates.
 struct CandidateSelector {
     store: Arc<Store>,
+    filter_cache: Arc<Mutex<FilterCache>>,
     /// A pending write beyond it is no candidate: this store has not voted for it, and no reader
     /// accepts it.
     omission_time: Timestamp,
@@ -147,6 +150,7 @@ impl CandidateSelector {
         let timestamp_limit = reads.membership.get_timestamp_limit();
         Self {
             store: reads.store.clone(),
+            filter_cache: reads.filter_cache.clone(),
             omission_time: reads.voting.get_omission_time(timestamp_limit),
         }
     }
@@ -246,7 +250,7 @@ impl StoreScan {
     }
 
     /// Takes as many unknown candidates as fit the response if all of them match, so that no record is
-    /// read again for the next page.
+    /// read again for the next page. Those that are known not to match are only counted.
     fn take_entries(&mut self, first_id: IdPrefix) -> Vec<IndexEntry> {
         let scope = ScanScope {
             first_id,
@@ -257,13 +261,18 @@ impl StoreScan {
         // A selective filter would otherwise need many short reads to fill a small page.
         let max_bytes =
             (self.target_bytes + self.discarded_bytes).min(MAX_BATCH_BYTES) - self.record_bytes;
+        let mut cache = (self.filter.as_ref()).map(|it| (it, self.selector.filter_cache.lock()));
+        let rejected = (cache.as_mut()).map(|(filter, cache)| cache.get_rejected_records(filter));
         for entry in iter_entries(&self.index, scope) {
             while known_ids
                 .next_if(|id| id.to_u128() < entry.id.to_u128())
                 .is_some()
             {}
-            let is_selected =
+            let is_unknown =
                 self.selector.is_candidate(&scope, &entry) && known_ids.peek() != Some(&&entry.id);
+            let cached_counts = (rejected.filter(|_| is_unknown))
+                .and_then(|rejected| rejected.get_missing_counts(&entry.id));
+            let is_selected = is_unknown && cached_counts.is_none();
             byte_count += usize::from(is_selected) * Store::get_size_bound(&entry);
             if (is_selected && byte_count > max_bytes && !entries.is_empty())
                 || (is_selected && entries.len() == self.remaining_count)
@@ -275,6 +284,9 @@ impl StoreScan {
             }
             self.visited_count += 1;
             entries.extend(is_selected.then_some(entry));
+            if let Some(counts) = cached_counts {
+                self.missing_counts.merge(counts, u32::saturating_add);
+            }
         }
         (self.next_id, self.last_id) = (None, scope.last_id);
         entries
@@ -289,13 +301,20 @@ impl StoreScan {
             (self.missing_ids).extend(ids.filter(|id| !read_ids.contains(id)));
         }
         if let Some(filter) = &self.filter {
-            let discarded = records.extract_if(.., |record| {
-                let counts = &mut self.missing_counts;
+            let mut rejected = Vec::new();
+            records.retain(|record| {
+                let mut counts = MissingCounts::default();
                 // A retraction matches every filter, because its target may have.
-                record.retraction().is_none()
-                    && !filter.match_and_count(record.payload(), record.timestamp().0, counts)
+                let is_match = record.retraction().is_some()
+                    || filter.match_and_count(record.payload(), record.timestamp().0, &mut counts);
+                if !is_match {
+                    self.discarded_bytes += record.bytes().len();
+                    self.missing_counts.merge(&counts, u32::saturating_add);
+                    rejected.push((record.id().prefix(), counts));
+                }
+                is_match
             });
-            self.discarded_bytes += discarded.map(|record| record.bytes().len()).sum::<usize>();
+            (self.selector.filter_cache.lock()).insert_records(filter, rejected);
             // Copies release the allocations that these records share with the omitted ones.
             let copy_record =
                 |record: Record| Record::decode(record.bytes().to_vec().into()).unwrap_or(record);

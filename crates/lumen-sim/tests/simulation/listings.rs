@@ -122,6 +122,37 @@ fn cost_of_each_query_follows_its_result() {
     });
 }
 
+/// The new records are backdated, and a tenth of all records lacks the filtered field.
+#[test]
+fn repeated_listing_with_a_filter_reads_only_new_records() {
+    run_simulation(8, async |simulation| {
+        simulation.set_replication(5);
+        let peers = simulation.add_peers(16).await;
+        sleep(Duration::from_secs(60)).await;
+        let reader = &peers[15];
+        let (mut known_records, mut missing_count) = (Vec::new(), 0);
+        for record_count in [9000, 900, 0] {
+            let mut records = create_records(&simulation, record_count);
+            store_records(&peers, &records);
+            store_records(&peers, &simulation.create_records(record_count / 9, 300));
+            missing_count += record_count as u32 / 9;
+            records.retain(|record| record.timestamp().0 % 100 == 0);
+            let query = ListQuery {
+                filter: create_filter("..0"),
+                ..create_query(&known_records)
+            };
+            let [read_bytes, _] =
+                measure_listing(&simulation, reader, query.clone(), &records).await;
+            let new_bytes = record_count as u64 * 10 / 9 * RECORD_BYTES;
+            assert!(read_bytes <= new_bytes * 6 / 5, "{read_bytes}");
+            let page = reader.peer().list_records(query).await.unwrap();
+            assert_eq!(page.next_cursor, None);
+            assert_eq!(page.missing_counts.0, [missing_count]);
+            known_records.extend(records);
+        }
+    });
+}
+
 /// The reader's own store is asked first, and each quorum has a voter with further records.
 #[test]
 fn records_that_the_first_holder_lacks_are_listed_from_the_others() {
