@@ -7,6 +7,7 @@ import pytest
 from conftest import run_lumen
 
 from lumen_client import AuthorKey, Cursor, Filter, ListingReport, LumenError, WithdrawnError
+from lumen_client.record import RETRACTION_VERSION
 
 
 @pytest.mark.parametrize("method", ["list_records", "read_table"])
@@ -36,6 +37,31 @@ def test_cursor_reports_each_withdrawal_once(writer, reader, tmp_path, method):
     assert writer.write_record(old).error.code == "withdrawn"
     with pytest.raises(LumenError, match="cannot withdraw"):
         AuthorKey.generate().sign_retraction(new)
+
+
+@pytest.mark.parametrize("uses_command", [False, True])
+def test_cursor_lists_a_record_that_follows_a_foreign_retraction(
+    writer, reader, data_directories, tmp_path, uses_command
+):
+    record, cursor_path = AuthorKey.generate().sign_record(b"{}"), tmp_path / "cursor"
+    target = bytes.fromhex(record.id)
+    foreign = AuthorKey.generate()._sign_content(RETRACTION_VERSION, record.timestamp_us, target)
+
+    def is_record_listed(output_name):
+        if uses_command:
+            path = tmp_path / output_name
+            run_lumen(data_directories[1], "export", "--cursor", cursor_path, "--output", path)
+            return record.id in path.read_text()
+        cursor = Cursor(cursor_path)
+        ids = [listed.id for listed in reader.list_records(cursor=cursor, report=ListingReport())]
+        cursor.save()
+        return record.id in ids
+
+    assert writer.write_record(foreign).status == "saved"
+    assert not is_record_listed("first.jsonl")
+    assert writer.write_record(record).status == "saved"
+    assert is_record_listed("second.jsonl")
+    assert not is_record_listed("third.jsonl")
 
 
 def test_peer_withdraws_only_records_of_its_own_key(writer, reader, data_directories, tmp_path):

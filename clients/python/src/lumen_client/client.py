@@ -354,11 +354,10 @@ class Client:
 def _add_retraction(record: Record, cursor: Cursor | None, report: ListingReport | None) -> None:
     if cursor is None or report is None or record.target is None:
         raise LumenError("invalid_response", f"the retraction {record.id} was not requested")
+    # Any other retraction may be by a foreign key, with a target that is written later.
     if cursor.has_saved_id(record.target):
         report.retractions.append(record)
-    cursor.add_id(record.id)
-    # No later listing then takes the target from a holder that lacks the retraction.
-    cursor.add_id(record.target)
+        cursor.add_id(record.id)
 
 
 @contextlib.contextmanager

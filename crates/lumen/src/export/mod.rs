@@ -165,11 +165,12 @@ pub async fn export_to_file(
     }
     if let Some(cursor_file) = &cursor_file {
         let ids = read_ids(&file.file, query.format)?;
+        withdrawals.retain_known_targets(cursor_file)?;
         cursor_file.prepare_update(merge_ids(
             ids,
             withdrawals.list_cursor_ids().into_iter().map(Ok),
         ))?;
-        report.withdrawn_count = withdrawals.write_list(cursor_file, &get_withdrawal_path(path))?;
+        report.withdrawn_count = withdrawals.write_list(&get_withdrawal_path(path))?;
     }
     if let Some(manifest) = &mut manifest {
         for entry in read_records(read_from_start(&file.file)?, query.format) {

@@ -41,48 +41,42 @@ impl Withdrawals {
         }));
     }
 
-    /// The ascending IDs that the cursor gains. With the target, no later export takes it from a holder
-    /// that lacks its retraction.
+    /// Keeps the retractions of the records of `cursor`, which a quorum has confirmed. Any other may be
+    /// by a foreign key, with a target that is written later, so each export lists it again.
+    pub fn retain_known_targets(&mut self, cursor: &CursorFile) -> anyhow::Result<()> {
+        self.0.sort_by_key(|withdrawal| withdrawal.target);
+        let mut remainder = std::mem::take(&mut self.0).into_iter().peekable();
+        let mut ids = cursor.read_ids()?;
+        while remainder.peek().is_some()
+            && let Some(id) = ids.next().transpose()?
+        {
+            while let Some(withdrawal) = remainder.next_if(|it| it.target.prefix() <= id) {
+                (self.0).extend((withdrawal.target.prefix() == id).then_some(withdrawal));
+            }
+        }
+        Ok(())
+    }
+
+    /// The ascending IDs of the retractions.
     pub fn list_cursor_ids(&self) -> Vec<IdPrefix> {
-        let ids = self
-            .0
-            .iter()
-            .flat_map(|it| [it.retraction_id, it.target.prefix()]);
-        let mut ids = Vec::from_iter(ids);
+        let mut ids = Vec::from_iter(self.0.iter().map(|it| it.retraction_id));
         ids.sort_unstable();
-        ids.dedup();
         ids
     }
 
-    /// Durably adds the withdrawn records of `cursor` to the CSV file at `path`, unless there are none. Returns
+    /// Durably adds the withdrawn records to the CSV file at `path`, unless there are none. Returns
     /// their number.
-    pub fn write_list(mut self, cursor: &CursorFile, path: &Path) -> anyhow::Result<u64> {
+    pub fn write_list(self, path: &Path) -> anyhow::Result<u64> {
         if self.0.is_empty() {
             return Ok(0);
         }
-        self.0.sort_by_key(|withdrawal| withdrawal.target);
-        let (mut remainder, mut writer, mut count) = (&self.0[..], None, 0);
-        for id in cursor.read_ids()? {
-            let id = id?;
-            let has_id = |it: &&Withdrawal| it.target.prefix() == id;
-            remainder = &remainder[remainder
-                .iter()
-                .take_while(|it| it.target.prefix() < id)
-                .count()..];
-            count += u64::from(remainder.first().filter(has_id).is_some());
-            for withdrawal in remainder.iter().take_while(has_id) {
-                let writer = match &mut writer {
-                    Some(writer) => writer,
-                    None => writer.insert(open_list(path)?),
-                };
-                writer.serialize((withdrawal.target, withdrawal.successor, withdrawal.author))?;
-            }
+        let mut writer = open_list(path)?;
+        for withdrawal in &self.0 {
+            writer.serialize((withdrawal.target, withdrawal.successor, withdrawal.author))?;
         }
-        if let Some(mut writer) = writer {
-            writer.flush()?;
-            sync_file(writer.get_ref())?;
-        }
-        Ok(count)
+        writer.flush()?;
+        sync_file(writer.get_ref())?;
+        Ok(self.0.chunk_by(|a, b| a.target == b.target).count() as u64)
     }
 }
 
