@@ -21,7 +21,7 @@ the layout of the public peers varies between them. Each gain is therefore read 
 | The senior holders are asked for their sketches while the histories are fetched. Their ballots omit the histories. | The sketches of voters behind NAT | 525 ms | 450 ms |
 | The histories come from a public holder, also if it has not responded yet | Their request, without UDP | 170 ms | 90 ms |
 | Later requests have up to 100 sketches, sized from the first responses | A moved unit of `ordinary_week`, from its start to its first batch; direct, and forwarded | 185, 370 ms | 140, 210 ms |
-| The same for the rest of a preempted unit, from its announced count | The parts of a unit of `peak_week`, without UDP | 1.0 to 1.5 s | 0.5 to 0.8 s |
+| The same for the rest of a preempted unit, from its announced count | A part of a unit of `peak_week`, without UDP; medians of 72 and 320 | 0.68 s | 0.46 s |
 | Before the first response, units are reserved for the public holders that are being dialed | Units of the first connected holder of three | 16 | 6 |
 | A round excludes the records that were fetched from voters. Uploading them had delayed the source's summary. | The end of a late, forwarded unit | 70 to 105 ms | 10 ms |
 | Ballots that arrive together share one listing of the voters; a voter's missing records are looked up among the last ones received | From the end of the transfer to `complete`, `ordinary_week` | 35 to 55 ms | 7 to 13 ms |
