@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::driver::Driver;
 use super::tcp_bundle::{Bundle, BundleHandler, JOIN_MARKER, Outgoing, Token};
 use super::tcp_setup::{
-    AUXILIARY_SEGMENT_BYTES, MIN_SEGMENT_BYTES, PRIMARY_SEGMENT_BYTES, SEGMENTS_PER_TURN,
+    AUXILIARY_SEGMENT_BYTES, JoinKind, MIN_SEGMENT_BYTES, PRIMARY_SEGMENT_BYTES, SEGMENTS_PER_TURN,
     accept_join, configure_stream, connect_stream, request_join,
 };
 use super::udp::canonicalize_address;
@@ -29,6 +29,8 @@ const SETUP_TIMEOUT: Duration = Duration::from_secs(4);
 /// A second attempt to connect starts after this long, because TCP repeats a lost one only after 1 s.
 const CONNECT_HEDGE_DELAY: Duration = Duration::from_millis(250);
 const AUXILIARY_CONNECTIONS_PER_LINK: usize = 7;
+/// With the primary connection, their initial windows hold the largest usual view.
+const IMMEDIATE_CONNECTIONS_PER_LINK: usize = 2;
 /// Exceeds the lifetime of a route.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_OUTGOING_LINKS: usize = 256;
@@ -251,10 +253,16 @@ impl Driver {
                     return Ok(());
                 };
                 let address = link.remote_address();
+                let (kind, segment_bytes) = match index {
+                    ..IMMEDIATE_CONNECTIONS_PER_LINK => {
+                        (JoinKind::Immediate, self.tcp_links.lock().segment_bytes)
+                    }
+                    IMMEDIATE_CONNECTIONS_PER_LINK => (JoinKind::Probe, AUXILIARY_SEGMENT_BYTES),
+                    _ => (JoinKind::AfterProbe, AUXILIARY_SEGMENT_BYTES),
+                };
                 let setup = async {
-                    let stream =
-                        connect_stream(self.bound_address, address, AUXILIARY_SEGMENT_BYTES);
-                    request_join(stream.await?, token, index == 0, &has_full_mtu).await
+                    let stream = connect_stream(self.bound_address, address, segment_bytes);
+                    request_join(stream.await?, token, kind, &has_full_mtu).await
                 };
                 match timeout(SETUP_TIMEOUT, setup).await {
                     Ok(Ok(stream)) => run_auxiliary(bundle, stream).await,

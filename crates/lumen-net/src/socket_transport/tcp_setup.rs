@@ -31,15 +31,26 @@ pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     TcpListener::from_std(socket.into())
 }
 
-/// The dialer's part of the setup of an auxiliary connection. The one with `is_probe` exchanges a full
-/// segment and then sets `has_full_mtu`, for which all wait.
+/// When an auxiliary connection may carry packets. It is the first byte of the padding.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum JoinKind {
+    /// Has the segment size of the primary connection, and so can already carry the first response.
+    Immediate,
+    /// Exchanges a full segment.
+    Probe,
+    /// Waits for the probe.
+    AfterProbe,
+}
+
+/// The dialer's part of the setup of an auxiliary connection. The probe sets `has_full_mtu`.
 pub(super) async fn request_join(
     mut stream: TcpStream,
     token: Token,
-    is_probe: bool,
+    kind: JoinKind,
     has_full_mtu: &watch::Sender<bool>,
 ) -> io::Result<TcpStream> {
-    let mut padding = vec![0; if is_probe { AUXILIARY_SEGMENT_BYTES } else { 1 }];
+    let is_probe = kind == JoinKind::Probe;
+    let mut padding = vec![kind as u8; if is_probe { AUXILIARY_SEGMENT_BYTES } else { 1 }];
     let length = (padding.len() as u16).to_be_bytes();
     let request = [&JOIN_MARKER.to_be_bytes()[..], &token, &length, &padding].concat();
     stream.write_all(&request).await?;
@@ -47,18 +58,22 @@ pub(super) async fn request_join(
     if is_probe {
         has_full_mtu.send_replace(true);
     }
-    has_full_mtu.subscribe().wait_for(|it| *it).await.ok();
-    stream.write_u8(0).await?;
+    if kind != JoinKind::Immediate {
+        has_full_mtu.subscribe().wait_for(|it| *it).await.ok();
+        stream.write_u8(0).await?;
+    }
     Ok(stream)
 }
 
-/// Echoes the padding that follows the token, and waits for the dialer's confirmation.
+/// Echoes the padding that follows the token, and waits for the dialer's confirmation if one follows.
 pub(super) async fn accept_join(mut stream: TcpStream) -> io::Result<TcpStream> {
     let (mut buffer, length) = ([0; AUXILIARY_SEGMENT_BYTES], stream.read_u16().await?);
     let padding = (buffer.get_mut(..length.into())).ok_or(io::ErrorKind::InvalidData)?;
     stream.read_exact(padding).await?;
     stream.write_all(padding).await?;
-    stream.read_u8().await?;
+    if padding != [JoinKind::Immediate as u8] {
+        stream.read_u8().await?;
+    }
     Ok(stream)
 }
 
@@ -94,4 +109,28 @@ pub(super) async fn connect_stream(
     let stream = socket.connect(address).await?;
     configure_stream(&stream);
     Ok(stream)
+}
+
+#[tokio::test]
+async fn only_an_immediate_connection_is_accepted_before_the_probe_has_passed() {
+    for kind in [JoinKind::Immediate, JoinKind::AfterProbe] {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = TcpStream::connect(listener.local_addr().unwrap()).await;
+        let (mut server, _) = listener.accept().await.unwrap();
+        let has_full_mtu = watch::Sender::new(false);
+        let mut joining = std::pin::pin!(async {
+            let accept = async {
+                server.read_exact(&mut [0; 2 + size_of::<Token>()]).await?;
+                accept_join(server).await
+            };
+            let request = request_join(client.unwrap(), Token::default(), kind, &has_full_mtu);
+            tokio::try_join!(request, accept).is_ok()
+        });
+        if kind == JoinKind::AfterProbe {
+            let delay = std::time::Duration::from_millis(50);
+            assert!(tokio::time::timeout(delay, &mut joining).await.is_err());
+            has_full_mtu.send_replace(true);
+        }
+        assert!(joining.await);
+    }
 }
