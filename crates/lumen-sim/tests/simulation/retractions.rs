@@ -2,12 +2,16 @@
 
 use std::time::Duration;
 
-use lumen_core::{Record, RecordError, RecordId, Retraction, SecretKey, VerifiedRecord};
+use lumen_core::{
+    AddressRange, ChunkState, Record, RecordError, RecordId, Retraction, SecretKey, Slice,
+    VerifiedRecord,
+};
 use lumen_peer::reads::{ListQuery, ReadError};
 use lumen_peer::writes::WriteStatus;
-use lumen_sim::{Direction, SimulatedPeer, Simulation, run_simulation};
+use lumen_sim::{Direction, LinkProfile, SimulatedPeer, Simulation, run_simulation};
 use tokio::time::sleep;
 
+use crate::catch_up::append_records;
 use crate::own_records::{get_write_status, start_ring, write_pending_records};
 
 const ERASURE_TIMEOUT: Duration = Duration::from_mins(10);
@@ -222,5 +226,80 @@ fn withdrawn_record_is_unavailable_without_a_quorum() {
         let result = peers[0].peer().read_record(records[0].id()).await;
         assert_eq!(result, Err(ReadError::Unavailable));
         assert_withdrawn(&peers[8], &retractions).await;
+    });
+}
+
+/// Returns the time until a peer is complete that has missed 2,000 records, of which `retraction_count` withdraw its own.
+fn measure_catch_up(seed: u64, retraction_count: usize) -> Duration {
+    run_simulation(seed, async |simulation| {
+        simulation
+            .network()
+            .set_default_link_profile(LinkProfile::HOME);
+        let peers = simulation.add_peers(11).await;
+        let [records, retractions] = create_pairs(&simulation, 2000);
+        append_records(&peers, &records);
+        peers[10].kill();
+        sleep(Duration::from_secs(120)).await;
+        let mut missing = simulation.create_records(2000, 100);
+        missing[..retraction_count].clone_from_slice(&retractions[..retraction_count]);
+        append_records(&peers[..10], &missing);
+        let started_at = simulation.get_elapsed_time();
+        let mut slices = peers[10].start().await.watch_slice();
+        let is_complete = |slice: &Slice| {
+            slice.get_lowest_state(AddressRange::FULL) == Some(ChunkState::Complete)
+        };
+        slices.wait_for(is_complete).await.unwrap();
+        assert_eq!(peers[10].count_missing_records(&missing), 0);
+        assert_eq!(peers[10].count_missing_records(&records), retraction_count);
+        simulation.get_elapsed_time() - started_at
+    })
+}
+
+#[test]
+fn catch_up_does_not_upload_the_records_that_it_finds_withdrawn() {
+    let [ordinary, with_retractions] = [0, 2000].map(|count| measure_catch_up(1, count));
+    assert!(
+        with_retractions < ordinary * 5 / 4,
+        "{with_retractions:?} against {ordinary:?}"
+    );
+}
+
+#[test]
+fn running_author_erases_within_a_day_what_another_peer_has_withdrawn() {
+    run_simulation(6, async |simulation| {
+        simulation.set_replication(5);
+        let peers = simulation.add_peers(8).await;
+        sleep(Duration::from_secs(1200)).await;
+        let [records, retractions] = create_pairs(&simulation, 30);
+        peers[7].save_records(&records).await;
+        sleep(ERASURE_TIMEOUT).await;
+        peers[1].save_records(&retractions).await;
+        sleep(ERASURE_TIMEOUT).await;
+        assert!(records.iter().any(|it| peers[7].has_record(it.id())));
+        sleep(Duration::from_hours(24)).await;
+        wait_for_erasure(&simulation, &records).await;
+    });
+}
+
+#[test]
+fn repeated_import_is_erased_although_its_first_audit_meets_a_holder_that_lags() {
+    run_simulation(7, async |simulation| {
+        let (_, peers) = start_ring(&simulation).await;
+        let [records, retractions] = create_pairs(&simulation, 60);
+        for peer in peers.iter().step_by(2) {
+            let mut held = retractions.clone();
+            held.retain(|it| peer.peer().get_status().slice.contains(it.address()));
+            append_records(std::slice::from_ref(peer), &held);
+        }
+        // The audits of the peers are spread over their interval, so some come before the next gossip.
+        let import_records = async |peer: &SimulatedPeer| {
+            let request = Vec::from_iter(records.iter().map(|it| it.bytes().clone()));
+            peer.peer()
+                .write_records(request, ERASURE_TIMEOUT)
+                .await
+                .unwrap();
+        };
+        futures::future::join_all(peers.iter().map(import_records)).await;
+        wait_for_erasure(&simulation, &records).await;
     });
 }
