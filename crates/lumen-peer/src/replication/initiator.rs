@@ -359,19 +359,15 @@ impl Initiator<'_> {
         &self,
         initiate: impl FnOnce(RoundInput, RoundOptions) -> (Round, Vec<u8>) + Send + 'static,
     ) -> (Round, Bytes) {
-        let mut input = create_round_input(
+        let input = create_round_input(
             self.replication,
             self.range,
             self.purpose,
             self.ballot_request,
         );
-        if self.purpose == Purpose::CatchUp {
-            // The source may await their push. An upload would delay its summary by a round trip.
-            input.recent_arrivals = self.replication.fetches.list_stored_ids();
-        }
         let options = RoundOptions {
             salt: self.replication.environment.with_rng(|rng| rng.random()),
-            excludes_recent_arrivals: matches!(self.purpose, Purpose::Gossip | Purpose::CatchUp),
+            excludes_recent_arrivals: self.purpose == Purpose::Gossip,
         };
         let (round, message) = self
             .replication

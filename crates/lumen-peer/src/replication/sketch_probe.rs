@@ -109,7 +109,7 @@ impl SharedFetches {
     }
 
     /// The records that the running collects have fetched or identified.
-    pub fn list_stored_ids(&self) -> Vec<IdPrefix> {
+    fn list_stored_ids(&self) -> Vec<IdPrefix> {
         let get_id = |state: &FetchState| match state {
             FetchState::Stored(id) => Some(*id),
             _ => None,

@@ -293,20 +293,6 @@ fn small_units_of_a_silent_source_move_after_two_response_times() {
 }
 
 #[test]
-fn units_that_await_the_own_uplink_are_not_repeated() {
-    run_simulation(33, async |simulation| {
-        let fixture = Fixture::create(simulation, 2000).await;
-        fixture.returning.start().await.set_paused(true);
-        let exclusive = fixture.simulation.create_records(2000, 4000);
-        append_records(std::slice::from_ref(&fixture.returning), &exclusive);
-        let peer = fixture.returning.start().await;
-        fixture.wait_for_catch_up().await;
-        let status = peer.get_status().sync;
-        assert!(status.records_sent < 2100, "{status:?}");
-    });
-}
-
-#[test]
 fn restart_resumes_from_the_disk() {
     run_simulation(4, async |simulation| {
         let fixture = Fixture::create(simulation, LARGE_RECORD_COUNT / 2).await;

@@ -120,10 +120,6 @@ impl DifferenceSample {
         }
         let record_count =
             (self.estimate_missing_count(range) as u64).saturating_sub(received_count);
-        self.estimate_uplink_time(record_count)
-    }
-
-    pub fn estimate_uplink_time(&self, record_count: u64) -> Duration {
         let byte_count: u64 = self.deliveries.values().map(|it| it.1).sum();
         let record_bytes = match self.received_count {
             0 => DEFAULT_RECORD_BYTES,

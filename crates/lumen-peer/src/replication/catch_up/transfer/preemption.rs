@@ -38,10 +38,6 @@ const SLOW_SOURCE_FACTOR: u32 = 3;
 /// That holds for any number of active sources, because many slow ones fill no downlink.
 const OUTLIER_FACTOR: u32 = 8;
 const OUTLIER_MARGIN: Duration = Duration::from_secs(5);
-/// A home uplink is this many times slower than its downlink.
-const UPLINK_SLOWDOWN: u64 = 5;
-/// Fewer records cross an uplink within a round trip.
-const MIN_UPLOAD_COUNT: u64 = 64;
 /// The download limiter delays reads for up to this long after a burst.
 const MAX_THROTTLE_DURATION: Duration = Duration::from_secs(30);
 
@@ -84,13 +80,6 @@ impl Transfer<'_> {
         let response_time = (self.response_times.get(self.response_times.len() / 2))
             .map(|time| *time + self.replication.network.get_queuing_delay());
         let sample = self.sample_difference();
-        let sent_counts =
-            (self.running.iter()).map(|unit| unit.monitor.get_progress().records_sent);
-        let finished_counts = self
-            .finished
-            .iter()
-            .map(|it| it.outcome.report.records_sent);
-        let upload_time = 2 * sample.estimate_uplink_time(sent_counts.chain(finished_counts).sum());
         let downlink_time = self.estimate_downlink_time();
         let busy_ids = self.list_busy_sources(restart_time);
         let stall_factor = if self.count_active_sources() >= FULL_DOWNLINK_SOURCE_COUNT {
@@ -140,13 +129,7 @@ impl Transfer<'_> {
                 sample.estimate_transfer_time(unit.range, progress.records_received);
             let (mut stall_threshold, mut straggler_age) = (threshold, straggler_age);
             let is_small = sample.estimate_transfer_time(unit.range, 0) < RESTART_MARGIN;
-            // It awaits the own uplink, which another source would not change.
-            let is_uploading = progress.records_sent
-                > MIN_UPLOAD_COUNT.max(progress.records_received / UPLINK_SLOWDOWN)
-                && !is_outlier(unit);
-            if is_uploading {
-                (stall_threshold, straggler_age) = (threshold + upload_time, None);
-            } else if !is_small && is_ending(&progress, restart_time) {
+            if !is_small && is_ending(&progress, restart_time) {
                 straggler_age = None;
             } else if let Some(response_time) = response_time.filter(|_| is_small) {
                 let response_time = response_time * unit.hop_count;
@@ -173,10 +156,7 @@ impl Transfer<'_> {
                         .min(part_count)
                         .min(1 + progress.remaining_count as usize),
                 );
-            } else if remaining_wait > downlink_time + threshold
-                && has_fast_idle_source
-                && !is_uploading
-            {
+            } else if remaining_wait > downlink_time + threshold && has_fast_idle_source {
                 slowest = slowest.max(Some((remaining_wait, index, idle_count)));
             }
         }
