@@ -4,7 +4,6 @@
 //! selects among offered IDs. The receiver never waits for the sender, only for local work that
 //! does not depend on the network, so two sides that both send cannot deadlock.
 
-mod append_pacer;
 mod offer_window;
 mod offers;
 mod receiver;
@@ -55,7 +54,6 @@ pub(super) struct SharedResources {
     ingest_bytes: Arc<Semaphore>,
     encode_jobs: Semaphore,
     discovery_jobs: Semaphore,
-    append_pacer: append_pacer::AppendPacer,
     claims: offers::Claims,
     verification_queue: verification::VerificationQueue,
     reserved_bytes: Arc<AtomicU64>,
@@ -67,7 +65,6 @@ impl Default for SharedResources {
             ingest_bytes: Arc::new(Semaphore::new(MAX_INGEST_BYTES)),
             encode_jobs: Semaphore::new(MAX_ENCODE_JOBS),
             discovery_jobs: Semaphore::new(MAX_DISCOVERY_JOBS),
-            append_pacer: Default::default(),
             claims: offers::Claims::default(),
             verification_queue: Default::default(),
             reserved_bytes: Arc::default(),

@@ -9,9 +9,9 @@ use lumen_net::{BatchDecoder, FrameReceiver, MAX_BATCH_BYTES, MAX_FRAME_BYTES};
 use lumen_sync::Round;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
+use super::Session;
 use super::offers::compute_cost;
 use super::send_queue::MAX_OFFER_ID_COUNT;
-use super::{MAX_INGEST_BYTES, Session};
 use crate::ingest::IngestedRecord;
 use crate::replication::SyncError;
 use crate::replication::frame::{Batch, Frame, Offer, Purpose, Summary};
@@ -29,7 +29,7 @@ pub(super) async fn receive_frames(
 ) -> Result<(Summary, u32), SyncError> {
     let mut offer_sender = Some(offer_sender);
     let (mut remote_summary, mut transfer) = (None, None);
-    let (mut decoder, mut _announcement) = (BatchDecoder::default(), None);
+    let mut decoder = BatchDecoder::default();
     let (mut message_count, mut has_offers) = (0, false);
     let needs_selection =
         session.send_queue.lock().uses_offers() && session.purpose != Purpose::Handoff;
@@ -75,8 +75,6 @@ pub(super) async fn receive_frames(
                 if session.purpose == Purpose::CatchUp {
                     let times = &session.replication.activity_times;
                     transfer.get_or_insert_with(|| times.start_activity(Activity::Transfer));
-                    let pacer = &session.resources().append_pacer;
-                    _announcement = (batch.remaining_count > 0).then(|| pacer.announce_records());
                 }
                 let record_count = batch.record_count as usize;
                 tracing::trace!(range = ?session.ranges[0], record_count, batch.remaining_count, "received a batch");
@@ -184,11 +182,6 @@ async fn ingest_batch(
     let forgery = verified
         .iter()
         .find_map(|result| result.as_ref().err().cloned());
-    if session.purpose == Purpose::CatchUp {
-        let resources = session.resources();
-        let is_memory_low = resources.ingest_bytes.available_permits() < MAX_INGEST_BYTES / 2;
-        resources.append_pacer.wait_for_commit(is_memory_low).await;
-    }
     let append = (replication.ingest).accept_records(verified, session.get_ingest_source());
     let result = times.run_activity(Activity::Fsync, append).await;
     session.resources().claims.release_ids(&ids);
