@@ -8,6 +8,7 @@ use rand::seq::SliceRandom;
 use crate::Membership;
 use crate::public_contacts::FIRST_PUBLIC_SEEDS;
 use crate::record::truncate_address;
+use crate::view::Liveness;
 
 impl Membership {
     /// A ticket of under 300 characters. It lists this peer, unless that is behind NAT and public
@@ -26,7 +27,7 @@ impl Membership {
             // Nothing monitors the routes outside the view, so all of them may be offline.
             let neighbor_index = routes.iter().position(|route| {
                 let member = state.view.get_member(route.address.peer_id);
-                member.is_some_and(|it| !it.has_failed())
+                member.is_some_and(|it| it.liveness == Liveness::Alive)
             });
             if let Some(index) = neighbor_index {
                 routes[..=index].rotate_right(1);

@@ -295,3 +295,24 @@ fn restart_of_all_peers_asks_few_peers_beyond_the_former_neighbors() {
         assert!(nearest_count / 200 < 100, "{nearest_count} requests");
     });
 }
+
+#[test]
+fn ticket_has_an_online_contact_after_the_oldest_peers_have_left() {
+    run_test(async |simulation| {
+        let mut ring = create_home_ring(&simulation, 80).await;
+        sleep_seconds(200).await;
+        ring.add_peers(80, Duration::from_secs(10)).await;
+        sleep_seconds(20).await;
+        for peer in &ring.peers[..80] {
+            peer.membership.announce_departure().await;
+            peer.process.kill();
+        }
+        sleep_seconds(10).await;
+        let online_peers = ring.list_online_peers();
+        for peer in &online_peers {
+            let ticket = peer.membership.create_ticket();
+            let is_online = |peer_id| online_peers.iter().any(|it| it.peer_id() == peer_id);
+            assert!(ticket.contacts.iter().any(|it| is_online(it.peer_id)));
+        }
+    });
+}
