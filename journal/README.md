@@ -11,7 +11,7 @@ time, so its mechanisms and figures may have been replaced. The [manual](../docs
 | Inferred completeness, **replaced** by [voter quorums](voter-quorums.md) | [completeness-state-machine](completeness-state-machine.md), [lagging-stores](lagging-stores.md), [catch-up-completeness](catch-up-completeness.md), [completeness-and-absence](completeness-and-absence.md), [outdated-stores](outdated-stores.md), [store-lineage](store-lineage.md), [handoff-announcements](handoff-announcements.md) |
 | Placement and repair | [slices-under-quorums](slices-under-quorums.md), [saturation-collapse](saturation-collapse.md), [room-for-votes](room-for-votes.md), [confirmations-of-full-holders](confirmations-of-full-holders.md), [slices-and-handoff](slices-and-handoff.md), [slice-hysteresis](slice-hysteresis.md), [repair-queue](repair-queue.md), [author-audit](author-audit.md), [full-network](full-network.md), [fault-recovery](fault-recovery.md) |
 | Writes, reads and load | [write-path](write-path.md), [direct-writes](direct-writes.md), [write-obstacles](write-obstacles.md), [quorum-writes](quorum-writes.md), [cheap-requests](cheap-requests.md), [writes-in-a-partition](writes-in-a-partition.md), [cost-of-a-write](cost-of-a-write.md), [faults-of-merged-changes](faults-of-merged-changes.md), [read-path](read-path.md), [quorum-reads](quorum-reads.md), [load-controller](load-controller.md), [overload](overload.md) |
-| Membership and time | [neighborhood](neighborhood.md), [skip-graph](skip-graph.md), [routing](routing.md), [rejoining](rejoining.md), [join-cost](join-cost.md), [probe-scheduler](probe-scheduler.md), [evicted-contacts](evicted-contacts.md), [ring-merge](ring-merge.md), [second-ring](second-ring.md), [network-time](network-time.md), [network-time-votes](network-time-votes.md), [suspend](suspend.md) |
+| Membership and time | [neighborhood](neighborhood.md), [skip-graph](skip-graph.md), [membership-budget](membership-budget.md), [routing](routing.md), [rejoining](rejoining.md), [join-cost](join-cost.md), [probe-scheduler](probe-scheduler.md), [evicted-contacts](evicted-contacts.md), [ring-merge](ring-merge.md), [second-ring](second-ring.md), [network-time](network-time.md), [network-time-votes](network-time-votes.md), [suspend](suspend.md) |
 | Transport and NAT | [transport](transport.md), [nat-transport](nat-transport.md), [tcp-links](tcp-links.md), [transfer-start](transfer-start.md), [link-shares](link-shares.md), [home-network](home-network.md), [exchanges](exchanges.md), [datagram-budget](datagram-budget.md), [relay](relay.md), [send-buffers](send-buffers.md), [stream-response-times](stream-response-times.md), [wire-evolution](wire-evolution.md) |
 | Storage | [store-log-format](store-log-format.md), [store-open-time](store-open-time.md), [parallel-indexing](parallel-indexing.md), [full-disk](full-disk.md), [write-status-after-damage](write-status-after-damage.md), [file-system-faults](file-system-faults.md), [author-tags](author-tags.md) |
 | Corrections | [retractions](retractions.md) |
