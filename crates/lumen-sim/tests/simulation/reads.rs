@@ -2,7 +2,7 @@
 
 pub mod pending_writes;
 pub mod silent_holders;
-mod slow_links;
+pub mod slow_links;
 
 use std::time::Duration;
 

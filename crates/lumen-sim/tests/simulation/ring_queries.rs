@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep};
 use crate::listings::{
     create_filter, create_query, create_records, measure_listing, store_records,
 };
+use crate::reads::slow_links::assert_listing_is_whole;
 
 /// Returns the duration and the reader's bytes of a listing by author, by filter, of new records and
 /// of all records.
@@ -54,6 +55,9 @@ fn measure_queries(peer_count: usize) -> Vec<(Duration, u64)> {
             );
             results.push((duration, wire_bytes));
         }
+        let (reader, started_at) = (&peers[peer_count / 2], Instant::now());
+        assert_listing_is_whole(reader, &all_records).await;
+        println!("all, in concurrent ranges: {:.1?}", started_at.elapsed());
         results
     })
 }

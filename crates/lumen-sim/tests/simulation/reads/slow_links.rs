@@ -78,7 +78,7 @@ async fn list_concurrently(reader: &SimulatedPeer) -> (Vec<RecordId>, Vec<Addres
     (ids.concat(), ranges.concat())
 }
 
-async fn assert_listing_is_whole(reader: &SimulatedPeer, records: &[VerifiedRecord]) {
+pub async fn assert_listing_is_whole(reader: &SimulatedPeer, records: &[VerifiedRecord]) {
     let (ids, uncovered_ranges) = list_concurrently(reader).await;
     assert_eq!((ids.len(), uncovered_ranges), (records.len(), Vec::new()));
     assert!(ids == get_sorted_ids(records));
