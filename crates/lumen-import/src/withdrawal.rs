@@ -125,7 +125,12 @@ impl Targets {
             .with_min_len(MIN_ROWS_PER_JOB)
             .filter_map(hash_row);
         let hashes: Vec<_> = rows.flatten_iter().collect();
-        self.withdrawn_rows.hashes.extend(hashes);
+        let target_hashes = records
+            .iter()
+            .map(|it| WithdrawnRows::hash_target(it.id().prefix()));
+        self.withdrawn_rows
+            .hashes
+            .extend(hashes.into_iter().chain(target_hashes));
         self.withdrawals
             .extend(records.iter().map(|record| Withdrawal {
                 target: record.id(),

@@ -32,6 +32,8 @@ pub struct ImportPlan {
     pub exposed_indexes: Vec<usize>,
     /// With `--replace`: the records to withdraw, each with the index of the row that corrects it.
     pub withdrawals: Vec<(PublishedRow, Option<usize>)>,
+    /// The hashes of the withdrawn records whose rows this peer does not remember.
+    pub unknown_target_hashes: Vec<u64>,
     /// With `--replace`: the record of each published row.
     pub record_ids: Vec<Option<RecordId>>,
     /// The records of the dataset that the file lacks, and that stay.
@@ -69,7 +71,10 @@ impl Comparison<'_> {
             .map(|row| row.get_id())
             .chain(samples.map(|entry| *entry.0));
         let owners = self.datasets.find_owners(&ids.collect())?;
-        let mut plan = ImportPlan::default();
+        let mut plan = ImportPlan {
+            unknown_target_hashes: self.find_unknown_targets(&published.withdrawn_ids),
+            ..ImportPlan::default()
+        };
         let mut missing_rows = Vec::new();
         let mut rows = std::mem::take(&mut published.rows);
         let row_count = rows.len();

@@ -32,6 +32,7 @@ impl Comparison<'_> {
         .or(self.ask_about_copy(plan))
         .or(self.ask_about_withheld_rows(plan))
         .or(self.ask_about_withdrawn_rows(plan))
+        .or(self.ask_about_unknown_withdrawals(plan))
         .or(self.ask_about_included_rows(plan))
         .or(self.ask_about_included_values(plan))
         .or(self.ask_about_changes(plan)?)

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use super::identity::RowIdentity;
 use super::{Comparison, FileRows, ImportPlan};
-use crate::datasets::{Dataset, MISSING_ROWS, WITHDRAWN_ROWS, WITHHELD_ROWS, WithdrawnRows};
-use crate::{Question, QuestionKind, SOURCE_COLUMN, format_names};
+use crate::datasets::{Dataset, IdSet, MISSING_ROWS, WITHDRAWN_ROWS, WITHHELD_ROWS, WithdrawnRows};
+use crate::{Question, QuestionKind, SOURCE_COLUMN, format_count, format_names};
 
 impl FileRows<'_> {
     /// For each dropped private row: the hash of its cells, its digest without its mark, and its key.
@@ -84,6 +84,33 @@ impl Comparison<'_> {
         (!indexes.is_empty() && !settings.is_forgotten(WITHDRAWN_ROWS)).then_some(question)
     }
 
+    pub(super) fn find_unknown_targets(&self, ids: &IdSet) -> Vec<u64> {
+        let hashes = ids.iter().copied().map(WithdrawnRows::hash_target);
+        hashes
+            .filter(|hash| !self.withdrawn_rows.hashes.contains(hash))
+            .collect()
+    }
+
+    /// After a restore of the key or of a disk, any new row may be one that was withdrawn.
+    pub(super) fn ask_about_unknown_withdrawals(&self, plan: &ImportPlan) -> Option<Question> {
+        let (settings, target_count) = (self.file_rows.settings, plan.unknown_target_hashes.len());
+        if target_count == 0 || settings.is_forgotten(WITHDRAWN_ROWS) {
+            return None;
+        }
+        let indexes = Vec::from_iter(plan.iter_new_indexes());
+        let message = format!(
+            "your key has withdrawn {} that this peer does not remember, so this import may publish such a row again among {}",
+            format_count(target_count, "record"),
+            self.describe_rows(&indexes)
+        );
+        let label = "Publish the new rows, once each withdrawn row is omitted or deleted";
+        let question = QuestionKind::PrivateData
+            .ask(message)
+            .with_input("Omit the withdrawn rows", "skip_lines", "LINE,...")
+            .with_choice(label, "forget", settings.extend_forget_list(WITHDRAWN_ROWS));
+        (!indexes.is_empty()).then_some(question)
+    }
+
     /// Durably forgets the rows that `plan` publishes, and remembers those that it withdraws.
     pub fn update_withdrawn_rows(&self, plan: &ImportPlan) -> std::io::Result<()> {
         let settings = self.file_rows.settings;
@@ -97,7 +124,11 @@ impl Comparison<'_> {
         {
             rows.hashes.remove(&hash);
         }
+        if settings.is_forgotten(WITHDRAWN_ROWS) {
+            rows.hashes.extend(&plan.unknown_target_hashes);
+        }
         for (row, successor) in &plan.withdrawals {
+            rows.hashes.insert(WithdrawnRows::hash_target(row.get_id()));
             let key = row.key.filter(|_| successor.is_none());
             rows.hashes.extend(WithdrawnRows::hash_row(
                 row.digest,

@@ -3,6 +3,8 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use lumen_core::IdPrefix;
+
 use crate::comparison::hash_value;
 use crate::files::{read_optional_file, replace_file};
 
@@ -35,6 +37,11 @@ impl WithdrawnRows {
         key.map(|key| hash_value((dataset_tag, key)))
             .into_iter()
             .chain([digest])
+    }
+
+    /// Marks the row of the withdrawn record `id` as remembered, or as asked about.
+    pub fn hash_target(id: IdPrefix) -> u64 {
+        hash_value(id.to_u128())
     }
 
     /// Blocks until the hashes are durable. The caller holds the import lock.

@@ -264,7 +264,8 @@ impl Catalog {
     fn account_for_record(&mut self, id: IdPrefix, location: Location, previous: Option<Location>) {
         if let Some(previous) = previous {
             self.release_record(&id, previous);
-            if location.origin() == Origin::Replica {
+            // The erasure of a later frame would be a tombstone of this one.
+            if location.origin() == Origin::Replica || previous.position() > location.position() {
                 self.files.mark_stale(previous.file_number());
             } else if previous != location {
                 self.files.add_obsolete_record(previous);

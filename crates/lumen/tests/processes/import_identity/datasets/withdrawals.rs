@@ -189,3 +189,23 @@ async fn restored_key_withdraws_and_another_key_is_never_reported() -> Result<()
     importer.assert_species(&["Coot", "Heron", "Ophrys"]);
     Ok(())
 }
+
+#[tokio::test]
+async fn import_asks_once_about_a_withdrawal_that_the_peer_does_not_remember() -> Result<()> {
+    let importer = Importer::start().await?;
+    importer.assert_new_count("a.csv --timestamp-column date", TABLE, 4);
+    importer.run_command(0, &format!("withdraw {}", importer.find_id("Ophrys")));
+    // An older image of the disk lacks this file.
+    std::fs::remove_file(
+        importer
+            .cluster
+            .get_data_directory(0)
+            .join("withdrawn-rows-v1"),
+    )?;
+    importer.assert_question("a.csv", TABLE, &["does not remember"]);
+    importer.assert_species(&["Coot", "Heron", "Swan"]);
+    let edited = TABLE.replace("Ophrys", "Egret");
+    importer.assert_new_count("a.csv --forget withdrawn-rows", &edited, 1);
+    importer.assert_new_count("a.csv", &format!("{edited}Wren,2024-05-05,5,\n"), 1);
+    Ok(())
+}
