@@ -8,7 +8,7 @@ Among 4,000 peers, a read took 0.27 s at the median, which is 3 round trips. The
 and 34 to 38 of them took 6.2 to 7.7 kB. So the last hop needed an address validation and 7 datagrams.
 
 The IDs of introducers repeat, and zstd brings the same replies to 3.0 to 3.5 kB (96 peers). That is still at the limit, so the query is now padded to 2 datagrams, for a reply of 4.4 kB. Narrower ranges would have saved that datagram, and doubled the requests of an import.
-The saved round trip is arithmetic: the networks of these runs were too small to time it.
+Among 4,000 peers, with other changes too, the median read went from 0.27 to 0.19 s and the median write from 0.40 to 0.30 s, in one run each.
 
 The peer that has just answered is now the preferred coordinator, because it is known to be online. That was not measured by itself.
 
@@ -22,7 +22,7 @@ The writes during `lumen-bench catch-up` had gone from one round trip to two, be
 | A holder with at most 2 writes/s | 35.1 packets per write, where a test allows 35. Each holder then pushes too rarely to fill a batch. |
 | **A public one of those** | Both tests pass. |
 
-In a large ring an author is rarely a holder, so this gains nothing there.
+In one run of that benchmark with a small slice, the median of 6 to 8 writes went from 169 to 92 ms. In a large ring an author is rarely a holder, so this gains nothing there.
 
 ## CPU time
 

@@ -59,6 +59,27 @@ The second row was worse than the first, probably through the extra copies, whic
 A window of one write is paced by its own latency. In the simulated tenfold overload, it saved 1,621 writes in a minute and the slowest took 15 s, against 1,400 to 1,540 and up to 29 s.
 The earlier figure of 20 s was from 200 peers on 5 cores, which was not repeated.
 
+### Among thousands of peers it still collapses
+
+4,000 real peers (3b4432af, before the window of one write) admitted about 50 records each and left 108,000 pending. The cores were saturated for over 150 s. On 3 machines, only 9 to 17 of 40 peers logged a lasting delay in the first minute.
+By reading, look-ups also keep the writes' share of the traffic low, so that the delay is not attributed to them.
+
+Simulation, one run each on 2 threads: `lumen-sim load --peers 200 --machines 20 --capacity 130 --unlimited-formation --steps 20x100,50x1`. Of 30,000 writes, 28,000 to 29,000 were refused, and no build was normal after 50 s.
+
+| Build | Left pending | Violations |
+|---|---|---|
+| c54d1c23 | 985 | 464 |
+| With the changes above | 1,810 | 418 |
+| Also, an author of 2 requests per second attributes any delay to writes, and counts its whole outbox while it sheds | 1,487 | 255 |
+| **Also, it keeps 2 unsaved records instead of 5, and retries without a poll** | 1,360 | 208 |
+
+The polls were 12.5 of 62 packets per peer and second after the burst, and are now 3.4 of 54. These builds admit more than c54d1c23. The likely cause is that authors of under 2 records per second are exempt from shedding, which keeps them from being refused in a partition:
+a third of the simulated authors are below that rate in the burst. The last two rows have not run on real processes.
+
+**Rejected: the latency of saves as a signal.** It would show the overload at every frequent author. But dead coordinators also slow saves, and an author of 200 writes/s in a partition was refused 2,975 times in 25 s. It did not reduce the pending writes either (1,893).
+
+**What stands in the way.** Each author decides alone, and the saturated peers are others: voters and introducers. They would have to tell the authors, for example with their own delay in each acknowledgement. Under overload, half of the write requests are also retransmissions.
+
 ## Half of the public peers die
 
 Among 96 real peers, 12 and 34 of 210 writes stayed pending in two runs, and later ones too. In the second run, the holders' logs named 5 or more dead voters. Public peers are preferred as voters, so that failure takes the quorum of some ranges.

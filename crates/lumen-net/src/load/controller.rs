@@ -33,6 +33,8 @@ const MAX_SERVICE_TIME: Duration = Duration::from_millis(500);
 const SERVICE_TIME_PER_BYTE: Duration = Duration::from_micros(1);
 /// An overloaded author admits as many records as it can save in this time.
 const MAX_BACKLOG_SECONDS: f64 = 5.0;
+/// A shedding author assumes at least this many saves per second, and thus admits 2 records.
+const MIN_SHEDDING_SAVE_RATE: f64 = 0.4;
 /// Under a delay that other work causes, it admits what it can save within a client's usual timeout.
 const MAX_DELAYED_BACKLOG_SECONDS: f64 = 25.0;
 /// Writes cause none of a delay up to the first of these shares of the traffic, and all of it from the
@@ -317,7 +319,11 @@ impl LoadController {
         } else {
             MAX_DELAYED_BACKLOG_SECONDS
         };
-        let rate = (self.saved_record_count / DECAY_SECONDS).max(TOKENS_PER_SECOND);
+        let min_rate = match self.is_shedding() {
+            true => MIN_SHEDDING_SAVE_RATE,
+            false => TOKENS_PER_SECOND,
+        };
+        let rate = (self.saved_record_count / DECAY_SECONDS).max(min_rate);
         let excess_seconds = unsaved_count as f64 / rate - max_seconds;
         if excess_seconds <= 0.0 {
             return Ok(());

@@ -115,6 +115,10 @@ async fn select_ids_with_quorum(
             id.address(),
         )
     });
+    // In an overload, the quorum is late and not missing, and the probes cost as much as the attempt.
+    if writes.network.load().is_shedding() {
+        return ids;
+    }
     let mut tally = voting.create_tally(Rule::Write, &list_ballot_ranges(&ids));
     let probe_voter = |voter: Arc<PeerRecord>, ranges: Vec<AddressRange>, known| async move {
         Some(voting.probe_peer(&voter, ranges, 0, known).await?.ballot)

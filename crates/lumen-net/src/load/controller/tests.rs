@@ -127,6 +127,13 @@ fn author_of_five_requests_per_second_sheds_although_writes_are_little_of_its_tr
 }
 
 #[test]
+fn shedding_author_without_saves_keeps_two_records() {
+    let mut controller = create_shedding_controller(2000);
+    assert_eq!(controller.admit_request(0, 1, 1), Ok(()));
+    assert!(controller.admit_request(0, 2, 1).is_err());
+}
+
+#[test]
 fn author_of_one_record_per_second_does_not_shed() {
     let mut controller = create_controller(4000, 100);
     for _ in 0..30 {
