@@ -16,7 +16,7 @@ time, so its mechanisms and figures may have been replaced. The [manual](../docs
 | Storage | [store-log-format](store-log-format.md), [store-open-time](store-open-time.md), [parallel-indexing](parallel-indexing.md), [full-disk](full-disk.md), [write-status-after-damage](write-status-after-damage.md), [file-system-faults](file-system-faults.md), [author-tags](author-tags.md) |
 | Corrections | [retractions](retractions.md) |
 | Platforms | [platforms](platforms.md) |
-| Import, queries and the web page | [import-content](import-content.md), [import-formats](import-formats.md), [import-datasets](import-datasets.md), [import-remaining-faults](import-remaining-faults.md), [import-duplicates](import-duplicates.md), [import-cache](import-cache.md), [import-log](import-log.md), [import-throughput](import-throughput.md), [incremental-listing](incremental-listing.md), [researcher-queries](researcher-queries.md), [corrections-and-current-sets](corrections-and-current-sets.md), [web-page](web-page.md), [peer-process](peer-process.md), [interface-timings](interface-timings.md) |
+| Import, queries and the web page | [import-content](import-content.md), [import-formats](import-formats.md), [import-datasets](import-datasets.md), [import-remaining-faults](import-remaining-faults.md), [import-duplicates](import-duplicates.md), [import-cache](import-cache.md), [import-log](import-log.md), [import-throughput](import-throughput.md), [incremental-listing](incremental-listing.md), [researcher-queries](researcher-queries.md), [concurrent-listings](concurrent-listings.md), [corrections-and-current-sets](corrections-and-current-sets.md), [web-page](web-page.md), [peer-process](peer-process.md), [interface-timings](interface-timings.md) |
 | Simulation and the checker | [crate-interfaces](crate-interfaces.md), [simulation](simulation.md), [checker-for-absence](checker-for-absence.md), [strict-checker](strict-checker.md), [quorum-model](quorum-model.md), [campaign-triage](campaign-triage.md), [misbehaving-peers](misbehaving-peers.md), [large-simulation](large-simulation.md) |
 | Large runs | [emulation-cost](emulation-cost.md), [full-stores](full-stores.md), [archive-loader](archive-loader.md), [real-scale-runs](real-scale-runs.md), [all-public-scale](all-public-scale.md) |
 | Independent checks, in order | [independent-check](independent-check.md), [final-check](final-check.md), [third-check](third-check.md), [fourth-check](fourth-check.md), [fifth-check](fifth-check.md), [sixth-check](sixth-check.md), [seventh-check](seventh-check.md) |
