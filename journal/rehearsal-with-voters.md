@@ -84,4 +84,5 @@ About ten loops have timers of 0.5 to 5 s, and the runtime's timer wheel wakes t
 
 1. With [the cheaper emulation](emulation-cost.md), do the changes to membership, voter changes and writes end the violations in a partition? And what do a return of 30% of the peers and 100 times the load do among 4,000 peers?
 2. Do returns, the loss of 5% of the machines and a partition of 10 minutes meet their targets with slices of a million records? 500 such stores take 270 GB, which one machine does not have.
+   The first such run filled some disks, and its idle peers took 3% of a core. A second one with fewer peers per disk has to show why, because smaller slices on one machine did not.
 3. Do the hubs, the set-up's times and the checker hold beyond 256 machines, where [the machines' tunnels](real-scale-runs.md) cost most? The full run has one try, so 300 machines rehearse it.
