@@ -29,7 +29,7 @@ const SLICE_FILE: &str = "slice.state";
 const VOTERS_FILE: &str = "voters.state";
 /// The replacements use many tickets, so unlike the first joins they take no longer in a large network.
 const MAX_REPLACEMENT_TIME: Duration = Duration::from_secs(120);
-/// While the network is being replaced, all contacts of a ticket can leave before it is used.
+/// The time in which a peer that replaces another must get a slice.
 const INVITATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// The nice value of the threads that scan the archive while the network forms.
 const SCAN_PRIORITY: i32 = 19;
@@ -172,9 +172,7 @@ async fn replace_peer(
 ) -> anyhow::Result<()> {
     peer.observe_until(time).await?;
     if let Err(error) = peer.retire_process().await {
-        let message = format!("peer {}: {error:#}", peer.get_network_index());
-        peer.record_observation(|_| Observation::PeerFailed { message })?;
-        peer.kill_process()?;
+        record_failure(peer, &format!("{error:#}"))?;
     }
     loop {
         peer.destroy_disk()?;
@@ -185,7 +183,13 @@ async fn replace_peer(
         if join_deadline >= deadline || !peer.get_slice_range().is_empty() {
             return Ok(());
         }
-        eprintln!("peer {} needs a new invitation", peer.get_network_index());
-        peer.kill_process()?;
+        record_failure(peer, &format!("no slice after {INVITATION_TIMEOUT:?}"))?;
     }
+}
+
+/// Records a violation and kills `peer`. The set-up goes on, because the whole run depends on it.
+fn record_failure(peer: &mut ObservedPeer<'_>, cause: &str) -> anyhow::Result<()> {
+    let message = format!("peer {}: {cause}", peer.get_network_index());
+    peer.record_observation(|_| Observation::PeerFailed { message })?;
+    peer.kill_process()
 }
