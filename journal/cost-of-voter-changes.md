@@ -103,3 +103,8 @@ Real processes: 200 peers on 5 cores of a busy machine, with the emulated home n
 
 These are single runs, whose differences may be noise. Both targets are missed, because the cores are the limit. Verifying, appending and sending the records take about 22 s of CPU time, which is 4.4 s on 5 cores. Membership takes as much, and voter changes under 5%.
 The target needs all work but the records' to shrink to a quarter.
+
+## A proposal that named failed disks
+
+Seed 1000000411 at 5e413c84 left a range without a quorum, with all its voters online. A peer with a failed disk answers a probe with an empty ballot, and the proposer took that ballot's store ID, 0, for the voter's.
+Two of four next voters were named so, and could never vote. By reading, this is older than the changes above.
