@@ -14,7 +14,7 @@ use super::{
 };
 use crate::extent::Side;
 use crate::pacing::compute_saturation_delay;
-use crate::timing::TYPICAL_ROUND_TRIP;
+use crate::timing::{SUSPICION_TIMEOUT, TYPICAL_ROUND_TRIP};
 use crate::view::{Member, View};
 
 /// The budget of pushes and comparisons repays one datagram in this time, or in the queuing delay.
@@ -66,12 +66,16 @@ impl Links {
         }
     }
 
-    /// The time until a comparison can start or a monitored link counts as failing.
+    /// The time until a comparison can start, a monitored link counts as failing, or a suspicion may expire.
     pub fn get_next_delay(&self, view: &View, now: Instant) -> Option<Duration> {
         let timeout = UNRESPONSIVE_LINK_TIMEOUT + compute_saturation_delay(view.queuing_delay);
         let monitored = self.links.values().filter(|link| link.is_monitored());
         let failure_times = monitored.filter_map(|link| Some(link.unanswered_since? + timeout));
-        let delays = failure_times.filter_map(|time| time.checked_duration_since(now));
+        let suspected = view.iter_online().filter(|member| member.has_failed());
+        let expiry_times = suspected.map(|member| member.changed_at + SUSPICION_TIMEOUT);
+        let delays = failure_times
+            .chain(expiry_times)
+            .filter_map(|time| time.checked_duration_since(now));
         delays.chain(self.get_comparison_delay(now)).min()
     }
 
