@@ -108,3 +108,4 @@ The target needs all work but the records' to shrink to a quarter.
 
 Seed 1000000411 at 5e413c84 left a range without a quorum, with all its voters online. A peer with a failed disk answers a probe with an empty ballot, and the proposer took that ballot's store ID, 0, for the voter's.
 Two of four next voters were named so, and could never vote. By reading, this is older than the changes above.
+An empty ballot now identifies no voter.

@@ -60,10 +60,10 @@ impl Probe {
         (used_epoch >= self.epoch).then_some(used_epoch.saturating_add(1))
     }
 
-    /// The store and the process of `peer_id`, if it has replied.
+    /// The store and the process of `peer_id`, if it has replied. The empty ballot of a failed disk has neither.
     pub fn identify_voter(&self, peer_id: PeerId, machine_id: &Arc<str>) -> Option<Voter> {
         let ballot = &self.replies.get(&peer_id)?.ballot;
-        Some(Voter {
+        (*ballot != Ballot::default()).then(|| Voter {
             peer_id,
             machine_id: machine_id.clone(),
             store_id: ballot.store_id,

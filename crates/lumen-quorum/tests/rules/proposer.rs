@@ -31,6 +31,17 @@ fn a_proposal_needs_an_unused_epoch_and_replies_of_a_quorum() {
 }
 
 #[test]
+fn the_empty_ballot_of_a_failed_disk_names_no_voter() {
+    let (mut probe, voter) = (Probe::new(1), create_voter(1));
+    let (ballot, used_epoch) = (lumen_quorum::Ballot::default(), 0);
+    probe.add_reply(
+        voter.peer_id,
+        lumen_quorum::ProbeReply { ballot, used_epoch },
+    );
+    assert_eq!(probe.identify_voter(voter.peer_id, &voter.machine_id), None);
+}
+
+#[test]
 fn a_repeated_proposal_adds_nothing() {
     let history = create_history(1, 0..3).add_proposal(&create_configuration(2, 1..4), 0);
     assert_eq!(
