@@ -35,9 +35,10 @@ Beside a nearly full voter, the nearest holder therefore still proposes.
 |---|---|
 | The first proposer pings the voters of the failed one's ranges, and the second pings the first | 4 of 12 |
 | Both ping the voters, also those named meanwhile; an endangered range shrinks if its successor is dead too | 2 of 24 |
+| Later timers of membership, and a probe that stops waiting for a dead successor once any range of its proposer is endangered. That wait had blocked all its ranges for 10 s. | 3 of 24 |
 | Before, with each peer's own gap, by [the earlier measurement](voter-changes.md#replacing-a-failed-voter) | 0 of 12 |
 
-In one of the two, five voters died before the first change. In the other, three proposers competed for one range.
+In one of the first two, five voters died before the first change. In the other, three proposers competed for one range.
 
 ## The plan cost more than the changes
 

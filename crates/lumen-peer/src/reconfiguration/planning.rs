@@ -436,6 +436,11 @@ impl Planner {
                 .any(|it| it.voters().iter().filter(has_failed).count() > 1)
     }
 
+    /// Whether a range for which this peer is among the first proposers is endangered.
+    pub fn is_any_range_endangered(&self, view: &VoterView) -> bool {
+        (self.watched_histories.iter()).any(|(_, history)| self.is_endangered(view, history))
+    }
+
     /// Whether the peer is offline or silent.
     pub fn has_failed(&self, view: &VoterView, peer_id: PeerId) -> bool {
         !view.records.contains_key(&peer_id) || self.is_silent(view, peer_id)

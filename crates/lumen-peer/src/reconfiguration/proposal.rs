@@ -14,7 +14,7 @@ use lumen_quorum::{
     Rule, Tally,
 };
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Reconfiguration;
 use super::planning::{Change, find_current_configuration};
@@ -157,7 +157,12 @@ impl Reconfiguration {
                         .any(|it| it.is_endangered && has_configuration(it)));
             let next = match may_end {
                 true => timeout_at(deadline, requests.next()).await.unwrap_or(None),
-                false => requests.next().await,
+                // A dead successor must not delay the change of another range by a whole timeout.
+                false => tokio::select! {
+                    biased;
+                    next = requests.next() => next,
+                    () = self.wait_for_endangered_range(), if tally.is_decided() => None,
+                },
             };
             let Some(result) = next else { break };
             if let Some((peer_id, reply)) = result {
@@ -182,6 +187,17 @@ impl Reconfiguration {
         };
         voting.collect_votes(&mut tally, ask).await;
         (probe.into_inner(), tally.list_decided_ranges())
+    }
+
+    /// Returns after at least [`PROBE_GRACE_PERIOD`].
+    async fn wait_for_endangered_range(&self) {
+        loop {
+            sleep(PROBE_GRACE_PERIOD).await;
+            let view = self.services.voting.get_view();
+            if view.is_some_and(|view| self.planner.lock().is_any_range_endangered(&view)) {
+                return;
+            }
+        }
     }
 
     /// Runs the spread phase, installs, and tells the holders and the former voters in the background.
