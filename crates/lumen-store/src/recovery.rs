@@ -145,6 +145,12 @@ fn recover_log(
     } = snapshot;
     let has_loss_state = snapshot_version < SNAPSHOT_VERSION
         && migrate_loss_state(log_files.file_system.clone(), &mut catalog.lost_writes)?;
+    if snapshot_version < SNAPSHOT_VERSION {
+        // Earlier releases did not erase deleted records, and only a compaction finds them.
+        for (_, file) in catalog.files.iter_mut() {
+            file.is_stale |= file.garbage_bytes >= MIN_RECORD_FRAME_BYTES;
+        }
+    }
     catalog.admission_quota_bytes = stored_end.admission_quota_bytes;
     catalog.min_tombstone_position = stored_end.min_tombstone_position;
     catalog.log_end_file_number = (stored_end.total_length > 0).then_some(stored_end.file_number);

@@ -156,3 +156,26 @@ fn backup_of_a_full_first_file_of_release_0_2_0_restores_its_replicas() {
     assert_eq!(store.find_intact_records(ids).len(), 1);
     assert_eq!(store.get_statistics().damaged_record_count, 0);
 }
+
+#[test]
+fn upgrade_removes_the_bytes_of_a_replica_that_an_earlier_release_has_deleted() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, log_path) = (
+        open_and_check_store(&directory, 0),
+        directory.path().join(LOG_NAME),
+    );
+    let ids = fill_log_files(&store, 5);
+    let mut log = fs::read(&log_path).unwrap();
+    store.delete_records(&ids[..1]).unwrap();
+    store.write_snapshot().unwrap();
+    drop(store);
+    // That release left the record in the file.
+    log.extend_from_slice(&fs::read(&log_path).unwrap()[log.len()..]);
+    fs::write(&log_path, log).unwrap();
+    convert_snapshot_to_version_2(&directory.path().join(SNAPSHOT_NAME));
+    drop(open_and_check_store(&directory, 4));
+    let store = open_and_check_store(&directory, 4);
+    store.run_maintenance().unwrap();
+    assert!(!log_path.exists() && store.get_log_bytes() < 45_000);
+    assert_eq!(store.find_intact_records(ids).len(), 4);
+}

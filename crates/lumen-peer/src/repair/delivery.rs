@@ -89,7 +89,11 @@ pub(super) async fn run_delivery_job(repair: &Repair, job: Job) -> Progress {
         progress.has_failed = true;
     } else if job.task == Task::Handoff {
         progress.has_repaired |= finish_handoff(repair, &confirmations, version).await;
-    } else if !progress.has_failed && job.started_at >= repair.state.lock().provisional_audit_end {
+    } else if !progress.has_failed
+        && !confirmations.has_incomplete_holder
+        && job.started_at >= repair.state.lock().provisional_audit_end
+    {
+        // Otherwise the holder may lack a retraction, so the next audit offers the records again.
         let audited_lineages = &mut repair.state.lock().audited_lineages;
         for (part, lineages) in lineages.iter_range(range) {
             audited_lineages.insert(part, lineages.clone());

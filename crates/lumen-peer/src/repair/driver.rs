@@ -9,7 +9,7 @@ use lumen_net::Task as Spawned;
 use tokio::time::{Instant, sleep_until};
 
 use super::queue::{Job, MAX_INTERVAL, Task};
-use super::{Repair, State, delivery, gossip};
+use super::{RETRACTION_SPREAD_TIME, Repair, State, delivery, gossip};
 
 /// All own saves are offered again after this time, which finds the retractions that other peers have published.
 const FULL_AUDIT_INTERVAL: Duration = Duration::from_hours(24);
@@ -63,12 +63,14 @@ impl Driver {
         let State {
             queue,
             audited_lineages,
+            provisional_audit_end,
             ..
         } = &mut *repair.state.lock();
         queue.handle_slice(now, slice_range);
         let is_new_epoch = self.epoch.replace(epoch) != Some(epoch);
         if is_new_epoch {
             queue.handle_reconnection(now);
+            *provisional_audit_end = now + RETRACTION_SPREAD_TIME;
         }
         if is_new_epoch || now >= self.audit_reset_at + FULL_AUDIT_INTERVAL {
             (*audited_lineages, self.audit_reset_at) = (Default::default(), now);

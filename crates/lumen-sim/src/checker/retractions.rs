@@ -4,7 +4,6 @@
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use bytes::Bytes;
 use lumen_core::{IdPrefix, PeerId, RecordId, Timestamp, VerifiedRecord};
@@ -16,8 +15,6 @@ use super::{
 };
 
 const RETRACTION_VERSION: u8 = 0x81;
-/// A peer that starts sooner after the save of a retraction may ask a holder that lacks it.
-const SPREAD_TIME: Duration = Duration::from_secs(180);
 
 /// The target of a valid record, if it is a retraction.
 pub(super) fn read_target(record: &VerifiedRecord) -> Option<RecordId> {
@@ -317,11 +314,9 @@ fn is_erasure_due(timeline: &Timeline, peer_id: &PeerId, id: &RecordId, time: Ti
         let is_later_write = |it: &(PeerId, Timestamp)| it.0 == *peer_id && it.1 > save.time;
         let writes = &timeline.records[id].writes;
         let since_save = Interval::new(save.time, interval.start);
-        let spread_at = save.time.saturating_add(SPREAD_TIME).min(interval.start);
-        let has_started = !peer.is_online_throughout(Interval::new(spread_at, interval.start));
         let can_learn = !writes.iter().any(|it| it.0 == *peer_id)
             || peer.is_holder_throughout(id.address(), interval)
-            || (writes.iter().any(is_later_write) || has_started)
+            || (writes.iter().any(is_later_write) || !peer.is_online_throughout(since_save))
                 && !timeline.is_partitioned_during(since_save);
         let is_online = |id| timeline.get_peer(id).is_online_throughout(interval);
         save.time <= interval.start

@@ -346,3 +346,32 @@ fn own_record_that_is_damaged_and_then_withdrawn_is_no_loss() {
         );
     });
 }
+
+#[test]
+fn author_that_starts_beside_holders_that_lag_erases_its_copies() {
+    for partition_duration in [Duration::ZERO, Duration::from_mins(9)] {
+        run_simulation(9, async |simulation| {
+            let (author, peers) = start_ring(&simulation).await;
+            let [records, retractions] = create_pairs(&simulation, 60);
+            author.save_records(&records).await;
+            sleep(Duration::from_secs(120)).await;
+            author.kill();
+            let minority = peers[..7]
+                .iter()
+                .chain([&author])
+                .map(SimulatedPeer::machine);
+            simulation
+                .network()
+                .partition_machines(minority, Direction::Both);
+            for peer in &peers[7..] {
+                let mut held = retractions.clone();
+                held.retain(|it| peer.peer().get_status().slice.contains(it.address()));
+                append_records(std::slice::from_ref(peer), &held);
+            }
+            author.start().await;
+            sleep(partition_duration).await;
+            simulation.network().heal_partitions();
+            wait_for_erasure(&simulation, &records).await;
+        });
+    }
+}
