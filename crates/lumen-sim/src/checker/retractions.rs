@@ -4,6 +4,7 @@
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bytes::Bytes;
 use lumen_core::{IdPrefix, PeerId, RecordId, Timestamp, VerifiedRecord};
@@ -15,6 +16,8 @@ use super::{
 };
 
 const RETRACTION_VERSION: u8 = 0x81;
+/// A peer carries on after a shorter suspend as if there had been none.
+const MIN_SUSPEND_TIME: Duration = Duration::from_secs(21);
 
 /// The target of a valid record, if it is a retraction.
 pub(super) fn read_target(record: &VerifiedRecord) -> Option<RecordId> {
@@ -314,9 +317,15 @@ fn is_erasure_due(timeline: &Timeline, peer_id: &PeerId, id: &RecordId, time: Ti
         let is_later_write = |it: &(PeerId, Timestamp)| it.0 == *peer_id && it.1 > save.time;
         let writes = &timeline.records[id].writes;
         let since_save = Interval::new(save.time, interval.start);
+        let has_restarted = (peer.slices.get_values(since_save)).any(|it| it.range().is_empty());
+        let has_resumed = (peer.iter_offline_times(Interval::new(Timestamp::MIN, interval.start)))
+            .any(|time| {
+                let end = time.saturating_add(MIN_SUSPEND_TIME).max(save.time);
+                !peer.is_online_during(Interval::new(Timestamp(time.0 + 1), end))
+            });
         let can_learn = !writes.iter().any(|it| it.0 == *peer_id)
             || peer.is_holder_throughout(id.address(), interval)
-            || (writes.iter().any(is_later_write) || !peer.is_online_throughout(since_save))
+            || (writes.iter().any(is_later_write) || has_restarted || has_resumed)
                 && !timeline.is_partitioned_during(since_save);
         let is_online = |id| timeline.get_peer(id).is_online_throughout(interval);
         save.time <= interval.start

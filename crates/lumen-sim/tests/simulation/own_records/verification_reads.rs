@@ -25,6 +25,8 @@ fn periodic_audit_offers_no_save_while_the_lineage_is_unchanged() {
             let peer = author.start().await;
             sleep(Duration::from_secs(45)).await;
             assert!(!peer.get_status().repair.is_auditing);
+            // The audit of a start is repeated once, in case a holder has lacked a retraction.
+            sleep(Duration::from_mins(7)).await;
             let initial_bytes = peer.get_status().bytes_sent;
             sleep(Duration::from_mins(12)).await;
             peer.get_status().bytes_sent - initial_bytes
