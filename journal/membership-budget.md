@@ -35,9 +35,10 @@ A fingerprint now has 4 bytes, and is also a suspicion. A heartbeat carries the 
 | 16, repaid at 2 per second instead of 3 | 16 | 6 | 15 | 15 | 35 |
 | 16, without pings of public neighbors after a lost introducer | 17 | 7 | 16 | 15 | 30 |
 
-- **Slow detection costs more than it saves.** In the second row, probes of voters that were not yet suspected rose from 16 to 22 packets in the whole peer. A monitor now moves past a neighbor that is silent for 0.6 s. A partition is still suspected about 2.5 s later than before; a single death has the same timeouts.
+- **Slow detection costs more than it saves.** In the second row, probes of voters that were not yet suspected rose from 16 to 22 packets in the whole peer. A monitor now moves past a neighbor that is silent for 0.6 s. A partition is still suspected about 2.5 s later than before, and two exact rings take 29 to 34 s instead of 25 to 27 s (130 peers, 4 seeds).
+- **A single death became slower too**, 22.9 s against 21.4 s until exact views (means of 20 kills), although its timeouts were unchanged. Failed shortcuts had sometimes suspected it first. A suspicion now expires at its timeout instead of the next tick, which gives 21.3 s.
 - **A small budget was the wrong guess.** When a public peer moves, its clients change their records too, and that must be known in 2 s. With 16 datagrams that failed in 7 of 7 seeds, with 40 in 3 of 10, and with 48 in 0 of 5. Sending new addresses only along the tree failed in 1 of 10, and then in the test's own seed.
-  The budget is now 64, and a peer forfeits it when one round needs over 20 datagrams or 3 links fail. That passed in 4 of 4 seeds, and is the build of the first table.
+  The budget is now 64, and a peer forfeits it when one round needs over 20 datagrams or 3 links fail. That passed in 40 of 40 seeds, and is the build of the first table. After half of the public peers die, new introducers miss their 10 s in 1 of 100 seeds, against [9 before](skip-graph.md#introducers).
 
 ## Silent peers
 
@@ -70,5 +71,6 @@ The first fix also accepted a departed peer outside the known range, which the n
 - **Volume.** A view loses 50 entries, gains 50, and sees most others change with their introducers and slices. Comparisons then take 6, of which the budget covers only those that a peer starts, without further fragments and forwarding.
 - **The heal** is mostly other traffic: probes of voters 11, rounds 12, writes 5, and their hole punching 7.
 - **CPU time per change.** With 70 real peers on loopback and 1.5 joins per second, the kernel had only 16%. The planner of voters had 18%, membership's state 15%, and hashing IDs to positions 4.5%. Those hashes are now cached.
-- **An idle peer** still takes about 1.2 ms and 10 wake-ups per second (60 real peers, a busy machine); the target is 0.5 ms. By `strace`, nearly all wake-ups are timers, two or more for each. One shared tick for membership, the store and
+  With that and the changes to voters, a peer takes 7.7 to 8.1 ms per second there, against 12.3 to 17.4 at c54d1c23 (3 alternating runs).
+- **An idle peer** still takes 1.0 to 1.1 ms and 8 to 9 wake-ups per second, as at c54d1c23 (70 real peers on loopback, 3 runs); the target is 0.5 ms. By `strace`, nearly all wake-ups are timers, two or more for each. One shared tick for membership, the store and
   the pool would save about 2.6 (arithmetic), and was not built. The router and the detection of pauses each need a timer of 1 s.
