@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use lumen_core::ranges::{split_at_boundaries, subtract_ranges};
 use lumen_core::{AddressRange, PeerId};
+use lumen_quorum::{Rule, Tally};
 use lumen_store::StoreError;
 use rand::RngExt;
 use tokio::time::{Instant, sleep, timeout};
@@ -29,6 +30,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(3);
 /// How long the holders have to make the abandoned lineage dormant. They wait 20 s before they do
 /// that with the lineage of a failed try.
 const SETTLING_TIMEOUT: Duration = Duration::from_secs(60);
+/// The further wait for the holders that are no voters. It covers one probe of their lineages.
+const HOLDER_SETTLING_TIMEOUT: Duration = Duration::from_secs(6);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A request is answered after this time even if its step is still running.
 const MAX_RESPONSE_DELAY: Duration = Duration::from_secs(1);
@@ -163,7 +166,29 @@ impl Reconfiguration {
                 sleep(2 * POLL_INTERVAL).await;
             }
         };
-        (timeout(SETTLING_TIMEOUT, settling).await).map_err(|_| RecoveryError::HoldersChanged)
+        (timeout(SETTLING_TIMEOUT, settling).await).map_err(|_| RecoveryError::HoldersChanged)?;
+        let _ = timeout(HOLDER_SETTLING_TIMEOUT, self.wait_for_holders(*range)).await;
+        Ok(())
+    }
+
+    /// Waits until no holder of `range` stamps a second lineage. One that is no voter does not keep the
+    /// range from having a quorum, but its own requests find none meanwhile.
+    async fn wait_for_holders(&self, range: AddressRange) {
+        let voting = &self.services.voting;
+        let holders = voting.list_holders(&[range], Freshness::Cached).await;
+        let wait_for_holder = async |holder: &Arc<PeerRecord>| {
+            while let Some(reply) =
+                (voting.probe_peer(holder, vec![range], 0, Default::default())).await
+            {
+                let mut tally = Tally::new(Rule::Probe, &[range], Default::default());
+                tally.add_ballot(holder.peer_id(), &reply.ballot);
+                if (tally.histories().iter()).all(|it| it.1.branches().len() == 1) {
+                    return;
+                }
+                sleep(2 * POLL_INTERVAL).await;
+            }
+        };
+        join_all(holders.iter().flatten().map(wait_for_holder)).await;
     }
 
     async fn retry_step(&self, step: &RecoveryStep) -> Result<(), RecoveryError> {
