@@ -270,8 +270,10 @@ impl StoreScan {
             {}
             let is_unknown =
                 self.selector.is_candidate(&scope, &entry) && known_ids.peek() != Some(&&entry.id);
+            // Only the record itself shows whether it has the scope's author, and so whether it counts.
             let cached_counts = (rejected.filter(|_| is_unknown))
-                .and_then(|rejected| rejected.get_missing_counts(&entry.id));
+                .and_then(|rejected| rejected.get_missing_counts(&entry.id))
+                .filter(|counts| scope.author.is_none() || counts.0.is_empty());
             let is_selected = is_unknown && cached_counts.is_none();
             byte_count += usize::from(is_selected) * Store::get_size_bound(&entry);
             if (is_selected && byte_count > max_bytes && !entries.is_empty())
@@ -309,7 +311,9 @@ impl StoreScan {
                     || filter.match_and_count(record.payload(), record.timestamp().0, &mut counts);
                 if !is_match {
                     self.discarded_bytes += record.bytes().len();
-                    self.missing_counts.merge(&counts, u32::saturating_add);
+                    if (self.scope.author).is_none_or(|author| record.author() == author) {
+                        self.missing_counts.merge(&counts, u32::saturating_add);
+                    }
                     rejected.push((record.id().prefix(), counts));
                 }
                 is_match

@@ -259,8 +259,23 @@ fn record_of_another_author_with_an_equal_tag_is_not_listed() {
             author: key.map(|key| key.public_key()),
             ..create_query(&[])
         };
-        let [read_bytes, _] = measure_listing(&simulation, &peers[0], query, &[]).await;
+        let [read_bytes, _] = measure_listing(&simulation, &peers[0], query.clone(), &[]).await;
         assert!(read_bytes >= RECORD_BYTES);
+
+        // The query without an author leaves the records in the holders' caches.
+        let options = lumen_query::FilterOptions {
+            equalities: vec!["absent=1".into()],
+            ..Default::default()
+        };
+        for (author, expected_count) in [(query.author, 0), (None, 1000), (query.author, 0)] {
+            let query = ListQuery {
+                author,
+                filter: options.build_filter().unwrap(),
+                ..query.clone()
+            };
+            let page = peers[0].peer().list_records(query).await.unwrap();
+            assert_eq!(page.missing_counts.0.iter().sum::<u32>(), expected_count);
+        }
     });
 }
 
