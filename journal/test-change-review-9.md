@@ -1,17 +1,26 @@
-# Review of the changed tests and proofs since c54d1c23
+# Review of the changed tests and proofs from c54d1c23 to c92497a5
 
 The reviewer, a model that wrote none of the changes, read the diffs of the checkers, scenarios, tests and emulated network, and of the code named below.
-**It built and ran nothing.** That a test passes is its author's statement. New tests that replace none were not judged. No existing seed or timeout of a fault test has changed.
+**It built and ran nothing.** That a test passes is its author's statement. New tests that replace none were not judged. No existing seed has changed.
 
 ## Weaker than at c54d1c23
 
 | Test | What it no longer catches | Product changed on purpose |
 |---|---|---|
 | The checker's rules for deletions and withdrawals | A `partial` confirmer, or last holder, that has had the address for 3 minutes on an impaired disk. Impaired also means slow, failing or any quota, and the product's condition of fewer than 4 complete others is not checked. The 4 fsynced copies still are. | No: the promise was reworded. |
-| `no_record_is_sent_to_a_peer_without_room` | Any number of bytes in a full peer's first restart, which now precedes the measurement. | Yes: a catch-up may use half of the headroom. |
 | `sources_behind_nat_get_work…` | 8 or 9 sources instead of 10. At least 6 are still behind NAT. | Yes |
 | `no_priority_starves`, `work_that_times_out…`, `create_shedding_controller` | Under a delay of 5 s, 100 writes in 10 s instead of at most 5. An author of under 2 records per second does not shed. | Yes |
-| The set-up of `lumen-bench machine` | A new peer without a slice after 60 s, for any cause, is replaced. Only the machine's log shows it. | No |
+| `periodic_audit_offers_no_save…` | Any traffic in 7 minutes that now precede the measurement. The strict form bounds them by one offer of all IDs. | Yes: a start's audit is repeated. |
+
+The test of one dead voter in each 4.5 s is unchanged, but its two seeds miss a regression: [3 of 24 seeds lose a quorum](cost-of-voter-changes.md#one-proposer-for-many-ranges), against 0 of 12 before.
+
+## Restored after the review
+
+| Test | What it had stopped catching |
+|---|---|
+| `no_record_is_sent_to_a_peer_without_room` | Any number of bytes in a full peer's first restart. They are now bounded by its room, of which a catch-up may use half of the headroom. |
+| The set-up of `lumen-bench machine` | A new peer without a slice after 60 s was replaced, and only a log showed it. That is now a violation. The large runs up to 3b4432af did not count it. |
+| The checker's deadline for erasure | After a seed had failed, it excused a start within 3 minutes of the retraction. The product was fixed instead. The rule now excuses suspends of up to 21 s, as the promise does, and knows a shorter restart only by its empty slice. |
 
 ## As strict
 
@@ -22,7 +31,7 @@ The reviewer, a model that wrote none of the changes, read the diffs of the chec
 | Two migration tests | Only their fixtures changed. |
 | The model's proposals | They name a lineage by the incarnation, as the product does. |
 | Differential tests of the lanes | Scalars at the carry boundary replace `u128::MAX`. |
-| Unit tests of links, activity times, the tunnel, queries and one import message | They assert the new behavior as exactly. One was deleted with its function. |
+| Unit tests of links, activity times, the tunnel, queries and one import message | They assert the new behavior as exactly. Two were deleted with the code that they tested. |
 | `check_merge`, `check_recovery_from_the_author` | Stricter. |
 
 ## Confirmations of full holders
@@ -39,7 +48,7 @@ The source's machine tests the partition when a packet enters the uplink, which 
 
 ## Read for wrong answers
 
-None was found.
+None was found. The concurrent steps of a listing and the cache of filters were read too.
 
 | Code | Checked |
 |---|---|
@@ -49,6 +58,6 @@ None was found.
 | Histories that are stored late | Stamps come only from the stored ledger, and a deletion stores it first. A history that names the receiver is stored before the reply. |
 | `require_former_origins` | It only adds a lineage without voters, which can end a quorum and cannot make one. |
 
-One narrow case was not excluded. An unreadable own record that neither a receipt nor `writes.ids` names can return as a replica. If the own frame then becomes readable, that later replica is erased, and its tombstone covers the own frame in a replay without a snapshot.
+One narrow loss was possible. An unreadable own record that neither a receipt nor `writes.ids` names can return as a replica. If the own frame then becomes readable, that later replica is erased, and its tombstone covers the own frame in a replay without a snapshot. Such a replica is now left to compaction; that fix has no test.
 
 Three statements of P3 and of retractions lacked limits that the code or the journal has: the 256 retractions per voter, the spread of the news about a founder's image, and old blocks. They now have them.
