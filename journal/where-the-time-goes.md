@@ -187,6 +187,87 @@ The same machine, seeds and run counts, at a load average of 70 to 330. The chan
 - **The large cases are at the link's limit,** which is busy for 87 and 90% of the time. Only fewer bytes would help.
 - **One cost rose:** the benchmark's concurrent writes now take a median of 170 ms instead of 87 ms.
 
+## With fewer round trips: 7c511f11
+
+[The changes](small-catch-up-latency.md) have their own entry. Six copies of the benchmark shared a machine without AVX-512 and its disk, and in the large cases a seventh. The host withheld 24 s of CPU time
+during the small cases and 168 s during the large ones. The figures of 4005f1ca below are from five copies on another day, so the two did not alternate.
+
+### `overnight`
+
+312 runs. The limit is 0.34 s. The median is 1.6 times that, and the last run 3.7 times. Durations and shares are of the fastest 90%.
+
+| Phase | Ends when | 50% ms | 90% ms | Last ms | Mean duration ms | link % | computing % | disk % | waiting % |
+|---|---|---|---|---|---|---|---|---|---|
+| start and open | the API answers | 150 | 295 | 514 | 180 | 9 | 63 | 21 | 7 |
+| join | a neighbor is known | 311 | 426 | 711 | 142 | 7 | 12 | 0 | 81 |
+| dial | the first sync message | 317 | 436 | 720 | 7 | 56 | 14 | 30 | 0 |
+| discovery | the first batch arrives | 409 | 516 | 807 | 88 | 21 | 16 | 5 | 58 |
+| transfer | the last batch arrives | 527 | 676 | 985 | 107 | 19 | 35 | 9 | 37 |
+| verify and fsync | every record is durable | 539 | 695 | 985 | 14 | 7 | 28 | 54 | 11 |
+| checks | `complete` | 553 | 713 | 1275 | 25 | 17 | 25 | 2 | 56 |
+
+- 1.27 s, `symmetric`: 554 ms in the checks
+- 1.05 s, `no_udp`: 201 ms in the checks
+- 0.99 s, `no_udp`: the join ended after 611 ms
+
+### `ordinary_week`
+
+312 runs. The limit is 0.46 s. The median is 1.7 times that, and the last run 2.9 times. Durations and shares are of the fastest 90%.
+
+| Phase | Ends when | 50% ms | 90% ms | Last ms | Mean duration ms | link % | computing % | disk % | waiting % |
+|---|---|---|---|---|---|---|---|---|---|
+| start and open | the API answers | 131 | 258 | 522 | 158 | 10 | 61 | 19 | 10 |
+| join | a neighbor is known | 308 | 401 | 554 | 162 | 7 | 11 | 0 | 82 |
+| dial | the first sync message | 314 | 405 | 598 | 7 | 58 | 12 | 30 | 0 |
+| discovery | the first batch arrives | 492 | 581 | 785 | 176 | 35 | 16 | 5 | 44 |
+| transfer | the last batch arrives | 735 | 894 | 1149 | 254 | 51 | 32 | 5 | 12 |
+| verify and fsync | every record is durable | 776 | 941 | 1160 | 31 | 2 | 38 | 56 | 4 |
+| checks | `complete` | 792 | 966 | 1321 | 9 | 1 | 25 | 3 | 70 |
+
+- 1.32 s, `port_restricted`: 441 ms in the checks
+- 1.27 s, `port_restricted`: 342 ms in the checks, and 67 rounds instead of about 35
+- 1.26 s, `public`: 296 ms in the checks
+
+### `peak_week`
+
+102 runs. The limit is 5.25 s. The median is 1.13 times that, and the last run 1.35 times. Durations and shares are of the fastest 90%.
+
+| Phase | Ends when | 50% ms | 90% ms | Last ms | Mean duration ms | link % | computing % | disk % | waiting % |
+|---|---|---|---|---|---|---|---|---|---|
+| start and open | the API answers | 118 | 326 | 714 | 149 | 13 | 55 | 16 | 16 |
+| join | a neighbor is known | 324 | 444 | 848 | 193 | 7 | 15 | 0 | 78 |
+| dial | the first sync message | 331 | 444 | 848 | 4 | 76 | 11 | 13 | 0 |
+| discovery | the first batch arrives | 506 | 550 | 1025 | 165 | 51 | 17 | 1 | 30 |
+| transfer | the last batch arrives | 5898 | 6470 | 7013 | 5422 | 89 | 9 | 0 | 1 |
+| verify and fsync | every record is durable | 5922 | 6526 | 7088 | 28 | 2 | 71 | 22 | 5 |
+| checks | `complete` | 5924 | 6541 | 7096 | 9 | 1 | 59 | 0 | 40 |
+
+The four slowest, 6.89 to 7.10 s, are three `symmetric` runs and one `no_udp` run. Their transfers took 6.0 to 6.5 s.
+
+### `empty_disk`
+
+102 runs. The limit is 10.01 s. The median is 1.07 times that, and the last run 1.30 times. Durations and shares are of the fastest 90%.
+
+| Phase | Ends when | 50% ms | 90% ms | Last ms | Mean duration ms | link % | computing % | disk % | waiting % |
+|---|---|---|---|---|---|---|---|---|---|
+| start and open | the API answers | 64 | 305 | 676 | 114 | 14 | 34 | 20 | 32 |
+| join | a neighbor is known | 310 | 389 | 933 | 215 | 5 | 13 | 0 | 82 |
+| dial | the first sync message | 314 | 410 | 943 | 5 | 19 | 15 | 29 | 37 |
+| discovery | the first batch arrives | 528 | 571 | 1152 | 193 | 33 | 28 | 2 | 37 |
+| transfer | the last batch arrives | 10637 | 11340 | 12761 | 10165 | 94 | 5 | 0 | 1 |
+| verify and fsync | every record is durable | 10645 | 11497 | 12783 | 14 | 2 | 87 | 9 | 2 |
+| checks | `complete` | 10686 | 11526 | 12989 | 35 | 1 | 61 | 10 | 28 |
+
+The four slowest, 11.90 to 12.99 s, are all `no_udp`.
+
+### What stands in the way at 7c511f11
+
+- **The small cases meet their targets, barely, and their p99 has hardly moved:** 0.97 and 1.18 s against 0.97 and 1.21 s. `ordinary_week` has the same median. Its first batch comes 45 ms sooner, and the disk now has a share in every phase, probably from the other copies.
+- **Their tail has moved from the path without UDP to the checks.** Five of the six slowest runs spent 0.2 to 0.55 s there. These runs have no trace. In traced ones, such a check had met a change of voters and asked them two or three times.
+- **The tail of the large cases is worse than before:** 12 of 102 runs of `peak_week` miss, against 3 of 65. Five of them have direct paths, which suggests the busier machine; I did not separate that from the changes.
+- **Forwarded transfers miss on a quiet machine too.** They start 0.5 s later, and their last second uses about half of the downlink. [Six settings of the preemption](small-catch-up-latency.md#the-end-of-a-forwarded-transfer) did not change that.
+- **Not traced:** one return of 3.10 s with 11 million records, and one of 1.92 s without UDP under loss.
+
 ## Against the release
 
 ab73845 has another wire format, so it ran in its own, easier benchmark: 8 holders, a warm cache and a join of one hop. The two alternated three times on a machine without other work, five copies at a time.
