@@ -190,7 +190,7 @@ The same machine, seeds and run counts, at a load average of 70 to 330. The chan
 ## With fewer round trips: 7c511f11
 
 [The changes](small-catch-up-latency.md) have their own entry. Six copies of the benchmark shared a machine without AVX-512 and its disk, and in the large cases a seventh. The host withheld 24 s of CPU time
-during the small cases and 168 s during the large ones. The figures of 4005f1ca below are from five copies on another day, so the two did not alternate.
+during the small cases and 168 s during the large ones. The figures of 4005f1ca below are from an earlier series of five copies, so the two did not alternate.
 
 ### `overnight`
 
