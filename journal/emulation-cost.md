@@ -37,4 +37,4 @@ Real processes, [the same command and machines](rehearsal-with-voters.md#method)
 
 The peers still nearly fill the cores in a partition, so that is no reason to leave their traffic as it is.
 
-Two new peers again never joined with their first ticket, while three quarters of the network were being replaced. A ticket names few contacts, and all can be gone. The set-up now does what the peer's message asks for after 60 s, and gets a new ticket. Under load it does not.
+Two new peers again never joined with their first ticket, while three quarters of the network were being replaced. A ticket names few contacts, and all can be gone. The set-up now does what the peer's message asks for after 60 s, and gets a new ticket. Under load it does not. That hid [a bug of the product](rehearsal-with-voters.md#the-answers), so it now counts as a violation.

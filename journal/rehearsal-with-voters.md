@@ -86,3 +86,45 @@ About ten loops have timers of 0.5 to 5 s, and the runtime's timer wheel wakes t
 2. Do returns, the loss of 5% of the machines and a partition of 10 minutes meet their targets with slices of a million records? 500 such stores take 270 GB, which one machine does not have.
    The first such run filled some disks, and its idle peers took 3% of a core. A second one with fewer peers per disk has to show why, because smaller slices on one machine did not.
 3. Do the hubs, the set-up's times and the checker hold beyond 256 machines, where [the machines' tunnels](real-scale-runs.md) cost most? The full run has one try, so 300 machines rehearse it.
+
+## The answers
+
+Real processes, one run each, with hubs. The runs at 3b4432af and 0c3ce6e0 did not yet count a second invitation as a violation: 8 and 6 peers needed one.
+
+```sh
+# 4,000 peers, 3b4432af: the first command, with
+--hubs 3 --settling-seconds 80 --load 440@300,20@30000,70@300 --returns 10:170:200 --returns 360:360:1200
+# 12,000 peers, 0c3ce6e0
+--machine-count 300 --hubs 8 --archive-records 7500000 --join-seconds 150 --loading-seconds 30 --settling-seconds 90 --load 330@900 \
+    --outage 90:9999:285-299 --partition 180:240:0-149 --returns 10:170:600 --max-downtime-seconds 60 --convergence-seconds 120
+# Full stores, 0c3ce6e0
+--machine-count 50 --hubs 2 --peer-count 8 --archive-records 20000000 --join-seconds 40 --loading-seconds 170 --settling-seconds 60 --load 600@150 \
+    --returns 10:130:40 --returns 330:450:50 --outage 460:9999:47-49 --returns 461:500:20 --returns 550:550:120 --max-downtime-seconds 60 --convergence-seconds 100
+```
+
+The first two columns differ in the peer and in the machines drawn, so they show roughly the gain of [membership's budget](membership-budget.md), [cheaper voter changes](cost-of-voter-changes.md) and [the changes to writes](cost-of-a-write.md) together. Those entries separate them in simulation.
+
+| Measure | 4,000 peers, c54d1c23 | 4,000, 3b4432af | 12,000, 0c3ce6e0 |
+|---|---|---|---|
+| Violations of the 4 copies in time, through the partition, at peers that had joined | 13 | 1 | 2 |
+| Sent per peer in the partition, at the peak | 32 kB/s | 27 kB/s | 21 kB/s |
+| Idle share of the cores while three quarters of the peers are replaced | 5% | 35% | 50%, at a rate that is a sixth lower |
+| From the heal until the write p99 is under 1.5 s | Over 60 s | 20 s | 10 s |
+| Write p50; read p50 | 0.40; 0.28 s | 0.30; 0.19 s | 0.39; 0.28 s |
+| Returns after a week: p50, p99 | 1.12, 5.3 s | 0.98, 2.6 s | 0.92, 1.68 s |
+
+Three times the peers cost a request about one more round trip, and a machine no more CPU time. A hub took 0.6 cores for 37 machines.
+
+**The loss of 5% cost one range its quorum for good.** Five of its 9 voters were on the 15 dead machines. I had read the chance, 0.003% per range, as negligible; but 12,000 peers have thousands of ranges.
+No timer may replace those voters, so its 30 writes stayed pending. A run with a loss for good needs `lumen recover` to end without a violation.
+
+**A fresh ticket could be dead.** Six new peers of one machine got useless tickets, because a ticket ranked unchecked routes by uptime. In [the first runs](emulation-cost.md) I had taken that for a fault of the set-up.
+The build of the 12,000 peers had only half of the fix, and one peer joined with neither of its two tickets. The whole fix has not run at this size.
+
+**100 times the load collapsed 4,000 peers for over 150 s.** They admitted 27 writes each beyond what they saved, and the backlog cost about 70 ms of CPU time per write instead of 16 (arithmetic). [It is not fixed](cost-of-a-write.md).
+
+**A return of 30% is bound by CPU time.** With 12 returns per core it took 17 s at p50, and with 2.4 returns of full stores 5.3 s.
+
+**The first run with full stores is partly unexplained.** It had 10 peers with 1.15 million records each on disks of 8 GB, and I had not allowed for uneven slices: about a fifth of the disks filled up. It had 219 violations of availability, convergence and round cost, and no wrong answer.
+From its restart on, peers on all machines took 3.5% of a core, 25 kB/s and much disk time, also without load. My guess was handoffs after slices shrank. The second run, with 8 peers per machine and a later build, took 0.3% and 0.8 kB/s,
+so there was nothing to profile, and the guess stands unchecked.

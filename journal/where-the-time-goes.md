@@ -329,3 +329,22 @@ The join's percentiles leave out the wait for holders. Before the loss, the mach
 
 **The last ones were last because of a fault elsewhere.** 14 of the 20 slowest started within 35 s after the machines died, against 27 of the other 181. The repairs then fill the shared cores, and every step of a catch-up takes 3 to 4 times as long, the local ones too.
 On a shared core, verification and fsync are 41% of a catch-up, against 2% on the single machine above.
+
+## Among 12,000 peers, and with full stores on separate machines
+
+Real processes at 0c3ce6e0, one run each; [the method](rehearsal-with-voters.md#the-answers). The figures are means in ms, from the peers' own log lines, for returns that lack 10,000 records. An append now counts only while nothing is received or verified,
+so that row is not comparable with the table of 4,000 peers.
+
+| Step | 12,000 peers, 40 per core: fastest 90% of 498 | Slowest 10% | A million records each, 8 peers per core: 90 returns | The same, 113 at once | Mostly |
+|---|---|---|---|---|---|
+| Opening | 21 | 24 | 134 | 791 | Computing |
+| Join, and waiting for holders | 286 | 499 | 152 | 80 | Round trips |
+| Dial | 9 | 28 | 7 | 4 | Round trips |
+| Discovery | 230 | 279 | 250 | 1,122 | Round trips; at once, computing |
+| Transfer | 95 | 187 | 118 | 1,305 | The link; at once, the sources' cores |
+| Verification | 192 | 243 | 156 | 1,259 | Computing |
+| Append and fsync | 10 | 16 | 11 | 136 | The disk |
+| Checks | 19 | 49 | 77 | 293 | Round trips |
+| All | 856 | 1,321 | 907 | 4,970 | 1.9 times the limit of 0.46 s, if alone |
+
+The slowest are now slow mostly because of their join, which took up to 1 s, and no longer because of repairs elsewhere: the 283 returns after the loss of 5% of the machines had a p99 of 1.70 s, and the 300 before it 1.58 s.
