@@ -19,7 +19,7 @@ time, so its mechanisms and figures may have been replaced. The [manual](../docs
 | Import, queries and the web page | [import-content](import-content.md), [import-formats](import-formats.md), [import-datasets](import-datasets.md), [import-remaining-faults](import-remaining-faults.md), [import-duplicates](import-duplicates.md), [import-cache](import-cache.md), [import-log](import-log.md), [import-throughput](import-throughput.md), [incremental-listing](incremental-listing.md), [researcher-queries](researcher-queries.md), [concurrent-listings](concurrent-listings.md), [corrections-and-current-sets](corrections-and-current-sets.md), [web-page](web-page.md), [peer-process](peer-process.md), [interface-timings](interface-timings.md) |
 | Simulation and the checker | [crate-interfaces](crate-interfaces.md), [simulation](simulation.md), [checker-for-absence](checker-for-absence.md), [strict-checker](strict-checker.md), [quorum-model](quorum-model.md), [campaign-triage](campaign-triage.md), [misbehaving-peers](misbehaving-peers.md), [large-simulation](large-simulation.md) |
 | Large runs | [scale-of-release-0.2.0](scale-of-release-0.2.0.md), [emulation-cost](emulation-cost.md), [full-stores](full-stores.md), [archive-loader](archive-loader.md), [real-scale-runs](real-scale-runs.md), [all-public-scale](all-public-scale.md) |
-| Independent checks, in order | [independent-check](independent-check.md), [final-check](final-check.md), [third-check](third-check.md), [fourth-check](fourth-check.md), [fifth-check](fifth-check.md), [sixth-check](sixth-check.md), [seventh-check](seventh-check.md) |
+| Independent checks, in order | [independent-check](independent-check.md), [final-check](final-check.md), [third-check](third-check.md), [fourth-check](fourth-check.md), [fifth-check](fifth-check.md), [sixth-check](sixth-check.md), [seventh-check](seventh-check.md), [retraction-fault-test](retraction-fault-test.md) |
 | Reviews | [code-review](code-review.md), [ci-time](ci-time.md), [checker-review](checker-review.md), [caveat-review](caveat-review.md), [cryptography-review](cryptography-review.md), [transport-review](transport-review.md), [import-review](import-review.md), [import-fault-test](import-fault-test.md), [test-change-review](test-change-review.md), [test-change-review-2](test-change-review-2.md), [test-change-review-3](test-change-review-3.md), [test-change-review-4](test-change-review-4.md), [test-change-review-5](test-change-review-5.md), [test-change-review-6](test-change-review-6.md), [test-change-review-7](test-change-review-7.md), [test-change-review-8](test-change-review-8.md), [test-change-review-9](test-change-review-9.md), [exception-review](exception-review.md), [exception-review-2](exception-review-2.md), [transport-review-2](transport-review-2.md), [release-0.2.0-user-check](release-0.2.0-user-check.md) |
 
 Each file in [bugs](bugs) records one bug: who found it, how it showed, its cause, its fix, its test and its cost.
