@@ -176,8 +176,10 @@ fn cluster_without_its_last_holders_keeps_running_for_a_recovery() -> Result<()>
     get_json(&mut build("", &["cluster", "up", "--peers=2"]));
     build("", &["cluster", "down"]).assert().success();
     std::fs::remove_dir_all(directory.path().join("peer-0"))?;
-    // Without its claims, the other peer was no holder, whichever one stopped last.
-    std::fs::remove_file(directory.path().join("peer-1/slice.state"))?;
+    // Without these, the other peer is no holder and no voter, whichever one stopped last.
+    for name in ["peer-1/slice.state", "peer-1/voters.state"] {
+        std::fs::remove_file(directory.path().join(name))?;
+    }
 
     let output = build("", &["cluster", "up"]).output()?;
     let message = String::from_utf8(output.stderr)?;
