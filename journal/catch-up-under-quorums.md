@@ -61,3 +61,125 @@ The median bytes on the link did not rise: 333 kB and 1.95 MB before, 304 kB and
 - The slowest checks, of 1.1 to 1.4 s, have about 16 more rounds. Probably the voters changed meanwhile and were asked twice; I did not trace one.
 - A voter that dies between its offer and its batch holds those records for 10 s, because the other rounds leave them to it.
 - The check could cost no round trip. A voter's ballot and a small sketch could be fetched during the transfer, and compared locally afterward. [That was built later](overlapped-check.md).
+
+## The design at 47e6cf01
+
+### Rounds
+
+Invariants:
+
+1. Each side compares a snapshot of its index, so a round ends even while writes continue.
+2. Only equal digests prove agreement. If the final digests differ, the initiator repeats the round once with salted fingerprints.
+3. A side sends its `Summary` only after it has fsynced every received record, or as the source of a `CatchUp`, to which none come. An invalid or unrequested record closes the stream instead.
+4. The chunk states that a responder reports are the lowest that it had during the round.
+
+```mermaid
+sequenceDiagram
+    participant I as Initiator
+    participant R as Responder
+    I->>R: Request: purpose, range, root digest
+    R-->>I: Response: chunk states, verdict
+    Note over I,R: If the digests are equal, the round ends here
+    loop Until no region is open
+        I->>R: Reconciliation
+        R-->>I: Reconciliation
+    end
+    R-->>I: Offer
+    I->>R: Selection
+    R-->>I: Batch, EndOfRecords
+    Note over I,R: Records flow in the other direction in the same way
+    I->>R: Summary
+    R-->>I: Summary
+```
+
+A **probe** is a request that always ends with the response, so it fits in an exchange. Every round but `CatchUp` and
+a large `Handoff` starts with one. A small difference is then resolved on a short stream, and only a large one needs a connection.
+
+| Purpose | Used by | Differs from `Full` in that |
+|---|---|---|
+| `Full` | `lumen sync` | |
+| `CatchUp` | The transfer of a catch-up | It has no offers, only the responder sends records, and it must be `complete`. |
+| `Collect` | The check of a catch-up, and a change of voters | Only the responder sends records. It votes. |
+| `Fetch` | A `Collect` | It is a probe that names up to 63 records by their tags. The response has them, if they fit 32 KiB. |
+| `Spread` | A change of voters | Only the initiator sends records. The responder votes. |
+| `Gossip` | Repair | It leaves out pending writes and the arrivals of the last 3 s, which may be in flight. After 2 short writes, whose pushes may be delayed, that is 24 s for the latest 125. |
+| `Handoff` | Delivery | It offers records without reconciliation. The responder verifies its copies. |
+
+### Rounds that count as votes
+
+`Collect` and `Spread` work in every chunk state, and compare every timestamp and every arrival, so no clock decides what they prove.
+Each returns a ballot.
+
+| Purpose | Where the ballot has a vote | The ballot is closed |
+|---|---|---|
+| `Collect` | The initiator durably has every record of the responder's snapshot. | Right after the snapshot, so a later change of voters does not void a long transfer. |
+| `Spread` | The responder durably has every record of the initiator's snapshot. | After the responder's last fsync. |
+
+The probe of a `Collect` returns the ballot, the root digest and a sketch. With under 64 differences, the initiator fetches what it lacks, each record
+from one voter, and the digest proves the rest. A second voter is asked if the first is late. Any other case needs the whole round.
+A voter also lists up to 40 of its latest arrivals if the initiator lacks 200 times as many records. Those are fetched during the transfer, although most arrive twice.
+
+A record that does not arrive costs the vote at its address only, and the round continues. Each side lists those addresses in its `Summary`.
+Beyond a limit, they are widened to that many aligned segments. The causes are:
+
+| Side | The record | Limit |
+|---|---|---|
+| Sender | Is after the initiator's timestamp limit. It is not sent, but may be saved, because the wrong time may be the initiator's. | 16,384 |
+| Sender | Is unreadable, or was withdrawn after the snapshot. | 32 |
+| Receiver | Does not fit, is after the own timestamp limit, or was left to a concurrent round that failed. | 32 |
+
+One kind of record is left out without that cost: a side's own pending write whose timestamp is after both its own and the initiator's limit.
+It was signed under a wrong clock, and would otherwise block its address until that time. If another peer has saved the same record, and network time
+has since fallen behind it at both sides, this voter thus hides it.
+
+### Slow links
+
+1. A round lasts, up to 30 minutes, while it moves 1 kB/s, waits for the own rate limit, or gets `Progress` frames. It fails after 45 s without that, or after 10 s of silence if it counts as a vote.
+2. Gossip turns to another holder after 30 s, or 10 s of silence. An accepted round continues meanwhile.
+3. The receiver requests a record from one source only. So except in `CatchUp` and `Handoff` rounds, offers stay a few seconds ahead of the records.
+4. A peer downloads a range in 3 long rounds, and refuses further gossip as `Busy`. Every 90 s a new round may replace the oldest.
+5. At most 4 `Collect` rounds download a large difference at once. The others wait, and then probe again.
+
+### Catch-up
+
+A peer catches up whenever a range of its slice is not `complete`. Invariants:
+
+1. Catch-up keeps no state on disk. After a restart, reconciliation finds what is still missing.
+2. It uses many sources at once, because a home uplink is a fifth of a downlink.
+3. A source can lack a saved record. So only the check, a `Collect` from a quorum of voters, makes a range `complete`.
+
+```mermaid
+sequenceDiagram
+    participant P as Returning peer
+    participant A as Fast source
+    participant B as Slow source
+    participant H as Voters
+    P->>P: Open the store, join, dial complete holders
+    par
+        P->>H: Ask a few holders for the voter histories
+        P->>H: Collect probe
+        H-->>P: Ballot and sketch
+    and
+        P->>A: CatchUp round for work unit 1
+        A-->>P: All its records
+    and
+        P->>B: CatchUp round for work unit 2
+        B-->>P: Some records
+    end
+    P->>A: CatchUp round for the rest of unit 2
+    A-->>P: Records
+    opt A voter has records that the sources lacked
+        P->>H: Fetch
+        H-->>P: Those records
+    end
+```
+
+The slice is cut into aligned **work units**. Each goes to the source that is forecast to deliver it first. A unit whose source
+is slow is canceled and split among the others, and the records that have arrived are kept.
+
+The check asks all voters during the transfer, and compares their sketches after it. A returning peer asks the senior holders before it has the
+histories. Their ballots omit those, and are requested again if a stamp stays unknown. Each address is `complete` as soon as its fastest quorum has voted, so a dead voter delays nothing,
+unless it dies between an offer and its records in a whole round, which costs 10 s. A voter whose stamps turn out to be behind is asked again at once.
+
+Without a quorum, the peer also fetches from the other reachable holders, and reports `partial`. It repeats the transfer and the check after a delay that doubles
+from 0.25 s to 20 s, or after an eighth of that if its neighborhood, its slice or a voter history changes.

@@ -68,3 +68,65 @@ that cost. The holder whose slice starts last needs no further step, and costs 2
 
 The retraction tester, a model, wrote a foreign key's retraction before its target. A cursor stored the target of every retraction, so no later export had the record.
 Storing only the retraction would let a lagging holder deliver a withdrawn target unnoticed. A cursor now stores a retraction only if it has the target, whose absence a quorum has then confirmed. The others are transferred in each run.
+
+## The design at 47e6cf01
+
+A listing walks the ring in ID order and returns the matching records that the client does not have. The code is in `reads/` of
+`lumen-peer`, and Queries has the options and their cost.
+
+The index selects the **candidates** by ID range, timestamp and author. Only a filter on the payload needs to read them. An incremental
+listing just names the IDs that the client already knows, so it depends on no holder or clock.
+
+Retractions are candidates like other records, and match every filter. The reader omits a record whose retraction is in the same step.
+
+### A page
+
+A page starts with one step at its cursor. It then runs look-ups and steps concurrently, as far ahead as the density of the finished steps lets it expect to fill the page, and at most 256 times
+as far as they have covered. It appends their results in ID order, and ends at its record limit or at 1 MiB. After 8 s it only finishes the range that it has started.
+
+### A step
+
+Each step covers a range whose addresses have the same holders. Invariants:
+
+1. A step is whole where a quorum of voters has been compared. The listing names the other addresses as uncovered.
+2. The reader checks each record's signature, scope and filter, and discards a response with a bad record.
+3. Without a filter, the reader computes every digest from records that it has, so one holder cannot hide a record.
+4. With a filter, only the first holder reads the range. If it lies, it can omit matches, but not forge one.
+   The filter on the wire compares numbers as 64-bit floats and selects a superset of the matches. The API applies the exact filter to those records.
+5. A voter's ballot counts only once the reader has every record that the voter listed. The step ends where the shortest page ends, and waits for no voter beyond the quorum.
+6. A voter has no vote at a record that it cannot read, or that the reader omits as over 10 minutes ahead of its own time.
+   A pending write beyond its store's timestamp limit is no candidate.
+7. The own store is always compared. Without a quorum, so are the possible replicas of pending writes.
+
+```mermaid
+sequenceDiagram
+    participant R as Reader
+    participant F as One complete holder
+    participant H as Voters, own store
+    R->>F: Scan: summary of the known IDs, filter
+    F-->>R: Page: the other matching records, and a ballot
+    R->>H: Scan: digest of what is accounted for
+    H-->>R: An empty Page with a ballot, or Mismatch
+    opt After a mismatch
+        R->>H: Scan: sketch or list
+        H-->>R: Page: the records by which it differs, and a ballot
+    end
+```
+
+### Repeated filters
+
+With a filter, the first holder is the own store if that is complete, and otherwise the complete holder whose slice starts last before the step. So all peers share the reading, and a later listing asks the same ones.
+Each store keeps the IDs and the missing fields of the records that did not match, and does not read those again. The cache is in memory, for up to 64 filters and 1,048,576 records (about 35 MB).
+
+### Slow links
+
+Timeouts measure silence. Voters that differ are asked for their records one after another at first, because they often have the same ones.
+
+All listings of a peer share one **window**: the bytes that they may request at once. It starts at 64 KiB, and follows what the link carries in 3 s.
+Each step reserves a share of 16 KiB to 1 MiB, and up to 512 steps run at once. Fast steps without records open the window to twice their number. Load control admits each step.
+A step that lacks a quorum while listings keep the link busy is repeated once, alone.
+
+### Coverage
+
+The coverage walk sends each holder one `ReportedSlice` exchange. The response is the slice of its status, in which a range without room is `partial`.
+A holder that does not answer is not counted as complete. A second walk, which `lumen recover` shares, probes the voters of each range.

@@ -54,3 +54,69 @@ A write still takes about 21 fsyncs, because an append syncs the log and then `l
 
 One fsync makes one file durable, so after a power loss no other file can show that this one has gone back. The last design is the nearest, and would give about 11 fsyncs (arithmetic).
 At 3 writes/s per core, it would save 30 fsyncs per second.
+
+## The figures at 47e6cf01
+
+`lumen-bench requests` starts real peers, with their data on a tmpfs for these tables, in the home network, without a relay. It sends
+requests on schedule from Zipf-distributed authors and checks every result. Each table is one run on a 32-core virtual machine that also ran other work.
+An address has about 23 holders. A network this small needs few look-ups; scale.md has latencies that include them.
+
+### Latency and cost
+
+```sh
+lumen-bench requests --peers 200 --settling-seconds 80 write:20@0 absent:15@15 write:15@15 write:40@15 read:15@15
+```
+
+Packets and CPU time are those of all peers together, beyond their idle rate. That rate was still falling, so a miss has more packets than shown: 17 among 96 peers.
+The build had no link-time optimization. `perf stat` counted 21 fsyncs per write, against a target of 12.
+
+| Request | Count | Packets | CPU | p50 | p99 | Maximum | Target |
+|---|---|---|---|---|---|---|---|
+| Write | 600 | 28 | 16 ms | 0.17 s | 0.55 s | 0.95 s | 25 packets, 6 ms, p99 0.6 s |
+| Read of an existing record | 225 | 9 | 5 ms | 0.17 s | 0.33 s | 0.34 s | p99 0.6 s |
+| Read of an absent record | 225 | 13 | 8 ms | 0.33 s | 0.67 s | 0.77 s | 25 packets, 6 ms, p99 0.6 s |
+
+An idle peer sends 0.7 kB/s on average, and a public one 1.6 kB/s, against targets of 1 and 5 kB/s. The busiest sends 3.8 kB/s.
+
+```sh
+lumen-bench requests --peers 96 --settling-seconds 50 write:5@0 write:25@7 kill:20@7 kill-public:30@7
+```
+
+| Writes right after | Count | p50 | p99 | Pending after 30 s |
+|---|---|---|---|---|
+| 4 peers die at once | 140 | 0.17 s | 0.78 s | 0 |
+| Half of the public peers die too | 210 | 0.18 s | 6.9 s | 34, in ranges that lost their quorum |
+
+Before voter quorums, a write through a peer that woke on another network took 0.48 s at the median, and at most 1.9 s (`--wake-ups 20`, after `kill-public`).
+
+### A round in agreement
+
+```sh
+lumen-bench requests --peers 80 --settling-seconds 30 --rounds 4 write:20@10
+```
+
+The rounds run on an idle network between every two kinds of peer. The peer reports the payload that a round causes on all hops. The
+links' count is an upper bound: it has every packet from or to either peer during the round.
+
+| The responder's link | Rounds | Most reported | Target | At the links |
+|---|---|---|---|---|
+| Undisturbed | 64 | 1.2 kB | 2 kB | Median by pair of kinds 0.4 to 1.6 kB; at most 5.8 kB |
+| 15% loss each way | 16 | 1.8 kB | 16 kB | At most 7.1 kB |
+| Silent for 7 s | 16 | 5.1 kB | 16 kB | 35 to 175 kB, with all other peers' retries to the silent one |
+
+### 40 peers on one core
+
+```sh
+lumen-bench requests --peers 40 --settling-seconds 30 --cores 0 write:8@0 write:15@40 write:15@80 write:15@120
+```
+
+The target is 80 writes/s. The links' emulation runs on other cores, and the data is on a tmpfs.
+
+| Offered per second | Saved per second | Core in use | p50 | p99 |
+|---|---|---|---|---|
+| 40 | 40 | 41% | 0.17 s | 0.24 s |
+| 80 | 80 | 87% | 0.20 s | 0.27 s |
+| 120 | 97 | 100% | 0.63 s | 6.6 s |
+
+The other writes are refused as `overloaded`. [The journal](cost-of-a-write.md) has what limits these.
+`cargo run --release -p lumen-sim --example fault_schedule` simulates requests under faults.

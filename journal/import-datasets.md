@@ -99,3 +99,52 @@ That run listed all pending IDs, which an import without a matching record now s
 
 The comparison shrank from 5,440 lines to 2,500, datasets included. The crate has about 17,500 lines with its tests, and misses the aim of 14,000: the file readers
 and their tests are 11,000 of them.
+
+## The rules at 47e6cf01
+
+### Dataset details
+
+| Case | Rule |
+|---|---|
+| Equal rows | The file format, the order of columns, the case and punctuation of their names, blank cells and whitespace around values do not matter. |
+| `--table` | The tables are part of the default name, as in `survey/Birds`. |
+| Omitted rows | Those of `--skip-lines` are found again by their content. A changed total or footer needs only its new line. `--last-line` is reused only for an unchanged file. |
+| Withheld rows | A dropped private row that loses its mark, as when a workbook is saved as CSV, is recognized by its key or its other cells. A file with rows of another dataset, or stdin, also stops at the rows that any import withheld. |
+| Unknown options | An earlier release or another machine leaves none. Unless `--skip-lines` or `--last-line` is given, the import asks about new rows above the last published one, and about all new rows if the file is older than its records or `lumen imports` shows that it omitted lines. |
+| `--private-rows include` | When reused, it covers only the published rows. A new private row causes a question. |
+| `--private-columns include` | When reused, it covers only the private columns that it has published. Any other private value in a new row causes a question. |
+| Nested JSON members | An unseen one stops the import only if the dataset drops a column. |
+| A published row that is now marked private | The import says that it is public, and `--replace` withdraws it. It is recognized by its key, or by its cells without a mark. |
+| Resemblance | The question compares a sample of the published rows with the new ones, ignoring names, case, date order, decimals and, in a dated row of 9 or more values, one other column. It can miss a copy, so pass `--dataset` for a renamed file that was also edited. |
+| Stdin or a pipe, without `--dataset` | It has no dataset, so no option is reused, and it is compared with all of the author's rows. `--append` skips the question about resemblance. With it or `--key`, any published key counts. |
+| Equal records without a dataset: from stdin, an earlier release or another machine | They join the dataset without a question if the file has a key, is an earlier file of that path with or without added rows, or is a Darwin Core Archive without new rows. So do over 2 dated rows, or an unchanged file of over 100, that are a whole earlier file or all of the author's rows. |
+
+Datasets are not part of the key or of an exported backup. After `lumen key import`, give each file its options once more.
+
+### Where published rows are found
+
+A peer keeps every record that was written through it, so the comparison is usually local and works offline. An import also
+searches the whole ring, and publishes nothing while a range is uncovered, if the author may have other records:
+
+| Cause | Imports search the ring |
+|---|---|
+| `lumen key import` | Always |
+| The data directory was restored from a file backup, was copied, or lacks the file `import-stamp-v1` | Until an import, other than a dry run, finds only the peer's own rows |
+| The peer received a record with its author key from another peer, or a search found one | The same |
+| The peer found a damaged record on its disk | The same, but at least until the peer restarts |
+| A saved own record was lost to damage | Until that record is on the peer again |
+| A pending record was lost or is unreadable | Until it returns or its loss is dismissed. While it is unreadable, new rows also need `--duplicate-check`. |
+
+The search is a listing by author: it reads only the author's records, but asks holders all around the ring. To import
+offline, restore those records to this peer, and then pass `--duplicate-check local`:
+
+```sh
+lumen export --author me --output mine.backup && lumen import mine.backup
+```
+
+A peer learns that its key was used elsewhere, or that its whole disk was reverted to a snapshot, only from a record in its own
+slice. In those cases pass `--duplicate-check network` once. No check sees records that are still pending on another machine, or
+an import that runs there at the same time.
+
+The files `import-cache-*` in the data directory speed up small imports. They take 24 B per record, and can be deleted at any time.
+`dataset-records-v1` takes as much, and says which dataset each record belongs to. `datasets-v1.json` has the options, and up to 130 B of hashes for each withheld row.

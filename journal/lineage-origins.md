@@ -104,3 +104,37 @@ unless one voter is a clone. Counting on that would break the proof's first step
 
 Replay knew no ID for a damaged frame, so the voter lost its whole slice's votes. Trusting the frame's ID field is unsound if that field is what changed. CRC-32 locates a single changed byte, and the record's hash confirms the correction, so replay now reports the ID.
 It could also restore the record. It does not, so that replay, reads and the scrub treat damage alike. Wider damage after the snapshot, at half of the voters at once, still needs `lumen recover`: they may all have lost the same record.
+
+## The design at 47e6cf01
+
+### Recovery
+
+`lumen recover` first has every online peer deliver its records in the ranges without a quorum to their holders; where there are fewer than 3, the nearest peer first proposes, which makes it one. That peer then restarts the range:
+
+1. It probes every online holder, and stops where a lineage has a quorum and may make the others dormant.
+2. It proposes itself and other holders as the voters of a new lineage. Every holder must accept, which it does unless it has seen a greater epoch, has lost its vote in this one, or has 100 lineages.
+3. It collects from every holder and spreads.
+4. It installs, unless it has reserved a greater epoch. So the probe of a concurrent recovery either ends this one or finds it installed.
+
+If the holders change or lose a record after the proposal, or the new quorum is lost at once, the range starts over with the deliveries, up to 8 times.
+
+### Lineages
+
+A **lineage** is a random name of one line of configurations. A recovery draws one, and the founder's process has one for all ranges to which it first adds voters. That, or an upgrade, also starts an **origin**, which the recoveries that replace it inherit.
+Configurations of two lineages never replace each other, so neither a mistaken
+recovery nor returning voters overwrite anything. An operation needs a quorum in each lineage of H. A holder that has several probes them all:
+
+| It finds | Then |
+|---|---|
+| Both have a quorum | The next proposal is added to both, and collects from both. They then have the same voters. |
+| One has a quorum. The other is an unfinished recovery, or either began with a recovery and their origins are not known to differ. | The other is **dormant**: it is left out of stamps, and is probed again when its voters are online. |
+| Anything else | The range has no quorum. |
+
+A founder that is still the sole voter saves nothing, and yields to any other lineage. Its vote counts only once every online holder has shown no other.
+A peer never forgets the origins of a range, even when it withdraws or leaves. If it meets holders of another origin, which only a founder's old disk image can start, it sends them its own as a lineage without voters. Whoever first sees two origins at one address
+sends each of them to every holder of the ring that has the other. A founder that is still the sole voter applies a foreign origin to its whole ring. A range then has no quorum until the earlier voters return, or until `lumen recover`.
+
+### Upgrade
+
+A data directory of a release without voters has the last holders of each range. The range gets its first voters by an automatic recovery, once every member of the newest such set is online and at most 2 of them have lost theirs.
+That does not start while a peer of another wire version is heard. A range whose last holders do not all return needs `lumen recover`.

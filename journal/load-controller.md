@@ -77,3 +77,60 @@ forwarders, before any look-up. Filling those datagrams needs one distributor pe
 - Saturation is still queried at 17 call sites, mostly to omit hedges. The send window and the retry budget remain beside the controller.
 - The transfers of a catch-up take no token, so after a mass return a slice's growth competes with the checks of returning peers.
 - With `--disable-push`, a coordinator forwards only to the quorum. If that includes a holder behind a slow link, a large batch can stay pending for over 30 s.
+
+## The design at 47e6cf01
+
+### Invariants
+
+- Heartbeats, reads of single records and the requests of other peers never wait for it.
+- Under a delay, background work slows down before writes do.
+- Every signal is measured on messages that arrive, so offline peers, a partition and lost packets are not load.
+- A refused request has stored nothing. An admitted one is stored whole, and is sent in parts.
+- No priority starves.
+
+### Signals
+
+| Signal | Meaning |
+|---|---|
+| Queuing delay | The lower tercile of the latest round trips to 3 to 9 distinct peers, minus the lowest such value. It counts from 250 ms. An exchange measures from the transmission that was answered, unless the own process was paused for over 2 s since. If the median of the last 5 timers was 100 ms late, the delay is at least 10 times that, up to 4 s: the process lacks CPU time. A wait of membership's messages for a rate limit counts too, from 1 s. |
+| Service delay | The same for the time that the peer, as a holder, takes to verify and store a write. It shows an overload of the CPU or the disk. |
+| Delay | The peak of both. It decays within seconds. |
+| Write delay | The part of the delay that writes cause: none if they are under 45% of the peer's payload bytes, and all from 75%, or while the peer gets 2 write requests per second. It omits a round trip of up to 2 s that has varied by under 250 ms for a minute. |
+
+Timeouts and hedge delays grow with the queuing delay. While there is one, the peer is **saturated**: it refuses a dial if its running
+dials times the delay exceed 1 s, replaces a silent holder only to reach the quorum, and forwards a large write only to its quorum.
+
+Beyond a queuing delay of 1 s, the peer is **overloaded**:
+
+- It suspects a neighbor only after a silence of 16 such delays, and compares views once in 8.
+
+Until 20 s after any saturation, a slow voter does not count as missing, and restarted voters are named anew only after 3 minutes.
+
+### Priorities
+
+Each priority has a token bucket. Work takes a token and returns two if it ends in time, so concurrency doubles per round trip. Above
+the target, the gains fall with the square of the delay, to a tenth at least. One `Write` and one `Request` at a time need no token.
+
+| Priority | Unit of work | Reacts to | Target | Burst |
+|---|---|---|---|---|
+| `Write` | The look-up and the attempt for one group of records | Write delay | 250 ms | 2 |
+| `Request` | A client's request until it lacks at most its quorum, at one token per record | Write delay | 250 ms | 1 |
+| `Poll` | The poll for the quorum of one group of pending records | Queuing delay | 125 ms | 16 |
+| `CatchUp` | A check with one holder | Queuing delay | 125 ms | 32 |
+| `Maintenance` | A gossip, merge or repair round, a probe's look-up, a repeated join | Delay | 62 ms | 16 |
+| `Listing` | A step of a client's listing, which waits about one delay, and 1 to 10 s, if no other step runs | Delay | 62 ms | 16 |
+
+The transfers of a catch-up take no token. QUIC's congestion control paces them.
+
+### Admission
+
+A write request waits for a token for a quarter of its timeout, and 6 s at most. It is refused as `overloaded`, with a time to retry of up
+to 7 s, only under a delay:
+
+| The author | Is refused if |
+|---|---|
+| Is shedding: under a write delay in the last 15 s, it submitted 2 records per second and 3 of its requests waited in a queue over 100 ms old, or one was refused behind others | It would need over 5 s for its unsaved records and the request's, or the wait for a token expires |
+| Has a write delay | Beyond 50 unsaved records, it would need over 5 s. The request's own count from a write delay of 0.75 s. |
+| Has another delay | Beyond 50 unsaved records, it would need over 25 s |
+
+These times assume the recent rate of saves, and at least one record per second, or 0.4 while the author sheds. It then counts its whole outbox, and retries pending records without a poll of their voters. Memory limits can also refuse a request.

@@ -74,3 +74,61 @@ The first fix also accepted a departed peer outside the known range, which the n
   With that and the changes to voters, a peer takes 7.7 to 8.1 ms per second there, against 12.3 to 17.4 at c54d1c23 (3 alternating runs).
 - **An idle peer** still takes 1.0 to 1.1 ms and 8 to 9 wake-ups per second, as at c54d1c23 (70 real peers on loopback, 3 runs); the target is 0.5 ms. By `strace`, nearly all wake-ups are timers, two or more for each. One shared tick for membership, the store and
   the pool would save about 2.6 (arithmetic), and was not built. The router and the detection of pauses each need a timer of 1 s.
+
+## The figures at 47e6cf01
+
+These figures are from models and simulations of membership, each one run with seed 1, 80 ms round trips and 20% churn per hour.
+`lumen-sim` stands for `cargo run --release -p lumen-sim --`.
+
+### Rejoining
+
+`lumen-sim scale rejoin [--peers N]` models how long the real contact list lasts. Of the online peers, 20% remain after a week, 12% after a month and
+5% after a year. A fifth are public, and 90% of those lose their address every 30 days on average.
+
+| Probability that no contact answers | Week | Month | Year |
+|---|---|---|---|
+| Stored contacts, 40,000 peers | Negligible | Negligible | 0.012% |
+| Stored contacts, 2,000 peers (`--returns 200`) | Negligible | Negligible | 32% |
+| Every public peer of those 2,000, which no list can beat | Negligible | Negligible | 21% |
+| A ticket, 40,000 peers | 0.06% | 4% | 44% |
+
+In `lumen-sim scale returns --survival-divisor 5`, 100 peers return after a week to a simulated home network of 500. They are connected to 3 holders
+after 0.24 s in the median and 0.40 s at most, or without UDP after 0.47 and 0.63 s.
+
+### Views
+
+`lumen-sim scale membership --peers 500 --join-seconds 30 --idle-minutes 3` simulates the real membership and network code in a home network, without stores.
+
+| Measure | 500 peers |
+|---|---|
+| Last join to exact views everywhere | 23 s |
+| Sent during the join: mean, busiest peer | 0.33 MB, 5.8 MB |
+| Idle bytes sent per second: mean, p99, busiest peer | 491; 2,410; 3,162 |
+| Restart to exact views everywhere: maximum of 5 | 1.1 s |
+| Kill to exact views everywhere: maximum of 5 | 22 s |
+| Uncached look-up: p50, p99; all 490 returned every online holder | 0.08 s, 0.16 s |
+| Even partition to two exact rings; heal to one | 36 s; 8 s |
+| Sent per peer in a partition of 10 minutes and the next 2, beyond the idle traffic (target, with sync: 100 kB) | **316 kB** |
+
+### Look-ups: a model over the real routing table
+
+`lumen-sim scale routing [--peers 400000 --churn-minutes 40]` makes 100,000 uncached look-ups, with exact views and no packet loss.
+
+| Measure | 40,000 peers | 400,000 peers |
+|---|---|---|
+| Latency: p50, p99 | 160 ms, 720 ms | 240 ms, 960 ms |
+| Requests | 1.77 | 3.03 |
+| Routes per table | 424 | 319, not yet full |
+
+### Slices: a model over the real sizing rules
+
+`lumen-sim scale slices` models 2 billion records on 80,000 peers, of which half are online, with a daily swing of 25%. Quotas are unlimited.
+Moved data is the uncompressed growth of existing slices.
+
+| Day | Mean coverage (target: at most 26) | Minimum coverage (target: 6) | MB moved per peer-hour (target: 3) |
+|---|---|---|---|
+| 1 | 13.9 | 7 | **5.0** |
+| 2 | 16.2 | 7 | 2.0 |
+| 3 | 17.2 | 7 | 1.3 |
+
+All slices start at exactly their required length, so the first night forces many to grow.

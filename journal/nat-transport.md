@@ -95,3 +95,62 @@ router and exchanges on an in-memory network, with 40 ms for each hop: `cargo te
 | Behind NAT or TCP only | 160 ms | 1.1 to 1.5 kB | 6.9 kB | 8.8 kB |
 
 A connection costs a further 4.8 kB on each hop, and retransmissions of its handshake can double that. A TCP-only requester needs 80 ms more for the TCP handshake. [Performance](../docs/performance.md) has the figures of whole peers.
+
+## The design at 47e6cf01
+
+Most peers are behind NAT. A **router** beneath QUIC and exchanges delivers each packet to a peer ID, so
+neither notices when a route changes. It uses one UDP port, for IPv4 and IPv6, and the TCP port with the same number. The code and its
+tuning constants are in `router/` of `lumen-net`.
+
+| A peer is | If | Others reach it |
+|---|---|---|
+| Public | Unsolicited datagrams arrive | Directly |
+| Behind NAT | They do not | Through one of its 2 **introducers**, and directly once hole punching has succeeded |
+| TCP only | No datagram arrives | Through its introducers, to which it keeps TCP connections |
+
+A peer learns its address from pongs, and measures its kind by asking for a dial-back from a port that it has never contacted. Every public
+peer is an introducer, so forwarding capacity grows with the network. A relay is an introducer outside it.
+
+Some NATs and firewalls admit every port of an IP address that was contacted, so a translated address, or a global one with `--relay`, is public only if a dial-back over TCP arrives too.
+That is waived for the address of `--public-ip`, and while no introducer or relay answers the peer.
+
+A dial-back within a LAN or over IPv6 proves nothing about other peers. Such a peer counts as behind NAT once an introducer with a wider scope
+accepts it. It reaches that introducer on whichever link works, so its router needs no NAT hairpinning. A peer without UDP or IPv4 contacts
+the peers that it cannot reach through one of its own introducers.
+
+### Invariants
+
+1. A peer contacts only addresses from its tickets, its options and other peers. It asks name servers only for a relay's host name.
+2. A packet without a proof of the network's secret gets no answer.
+3. A source address gets at most 3 times the bytes that it sent until it has answered a ping, so a forged one amplifies little.
+4. A forwarder sees IDs, addresses and sizes, and can drop packets. It cannot read or change them.
+5. A peer uses the route on which it last heard from the other, preferring direct to forwarded and UDP to TCP. Retransmissions try the other routes,
+   relays included, and a probe of an absent peer takes all of them.
+6. Forwarding takes at most a quarter of the lower of `--upload-limit` and `--download-limit`.
+
+### First contact
+
+```mermaid
+sequenceDiagram
+    participant A as A, behind NAT
+    participant I as B's introducer
+    participant B as B, behind NAT
+    A->>I: Forward(sealed: request, Punch)
+    A--xB: Ping, which opens A's NAT
+    I->>B: Forwarded(the same sealed packet)
+    B->>A: Ping
+    B->>I: Forward(sealed: response)
+    A->>B: Pong, Ping
+    I->>A: Forwarded(response)
+    B->>A: Pong
+```
+
+The response takes 2 round trips, and later packets go directly. A read or a write starts hole punching only with its second request to a peer, or with a retransmission. A silent peer is pinged once in 10 s. Where hole punching fails, as between a symmetric and a port-restricted NAT,
+the introducer keeps forwarding, QUIC included. Connections are spread over the introducers, so a catch-up uses many uplinks.
+
+### Trust
+
+Sealed packets have no forward secrecy, and the sender's ID is visible on the path. A host that captures packets can insert itself as a forwarder.
+A peer accepts a packet 4 times on validated or selected links and 4 times on others, while it is among the latest 16,384 and was seen in the last minute. A replay from
+another address uses neither the sender's forwarding limit nor the table entry of a validated link. A member can advertise any address, also one in a LAN, which then gets pings, requests and TCP connections but no more than the first 4 kB of a connection.
+A peer on the internet sends to a loopback or IPv4 link-local address only if a packet came from there, or `--relay` names it.

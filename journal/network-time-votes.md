@@ -61,3 +61,23 @@ Taking the earlier of the two times would never admit a future record. It was no
 - A loss of at most a quarter moves the median, which matters only if over 3 in 8 clocks are wrong (arithmetic).
 - If wrong clocks are the majority, counting crashed machines that are not yet detected, and then crash, their time lasts for up to an hour.
 - An address has no quorum until the timestamp passes if too few of its online voters lack the future record.
+
+## The design at 47e6cf01
+
+Network time is the lower median of the clocks of the online machines in the view. It is not monotonic, and can differ between peers.
+
+A minority of wrong clocks can be the majority of one side of a partition. So a silent failure starts a **holdover**, in which a peer continues the network time that it had.
+It lasts while over a quarter of the machines that were online before are offline, and 20 s longer. It ends after an hour at the latest, and at a restart or a jump of the own clock.
+An announced departure starts none. A peer that reaches nobody continues its network time without that limit, until it restarts.
+
+Entries relay the clocks, and a relayed clock can be forged. So a peer also samples clocks from direct responses, and clamps
+the median to the quartiles of those samples. A sample counts at any round-trip time.
+
+| Event | Reaction |
+|---|---|
+| The own wall clock jumps by 1 s or more, as in a suspend | The samples are discarded. Writes and catch-ups wait up to 10 s for new ones. |
+| The clocks of 3 machines seem to step forward equally and pings of up to 8 random machines do not find 3 unchanged | Both own clocks were paused, as in a virtual machine. That counts as a jump. |
+| The jumps add up to 20 s | A new epoch starts. |
+| A client's record exceeds the timestamp limit | The peer samples clocks again before it refuses the record. |
+
+A pause of both clocks leaves no local trace. Until the next heartbeat, within 5 s, the peer dates unsigned payloads too early by its length.

@@ -78,3 +78,22 @@ Whether records are fsynced, and the fragmentation of histories, are the driver'
 
 The long runs first failed three times from faults of the checker. It demanded a record after all its copies were wiped and the range was recovered (twice), and after a founder's revert and a wipe had erased every trace of its lineage.
 That seed, 5,210, had also "detected" a mutation. A mutant's failure proves nothing until the unchanged crate passes the same seeds.
+
+## The design at 47e6cf01
+
+`crates/lumen-quorum/tests/model` runs that crate's own code on two adjacent addresses and 3 to 10 peers. Any action can come between a request's merge, its ballot, its work and its reply, or inside a write of the ledger.
+Messages are lost, delayed and duplicated. Peers restart, withdraw, delete and lose records, and their disks are wiped, reverted and cloned up to the bound.
+
+| Property | A schedule fails if |
+|---|---|
+| Safety | A read succeeds without a record that was saved before it. The checker adds the worst read under every history that has existed. A recovery that omits holders, or that follows the loss of every copy, limits that to the record's own lineages. |
+| Progress | After the faults, a proposal, a write or a read fails. A recovery may run only if disk faults have ended a quorum, a recovery is unfinished, or no peer knows the newest install. |
+
+```sh
+cargo test -p lumen-quorum                                          # 4,000 seeds, directed schedules, 41,000 states
+LUMEN_MODEL_SEED_FACTOR=50 cargo test -p lumen-quorum --test model  # 200,000 seeds, 4.9 million states
+crates/lumen-quorum/check_rules.py --verbose no-tie-break           # without a name: all of mutations.toml
+```
+
+A failure prints its shortened schedule.
+`check_rules.py` disables each rule in a copy of the crate, and expects a failure. The model has its own driver, so only the simulator tests that of `lumen-peer`.

@@ -53,3 +53,49 @@ working after the loss of most machines. The command and the Python client send 
 - In the first simulated recovery of 80 peers, the founder reported healthy ranges as lacking a quorum, and named online machines. Its cached histories
   dated from the founding. A holder that had been asked as the voter of one range was not asked for its history of the others. Reads have one
   address, and a scan's ballot covers its whole step, so only probes of several ranges showed it.
+
+## The design at 47e6cf01
+
+### Reads
+
+Invariants:
+
+1. The reader verifies the hash and signature, and returns the first valid copy. Any peer can supply it, with or without a quorum.
+2. The result is `not_found` once a quorum of voters lacks the record. No other holder is awaited, so a pending write can be `not_found`.
+   It is `withdrawn` if any of them has a retraction of the record. A copy that such a retraction withdraws is returned only without a quorum.
+3. A voter gives no vote if it cannot read the record from its disk, or while it hears members of another wire version.
+4. A record over 10 minutes ahead of the reader's network time is not returned, and the voters that have it give no vote.
+5. Without a quorum, the reader also asks the possible replicas of a pending write: every holder, and the 8 other peers nearest to the address.
+   The result is then `unavailable`, after at most 8 s without progress, or 20 s under saturation.
+
+```mermaid
+sequenceDiagram
+    participant R as Reader
+    participant F as One holder
+    participant V as Voters
+    R->>R: Try the own store
+    R->>F: Get(id)
+    alt It has the record
+        F-->>R: Found(record)
+    else
+        F-->>R: Absent, with a ballot that names the voters
+        R->>V: Get(id)
+        V-->>R: Found, or Absent with a ballot
+    end
+```
+
+`Get(id, known_histories)` is an exchange of the `Read` service. The response is `Found(record)`, `Absent(ballot)` or `Retracted(ballot, retractions)`.
+The reader asks a quorum and one spare, and the other voters after 250 ms. If the first holder is silent for 200 ms, or 300 ms through a forwarder, another is asked too.
+
+### Timeouts
+
+The requests of a read or a listing step **progress** while they transfer at least 1 kB/s together, or wait for the reader's own rate limit.
+Timeouts and hedge delays count only the time without progress. `TransferProgress` in `lumen-net` measures it.
+
+A record that needs a stream is fetched from one holder at a time. A holder whose upload limit delays a record or a mismatch by 100 ms
+asks for a stream at once, so that the reader does not take it for silent.
+
+If a response is still arriving after 2 s, the reader sends a **trial request** to one more holder, and gives it 3 s.
+It does so only if an earlier response of at least 16 KiB arrived at 100 kB/s or more, and at 4 times the current rate.
+A peer runs one trial at a time. After a failed one, it needs another fast response.
+A holder that loses to a trial, or whose response takes over 3 s, is asked last for 10 minutes.

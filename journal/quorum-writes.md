@@ -98,3 +98,83 @@ The view lists the dead peers for over 20 s, each attempt waits for several of t
 
 - A write is as slow as the voter that completes its quorum. With 4 of 8 voters behind 10 kB/s, each record of 64 KiB takes over 6 s; before, only the first few did. Its 4 copies come as soon as before.
 - An author does not count its own vote. If that vote would decide, the write waits until the dead voters are replaced. In a ring of 5 peers that was 10 s old, that took 10 s.
+
+## The design at 47e6cf01
+
+### Writes
+
+Invariants:
+
+1. The author's peer fsyncs a record into its outbox before sending it, and retries until it is saved, also after a restart.
+2. A peer acknowledges a record in every chunk state, once it has fsynced it or read it intact from the disk.
+   The acknowledgement has a ballot, which is opened before that work and closed after it.
+3. An acknowledgement is signed, so a forwarding peer cannot forge it. It counts only in the attempt that chose its nonce,
+   only for the records that it names, and only from a peer that the author's own view, look-up or ping has. Any other signer makes the author drop its cached look-up.
+4. A write is `saved` once a quorum of voters and holders on 3 machines other than the author's have acknowledged it,
+   and the author has fsynced a receipt. The author adds its own vote only if the others are late.
+5. The push to the remaining holders is best effort. Repair delivers what it misses.
+
+```mermaid
+sequenceDiagram
+    participant C as Client
+    participant A as Author's peer
+    participant K as Coordinator
+    participant V as Voters
+    C->>A: Records
+    A->>A: Verify, fsync to the outbox, look up the holders
+    A->>K: Header
+    K-->>A: Accepted
+    A->>K: Batch
+    K->>V: Batch, and a push to the other holders
+    V-->>K: Acknowledged, after fsync
+    K-->>A: Acknowledged, for itself and for each voter
+    A->>A: With a quorum and 3 machines, fsync a receipt
+    A-->>C: saved
+```
+
+The **fan-out** asks the voters, replaces those that fail, and pushes to the other holders. A batch is **short** up to 2,400 B, and a peer is **busy** once it has received 6 short ones in 24 s, where 3 of its own count as one.
+
+| It runs at | For |
+|---|---|
+| The author | A short batch while the author is not busy, or is a public holder of it that has sent no other for 0.5 s. Records that have copies, unless a busy author sends them in a short batch. Whatever a coordinator does not save in time. |
+| A coordinator, which is any holder, preferably a public one that has just answered the look-up | Everything else. The author's uplink then carries the batch once, and the voters get it from a neighbor. |
+
+The fan-out asks all voters at once, except that a busy peer sends a short batch to a quorum and one spare, and to the others after 250 ms. It prefers voters that need no forwarder.
+A coordinator retransmits a short batch only after 3 s. A repeated batch of up to 8 KiB is pushed to each holder that answers its offer without it.
+
+A busy peer collects short pushes for each holder until they fill a short batch, for the time in which it gets 32 records, and at most 15 s. The receiver stores them after
+1 s, or a quarter of that time. So under load, holders differ by about 40 records, which gossip leaves out. Other pushes are sent at once.
+
+An author that does not know the voters asks the 9 holders that would be chosen first. Their ballots have the history, so a right guess costs no round trip.
+A voter whose stamp is behind is sent the history, and asked again.
+
+### Writes without a quorum
+
+If too few voters respond, the author asks other holders, until the record is on 3 other machines. If a fresh look-up has too few, it uses the nearest peers with room
+as **temporary holders**, which hand the record off later. Leaving peers come last. It sends nothing while fewer than 3 other machines have room.
+
+Right after a partition of a large ring, look-ups and attempts wait for one dead peer after another. So the author also copies a stalled record to the neighbors that it has heard last, as temporary holders.
+That needs no look-up and no token of the load controller. If fewer than 3 machines were heard in 6 s, it pings 12 neighbors, and then, unless it is saturated, every peer that it or a responder knows.
+
+| The record | Is copied if it lacks its copies |
+|---|---|
+| Of a request of up to 8 KiB | 10, 16 and 22 s after the request, or up to 3 s later. An author that sheds load waits 6 s more. |
+| Any other, which may wait for the author's uplink | For 3 to 6 s, while the author is not saturated, and at most half of 8 random peers answer a ping |
+
+The write is then `pending`, and its result lists the replicas. Every 10 s, the author looks up the holders of such records in one quarter of the ring, and of all once one has a quorum.
+If a holder is `complete`, or they include a quorum, it polls the voters without any record or ID. While a client waits, it does so every 1.5 s, or if it is busy, after pauses that grow to 5 s.
+Once they have a quorum, and otherwise every 5 minutes, it **offers** the IDs, and sends bodies only to the peers that need them and lack them.
+The list of replicas is in memory, so the first attempt after a restart sends the bodies once more.
+
+### Hedging, retries and load
+
+A coordinator that does not accept is replaced, up to 5 times. If one has not saved a batch after 0.6 s, or twice the highest recent latency, or 6 s for a large one, the author runs the fan-out too.
+It then offers a batch over 2,400 B first, and uploads it to one holder after another, in parts of 64 KiB. A holder that took over 3 s for a part is tried last for 10 minutes.
+A record with fewer than 3 copies is retried with a fresh look-up, at intervals that double up to 30 s.
+
+A holder whose download limit is exceeded by writes answers them with `Backoff { delay_ms, avoidance_ms }` too, as a response on a stream or as a packet of the exchange.
+The sender delays further writes to it by `delay_ms`, and for `avoidance_ms` sends it only those whose quorum needs it, with at most 2 uploads at a time.
+If a request arrives in datagrams during the delay, the holder postpones it until the delay ends, by at most 4 s.
+
+A client's request is refused as `overloaded`, with nothing stored, if the load controller does not admit it, if the
+send queue is full (at most 16 MiB), or if requests in progress hold 128 MiB.

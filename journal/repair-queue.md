@@ -81,3 +81,59 @@ that can move or split, or a limit on each author's share.
 
 A share of the quota for the peer's own records (1/32, at most 16 MiB) turned every `507` into a pending write, which is on disk and is retried. It did not
 raise the count of saved writes: three runs ended with 9, 13 and 5 of 20, since the holders are as full as before. [A headroom for occasional authors](full-network.md) later did.
+
+## The design at 47e6cf01
+
+### The repair queue
+
+One queue runs all repair. Its work follows from the index, the receipts and the slice, so a restart loses none. A range is visited
+again soon if its job repaired something, and otherwise less often.
+
+| Task, by priority | Goal |
+|---|---|
+| Gossip | Each chunk is compared with a random holder about once a minute. That also joins the records of both sides after a heal. |
+| Handoff | Each replica outside the slice is confirmed by 4 complete holders on other machines, and then deleted. That includes the pending writes that a peer has taken for lack of holders. |
+| Audit | A holder has each own save outside the slice. |
+
+The audit exists because `lumen recover` can abandon every replica of a save, and asks only the authors that it reaches. Every 4 minutes, an author reads the lineage of each range that has its saves,
+and offers them again if that has changed. It offers all of them after a start or a resume, and daily, at about 20 B each.
+An audit within 3 minutes of a start or resume, or one that a holder without a quorum has confirmed, is repeated, because that holder may lack a retraction.
+
+### Delivery
+
+Handoff and audit are the same job with different records and thresholds. Invariants:
+
+1. A confirmation is for one record, so a full holder confirms those that it has and is sent no others.
+2. It counts once per machine, never for the own machine, and only if the holder had the required chunk state throughout the round.
+3. Nothing is deleted if the slice has grown since the job began, and the slice does not grow during a deletion.
+4. Own records are never deleted, except for a retraction, with which a holder answers a withdrawn record.
+5. A deletion or a departure counts the machine ID in the holder's response.
+6. A job's confirmations expire after 5 minutes, and at a suspend, pause or isolation of the peer that collects them.
+7. Holders are asked one after another. A slow one keeps its round while the next is asked: after 15 s, and 4 times as long for each further one, unless the own upload limit is the cause.
+
+```mermaid
+sequenceDiagram
+    participant P as Peer
+    participant H as Holders on 4 other machines
+    opt lumen leave
+        P->>H: Advertise a maximum length of 0 and an empty target range
+        H-->>P: Grown slices once they are complete, and voters without this peer
+        P->>P: Withdraw the slice
+    end
+    P->>H: Handoff round: Offer of IDs and sizes
+    H-->>P: Selection: requested and declined records
+    P->>H: The requested records
+    H-->>P: Summary with chunk states, after fsync
+    P->>P: Store the voter histories, delete the confirmed replicas
+```
+
+### Leave
+
+`lumen leave` is a handoff of the whole slice, which also delivers every own record of any age. It succeeds once the peer is no voter, no write is pending and
+every record has its 4 confirmations. The last count excludes concurrent writes, and from then on the peer refuses them as `unavailable`.
+A peer cannot leave while its status lists `lost_writes`, or while a part of its log is unreadable, because that part may hold the only copy of a record.
+To give such a part up, stop the peer and replace the file with a copy made by `ddrescue`.
+An empty store that has been `complete`, but not since its latest start or damage, may have lost records, so it waits for
+other holders like any store. Any other empty store only hands over its votes, for which their ranges need a quorum.
+
+After a timeout, or when the client disconnects (Ctrl-C), the peer takes its slice again.

@@ -92,3 +92,73 @@ the other has limits per peer and preempts streams by share. A common type would
 pairs in `crates/lumen` are OpenAPI attributes and option declarations.
 
 The manual's figures for 200 peers were measured at about commit `cb7efba`. In the first seconds of a filter, 21 single writes took a median of 97 ms, as they did without it.
+
+## The figures at 47e6cf01
+
+### Cost
+
+Calculated, not measured, for 2 billion records of 400 B (800 GB) on 40,000 peers, with 80 ms round trips and a reader with 100 Mbit/s down and 20 up.
+Every query asks the holders of about 80,000 ranges, up to 512 at once. [The journal](concurrent-listings.md#40000-peers) has the arithmetic.
+
+| Query | Holders read | Transferred | Time |
+|---|---|---|---|
+| Everything | 870 GB | 310 GB | 17 hours |
+| `--cursor`, 0.1% new | 0.87 GB | 1 GB | 25 minutes |
+| `--author`, 100 records | 13 MB | 0.22 GB | 1.5 minutes |
+| A filter with few matches, if a holder reads 50,000 records/s | 870 GB | 0.35 GB | 3 minutes |
+| The same at 10,000 records/s | 870 GB | 1.7 GB | **15 minutes** |
+| A filter that matches 1% | 870 GB | 4 to 9 GB | **Over 11 minutes** |
+
+These costs of `--cursor` follow the archive, not the new records:
+
+- The file has 16 B per exported record, 32 GB for everything, and each run reads and rewrites it.
+- Each run receives the retractions of records that are not in the cursor again.
+- Holders cache in memory which records did not match a filter. A range is read again after its holder has restarted, or its slice has moved.
+
+### Measurement
+
+Simulation, in virtual time: the links above, NATs, 100 records per peer and one run each. The client requests one page after another, as Python does.
+The times have no processor or disk time. The target is 10 s among 1,000 peers.
+
+| Query | 300 peers | 1,000 peers | The reader's traffic among 1,000 |
+|---|---|---|---|
+| `--author`, 100 records | 1.8 s | 2.1 s | 5.5 MB |
+| A filter that matches 1% | 2.0 s | 2.7 s | 8.7 MB |
+| `--cursor`, 100 new records | 2.1 s | 2.1 s | 5.2 MB |
+
+```sh
+LUMEN_PEER_COUNT=1000 cargo test -p lumen-sim --test simulation print_query_costs -- --ignored --nocapture
+```
+
+The times of the selective queries below are upper bounds, because those runs scanned at most 12 ranges at once.
+
+Real processes: 200 peers with 10 million records (3,985 MB) on 20 AMD EPYC virtual machines, in the emulated home network without churn.
+The reader is behind a NAT, on a machine with 4 cores; the others have one, and their speeds can differ by a factor of 2. The figures are the range of 3 runs, and one run for everything and for nothing new.
+Each result had exactly the IDs of a list that the benchmark derives from the generated archive.
+
+| Query | Time | Read | Sent by all peers | Target |
+|---|---|---|---|---|
+| Everything | 312 s | 4,325 MB | 1,549 MB | |
+| `--cursor`, 10,000 new records (3.98 MB), a third of them backdated | 7.2 to 8.1 s | 4.3 MB | 5.5 to 5.8 MB | Sent: at most 8.97 MB, twice their bytes plus 5 kB per peer |
+| `--cursor`, nothing new | 5.4 s | 0 | 2.9 MB | By the same rule 1 MB, which it misses |
+| `--author`, 100 records | 19 to 20 s | 0.1 MB (0.002%) | 3.9 to 4.0 MB | Read: under 1% |
+| `--species`, 102,563 records | 200 to 231 s | 4,325 MB (1.09 times) | 55 to 57 MB (1.4%) | Read: at most 1.2 times. Sent: under 2% |
+
+Sent bytes are the kernel's count, with IP headers, forwarding and the idle network's 65 to 90 kB/s. Read bytes are those that the stores request for records, by their own count.
+They exclude the background scrub, and a cold disk reads a whole page for each record.
+
+With 1 million records on 200 peers with replication 5 on one 32-core host, 3 runs gave exact results in these times:
+
+| Query | Time | Cost |
+|---|---|---|
+| `--author` | 10.1 to 10.7 s | |
+| `--species` or `--area` | 10.5 to 11.8 s | Reads 1.09 times the archive, and sends 1.2 to 1.6% of it |
+| `--cursor`, 0.1% new | 13.4 to 14.4 s | Sends **3.5 to 4.5 MB**, against a target of 1.8 MB |
+
+To repeat the large run, start `lumen-bench machine` with `--archive-records 10000000 --load 1@0 --churn-percent 0 --convergence-seconds 3600`, and then as root:
+
+```sh
+lumen-bench counters --data-directory /data/peers --listen 0.0.0.0:7001     # on every machine
+lumen-bench queries --records 10000000 --start-time UNIX_SECONDS --counters 192.0.2.1:7001,192.0.2.2:7001,... \
+    --reader /data/peers/peer-1 --writer /data/peers/peer-2                 # on one
+```

@@ -70,3 +70,45 @@ and a costliest round of 5,314 B. The second half of its schedule ran 32 s late,
 | 99% of the savable writes are saved in time | Judged, for a quarter to a third of the writes outside partitions |
 | F1 at 3,000 writes/s; F3's small shifts; catch-up times; scale; `lumen recover`; imports | No |
 | Slow and failing disks, stepped clocks, long outages, misbehaving peers | Not among the faults |
+
+## The run in summary, and the limits of the method at 47e6cf01
+
+### Which peers are judged
+
+A run ends at a fixed time. An online peer then fails if it lacks a due record, has been `syncing` or without a slice for 60 s, or was never `complete` in the
+last 3 minutes. A peer whose slice has only just grown gets no verdict. For each property, the report counts the peers with a verdict on all, some or none of their cases.
+
+### Results
+
+One run of the command above: real processes on 16 one-core virtual machines, whose speeds can differ by a factor of 2, with a mean of 90,000 archive records per peer and no relay.
+Its build predates the voter quorums, and its checker allowed a miss for 10 minutes after a save.
+
+It had power losses of one, half and all of the machines; 8% packet loss; an uneven, a one-way and an even partition of 66 to 170 s; two machines destroyed at once;
+and clocks up to 4 minutes, 1 hour and 1 day off. [The journal](seventh-check.md) has the schedule, the build and the promises that the run does not judge.
+
+| Measure | Limit | Result |
+|---|---|---|
+| Violations | 0 | 0 |
+| Saved records that were lost | 0 | 0 of 35,315 |
+| Savable writes that were late | 1% | 0 of 5,111 |
+| Writes outside partitions: saved within 30 s; p50; p99 | | 98.7%; 0.10 s; 8.9 s |
+| `not_found` for a record over 10 minutes old | 0 | 0 of 63,261 |
+| Convergence after the heal: p50, maximum | 600 s | 13 s, 71 s |
+| Peers that ended `complete`, with every record | All | 140 of 140 |
+| Costliest round in agreement | 16,000 B | 3,106 B of 139 rounds |
+| Listings and exports that were wrong; that named an uncovered range | 0; none | 0; 1,383 of 3,170 |
+| `leave` that succeeded wrongly; that timed out after 120 s | 0; none | 0; 8 of 20 |
+
+Nearly all unsaved writes outside partitions went through peers whose quota had been lowered below their store's size.
+
+### Limits
+
+- Slices are sampled once a second, so a power loss just after a slice grew can cause a false Durability violation.
+- Disks are inspected after the event. A record that arrives in between counts for a catch-up, and for a `leave` if its holder was `complete`.
+- `leave` and exports are judged only for the records of the load. Reads, listings and inspections also cover the archive.
+- The machines neither run `lumen recover` nor count reverted disks, so no miss is excused. A range that has lost its quorum for good fails the run.
+- Wrong clocks widen the probes of the timestamp limit. `--max-clock-offset-seconds 0` makes them exact.
+- A round is judged by the bytes that the peer reports. `lumen-bench requests --rounds` compares those with the links' counts.
+- Above 256 peers, the checker runs per address range. The limits on failed requests apply to each, and exports are judged only in the first.
+- A write that a power loss interrupts is not judged.
+- Only the simulator has slow and failing disks, stepped clocks, long outages and misbehaving peers.

@@ -80,3 +80,68 @@ before that rule, the second row was 279 s.
 | A link of 10 kB/s | 596 s | 403 s; 292 to 452 s in 12 more seeds |
 | An upload limit of 10 kB/s | 374 s | 184 s |
 | One slow holder among 5 | 20 s | 30 s |
+
+## The design at 47e6cf01
+
+### Placement
+
+A peer's position is the first 4 bytes of the BLAKE3 hash of its key. Its slice runs clockwise from there, rounded outward to
+aligned chunks. Its **required length** reaches the last address that fewer than R nearer machines can cover, where R is the
+replication parameter. Its **maximum length** is what fits in 70% of its disk quota. While its disk fails writes, that is 0, so other peers
+replace it. It keeps its slice, so readers still find its replicas. For a day, its recovery does not shrink the slices that replaced it.
+
+A peer that has no room for a record of its slice lists the problem `slice_too_large`. It asks its neighbors how dense the records are,
+and shortens the slice until all of it fits.
+
+A peer advertises its **target range**: the slice that it would have if no withdrawal had to wait, up to twice its required length. That range is empty while the peer leaves or stops, or its disk
+has failed. Voters are chosen among the peers whose target range has the address.
+
+Invariants:
+
+1. Every address starts on R machines, 12 by default. Slices grow when an address falls below 10 of those 12 (in general R - 2, but at least
+   10 and at most R). They wait minutes for a departed holder to return, and less if few are left.
+2. The required length ignores other peers' slices. Growth never exceeds it and shrinking stops above it, so slices cannot oscillate.
+3. A slice covers every range in which the peer is a voter, from the start of the process on. It withdraws a range only after the votes are handed over.
+4. A range in which the peer has been complete is withdrawn only when 4 other machines are complete there that are nearer to it, or that
+   can cover it while this peer cannot. Peers that shrink together thus never count on each other. A range beyond the largest view is exempt.
+5. A peer with room exceeds its maximum length by up to a quarter if a full, farther neighbor needs it as one of those 4.
+
+### Growth during a partition
+
+A range without a complete holder has no quorum. Growth cannot restore one, and would copy records that the missing machines still have.
+
+| The range beyond the slice | Growth starts |
+|---|---|
+| No quorum, 4 or more holders | Never |
+| No quorum, fewer than 4 holders | After 10 minutes, and only up to 4 holders |
+| A quorum, fewer than 4 holders | After 20 s. It starts at once if the complete holders are only leaving or full. |
+| A quorum, but another range in the view has none | After 10 to 11 minutes |
+| A quorum and 6 or more holders, but a quarter of the neighbors have just gone without an announcement | After 10 to 11 minutes |
+| A quorum, 4 to 9 holders | After 30 s |
+| A quorum, 10 or more holders | After 5 to 10 minutes |
+
+No slice grows for 45 s after such a loss of at least 8 neighbors, or after their return, because the neighbors' records do not yet show which ranges have a quorum.
+A joining peer takes its whole slice in any case, up to 4 times its neighbors' median length.
+
+### Chunk states
+
+| State | Meaning |
+|---|---|
+| `syncing` | Catch-up has not been tried since a start, a resume, growth, damage, or the failure or recovery of the disk. |
+| `partial` | Catch-up has found no quorum, or the quorum was lost since. |
+| `complete` | A catch-up with a quorum has succeeded since then. |
+
+A peer votes and takes writes in every state. A range that has refused a record for lack of room, or has regained its quorum, is `partial` in the status until it has caught up. Other peers see it as
+`complete`, because otherwise no peer of a full network could confirm a handoff, which is what makes room. Such a range catches up from its voters alone, and gossip follows a heal at once.
+While its quorum is missing, a `partial` range runs only gossip.
+
+For up to a minute, catch-up omits a range that is withdrawn as soon as its votes are handed over. Just after a heal, it omits what the slice has gained without a quorum. A nearly full peer catches up from its position outward, in steps that fit its room.
+
+### A full network
+
+The last quarter of a quota, at most 16 MiB, is a **headroom** that gossip, handoff and bursts leave unused. Each author has an **allowance** of an eighth of it,
+which a nearly full peer advertises. Beyond that, the author's writes stay pending with the problem `holders_full`, so one author's burst
+cannot keep the others from writing.
+
+A full voter shortens its slice only after a change of the voters, and after 4 nearer holders are complete. Both need room first, so half of the headroom is also open to a spread,
+and to a catch-up or collect at the addresses where the peer is among the 4 nearest holders. If that does not suffice for 3 minutes, a peer whose catch-up a restart or a suspend has reset advertises `complete` over its earlier slice, as it would without that reset. Its status stays `partial`.

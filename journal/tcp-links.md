@@ -55,3 +55,19 @@ On UDP, a permanent filter lost 1% to 3% of the bytes in slow start. So it appli
 
 - The sender's kernel chooses the algorithm. Linux permits BBR without privileges only if its module is loaded; elsewhere 1% loss costs 1.7 times the time, as in the last row.
 - A lost SYN cost 1 s, in one link of 50 at 1% loss (arithmetic). A second attempt now starts after 250 ms; that was not measured alone.
+
+## The design at 47e6cf01
+
+A TCP link delivers packets in order over one primary connection and, during a transfer, up to 7 auxiliary ones. The dialer opens those at the first
+full-size QUIC packet, and they close 10 s after the last. On Linux all use BBR if the system permits it, and the primary one has segments of 1,160 B. After a link has failed, new ones have 536 B, which works on any path.
+
+Each item starts with a big-endian u16:
+
+| Value | Rest |
+|---|---|
+| Up to 1,232 | A packet of that length |
+| 0x8000 | The number of the connection's next packet within the link, a u32. Otherwise a connection numbers its packets consecutively from 0. |
+| 0x8001 | A random token of 16 B, by which auxiliary connections name the link |
+| 0x8002 | Starts an auxiliary connection: the token, a u16 length and that much padding. The acceptor echoes the padding. Unless that is a single zero, the dialer confirms with one byte. |
+
+Two auxiliary connections have the segment size of the primary one, and need no confirmation. Of the others, one pads to a full segment, and none is confirmed before its echo. A link closes if a connection in use fails, or a packet waits 4 s for an earlier one.

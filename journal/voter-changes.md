@@ -59,3 +59,56 @@ A retry now doubles its interval up to 5 minutes while the candidates stay the s
 ## A recovery that outlives its failed try
 
 A try that some holders refuse leaves an unfinished lineage at the others. They keep it active for 20 s, in case the recovery goes on. The recovery also waited 20 s for the range to settle, and so reported a conflict just before that ended. It now waits 60 s.
+
+## The design at 47e6cf01
+
+### Choosing voters
+
+Each peer advertises its **target range**: what placement would have it keep, up to twice its required length. It is empty while the peer stops or leaves. The next configuration has up to 9 peers, one per machine, in this order:
+
+| Peers | Are chosen |
+|---|---|
+| Voters that have room, and the address in their target range | Always |
+| Other such holders that are `complete`: by uptime, public ones first, nearly full ones last | To fill vacancies |
+| Voters whose target range no longer has the address | Until a successor has caught up, unless that is too full to |
+| Complete holders outside their target ranges | If several voters are stopping or offline |
+| Voters that are stopping, have just gone offline, or are silent beside another that is | If there is no successor, and they are alone or fewer than 4 would remain |
+| Full voters, other complete holders, and offline voters | While fewer than 4 would remain |
+| Voters that are leaving, or whose disk has failed | If no other holder is complete |
+
+There are never exactly 2 voters. Where only 3 holders stay, they keep at most 2 departing voters, and so remain a quorum; 2 keep 1, unless fewer than 4 peers in view stay.
+A restarted voter is named anew once it is `complete`, which ends its discount. A clean shutdown waits up to 8 s for its votes to be handed over, or 30 s under saturation or while a quorum depends on stopping peers.
+A slice always covers the addresses at which its peer can vote.
+
+### Changing voters
+
+The voters propose in one order at all addresses: public ones first, then by peer ID. One peer thus changes many adjacent ranges in one attempt, with one request per step and voter.
+The other complete holders follow by distance, as do all where a voter is nearly full. Each waits 4 to 6 s longer than the one before, or a fifth of that once several voters have failed.
+
+| The first proposer finds | And waits |
+|---|---|
+| A voter that stops or is full, or an offline one beside another that is offline or restarted | Not at all |
+| One offline voter of 9 | 10 s |
+| A vacancy, or a surplus or restarted voter | 2 s; 3 minutes for only restarted ones under saturation |
+
+For 12 s after a voter has failed, the first two proposers ping the others every 2 s. A voter that has lost its vote to damage proposes for itself. Only the founder proposes the first configuration after its own.
+
+```mermaid
+sequenceDiagram
+    participant P as Proposer
+    participant I as Present voters
+    participant C as Next voters
+    P->>I: Probe
+    P->>C: Probe
+    P->>I: Merge the proposal; collect round
+    P->>C: Merge the proposal; collect round
+    P->>C: Spread round
+    P->>I: Merge the installed configuration, as at all holders
+```
+
+The **probe** durably reserves an epoch above every epoch, floor and reservation in the range, and needs a quorum of the present and of the next voters. Without it, a proposal whose voters are gone could
+block the range. Adjacent ranges with the same next voters get one epoch, so histories coalesce. A proposer that finds an unfinished proposal finishes that first. It adds none with the same voters, and none to a history of 64 configurations.
+
+Where the view shows too many voters offline, a holder sends no probe, proposal or collect. It only asks a few holders for a newer history, at intervals of up to 30 s.
+
+A voter outside its target range polls the holders until it learns that it is replaced. The poll also gives the history to holders that are beyond its view, as when many peers join one founder.

@@ -70,3 +70,43 @@ argument parser's definition, and Publish sends back the options that the peer e
 Playwright's own Firefox is a patched build. Its `moz-firefox` channel drives Debian's through WebDriver BiDi, with the same tests. Playwright 1.65 and 1.66 fail there on
 `emulation.setMediaFeaturesOverride`, which ESR 153 lacks; 1.64 works. Its `tap` activated no button, so touch is tested in Chromium only.
 A lost connection is a TCP proxy that drops it, because the browsers' offline modes cannot lose a response and deliver its request.
+
+## The design at 47e6cf01
+
+### Panels
+
+| Panel | Content |
+|---|---|
+| Header, Problems, Totals, Traffic, Neighbors | What `lumen status` and `lumen peers` show. The header is green only if the slice is complete, there is no problem, and Coverage has nothing in red. |
+| Ring | This peer's slice as the outer arc and its neighbors' slices inside, colored by state. |
+| Regions | The slice's records by address and age, divided into those written here, those fetched by sync, and the others. |
+| Coverage | The machines with a complete copy of each address, in red where they are fewer than 4. If the slice is under 1/32 of the ring, it is updated only by **Measure**. |
+| Recent imports | The latest 20 imports and every unfinished one. |
+| Your datasets | On request, each dataset with a button that withdraws it. |
+| Your recent records | The latest 20 records written through this peer, or up to 1,000. Pending ones are first. |
+| Find your records | Up to 1,000 records written through this peer that contain all the given words, in any case. |
+| Your records in the network | On request, up to 1,000 arbitrary records with this peer's author key, whichever machine wrote them. |
+| Look up a record | Any record in the network by its ID, with a button that withdraws your own. |
+
+A figure is either current, or gray and labeled with its time.
+
+### Importing a file
+
+Choose a file of up to 1 GiB, press **Preview**, answer any question, and press **Publish**. For an edited file, the question offers to publish the corrections. The formats and options are those of
+`lumen import`. A file with the name of an earlier one gets the options of that dataset, and the preview lists them.
+
+Answers belong to one table of one file. Choosing a file, even the same one, or changing **Table** clears the options of the last preview, except
+**Timestamp column**, **Time zone** and **Drop columns**. Changing **Header line** also keeps the format and **Skip lines**. Changing **Last line** clears only a choice to publish private data.
+
+The import continues if you reload or close the tab, but not after the peer restarts. The page then shows it as a problem: **Continue** fills in its options, so that
+choosing a file with the same content publishes the remaining rows, and **Dismiss** gives those up. The peer keeps one upload in its `TMPDIR`, until the next upload or withdrawal, an idle hour or its exit.
+
+### Access
+
+| Concern | Measure |
+|---|---|
+| The API token | It never reaches the browser. `lumen open` uses it to get a login code, which the page exchanges for a session token. |
+| Other users of the machine | The browser's argument is `open-page.html` in the data directory (mode 0600), which redirects to the link. The code is in the link's fragment, so it is in no request line or referrer. |
+| Other local servers | The session token is in the tab's `sessionStorage`, which unlike a cookie is separate for each port. |
+| A leaked session | It can read status and records, import files, dismiss their imports and withdraw your records. It cannot get the ticket, pause, leave or create sessions. It ends after 24 idle hours, at a restart, or when 32 others were used more recently. |
+| Markup in payloads, cells, file names and machine IDs | The page creates only text nodes from them. Its content security policy forbids inline code, other hosts, framing and the parsing of strings as HTML. |

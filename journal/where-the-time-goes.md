@@ -348,3 +348,59 @@ so that row is not comparable with the table of 4,000 peers.
 | All | 856 | 1,321 | 907 | 4,970 | 1.9 times the limit of 0.46 s, if alone |
 
 The slowest are now slow mostly because of their join, which took up to 1 s, and no longer because of repairs elsewhere: the 283 returns after the loss of 5% of the machines had a p99 of 1.70 s, and the 300 before it 1.58 s.
+
+## The full tables of 7c511f11
+
+### Catch-up
+
+Real processes of commit 7c511f11 without a relay, on a virtual machine with 32 AMD EPYC cores without AVX-512. It ran six or seven copies of the benchmark at a time, with different seeds and one disk.
+The runs include those with a killed holder. A p99 needs 300 runs, so the large cases have none. Bold figures miss their target.
+
+| Case | Missing records | Runs | Median | p90 | p99 | Maximum | Target p99 | Runs over it | Limit | Link bytes per record |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `overnight` | 623 | 312 | 0.55 s | 0.71 s | 0.97 s | 1.27 s | 1.0 s | 2 | 0.34 s | 520 |
+| `ordinary_week` | 10,368 | 312 | 0.79 s | 0.97 s | 1.18 s | 1.32 s | 1.2 s | 3 | 0.46 s | 184 |
+| `peak_week` | 500,108 | 102 | 5.92 s | **6.54 s** | | **7.10 s** | 6.5 s | 12 | 5.25 s | **123** |
+| `empty_disk` | 1,000,379 | 102 | 10.69 s | 11.53 s | | **12.99 s** | 12 s | 3 | 10.01 s | 120 |
+
+The limit is arithmetic: 4 round trips, and the received packets at 100 Mbit/s. The target for the large cases' link bytes is 120 per record.
+At most 0.6% of a run's records arrived twice, and anonymous memory peaked at 92 MiB. [The journal](where-the-time-goes.md) has the phases.
+
+The next tables give the median and the maximum, with the number of runs. Peers without UDP cause 4 of the misses of `peak_week`, and all of `empty_disk`.
+
+| Case | `public` | `port_restricted` | `symmetric` | `no_udp` | Any kind, a holder killed |
+|---|---|---|---|---|---|
+| `overnight` | 0.54, 0.85 s (63) | 0.55, 0.96 s (203) | 0.56, 1.27 s (31) | 0.86, 1.05 s (15) | 0.56, 0.93 s (60) |
+| `ordinary_week` | 0.77, 1.26 s (63) | 0.78, 1.32 s (203) | 0.86, 1.06 s (31) | 1.02, 1.17 s (15) | 0.80, 1.18 s (60) |
+| `peak_week` | 5.85, 6.87 s (21) | 5.92, 6.74 s (66) | 6.22, 7.10 s (10) | 6.60, 6.89 s (5) | 5.92, 6.87 s (18) |
+| `empty_disk` | 10.67, 11.87 s (21) | 10.64, 11.53 s (66) | 11.25, 11.88 s (10) | 12.11, 12.99 s (5) | 10.64, 11.20 s (18) |
+
+### Harder conditions
+
+The same machine and commit. These few runs give no p99, and need not include every kind of peer.
+The target of the first three rows is 1.5 times that of the case.
+
+| Options | `overnight` | `ordinary_week` | `peak_week` | `empty_disk` |
+|---|---|---|---|---|
+| `--disturbance packet_loss`: 1% | 0.51, 0.73 s (10) | 0.89, **1.92 s** (10) | 5.96, 6.65 s (4) | 10.84, 10.88 s (3) |
+| `--disturbance slow_source` | 0.52, 0.83 s (10) | 0.97, 1.22 s (9) | 6.00, 6.18 s (4) | 10.59, 10.67 s (3) |
+| `--disturbance source_dies` | 0.61, 1.30 s (10) | 0.79, 1.39 s (5) | 5.88, 6.50 s (4) | 10.84, 11.12 s (3) |
+| `--disturbance killed_halfway` | | 1.15, 1.21 s (3) | | |
+| `--disturbance mass_return` | | 1.00, 1.05 s (3) | | |
+| `--disturbance equal_counts`; the surplus spreads later, by gossip | | 0.89 s (1) | | |
+| `--payload-tables`: the 15,800 rows of five public tables, repeated | | | 5.46, 6.10 s (5) | 9.83, 9.97 s (5) |
+| `--records 11000000`; target 2.0 s | | 1.33, **3.10 s** (10) | | |
+
+### CPU and memory
+
+`peak_week`, on that kind of machine. Storage has the time to open a store.
+
+| Measure | Target | Result | Runs |
+|---|---|---|---|
+| `--cores 1`, beside 6 other copies: median and maximum | 7 s | **9.2, 10.1 s** | 10 |
+| `--unshaped`: median CPU time per record | | 14.0 µs | 6 |
+| The same, over that of `lumen-bench roofline` on 4 cores | 1.3 | **1.35** | 6 |
+| Peak anonymous memory of those runs | 94 MiB | 90 MiB | 6 |
+| The rate on 8 cores, over that of Kitsune2 | 25 | **20.2** | 3 |
+
+The memory target is 48 MiB plus 48 B per record. A slice of 11 million records took 445 MiB of its 552.

@@ -52,3 +52,17 @@ The first version also only logged a failure to write `writes.ids`. The crash te
 - Damage in a log without `log.end`, as in the unsnapshotted tail of a 0.2.0 directory, sets `has_uncounted_loss`. The directory does not show what the bytes were.
   The first version counted it as one lost write, which was false whenever the bytes were a replica. Trusting an intact `writes.ids` instead was not built: a truncated one looks the same, and would give a false 404.
 - A directory that equals an older image of itself, with its `log.end`, answers 404 for the later writes. So does an unidentified write after the operator has dismissed the loss.
+
+## The design at 47e6cf01
+
+| The store has | Status of the write |
+|---|---|
+| An intact receipt | `saved` |
+| Only the record | `pending`, until a new quorum saves it |
+| Only the ID, from the snapshot or `writes.ids` | The peer reads the record from the network and saves it again. It is `lost` if the read proves its absence, and `unavailable` if the read fails. |
+| Nothing, and as many writes as `log.end` counts | Never taken: 404 |
+| Nothing, and fewer writes, or a damaged log without `log.end` | The peer reads the record, and saves it again if it has the peer's author key. Otherwise the status is unknown, until the loss is dismissed. |
+
+`lost_write_count` counts the writes of the third and the last row. A damaged log without `log.end` sets `has_uncounted_loss` instead, as does any gap that the upgrade of a 0.2.0 directory replays.
+
+A resubmission that stays pending revokes its receipt. If a start finds fewer revocations than `log.end` counts, or a damaged log without `log.end`, it revokes all receipts.
