@@ -6,7 +6,7 @@ the simulator had no NAT. Several options of the commands have changed since.
 ## Separate machines: real processes
 
 One-core virtual machines with 40 peers each, 80 ms round trip, MTU 1500, commit f8203e3. All peers join through one ticket. For 610 s,
-each machine then takes 3.2 writes/s and 1 read/s with the [default workload](../docs/fault-testing.md): Zipf authors, hot keys, 20% churn
+each machine then takes 3.2 writes/s and 1 read/s with the [default workload](../docs/testing.md#real-processes): Zipf authors, hot keys, 20% churn
 per hour and clocks up to 4 minutes off. At 241 s, 5% of the machines lose power for good. At 451 s, half of the machines are cut off
 for a minute. Traffic passes through tunnels on the same cores, and processor speeds differ by up to 2x.
 
@@ -157,7 +157,7 @@ The load starts at 442 s, machines die at 502 s, and the partition lasts from 53
 | Writes after the heal | `--healed-seconds` adds them, and `--steps` multiplies the write rate. |
 | Some inspections | Fsynced copies are inspected for every save at 1,000 peers, 1 in 100 at 10,000, and 1 in 1,600 at 40,000. Deletions are sampled every 1, 10 and 40 s. Every disk is inspected at the end. Coverage is sampled every 10 s, and counts the peers on both sides of a partition. |
 
-The [slice model](../docs/performance/membership.md#slices-a-model-over-the-real-sizing-rules) has the data that slice changes move at full archive
+The [slice model](membership-budget.md#slices-a-model-over-the-real-sizing-rules) has the data that slice changes move at full archive
 size. It meets the target over 3 days, and misses it on the first.
 
 ## Single writes and reads
@@ -185,7 +185,7 @@ Ranges of 3 runs. Costs are those of all peers together, beyond their idle rates
 
 These figures need a [datagram path](../docs/protocol/transport.md). Between peers without one, which includes every peer that
 advertises a relay, requests use streams. The simulated network below then saves a third as many writes per second. On real
-processes, only the [latency and datagrams](../docs/performance/membership.md) of that mode were measured.
+processes, only the [latency and datagrams](../docs/performance.md#membership) of that mode were measured.
 
 ### Under faults: simulation
 
@@ -249,7 +249,7 @@ lumen-bench requests --peers 160 write:30@0 write:20@12 read:20@12
 
 160 peers at an 80 ms round trip, one run each. In the second column, an nftables rule in the benchmark's namespace
 drops every [exchange](../docs/protocol/transport.md), so all requests use streams. Peers with a relay also use streams,
-and pay for [NAT traversal](../docs/relay.md) in addition.
+and pay for [NAT traversal](../docs/guides/operator.md#relays) in addition.
 
 | Measure | Datagram ports open | Blocked |
 |---|---|---|

@@ -96,4 +96,4 @@ One return in each of the two runs took over 6.5 s. In the first run, 5.3 s of t
 A read asked a random holder, which is behind NAT in four cases of five, and hedged after the 400 ms of a dial that it no longer makes. A miss then waited for a fresh look-up
 before it asked the others. Now the first holder needs no forwarder if possible, the hedge follows after 200 or 300 ms, and the cached holders are asked during the look-up.
 The three were measured together. With 1,000 simulated peers and about 4,900 reads, misses included, the p99 fell from 0.77 to 0.64 s (one run each, with other changes between them).
-[The manual](../docs/performance/requests.md) has the latencies of real processes.
+[The manual](../docs/performance.md#single-requests) has the latencies of real processes.

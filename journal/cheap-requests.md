@@ -6,7 +6,7 @@ In the home network a write cost over 60 packets and a miss over 30, against a r
 takes a forwarder and hole punching: 9 packets instead of 2, for a route that is never used again. The voters were also reached by two separate implementations, one in the author and one in the coordinator.
 
 All figures are from real processes under `lumen-bench requests` unless stated, one run each, on a machine with a load average of 50 to 500. The new builds had no link-time optimization,
-which overstates their CPU time. [The current figures](../docs/performance/requests.md) are in the docs.
+which overstates their CPU time. [The current figures](../docs/performance.md#single-requests) are in the docs.
 
 | Per request, in all peers | Before: 96 peers | After | Before: 200 peers | After |
 |---|---|---|---|---|

@@ -1,6 +1,6 @@
 # All results of the discovery benchmark
 
-[The manual](../docs/performance/discovery.md) has the main rows. This entry has the whole method and every case.
+[The manual](../docs/performance.md#discovery) has the main rows. This entry has the whole method and every case.
 
 The hardware is a 32-core AMD EPYC (family 26) virtual machine, with rustc 1.95. Other work overloaded it, so times are
 thread CPU time and vary by up to 2x between runs. Bytes and round trips are deterministic. Sketches use carry-less multiply

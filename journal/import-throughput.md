@@ -78,3 +78,27 @@ The importing peer peaked at 199 MiB.
 Importing 10 million rows into 5 peers on tmpfs takes 300 s, with 628 MiB in the command and 1,159 MiB in its peer. At 200 B per CSV row, they need a
 `--disk-quota` of just over the default 10 GB. One further row then takes 0.2 s and 18 MiB. These are single runs of real processes on
 16 cores of a busy machine; the [journal](interface-timings.md#third-pass-with-10-million-records) has the method.
+
+## The figures at 47e6cf01
+
+```sh
+cargo build --release -p lumen -p lumen-bench && target/release/lumen-bench import-export
+```
+
+This imports 1 million rows into 32 real peers, exports them through another peer and checks every row. It needs about 16 GB in `TMPDIR`.
+The ranges cover 3 runs on a partly busy 32-core AMD EPYC virtual machine.
+
+| Command | Rows per second | Target | Peak memory |
+|---|---|---|---|
+| `import` | 26,900 to 44,200 | 20,000 | 199 MiB in the peer |
+| `import`, repeated | 163,000 to 178,000 | | |
+| `export` as `records`, `jsonl` or `csv` | 317,000 to 580,000 | 100,000 | 61 MiB |
+
+With `--peers 5 --rows 100000`, in 3 runs on that machine under heavy load, these took the following multiples of a time in the same run. The target is 2.
+
+| Command | Multiple | Of |
+|---|---|---|
+| `dwca`, `geojson`, `--manifest`, `--from-manifest` | 1.0 to 1.4 | `csv` |
+| `withdraw --dataset` | 0.9 to 1.1 | `import` |
+| `import --replace` that changes every row | **2.2 to 2.4** | `import` |
+| `--cursor` at once after every record was withdrawn or replaced | **2.7 to 21** | Its first run |

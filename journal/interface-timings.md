@@ -376,7 +376,7 @@ published rows, which keeps it under the limit of 1 GiB.
 
 ## The relay
 
-Real processes of 27f718a, started with the commands of [relay.md](../docs/relay.md) and the default directories and listen addresses. Each of 4 peers with
+Real processes of 27f718a, started with the commands of [relay.md](../docs/guides/operator.md#relays) and the default directories and listen addresses. Each of 4 peers with
 `--cores 1` was behind its own nftables router, in network namespaces without added delay. Cells are the range of 3 runs, at a load average of 80 to 220.
 
 | Step | Hole-punched | UDP blocked |

@@ -3,7 +3,7 @@
 ## Problem
 
 [The sixth check](sixth-check.md) failed Availability: after a mass restart, rounds saturated one-core machines, and [admission](overload.md) refused
-writes for minutes. It saw a delay but not its cause, and nothing paced the rounds. [The protocol page](../docs/protocol/load.md) describes the result.
+writes for minutes. It saw a delay but not its cause, and nothing paced the rounds. [The last section](#the-design-at-47e6cf01) describes the result.
 
 ## Method
 

@@ -154,3 +154,8 @@ Sealed packets have no forward secrecy, and the sender's ID is visible on the pa
 A peer accepts a packet 4 times on validated or selected links and 4 times on others, while it is among the latest 16,384 and was seen in the last minute. A replay from
 another address uses neither the sender's forwarding limit nor the table entry of a validated link. A member can advertise any address, also one in a LAN, which then gets pings, requests and TCP connections but no more than the first 4 kB of a connection.
 A peer on the internet sends to a loopback or IPv4 link-local address only if a packet came from there, or `--relay` names it.
+
+### Small MTUs
+
+After 8 large packets on an IPv4 link, and then at most once a minute, a peer sends a ping of 1,232 B. Without an answer, it repeats that ping
+at doubling intervals, both whole and in fragments. While only the fragmented one is answered, it fragments every packet of over 548 B on that link.

@@ -1,7 +1,7 @@
 # Relays
 
 A volunteer must be able to run a relay on a home server without a certificate, and the network must outlive any
-one relay. Current figures are in `docs/relay.md`; those here are also from real processes.
+one relay. Figures are from real processes.
 
 ## Trust without a certificate
 

@@ -1,7 +1,7 @@
 # Queries for researchers: filters, cursor, Parquet
 
 A researcher could only export everything, by timestamp or by author, and each of those read the whole archive. This entry has the
-user-facing decisions and the measurement. [Listings](../docs/protocol/listings.md) has the protocol.
+user-facing decisions and the measurement. [Listings](../docs/protocol/writes-and-reads.md#listings) has the protocol.
 
 ## What a filter must match
 
@@ -66,7 +66,7 @@ requests drain at the end of each long range. Only selective walks start long no
 
 ## The measurement
 
-[Queries](../docs/queries.md#measurement) has the results, from real processes. Two rehearsals on one host, with 30 and 200 peers, showed two errors in the method:
+[The last section](#measurement) has the results, from real processes. Two rehearsals on one host, with 30 and 200 peers, showed two errors in the method:
 
 - The kernel's `rchar` said that a filter with a cursor read the archive 15 times, and I reported a fault. It was the scrub, which all peers run in bursts and in phase, so a
   10 s idle sample does not cancel it. In the large run, `rchar` was 2.2 to 2.4 times the archive during a filter, and 0.002%, 0.8% and 22% during the three listings by author.

@@ -37,7 +37,7 @@ Machines run 40 peers each: 100 in the home network, and 50 with `--all-public`.
 ## Overload
 
 The same 100 machines were offered 300 writes/s each for 20 s. The target is recovery within 15 s. **After 80 s, only 83% of the normal load was saved.**
-The overload left 144,000 writes pending: [admission](../docs/protocol/load.md#limits) allows each of the 40 peers a backlog. The run ended 2 minutes after it, before
+The overload left 144,000 writes pending: [admission](../docs/guarantees.md#limits-of-the-design) allows each of the 40 peers a backlog. The run ended 2 minutes after it, before
 the network had saved and spread them all, so the checker fails it. With 10 peers per machine, an earlier build recovered in **30 s**.
 
 ## Full stores: real processes

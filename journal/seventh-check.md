@@ -9,7 +9,7 @@ So `f717411`, `28b93c8`, `c3226c4` and `cc1a5dd` change behavior and are uncheck
 ## Method
 
 16 one-core virtual machines with 10 peers each in the emulated home network, seed 8105, [the fifth check's schedule](fifth-check.md#the-fault-run) and
-[this command](../docs/fault-testing.md#on-separate-machines). Machine 5's clock is an hour fast and machine 13's a day slow. A destroyed machine loses power and never starts again.
+[this command](../docs/testing.md#on-separate-machines). Machine 5's clock is an hour fast and machine 13's a day slow. A destroyed machine loses power and never starts again.
 
 | Addition | How it is judged |
 |---|---|

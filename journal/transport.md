@@ -82,3 +82,19 @@ windows are paid for while nothing more arrives.
   a later stream filled the 64 KiB window, and is gone.
 - A direct handshake plus 1,200 B each way cost 12,807 B of UDP payload, and the same exchange on the open
   connection 2,633 B (one loopback run).
+
+## The design at 47e6cf01
+
+When a resource such as stream slots or frame memory is exhausted, a stream that is waiting for a slow or greedy remote peer is preempted.
+Once a peer has left 4 transmissions unanswered for 2 s, all requests to it, except those of a round, share one retransmission per 2 s.
+
+### Byte counts
+
+The bytes that a round reports are its UDP or TCP payload on all hops, with hole punching, the handshake and retransmissions.
+Packets lost on their way to the reporting peer are missing. Streams of one connection share its overhead in proportion to their payload.
+
+### Rate limits
+
+`--upload-limit` and `--download-limit` count the payload of all packets, including those forwarded for other peers. Each service
+keeps a share of an exhausted limit, so a catch-up cannot starve writes. A download limit acts through flow control, and so allows
+a burst of about half a second's allowance.

@@ -13,7 +13,7 @@ At 10 kB/s, two thirds of its download were offers of IDs. `leave` timed out und
 4. Neither a partly received frame nor a wait for the own rate limit counted as progress.
 5. The 8 jobs of a handoff send up to 110 kB of probes at once, and each probe had 10 s.
 
-**Fix.** The [rules for slow links](../../docs/protocol/sync-stream.md#slow-links). Rounds and probes measure their progress with `TransferProgress`, as reads do.
+**Fix.** The [rules for slow links](../catch-up-under-quorums.md#slow-links). Rounds and probes measure their progress with `TransferProgress`, as reads do.
 Since a slow holder's round goes on, a delivery asks the next holder too after 15 s per running round.
 
 **What else was considered.** Lifting the limit of 30 s only for rounds that receive lets one slow source claim the whole backlog for 30 minutes;
