@@ -12,7 +12,7 @@ use crate::catch_up::corpus::{Corpus, CorpusArguments};
 const REPETITION_COUNT: usize = 15;
 
 #[derive(clap::Args)]
-pub struct Arguments {
+pub struct CodecArguments {
     #[command(flatten)]
     corpus: CorpusArguments,
     /// The records of the stream, which are the latest of the slice
@@ -23,7 +23,7 @@ pub struct Arguments {
     batch_bytes: usize,
 }
 
-pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+pub fn run_command(arguments: CodecArguments) -> anyhow::Result<()> {
     let end = arguments.corpus.record_count;
     let indexes = end.saturating_sub(arguments.stream_records)..end;
     let verified = Corpus::new(arguments.corpus)?.generate_records(indexes)?;

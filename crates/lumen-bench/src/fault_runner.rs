@@ -31,7 +31,7 @@ const FOUNDING_TIMEOUT: Duration = Duration::from_secs(60);
 const MACHINE_TIMEOUT: Duration = Duration::from_secs(300);
 
 #[derive(clap::Args)]
-pub struct Arguments {
+pub struct FaultsArguments {
     /// The seed of the records, clock offsets and faults
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -81,7 +81,7 @@ pub struct Arguments {
     network: NetworkArguments,
 }
 
-pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+pub fn run_command(arguments: FaultsArguments) -> anyhow::Result<()> {
     if !arguments.is_unshaped {
         acquire_root()?;
         Namespace::enter_new()?;
@@ -142,7 +142,7 @@ impl Drop for MachineProcess {
 }
 
 struct Runner<'a> {
-    arguments: &'a Arguments,
+    arguments: &'a FaultsArguments,
     directory: PathBuf,
     start_time: i64,
     ticket: Option<String>,

@@ -22,10 +22,10 @@ const GENERATED_BATCH_ROWS: u64 = 50_000;
 const ARRIVALS: std::ops::Range<Timestamp> =
     Timestamp(1_600_000_000_000_000)..Timestamp(1_700_000_000_000_000);
 
-type Row = BTreeMap<String, Value>;
+type PayloadRow = BTreeMap<String, Value>;
 
 #[derive(clap::Args)]
-pub struct Arguments {
+pub struct ImportExportArguments {
     /// The `lumen` executable
     #[arg(long, default_value_os_t = crate::get_default_binary())]
     binary: PathBuf,
@@ -38,7 +38,7 @@ pub struct Arguments {
 }
 
 #[tokio::main]
-pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+pub async fn run_command(arguments: ImportExportArguments) -> anyhow::Result<()> {
     let directory = tempfile::tempdir()?;
     let get_path = |name| directory.path().join(name);
     let expected_hashes = write_table(&get_path("rows.csv"), &arguments)?;
@@ -158,7 +158,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 /// Returns the sorted hashes of the rows. Generated cells contain no comma or quote.
-fn write_table(path: &Path, arguments: &Arguments) -> anyhow::Result<Vec<[u8; 32]>> {
+fn write_table(path: &Path, arguments: &ImportExportArguments) -> anyhow::Result<Vec<[u8; 32]>> {
     let workload = Workload::new(arguments.seed);
     let mut file = BufWriter::new(File::create(path)?);
     let mut hashes = Vec::new();
@@ -167,7 +167,7 @@ fn write_table(path: &Path, arguments: &Arguments) -> anyhow::Result<Vec<[u8; 32
             start..arguments.rows.min(start + GENERATED_BATCH_ROWS),
             ARRIVALS,
         ) {
-            let row: Row = serde_json::from_slice(record.payload())?;
+            let row: PayloadRow = serde_json::from_slice(record.payload())?;
             if hashes.is_empty() {
                 writeln!(file, "{}", Vec::from_iter(row.keys().cloned()).join(","))?;
             }
@@ -181,7 +181,7 @@ fn write_table(path: &Path, arguments: &Arguments) -> anyhow::Result<Vec<[u8; 32
     Ok(hashes)
 }
 
-fn format_row(row: &Row) -> String {
+fn format_row(row: &PayloadRow) -> String {
     Vec::from_iter(row.values().map(|value| {
         value
             .as_str()
@@ -193,7 +193,7 @@ fn format_row(row: &Row) -> String {
 fn hash_exported_rows(path: &Path) -> anyhow::Result<Vec<[u8; 32]>> {
     #[derive(Deserialize)]
     struct ExportedLine {
-        payload: Row,
+        payload: PayloadRow,
     }
 
     let mut hashes = Vec::new();
@@ -207,7 +207,7 @@ fn hash_exported_rows(path: &Path) -> anyhow::Result<Vec<[u8; 32]>> {
 
 /// Runs `command` in `directory` through `peer`, prints its costs and returns its result.
 fn measure_command(
-    arguments: &Arguments,
+    arguments: &ImportExportArguments,
     cluster: &LocalCluster,
     label: &str,
     peer: &PeerProcess,

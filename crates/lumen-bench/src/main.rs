@@ -23,50 +23,50 @@ use clap::Parser;
 
 #[derive(Parser)]
 #[command(about)]
-enum Command {
+enum BenchCommand {
     /// Run peers under load and faults on this host, and check their history
-    Faults(fault_runner::Arguments),
+    Faults(fault_runner::FaultsArguments),
     /// Run one machine's peers, load and churn, and record their history
     Machine(Box<machine::Arguments>),
     /// List the archive that `machine --archive-records` stores: ID, author, timestamp_us and payload
-    Archive(archive::Arguments),
+    Archive(archive::GenerationArguments),
     /// Write the summary of a machine that did not finish its run
-    Summarize(summary::Arguments),
+    Summarize(summary::SummaryArguments),
     /// Check the summaries of all machines against every promise, and report measurements
     Check(check::Arguments),
     /// Time a returning peer's catch-up and check every record
-    CatchUp(catch_up::Arguments),
+    CatchUp(catch_up::CatchUpArguments),
     /// Time catch-up, start-up and a round in agreement for two peers with large stores
-    Pair(catch_up::pair::Arguments),
+    Pair(catch_up::pair::PairArguments),
     /// Time import and export on a local cluster and check every row
-    ImportExport(import_export::Arguments),
+    ImportExport(import_export::ImportExportArguments),
     /// Check and measure exports by author, by filter and with a cursor on the network of `machine`
-    Queries(queries::Arguments),
+    Queries(queries::QueriesArguments),
     /// Serve the traffic and file reads of one machine's peers to `queries`
-    Counters(queries::counters::Arguments),
+    Counters(queries::counters::CountersArguments),
     /// Measure the cost and latency of single writes and reads, also under overload
-    Requests(requests::Arguments),
+    Requests(requests::RequestsArguments),
     /// Time a loop that only decompresses, hashes, verifies and appends records
-    Roofline(roofline::Arguments),
+    Roofline(roofline::RooflineArguments),
     /// Measure the bytes and the CPU time of a record in a batch
-    Codec(codec::Arguments),
+    Codec(codec::CodecArguments),
 }
 
 fn main() -> anyhow::Result<()> {
-    match Command::parse() {
-        Command::Faults(arguments) => fault_runner::run_command(arguments),
-        Command::Machine(arguments) => machine::run_command(*arguments),
-        Command::Archive(arguments) => archive::run_command(arguments),
-        Command::Summarize(arguments) => summary::run_command(arguments),
-        Command::Check(arguments) => check::run_command(arguments),
-        Command::CatchUp(arguments) => catch_up::run_command(arguments),
-        Command::Pair(arguments) => catch_up::pair::run_command(arguments),
-        Command::ImportExport(arguments) => import_export::run_command(arguments),
-        Command::Queries(arguments) => queries::run_command(arguments),
-        Command::Counters(arguments) => queries::counters::run_command(arguments),
-        Command::Requests(arguments) => requests::run_command(arguments),
-        Command::Codec(arguments) => codec::run_command(arguments),
-        Command::Roofline(arguments) => roofline::run_command(arguments),
+    match BenchCommand::parse() {
+        BenchCommand::Faults(arguments) => fault_runner::run_command(arguments),
+        BenchCommand::Machine(arguments) => machine::run_command(*arguments),
+        BenchCommand::Archive(arguments) => archive::run_command(arguments),
+        BenchCommand::Summarize(arguments) => summary::run_command(arguments),
+        BenchCommand::Check(arguments) => check::run_command(arguments),
+        BenchCommand::CatchUp(arguments) => catch_up::run_command(arguments),
+        BenchCommand::Pair(arguments) => catch_up::pair::run_command(arguments),
+        BenchCommand::ImportExport(arguments) => import_export::run_command(arguments),
+        BenchCommand::Queries(arguments) => queries::run_command(arguments),
+        BenchCommand::Counters(arguments) => queries::counters::run_command(arguments),
+        BenchCommand::Requests(arguments) => requests::run_command(arguments),
+        BenchCommand::Codec(arguments) => codec::run_command(arguments),
+        BenchCommand::Roofline(arguments) => roofline::run_command(arguments),
     }
 }
 

@@ -13,13 +13,13 @@ const RECORD_COUNT: u64 = 200_000;
 const BATCH_RECORD_COUNT: usize = 2_048;
 
 #[derive(clap::Args)]
-pub struct Arguments {
+pub struct RooflineArguments {
     /// The thread counts to measure
     #[arg(long, value_delimiter = ',', default_value = "1,4,8")]
     threads: Vec<usize>,
 }
 
-pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+pub fn run_command(arguments: RooflineArguments) -> anyhow::Result<()> {
     for thread_count in arguments.threads {
         println!(
             "{thread_count} threads: {:.0} records/s",

@@ -21,12 +21,12 @@ pub const SUMMARY_FILE: &str = "summary-v2";
 const COMPRESSION_LEVEL: i32 = 15;
 
 #[derive(clap::Args)]
-pub struct Arguments {
+pub struct SummaryArguments {
     /// The history directory of a machine that no longer runs
     history_directory: PathBuf,
 }
 
-pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+pub fn run_command(arguments: SummaryArguments) -> anyhow::Result<()> {
     write_summary(&arguments.history_directory)
 }
 

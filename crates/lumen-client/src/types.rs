@@ -87,13 +87,13 @@ impl WriteResult {
     }
 }
 
-impl From<writes::WriteResult> for WriteResult {
-    fn from(result: writes::WriteResult) -> Self {
+impl From<writes::PeerWriteResult> for WriteResult {
+    fn from(result: writes::PeerWriteResult) -> Self {
         let (status, error) = match result.status {
-            writes::WriteStatus::Saved => (WriteStatus::Saved, None),
-            writes::WriteStatus::Pending => (WriteStatus::Pending, None),
-            writes::WriteStatus::Lost => (WriteStatus::Lost, None),
-            writes::WriteStatus::Refused(error) => (WriteStatus::Refused, Some(error)),
+            writes::PeerWriteStatus::Saved => (WriteStatus::Saved, None),
+            writes::PeerWriteStatus::Pending => (WriteStatus::Pending, None),
+            writes::PeerWriteStatus::Lost => (WriteStatus::Lost, None),
+            writes::PeerWriteStatus::Refused(error) => (WriteStatus::Refused, Some(error)),
         };
         Self {
             id: result.id,

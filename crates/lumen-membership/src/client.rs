@@ -5,15 +5,15 @@ use std::time::Duration;
 use lumen_net::{Delivery, NetError, PeerAddress, Service};
 
 use super::Membership;
-use super::message::{Contact, Request, Response};
+use super::message::{Contact, MembershipRequest, MembershipResponse};
 
 impl Membership {
     pub(super) async fn send_request(
         &self,
         address: &PeerAddress,
-        request: &Request,
+        request: &MembershipRequest,
         time_limit: Duration,
-    ) -> Result<Response, NetError> {
+    ) -> Result<MembershipResponse, NetError> {
         (self.exchange_messages(address, request, time_limit, Delivery::DatagramsOrStream)).await
     }
 
@@ -22,10 +22,10 @@ impl Membership {
     pub(super) async fn exchange_messages(
         &self,
         address: &PeerAddress,
-        request: &Request,
+        request: &MembershipRequest,
         time_limit: Duration,
         delivery: Delivery<'_>,
-    ) -> Result<Response, NetError> {
+    ) -> Result<MembershipResponse, NetError> {
         let is_direct = self.network.has_direct_path(address);
         let (sent_at, known_length) =
             self.update_state(|state| (state.now, state.view.known_range().length()));
@@ -45,7 +45,7 @@ impl Membership {
         if is_remote_failure(&result) {
             self.update_state(|state| state.table.remove_route(address.peer_id.position()));
         }
-        let response: Response = result?;
+        let response: MembershipResponse = result?;
         tracing::trace!(peer_id = ?address.peer_id, address.is_public, duration = ?sent_at.elapsed(), expected_bytes, "received a membership response");
         self.update_state(|state| {
             state.add_clock_sample(address.peer_id, response.machine, response.clock, sent_at);

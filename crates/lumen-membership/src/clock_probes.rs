@@ -9,8 +9,8 @@ use futures::stream::FuturesUnordered;
 use rand::seq::IteratorRandom;
 use tokio::time::{Instant, timeout};
 
-use super::message::Request;
-use super::state::State;
+use super::message::MembershipRequest;
+use super::state::MembershipState;
 use super::timing::HEARTBEAT_INTERVAL;
 use super::view::Member;
 use super::{Membership, PeerRecord};
@@ -68,7 +68,7 @@ impl Membership {
     /// For each other machine, one online member that satisfies `is_selected`.
     fn select_machines(
         &self,
-        is_selected: fn(&State, &Member) -> bool,
+        is_selected: fn(&MembershipState, &Member) -> bool,
     ) -> impl Iterator<Item = Arc<PeerRecord>> + use<> {
         let records: BTreeMap<_, _> = self.update_state(|state| {
             (state.view.iter_online())
@@ -86,7 +86,9 @@ impl Membership {
     ) {
         let ping_timeout = self.update_state(|state| state.time.get_ping_timeout());
         let mut pings: FuturesUnordered<_> = (records.iter())
-            .map(|record| self.send_request(&record.address, &Request::Ping, ping_timeout))
+            .map(|record| {
+                self.send_request(&record.address, &MembershipRequest::Ping, ping_timeout)
+            })
             .collect();
         while !is_finished() && pings.next().await.is_some() {}
     }

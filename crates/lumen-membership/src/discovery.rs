@@ -11,13 +11,13 @@ use tokio::time::{sleep, timeout};
 
 use super::Membership;
 use super::extent::find_missing_address;
-use super::message::{Entry, Query, Scope};
+use super::message::{PeerEntry, PeerQuery, QueryScope};
 use super::persistence::repair_contacts;
 use super::probes::copy_lost_contacts;
 use super::public_contacts::FIRST_PUBLIC_SEEDS;
 use super::search::Search;
 use super::seeds::contact_seeds;
-use super::state::{Source, State};
+use super::state::{EntrySource, MembershipState};
 use super::timing::SLOW_ROUND_TRIP;
 use super::view::JOINING_PERIOD;
 
@@ -86,7 +86,7 @@ async fn maintain_known_range(membership: &Arc<Membership>, generation: u64) {
                     state.has_changed = true;
                     state.links.request_heartbeats();
                     // Verified entries cannot fail.
-                    let _ = state.apply_entries(entries, Source::Lookup);
+                    let _ = state.apply_entries(entries, EntrySource::Lookup);
                 }
             });
             failure_count = 0;
@@ -115,7 +115,7 @@ async fn maintain_known_range(membership: &Arc<Membership>, generation: u64) {
 }
 
 /// Returns the next address to look up, and the known range.
-fn find_next_target(state: &mut State) -> Option<(Address, AddressRange)> {
+fn find_next_target(state: &mut MembershipState) -> Option<(Address, AddressRange)> {
     let target = find_missing_address(&state.view, &state.own, state.replication)?;
     Some((target, state.view.known_range()))
 }
@@ -147,16 +147,16 @@ async fn search_range(
     known_range: AddressRange,
     failure_count: u32,
     responder_ids: &mut Vec<PeerId>,
-) -> Option<(AddressRange, Vec<Entry>)> {
+) -> Option<(AddressRange, Vec<PeerEntry>)> {
     let load = membership.network.load();
     let _permit = match failure_count {
         0 => None,
         _ => Some(load.acquire_permit(Priority::Maintenance).await),
     };
-    let scope = Scope::View {
+    let scope = QueryScope::View {
         excluded_range: known_range,
     };
-    let mut search = Search::new(membership, Query { target, scope }, MAX_QUERY_COUNT);
+    let mut search = Search::new(membership, PeerQuery { target, scope }, MAX_QUERY_COUNT);
     // If no stored contact is valid, a probe of the ring is the only way into it.
     search.asks_requesters = known_range.is_empty() && failure_count > 0;
     search.exclude_peers(responder_ids);
@@ -211,7 +211,7 @@ async fn search_range(
 /// Whether responses from peers without a ring indicate that no ring exists. A second ring would
 /// have no quorum until the two meet. A peer that never joined is no evidence: its
 /// ticket may come from this peer, and list the same outdated contacts.
-fn may_form_ring(state: &State) -> bool {
+fn may_form_ring(state: &MembershipState) -> bool {
     state.contacts.has_joined()
         && (state.contacts.neighbors.len() <= MAX_NEIGHBORS_OF_SOLE_SURVIVOR
             || !state.ringless_member_ids.is_empty())

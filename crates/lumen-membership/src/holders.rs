@@ -8,7 +8,7 @@ use lumen_core::{Address, AddressRange, PeerId};
 use lumen_net::NetError;
 use tokio::time::{Instant, timeout};
 
-use super::message::{Query, Scope};
+use super::message::{PeerQuery, QueryScope};
 use super::search::Search;
 use super::server::restrict_to_radius;
 use super::timing::{REFRESH_INTERVAL, REQUEST_TIMEOUT};
@@ -218,9 +218,9 @@ impl Membership {
     ) -> Result<(AddressRange, Vec<Arc<PeerRecord>>), NetError> {
         let mut search = Search::new(
             self,
-            Query {
+            PeerQuery {
                 target,
-                scope: Scope::Holders,
+                scope: QueryScope::Holders,
             },
             MAX_QUERY_COUNT,
         );

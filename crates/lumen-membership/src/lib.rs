@@ -57,8 +57,8 @@ use tokio::time::{Instant, timeout};
 
 use self::contacts::FIRST_TICKET_SEEDS;
 use self::holders::HolderCache;
-use self::message::{MAX_REQUEST_BYTES, Request, Response};
-use self::state::State;
+use self::message::{MAX_REQUEST_BYTES, MembershipRequest, MembershipResponse};
+use self::state::MembershipState;
 use self::timing::{SLOW_ROUND_TRIP, SUSPICION_TIMEOUT, TYPICAL_ROUND_TRIP};
 
 const MAX_CONCURRENT_SEARCHES: usize = 256;
@@ -114,7 +114,7 @@ pub struct Membership {
     config: MembershipConfig,
     environment: Arc<Environment>,
     network: Arc<Network>,
-    state: Mutex<State>,
+    state: Mutex<MembershipState>,
     neighborhood: watch::Sender<Arc<Neighborhood>>,
     cache: Mutex<HolderCache>,
     search_permits: Semaphore,
@@ -187,7 +187,7 @@ impl Membership {
             started_at: wall_time,
             slice: Slice::default(),
         };
-        let mut state = State::new(
+        let mut state = MembershipState::new(
             config.peer_key.clone(),
             record,
             config.replication,
@@ -236,7 +236,7 @@ impl Membership {
     }
 
     /// Locks the state, brings its clocks up to date, runs `update` and publishes any change.
-    fn update_state<T>(&self, update: impl FnOnce(&mut State) -> T) -> T {
+    fn update_state<T>(&self, update: impl FnOnce(&mut MembershipState) -> T) -> T {
         let mut state = self.state.lock();
         state.advance_time(self.environment.clock.get_time(), Instant::now());
         let result = update(&mut state);
@@ -264,7 +264,7 @@ impl Membership {
     pub async fn handle_stream(self: &Arc<Self>, mut stream: Stream) -> Result<(), NetError> {
         let request = timeout(SUSPICION_TIMEOUT, stream.receive_request(MAX_REQUEST_BYTES));
         let request = request.await.map_err(|_| NetError::Timeout)??;
-        let is_probe = matches!(request, Request::Probe);
+        let is_probe = matches!(request, MembershipRequest::Probe);
         if is_probe {
             self.update_state(|state| state.prober_id = Some(stream.remote_id));
         }
@@ -273,13 +273,17 @@ impl Membership {
             let address = create_connected_address(stream.remote_id);
             drop(stream);
             return (self.network)
-                .send_notification(&address, Service::Membership, &Request::ProbeReply)
+                .send_notification(
+                    &address,
+                    Service::Membership,
+                    &MembershipRequest::ProbeReply,
+                )
                 .await;
         }
         let response = self.update_state(|state| {
             let reply = server::handle_request(state, stream.remote_id, request)?;
             state.last_message_at = state.now;
-            Ok::<_, NetError>(reply.map(|reply| Response {
+            Ok::<_, NetError>(reply.map(|reply| MembershipResponse {
                 machine: state.own.machine,
                 clock: self.environment.clock.get_time(),
                 known_range: state.view.known_range(),
@@ -381,7 +385,11 @@ impl Membership {
 
     /// Returns whether `peer` answers a ping within the timeout of a heartbeat.
     pub async fn ping_peer(&self, peer: &PeerRecord) -> bool {
-        let ping = self.send_request(&peer.address, &Request::Ping, timing::REQUEST_TIMEOUT);
+        let ping = self.send_request(
+            &peer.address,
+            &MembershipRequest::Ping,
+            timing::REQUEST_TIMEOUT,
+        );
         ping.await.is_ok()
     }
 
@@ -418,7 +426,7 @@ impl Membership {
 
     /// Starts a new epoch and learns the neighborhood again, as after a restart.
     pub fn restart_discovery(&self) {
-        self.update_state(State::restart_discovery);
+        self.update_state(MembershipState::restart_discovery);
     }
 
     /// Stores the contacts and tells every neighbor that this peer goes offline, within 1 s.

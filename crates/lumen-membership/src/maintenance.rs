@@ -10,11 +10,13 @@ use tokio::time::Instant;
 
 use super::Membership;
 use super::client::is_remote_failure;
-use super::links::Change;
-use super::message::{Entry, MAX_PUSH_ENTRIES, Reply, Request, create_unexpected_reply_error};
+use super::links::PeerChange;
+use super::message::{
+    MAX_PUSH_ENTRIES, MembershipReply, MembershipRequest, PeerEntry, create_unexpected_reply_error,
+};
 use super::probes::start_probes;
 use super::record::{Fingerprint, create_connected_address, truncate_address};
-use super::state::{Source, State};
+use super::state::{EntrySource, MembershipState};
 use super::timing::{
     DETECTION_TIME, REQUEST_TIMEOUT, SUSPICION_TIMEOUT, TICK_INTERVAL, TYPICAL_ROUND_TRIP,
 };
@@ -103,7 +105,7 @@ pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
     }
 }
 
-fn get_link_address(state: &State, peer_id: PeerId) -> PeerAddress {
+fn get_link_address(state: &MembershipState, peer_id: PeerId) -> PeerAddress {
     match state
         .view
         .get_member(peer_id)
@@ -114,7 +116,7 @@ fn get_link_address(state: &State, peer_id: PeerId) -> PeerAddress {
     }
 }
 
-pub(super) fn compute_digest(state: &State, remote_range: AddressRange) -> Fingerprint {
+pub(super) fn compute_digest(state: &MembershipState, remote_range: AddressRange) -> Fingerprint {
     let shared = state.iter_shared(remote_range);
     shared.fold(0, |digest, member| digest ^ member.fingerprint())
 }
@@ -123,7 +125,7 @@ pub(super) fn compute_digest(state: &State, remote_range: AddressRange) -> Finge
 async fn probe_link(membership: Arc<Membership>, peer_id: PeerId, is_monitored: bool) {
     let (address, started_at) =
         membership.update_state(|state| (get_link_address(state, peer_id), state.now));
-    let is_silent = |state: &mut State| !state.links.was_heard_since(peer_id, started_at);
+    let is_silent = |state: &mut MembershipState| !state.links.was_heard_since(peer_id, started_at);
     let is_repeatable = is_monitored && membership.network.is_recent_peer(&peer_id);
     let mut result = send_heartbeat(&membership, &address).await;
     if is_repeatable && is_remote_failure(&result) && membership.update_state(is_silent) {
@@ -152,7 +154,7 @@ async fn send_heartbeat(membership: &Membership, address: &PeerAddress) -> Resul
         let (own, links) = (&state.own, &mut state.links);
         let is_entry_new = state.now - own.changed_at < DETECTION_TIME
             && !links.has_responded_since(address.peer_id, own.changed_at);
-        Request::Heartbeat {
+        MembershipRequest::Heartbeat {
             known_range: state.view.known_range(),
             covered_range: links.announce_covered_range(address.peer_id, own.position),
             entry: is_entry_new.then(|| own.to_entry(state.now)),
@@ -161,7 +163,7 @@ async fn send_heartbeat(membership: &Membership, address: &PeerAddress) -> Resul
     let response = membership
         .send_request(address, &request, REQUEST_TIMEOUT)
         .await?;
-    let Reply::Digest(digest) = response.reply else {
+    let MembershipReply::Digest(digest) = response.reply else {
         return Err(create_unexpected_reply_error());
     };
     membership.update_state(|state| {
@@ -181,7 +183,7 @@ async fn compare_views(
 ) -> Result<(), NetError> {
     let (address, request) = membership.update_state(|state| {
         let shared = state.iter_shared(remote_range);
-        let request = Request::Compare {
+        let request = MembershipRequest::Compare {
             known_range: state.view.known_range(),
             fingerprints: shared.map(|member| member.fingerprint()).collect(),
             suspected_fingerprints: state.list_suspicions(remote_range),
@@ -191,7 +193,7 @@ async fn compare_views(
     let response = membership
         .send_request(&address, &request, SUSPICION_TIMEOUT)
         .await?;
-    let Reply::Difference {
+    let MembershipReply::Difference {
         entries,
         unknown_fingerprints,
         suspected_fingerprints,
@@ -202,7 +204,7 @@ async fn compare_views(
     let unknown_entries = membership.update_state(|state| {
         state.links.record_comparison(peer_id, false, state.now);
         // The push below replaces the correction of an entry that this peer has a newer version of.
-        state.apply_entries(entries, Source::Peer(peer_id))?;
+        state.apply_entries(entries, EntrySource::Peer(peer_id))?;
         state.apply_suspicions(&suspected_fingerprints, peer_id);
         let members = (state.iter_shared(response.known_range))
             .filter(|member| unknown_fingerprints.contains(&member.fingerprint()));
@@ -220,7 +222,11 @@ async fn cancel_subscription(membership: Arc<Membership>, peer_id: PeerId) {
     let address = membership.update_state(|state| get_link_address(state, peer_id));
     if address.introducers.is_empty() || membership.network.is_recent_peer(&peer_id) {
         let _ = (membership.network)
-            .send_notification(&address, Service::Membership, &Request::Unsubscribe)
+            .send_notification(
+                &address,
+                Service::Membership,
+                &MembershipRequest::Unsubscribe,
+            )
             .await;
     }
 }
@@ -229,14 +235,14 @@ async fn cancel_subscription(membership: Arc<Membership>, peer_id: PeerId) {
 async fn push_to_link(
     membership: Arc<Membership>,
     link_id: PeerId,
-    changes: BTreeMap<PeerId, Change>,
+    changes: BTreeMap<PeerId, PeerChange>,
 ) {
     let (mut entries, mut fingerprints) = (Vec::new(), BTreeSet::new());
     let address = membership.update_state(|state| {
         for (peer_id, change) in changes {
             let own = Some(&state.own).filter(|own| own.peer_id() == peer_id);
             match own.or(state.view.get_member(peer_id)) {
-                Some(member) if change == Change::Suspicion && member.has_failed() => {
+                Some(member) if change == PeerChange::Suspicion && member.has_failed() => {
                     fingerprints.insert(member.fingerprint());
                 }
                 member => entries.extend(member.map(|it| it.to_entry(state.now))),
@@ -246,7 +252,10 @@ async fn push_to_link(
     });
     let mut result = push_entries(&membership, &address, entries).await;
     if !fingerprints.is_empty() && membership.network.has_datagram_path(&address) {
-        let (network, request) = (&membership.network, Request::Suspect(fingerprints));
+        let (network, request) = (
+            &membership.network,
+            MembershipRequest::Suspect(fingerprints),
+        );
         result =
             result.and((network.send_notification(&address, Service::Membership, &request)).await);
     }
@@ -259,7 +268,7 @@ async fn push_to_link(
 pub(super) async fn push_entries(
     membership: &Membership,
     address: &PeerAddress,
-    mut entries: Vec<Entry>,
+    mut entries: Vec<PeerEntry>,
 ) -> Result<(), NetError> {
     while !entries.is_empty() && membership.network.has_datagram_path(address) {
         let (mut byte_count, mut entry_count) = (0, 0);
@@ -267,7 +276,8 @@ pub(super) async fn push_entries(
             byte_count += encode_message(entry)?.len();
             entry_count += usize::from(entry_count == 0 || byte_count <= MAX_PUSH_BYTES);
         }
-        let push = Request::Push(entries.drain(..entry_count.min(MAX_PUSH_ENTRIES)).collect());
+        let push =
+            MembershipRequest::Push(entries.drain(..entry_count.min(MAX_PUSH_ENTRIES)).collect());
         (membership.network)
             .send_notification(address, Service::Membership, &push)
             .await?;

@@ -22,7 +22,7 @@ pub(super) const MAX_PUSH_ENTRIES: usize = 48;
 
 /// A signed record with the sender's knowledge of that peer's liveness.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Entry {
+pub(super) struct PeerEntry {
     pub signed: SignedRecord,
     /// A probe of the peer failed while this was its newest record.
     pub is_suspected: bool,
@@ -47,14 +47,14 @@ pub(super) struct Contact {
 
 /// Asks for the peers around an address.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Query {
+pub(super) struct PeerQuery {
     pub target: Address,
-    pub scope: Scope,
+    pub scope: QueryScope,
 }
 
 /// Which entries answer a query.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) enum Scope {
+pub(super) enum QueryScope {
     /// Those relevant to a short range around the target.
     Holders,
     /// Those relevant to the responder's known range and not to `excluded_range`.
@@ -62,38 +62,38 @@ pub(super) enum Scope {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) enum Request {
-    /// Answered by [`Reply::Pong`].
+pub(super) enum MembershipRequest {
+    /// Answered by [`MembershipReply::Pong`].
     Ping,
-    /// Subscribes to changes relevant to `known_range`. Answered by [`Reply::Digest`].
+    /// Subscribes to changes relevant to `known_range`. Answered by [`MembershipReply::Digest`].
     Heartbeat {
         known_range: AddressRange,
         /// The range whose changes the sender's nearest links report.
         covered_range: AddressRange,
         /// The sender's entry, if it has changed since the receiver was last heard.
-        entry: Option<Entry>,
+        entry: Option<PeerEntry>,
     },
-    /// Lists the records relevant to both known ranges. Answered by [`Reply::Difference`].
+    /// Lists the records relevant to both known ranges. Answered by [`MembershipReply::Difference`].
     Compare {
         known_range: AddressRange,
         fingerprints: BTreeSet<Fingerprint>,
         suspected_fingerprints: BTreeSet<Fingerprint>,
     },
     /// Changed entries. Not answered.
-    Push(Vec<Entry>),
-    /// Answered by [`Reply::Holders`] or [`Reply::Found`] if the target is in the responder's known
-    /// range, otherwise by [`Reply::Referral`].
-    Query(Query),
-    /// Asks for contacts spread over a range. Answered by [`Reply::Contacts`].
+    Push(Vec<PeerEntry>),
+    /// Answered by [`MembershipReply::Holders`] or [`MembershipReply::Found`] if the target is in the responder's known
+    /// range, otherwise by [`MembershipReply::Referral`].
+    Query(PeerQuery),
+    /// Asks for contacts spread over a range. Answered by [`MembershipReply::Contacts`].
     Sample(AddressRange),
     /// Ends the subscription of an earlier heartbeat. Not answered.
     Unsubscribe,
-    /// Answered by [`Reply::LostContacts`].
+    /// Answered by [`MembershipReply::LostContacts`].
     LostContacts,
-    /// Asks for the public peers nearest to an address, if possible its holders. Answered by [`Reply::Contacts`], or without a
-    /// known range by [`Reply::Referral`].
+    /// Asks for the public peers nearest to an address, if possible its holders. Answered by [`MembershipReply::Contacts`], or without a
+    /// known range by [`MembershipReply::Referral`].
     Nearest(Address),
-    /// Asks for a [`Request::ProbeReply`]. Unlike a ping, it is never retransmitted.
+    /// Asks for a [`MembershipRequest::ProbeReply`]. Unlike a ping, it is never retransmitted.
     Probe,
     /// Not answered.
     ProbeReply,
@@ -101,7 +101,7 @@ pub(super) enum Request {
     Suspect(BTreeSet<Fingerprint>),
 }
 
-impl Request {
+impl MembershipRequest {
     /// The likely size of the response of `responder_id`, whose known range is assumed to have the
     /// own `known_length`.
     pub fn estimate_response_bytes(&self, responder_id: PeerId, known_length: u64) -> usize {
@@ -112,15 +112,15 @@ impl Request {
             Self::Unsubscribe | Self::Probe | Self::ProbeReply => 0,
             Self::Compare { .. } => DIFFERENCE_BYTES,
             Self::Sample(_) | Self::LostContacts => PEER_LIST_BYTES,
-            Self::Query(Query { target, scope }) => {
+            Self::Query(PeerQuery { target, scope }) => {
                 let distance = get_ring_distance(responder_id.position(), *target);
                 match scope {
                     _ if (1..u64::from(distance)).contains(&known_length) => REFERRAL_BYTES,
-                    Scope::View {
+                    QueryScope::View {
                         excluded_range: AddressRange::EMPTY,
                     } => VIEW_BYTES,
-                    Scope::View { .. } => PEER_LIST_BYTES,
-                    Scope::Holders => HOLDERS_BYTES,
+                    QueryScope::View { .. } => PEER_LIST_BYTES,
+                    QueryScope::Holders => HOLDERS_BYTES,
                 }
             }
         }
@@ -128,22 +128,22 @@ impl Request {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Response {
+pub(super) struct MembershipResponse {
     pub machine: MachineHash,
     /// The responder's raw wall clock.
     pub clock: Timestamp,
     pub known_range: AddressRange,
-    pub reply: Reply,
+    pub reply: MembershipReply,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) enum Reply {
+pub(super) enum MembershipReply {
     Pong,
     /// The XOR of the fingerprints of the online peers relevant to both known ranges.
     Digest(Fingerprint),
     Difference {
         /// The online peers that the requester did not list.
-        entries: Vec<Entry>,
+        entries: Vec<PeerEntry>,
         /// The listed records that are not in the responder's view.
         unknown_fingerprints: BTreeSet<Fingerprint>,
         /// The listed records that the responder suspects.
@@ -151,16 +151,16 @@ pub(super) enum Reply {
     },
     Found {
         range: AddressRange,
-        entries: Compressed<Vec<Entry>>,
+        entries: Compressed<Vec<PeerEntry>>,
     },
     Referral {
-        responder: Entry,
+        responder: PeerEntry,
         /// The responder if it has ever joined, and up to 2 other such peers that seek a ring.
         member_ids: Vec<PeerId>,
         contacts: Vec<Contact>,
     },
     Contacts(Vec<Contact>),
-    /// Answers [`Scope::Holders`]. The records enter no view, and their signatures would prove
+    /// Answers [`QueryScope::Holders`]. The records enter no view, and their signatures would prove
     /// nothing: a responder can omit any peer, and sign records of peers that it invents.
     Holders {
         range: AddressRange,

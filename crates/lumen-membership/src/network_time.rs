@@ -55,7 +55,7 @@ fn find_median(sorted_offsets: &[i64], own_offset: i64) -> Option<i64> {
     (middle > 0).then(|| own_offset.clamp(sorted_offsets[middle - 1], sorted_offsets[middle]))
 }
 
-struct Sample {
+struct ClockSample {
     offset_us: i64,
     taken_at: Instant,
     /// The error of `offset_us` is at most this.
@@ -74,7 +74,7 @@ pub(super) struct NetworkTime {
     origin: Instant,
     /// The own wall clock minus the monotonic time since `origin`.
     own_offset_us: i64,
-    samples: BTreeMap<MachineHash, Sample>,
+    samples: BTreeMap<MachineHash, ClockSample>,
     /// The offsets of `samples`, in ascending order.
     sample_offsets_us: Vec<i64>,
     /// The clocks of the other machines in the view.
@@ -183,7 +183,7 @@ impl NetworkTime {
         };
         self.samples.insert(
             machine,
-            Sample {
+            ClockSample {
                 offset_us,
                 taken_at: now,
                 round_trip_time,
@@ -265,7 +265,7 @@ impl NetworkTime {
     /// Whether the samples since `start` have shown if a pause preceded it. Two are awaited, because one
     /// machine can have been paused too.
     pub fn is_resampled_since(&self, start: Instant) -> bool {
-        let is_new = |sample: &&Sample| sample.taken_at >= start + sample.round_trip_time;
+        let is_new = |sample: &&ClockSample| sample.taken_at >= start + sample.round_trip_time;
         !self.pause_detector.is_voting() && self.samples.values().filter(is_new).count() >= 2
     }
 

@@ -42,7 +42,7 @@ pub(super) struct AbsentContact {
 }
 
 #[derive(Debug, PartialEq, Eq)]
-pub(super) enum Probe {
+pub(super) enum LivenessProbe {
     /// Asks for a sign of life, for [`ProbeScheduler::handle_reply`].
     Ping(PeerAddress),
     /// Looks up the own position through this contact alone. Needs a call of
@@ -52,7 +52,7 @@ pub(super) enum Probe {
     Refresh(Vec<AddressRange>),
 }
 
-struct Schedule {
+struct ProbeSchedule {
     address: PeerAddress,
     is_unlisted: bool,
     interval: Duration,
@@ -62,7 +62,7 @@ struct Schedule {
 
 #[derive(Default)]
 pub(super) struct ProbeScheduler {
-    schedules: BTreeMap<PeerId, Schedule>,
+    schedules: BTreeMap<PeerId, ProbeSchedule>,
     /// The contacts that wait for a look-up.
     responders: BTreeMap<PeerId, PeerAddress>,
     lookup_count: usize,
@@ -99,7 +99,7 @@ impl ProbeScheduler {
         neighbor_count: usize,
         now: Instant,
         rng: &mut impl Rng,
-    ) -> Vec<Probe> {
+    ) -> Vec<LivenessProbe> {
         let scale = RING_LENGTH as f64 / (MAX_UNSCALED_RANGE_COUNT * known_length.max(1)) as f64;
         self.max_interval = MAX_PROBE_INTERVAL.mul_f64(scale.clamp(1.0, f64::from(u16::MAX)));
         let mut earlier_schedules = std::mem::take(&mut self.schedules);
@@ -125,7 +125,7 @@ impl ProbeScheduler {
                     (interval, now + interval.mul_f64(rng.random()))
                 }
             };
-            self.schedules.entry(peer_id).or_insert(Schedule {
+            self.schedules.entry(peer_id).or_insert(ProbeSchedule {
                 address: contact.address,
                 is_unlisted: contact.is_unlisted,
                 interval,
@@ -162,7 +162,7 @@ impl ProbeScheduler {
             // Without jitter, all peers lost in one partition would be probed at the same time.
             schedule.due_at = now + schedule.interval.mul_f64(rng.random_range(0.5..1.0));
             schedule.pinged_at = Some(now);
-            Probe::Ping(schedule.address.clone())
+            LivenessProbe::Ping(schedule.address.clone())
         }))
     }
 
@@ -178,10 +178,10 @@ impl ProbeScheduler {
     }
 
     /// Returns the look-ups that can start, without those through a peer that `is_online` by now.
-    pub fn poll_lookups(&mut self, is_online: impl Fn(PeerId) -> bool) -> Vec<Probe> {
+    pub fn poll_lookups(&mut self, is_online: impl Fn(PeerId) -> bool) -> Vec<LivenessProbe> {
         self.responders.retain(|peer_id, _| !is_online(*peer_id));
         let responders = std::iter::from_fn(|| self.responders.pop_first());
-        let lookups = responders.map(|(_, address)| Probe::Lookup(address));
+        let lookups = responders.map(|(_, address)| LivenessProbe::Lookup(address));
         let lookups = Vec::from_iter(lookups.take(MAX_CONCURRENT_LOOKUPS - self.lookup_count));
         self.lookup_count += lookups.len();
         lookups
@@ -197,7 +197,7 @@ impl ProbeScheduler {
 
     /// Postpones the first probe of a peer that was online in the view until the known range shrank.
     pub fn add_confirmed_contact(&mut self, address: PeerAddress, now: Instant) {
-        let schedule = Schedule {
+        let schedule = ProbeSchedule {
             address,
             is_unlisted: false,
             interval: self.max_interval,
@@ -215,7 +215,7 @@ impl ProbeScheduler {
         epoch: u64,
         known_length: u64,
         now: Instant,
-    ) -> Option<Probe> {
+    ) -> Option<LivenessProbe> {
         if sectors.is_empty() || known_length == RING_LENGTH {
             return None;
         }
@@ -229,10 +229,10 @@ impl ProbeScheduler {
         self.next_sector_at = Some(now + REFRESH_INTERVAL);
         if !is_table_current {
             self.full_refresh = Some((epoch, known_length, now));
-            return Some(Probe::Refresh(sectors));
+            return Some(LivenessProbe::Refresh(sectors));
         }
         self.sector_index = (self.sector_index + 1) % sectors.len();
-        Some(Probe::Refresh(vec![sectors[self.sector_index]]))
+        Some(LivenessProbe::Refresh(vec![sectors[self.sector_index]]))
     }
 }
 
@@ -262,7 +262,7 @@ mod tests {
             let pings = scheduler.poll_pings(contacts, known_length, 0, now, &mut rng);
             assert!(pings.len() <= PROBES_PER_TICK);
             for ping in pings {
-                let Probe::Ping(address) = ping else {
+                let LivenessProbe::Ping(address) = ping else {
                     panic!("expected a ping, got {ping:?}");
                 };
                 ping_times.entry(address.peer_id).or_default().push(seconds);

@@ -10,13 +10,13 @@ use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::Membership;
 use crate::contacts::FIRST_TICKET_SEEDS;
-use crate::message::{Query, Reply, Request, Scope};
-use crate::probe_scheduler::{AbsentContact, Probe};
+use crate::message::{MembershipReply, MembershipRequest, PeerQuery, QueryScope};
+use crate::probe_scheduler::{AbsentContact, LivenessProbe};
 use crate::public_contacts::{FIRST_PUBLIC_SEEDS, SHARED_CONTACT_COUNT};
 use crate::record::create_connected_address;
 use crate::routing::{MAX_SAMPLE_CONTACTS, select_nearest};
 use crate::search::Search;
-use crate::state::{Source, State};
+use crate::state::{EntrySource, MembershipState};
 use crate::timing::{REQUEST_TIMEOUT, TICK_INTERVAL};
 
 const MAX_LOOKUP_QUERY_COUNT: usize = 6;
@@ -31,15 +31,15 @@ pub(super) fn start_probes(membership: &Arc<Membership>) {
     for probe in membership.update_state(|state| select_probes(membership, state)) {
         let membership = membership.clone();
         match probe {
-            Probe::Ping(address) => executor.spawn_detached(async move {
+            LivenessProbe::Ping(address) => executor.spawn_detached(async move {
                 let network = &membership.network;
                 drop(
                     network
-                        .send_probe(&address, Service::Membership, &Request::Probe)
+                        .send_probe(&address, Service::Membership, &MembershipRequest::Probe)
                         .await,
                 )
             }),
-            Probe::Lookup(address) => executor.spawn_detached(async move {
+            LivenessProbe::Lookup(address) => executor.spawn_detached(async move {
                 let peer_id = address.peer_id;
                 let is_in_own_ring = merge_view(&membership, address).await;
                 membership.update_state(|state| {
@@ -47,7 +47,7 @@ pub(super) fn start_probes(membership: &Arc<Membership>) {
                     state.has_pending_work = true;
                 });
             }),
-            Probe::Refresh(sectors) => executor.spawn_detached(async move {
+            LivenessProbe::Refresh(sectors) => executor.spawn_detached(async move {
                 for &sector in &sectors {
                     refresh_sector(&membership, sector).await;
                 }
@@ -59,7 +59,7 @@ pub(super) fn start_probes(membership: &Arc<Membership>) {
     }
 }
 
-fn select_probes(membership: &Membership, state: &mut State) -> Vec<Probe> {
+fn select_probes(membership: &Membership, state: &mut MembershipState) -> Vec<LivenessProbe> {
     // During a merge, the links already deliver the view that a look-up would fetch.
     if !state.is_discovered || state.is_merging() {
         return Vec::new();
@@ -99,7 +99,7 @@ fn select_probes(membership: &Membership, state: &mut State) -> Vec<Probe> {
 }
 
 /// The stored contacts that are not online in the view, and the `recent_ids` that belong in it.
-fn list_absent_contacts(state: &State, recent_ids: Vec<PeerId>) -> Vec<AbsentContact> {
+fn list_absent_contacts(state: &MembershipState, recent_ids: Vec<PeerId>) -> Vec<AbsentContact> {
     let max_public_count = match state.probes.is_burst_requested {
         true => usize::MAX,
         false => FIRST_PUBLIC_SEEDS,
@@ -125,9 +125,9 @@ pub(super) async fn merge_view(membership: &Membership, address: PeerAddress) ->
         .load()
         .acquire_permit(Priority::Maintenance))
     .await;
-    let query = Query {
+    let query = PeerQuery {
         target: membership.get_own_record().position(),
-        scope: Scope::View {
+        scope: QueryScope::View {
             excluded_range: AddressRange::EMPTY,
         },
     };
@@ -153,7 +153,7 @@ pub(super) async fn merge_view(membership: &Membership, address: PeerAddress) ->
                 state.now,
             );
             // Verified entries cannot fail.
-            let _ = state.apply_entries(answer.entries, Source::Peer(answer.responder_id));
+            let _ = state.apply_entries(answer.entries, EntrySource::Peer(answer.responder_id));
         }
         is_in_own_ring
     })
@@ -167,8 +167,10 @@ pub(super) async fn copy_lost_contacts(
 ) {
     let (membership, own_id) = (&membership, membership.get_own_record().peer_id());
     let requests = ticket_contacts.iter().map(|contact| async move {
-        let request = membership.send_request(contact, &Request::LostContacts, REQUEST_TIMEOUT);
-        if let Ok(Reply::LostContacts(mut addresses)) = request.await.map(|response| response.reply)
+        let request =
+            membership.send_request(contact, &MembershipRequest::LostContacts, REQUEST_TIMEOUT);
+        if let Ok(MembershipReply::LostContacts(mut addresses)) =
+            request.await.map(|response| response.reply)
         {
             membership.update_state(|state| {
                 addresses
@@ -195,9 +197,13 @@ async fn refresh_sector(membership: &Membership, sector: AddressRange) {
     });
     for address in routed_addresses {
         let result = membership
-            .send_request(&address, &Request::Sample(sector), REQUEST_TIMEOUT)
+            .send_request(
+                &address,
+                &MembershipRequest::Sample(sector),
+                REQUEST_TIMEOUT,
+            )
             .await;
-        if let Ok(Reply::Contacts(mut contacts)) = result.map(|response| response.reply) {
+        if let Ok(MembershipReply::Contacts(mut contacts)) = result.map(|response| response.reply) {
             contacts.truncate(MAX_SAMPLE_CONTACTS + SHARED_CONTACT_COUNT);
             contacts.retain(|contact| sector.contains(contact.address.peer_id.position()));
             // In their given order, every table would keep the last peer of each cell.

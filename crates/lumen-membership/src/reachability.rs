@@ -12,7 +12,7 @@ use lumen_net::PeerAddress;
 use rand::seq::SliceRandom;
 use tokio::time::sleep;
 
-use super::message::{Query, Reply, Request, Scope};
+use super::message::{MembershipReply, MembershipRequest, PeerQuery, QueryScope};
 use super::record::{create_connected_address, is_address_bounded};
 use super::routing::MAX_SAMPLE_CONTACTS;
 use super::timing::{REQUEST_TIMEOUT, SLOW_ROUND_TRIP, TYPICAL_ROUND_TRIP};
@@ -82,7 +82,8 @@ impl Membership {
         let pings = addresses.into_iter().enumerate();
         let pings = FuturesUnordered::from_iter(pings.map(|(index, address)| async move {
             sleep(get_delay(index)).await;
-            let result = (self.send_request(&address, &Request::Ping, REQUEST_TIMEOUT)).await;
+            let result =
+                (self.send_request(&address, &MembershipRequest::Ping, REQUEST_TIMEOUT)).await;
             result.is_ok().then_some(address)
         }));
         let responders = pings.filter_map(std::future::ready).take(max_count);
@@ -90,9 +91,10 @@ impl Membership {
     }
 
     async fn fetch_sample(&self, address: &PeerAddress) -> Vec<PeerAddress> {
-        let request = Request::Sample(AddressRange::FULL);
+        let request = MembershipRequest::Sample(AddressRange::FULL);
         let response = self.send_request(address, &request, REQUEST_TIMEOUT).await;
-        let Ok(Reply::Contacts(contacts)) = response.map(|response| response.reply) else {
+        let Ok(MembershipReply::Contacts(contacts)) = response.map(|response| response.reply)
+        else {
             return Vec::new();
         };
         let contacts = contacts.into_iter().take(MAX_SAMPLE_CONTACTS);
@@ -101,14 +103,14 @@ impl Membership {
 
     /// Asks the peer at `address` for its own record.
     async fn fetch_record(&self, address: &PeerAddress) -> Option<Arc<PeerRecord>> {
-        let request = Request::Query(Query {
+        let request = MembershipRequest::Query(PeerQuery {
             target: address.peer_id.position(),
-            scope: Scope::Holders,
+            scope: QueryScope::Holders,
         });
         let response = self.send_request(address, &request, REQUEST_TIMEOUT).await;
         let records = match response.ok()?.reply {
-            Reply::Holders { records, .. } => records.0,
-            Reply::Referral { responder, .. } => vec![responder.signed.record.clone()],
+            MembershipReply::Holders { records, .. } => records.0,
+            MembershipReply::Referral { responder, .. } => vec![responder.signed.record.clone()],
             _ => return None,
         };
         (records.into_iter()).find(|it| it.peer_id() == address.peer_id && it.is_bounded())

@@ -43,7 +43,7 @@ pub fn rank_candidate(distance: u32, is_direct: bool, known_length: u64) -> (boo
 
 /// A peer in a [`RoutingTable`].
 #[derive(Clone, Copy, Debug)]
-pub struct Route<T> {
+pub struct RoutingEntry<T> {
     /// The peer's position.
     pub position: Address,
     /// When the peer was last known to be online.
@@ -54,7 +54,7 @@ pub struct Route<T> {
     pub address: T,
 }
 
-impl<T> Route<T> {
+impl<T> RoutingEntry<T> {
     /// Higher for a peer that is more likely to answer the first datagram.
     fn compute_score(&self) -> i64 {
         let compute_bonus = |uptime_seconds: u32| {
@@ -71,7 +71,7 @@ impl<T> Route<T> {
 pub struct RoutingTable<T> {
     own_position: Address,
     known_length: u64,
-    routes: BTreeMap<Address, Route<T>>,
+    routes: BTreeMap<Address, RoutingEntry<T>>,
 }
 
 impl<T> RoutingTable<T> {
@@ -90,7 +90,7 @@ impl<T> RoutingTable<T> {
     }
 
     /// Stores `route` unless its cell has a better one.
-    pub fn insert_route(&mut self, mut route: Route<T>) {
+    pub fn insert_route(&mut self, mut route: RoutingEntry<T>) {
         // A response renews a route, but does not state the uptime.
         if let Some(known) = self.routes.get(&route.position)
             && route.public_uptime_seconds == Some(0)
@@ -128,8 +128,8 @@ impl<T> RoutingTable<T> {
     }
 
     /// Every route, in the order of positions.
-    pub fn iter(&self) -> impl Iterator<Item = Route<&T>> {
-        self.routes.values().map(|route| Route {
+    pub fn iter(&self) -> impl Iterator<Item = RoutingEntry<&T>> {
+        self.routes.values().map(|route| RoutingEntry {
             position: route.position,
             seen_at_seconds: route.seen_at_seconds,
             public_uptime_seconds: route.public_uptime_seconds,
@@ -157,12 +157,12 @@ impl<T> RoutingTable<T> {
 
 /// The `count` routes nearest to `target`, nearest first.
 pub fn select_nearest<T>(
-    routes: impl Iterator<Item = Route<T>>,
+    routes: impl Iterator<Item = RoutingEntry<T>>,
     target: Address,
     count: usize,
-) -> Vec<Route<T>> {
+) -> Vec<RoutingEntry<T>> {
     let mut routes: Vec<_> = routes.collect();
-    let get_distance = |route: &Route<T>| get_ring_distance(route.position, target);
+    let get_distance = |route: &RoutingEntry<T>| get_ring_distance(route.position, target);
     if routes.len() > count {
         routes.select_nth_unstable_by_key(count, get_distance);
         routes.truncate(count);
@@ -173,11 +173,11 @@ pub fn select_nearest<T>(
 
 /// The best route in each of `count` equal parts of `range`.
 pub fn select_spread<T>(
-    routes: impl Iterator<Item = Route<T>>,
+    routes: impl Iterator<Item = RoutingEntry<T>>,
     range: AddressRange,
     count: usize,
-) -> Vec<Route<T>> {
-    let mut parts: Vec<Option<Route<T>>> = (0..count).map(|_| None).collect();
+) -> Vec<RoutingEntry<T>> {
+    let mut parts: Vec<Option<RoutingEntry<T>>> = (0..count).map(|_| None).collect();
     for route in routes.filter(|route| range.contains(route.position)) {
         let offset = u64::from(route.position.wrapping_sub(range.start()));
         let part = &mut parts[(offset * count as u64 / range.length()) as usize];

@@ -10,7 +10,9 @@ use lumen_net::{Compressed, PeerAddress, Reachability};
 use rand::RngExt;
 use tokio::time::{Instant, sleep_until};
 
-use super::message::{Entry, Query, Reply, Request, Response, Scope};
+use super::message::{
+    MembershipReply, MembershipRequest, MembershipResponse, PeerEntry, PeerQuery, QueryScope,
+};
 use super::record::{create_connected_address, is_address_bounded};
 use super::routing::{MAX_REFERRAL_CONTACTS, get_ring_distance, rank_candidate, select_nearest};
 use super::server::MAX_NEAREST_CONTACTS;
@@ -38,22 +40,24 @@ const BEST_RANK: (bool, u32) = (false, 0);
 pub(super) struct Answer {
     pub responder_id: PeerId,
     pub range: AddressRange,
-    /// The verified answer to [`Scope::View`].
-    pub entries: Vec<Entry>,
-    /// The unsigned answer to [`Scope::Holders`].
+    /// The verified answer to [`QueryScope::View`].
+    pub entries: Vec<PeerEntry>,
+    /// The unsigned answer to [`QueryScope::Holders`].
     pub records: Vec<Arc<PeerRecord>>,
 }
 
 /// A peer that responded without knowing the target. Its record is not verified.
 pub(super) struct Referrer {
-    pub entry: Entry,
+    pub entry: PeerEntry,
     pub member_ids: Vec<PeerId>,
 }
 
-/// The valid addresses in a response to [`Request::Nearest`].
-pub(super) fn iter_nearest_peers(response: &Response) -> impl Iterator<Item = &PeerAddress> {
+/// The valid addresses in a response to [`MembershipRequest::Nearest`].
+pub(super) fn iter_nearest_peers(
+    response: &MembershipResponse,
+) -> impl Iterator<Item = &PeerAddress> {
     let contacts = match &response.reply {
-        Reply::Contacts(contacts) => &contacts[..],
+        MembershipReply::Contacts(contacts) => &contacts[..],
         _ => &[],
     };
     (contacts.iter().take(MAX_NEAREST_CONTACTS))
@@ -68,7 +72,7 @@ pub(super) fn is_tcp_only(membership: &Membership) -> bool {
 
 pub(super) struct Search<'a> {
     membership: &'a Membership,
-    query: Query,
+    query: PeerQuery,
     known_length: u64,
     /// The position of the ideal responder.
     pub preferred_position: Address,
@@ -90,17 +94,17 @@ pub(super) struct Search<'a> {
 
 impl<'a> Search<'a> {
     /// A search without candidates that sends at most `max_query_count` queries.
-    pub fn new(membership: &'a Membership, query: Query, max_query_count: usize) -> Self {
+    pub fn new(membership: &'a Membership, query: PeerQuery, max_query_count: usize) -> Self {
         let (own_id, known_length) = membership
             .update_state(|state| (state.own.peer_id(), state.view.known_range().length()));
         // Holders precede their addresses. If one answers, the caller reuses its key or connection.
         // The random offset spreads the look-ups of a hot key.
         let offset = match query.scope {
-            Scope::Holders => membership
+            QueryScope::Holders => membership
                 .environment
                 .with_rng(|rng| rng.random_range(0..=known_length / 6))
                 as u32,
-            Scope::View { .. } => 0,
+            QueryScope::View { .. } => 0,
         };
         Self {
             membership,
@@ -196,10 +200,10 @@ impl<'a> Search<'a> {
     /// Like [`Self::find_answer`], with the responses of seeds that arrive during the search.
     pub async fn find_answer_with_seeds(
         &mut self,
-        seeds: impl Stream<Item = (PeerAddress, Response)>,
+        seeds: impl Stream<Item = (PeerAddress, MembershipResponse)>,
     ) -> Option<Answer> {
         let mut seeds = std::pin::pin!(seeds.fuse());
-        let (membership, request) = (self.membership, &Request::Query(self.query));
+        let (membership, request) = (self.membership, &MembershipRequest::Query(self.query));
         let mut queries = FuturesUnordered::new();
         let (mut has_informed_seed, mut hedged_at) = (false, Instant::now());
         let mut ringless_seeds: Vec<PeerAddress> = Vec::new();
@@ -248,7 +252,7 @@ impl<'a> Search<'a> {
                 seed = seeds.next(), if !seeds.is_terminated() => {
                     let Some((address, response)) = seed else { continue };
                     let knows_target = response.known_range.contains(self.query.target);
-                    if matches!(response.reply, Reply::Referral { .. }) {
+                    if matches!(response.reply, MembershipReply::Referral { .. }) {
                         self.seen_ids.insert(address.peer_id);
                         self.handle_response(address.peer_id, response);
                         ringless_seeds.push(address);
@@ -280,11 +284,15 @@ impl<'a> Search<'a> {
         }
     }
 
-    fn handle_response(&mut self, responder_id: PeerId, response: Response) -> Option<Answer> {
+    fn handle_response(
+        &mut self,
+        responder_id: PeerId,
+        response: MembershipResponse,
+    ) -> Option<Answer> {
         self.claimed_ranges.push(response.known_range);
-        let expects_holders = matches!(self.query.scope, Scope::Holders);
+        let expects_holders = matches!(self.query.scope, QueryScope::Holders);
         match response.reply {
-            Reply::Holders {
+            MembershipReply::Holders {
                 range,
                 records: Compressed(records),
             } if expects_holders => {
@@ -298,7 +306,7 @@ impl<'a> Search<'a> {
                     records,
                 });
             }
-            Reply::Found {
+            MembershipReply::Found {
                 range,
                 entries: Compressed(entries),
             } if !expects_holders => {
@@ -314,7 +322,7 @@ impl<'a> Search<'a> {
                     records: Vec::new(),
                 });
             }
-            Reply::Referral {
+            MembershipReply::Referral {
                 responder,
                 member_ids,
                 contacts,

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Membership;
 use super::contacts::SEED_BATCH_SIZE;
-use super::message::{Request, Response};
+use super::message::{MembershipRequest, MembershipResponse};
 use super::public_contacts::FIRST_PUBLIC_SEEDS;
 use super::routing::get_ring_distance;
 use super::search::{is_tcp_only, iter_nearest_peers};
@@ -34,12 +34,12 @@ struct Seeds {
     membership: Arc<Membership>,
     target: Address,
     is_first_attempt: bool,
-    responses: mpsc::UnboundedSender<(PeerAddress, Response)>,
-    state: Mutex<State>,
+    responses: mpsc::UnboundedSender<(PeerAddress, MembershipResponse)>,
+    state: Mutex<SeedState>,
 }
 
 #[derive(Default)]
-struct State {
+struct SeedState {
     is_ring_found: bool,
     is_near_peer_found: bool,
     contacted_ids: BTreeSet<PeerId>,
@@ -51,7 +51,7 @@ struct State {
     ringless_count: usize,
 }
 
-impl State {
+impl SeedState {
     /// Whether the whole network seems to be restarting. Only the former neighbors are then worth asking.
     fn is_mass_restart(&self) -> bool {
         !self.is_ring_found && self.ringless_count >= FIRST_PUBLIC_SEEDS / 2
@@ -69,7 +69,7 @@ pub(super) fn contact_seeds(
     addresses: Vec<PeerAddress>,
     target: Address,
     is_first_attempt: bool,
-) -> impl Stream<Item = (PeerAddress, Response)> {
+) -> impl Stream<Item = (PeerAddress, MembershipResponse)> {
     let (responses, mut receiver) = mpsc::unbounded_channel();
     let seeds = Arc::new(Seeds {
         membership: membership.clone(),
@@ -141,8 +141,8 @@ impl Seeds {
         }
         // The catch-up waits until the own clock samples support the median of the view.
         let request = match self.is_first_attempt && !self.state.lock().is_near_peer_found {
-            true => Request::Nearest(self.target),
-            false => Request::Ping,
+            true => MembershipRequest::Nearest(self.target),
+            false => MembershipRequest::Ping,
         };
         // After the search, a response still gives a clock sample, but is worth no retransmission.
         let cancellation = async {
@@ -185,8 +185,8 @@ impl Seeds {
     /// Contacts the peers in `response` whose distance `is_needed`, unless a near peer has responded.
     fn contact_named_peers(
         self: &Arc<Self>,
-        response: &Response,
-        is_needed: impl Fn(&State, u32) -> bool,
+        response: &MembershipResponse,
+        is_needed: impl Fn(&SeedState, u32) -> bool,
     ) {
         let slice_length = (self.membership).update_state(|state| state.own.slice_range.length());
         for named in iter_nearest_peers(response) {
@@ -209,7 +209,11 @@ impl Seeds {
     }
 
     /// Contacts the peers that `response` names. Returns whether those may have a better view.
-    fn follow_response(self: &Arc<Self>, responder_id: PeerId, response: &Response) -> bool {
+    fn follow_response(
+        self: &Arc<Self>,
+        responder_id: PeerId,
+        response: &MembershipResponse,
+    ) -> bool {
         let knows_target = response.known_range.contains(self.target);
         let is_near = is_near_target(response.known_range, self.target);
         self.contact_named_peers(response, |state, distance| {

@@ -6,13 +6,15 @@ use lumen_core::{Address, AddressRange, PeerId};
 use lumen_net::{NetError, PeerAddress, encode_message};
 
 use super::maintenance::compute_digest;
-use super::message::{Contact, MAX_PUSH_ENTRIES, Query, Reply, Request, Scope};
+use super::message::{
+    Contact, MAX_PUSH_ENTRIES, MembershipReply, MembershipRequest, PeerQuery, QueryScope,
+};
 use super::record::Fingerprint;
 use super::routing::{
-    MAX_REFERRAL_CONTACTS, MAX_SAMPLE_CONTACTS, Route, get_ring_distance, select_nearest,
+    MAX_REFERRAL_CONTACTS, MAX_SAMPLE_CONTACTS, RoutingEntry, get_ring_distance, select_nearest,
     select_spread,
 };
-use super::state::{Source, State};
+use super::state::{EntrySource, MembershipState};
 use super::timing::{SLOW_ROUND_TRIP, TYPICAL_ROUND_TRIP};
 use super::view::Member;
 
@@ -30,13 +32,13 @@ const MAX_PREFERRED_VIEW_BYTES: usize = 34_000;
 
 /// Applies `request` and returns its reply, if it has one.
 pub(super) fn handle_request(
-    state: &mut State,
+    state: &mut MembershipState,
     remote_id: PeerId,
-    request: Request,
-) -> Result<Option<Reply>, NetError> {
+    request: MembershipRequest,
+) -> Result<Option<MembershipReply>, NetError> {
     Ok(Some(match request {
-        Request::Ping => Reply::Pong,
-        Request::Heartbeat {
+        MembershipRequest::Ping => MembershipReply::Pong,
+        MembershipRequest::Heartbeat {
             known_range,
             covered_range,
             entry,
@@ -44,10 +46,10 @@ pub(super) fn handle_request(
             state
                 .links
                 .record_heartbeat(remote_id, known_range, covered_range, state.now);
-            state.apply_entries(Vec::from_iter(entry), Source::Peer(remote_id))?;
-            Reply::Digest(compute_digest(state, known_range))
+            state.apply_entries(Vec::from_iter(entry), EntrySource::Peer(remote_id))?;
+            MembershipReply::Digest(compute_digest(state, known_range))
         }
-        Request::Compare {
+        MembershipRequest::Compare {
             known_range,
             fingerprints,
             suspected_fingerprints,
@@ -56,30 +58,32 @@ pub(super) fn handle_request(
             state.links.record_comparison(remote_id, true, state.now);
             compute_difference(state, known_range, fingerprints)
         }
-        Request::Suspect(fingerprints) => {
+        MembershipRequest::Suspect(fingerprints) => {
             state.links.record_push(remote_id, state.now);
             state.apply_suspicions(&fingerprints, remote_id);
             return Ok(None);
         }
-        Request::Push(entries) if entries.len() > MAX_PUSH_ENTRIES => {
+        MembershipRequest::Push(entries) if entries.len() > MAX_PUSH_ENTRIES => {
             let message = format!(
                 "a push has {} entries, but the maximum is {MAX_PUSH_ENTRIES}",
                 entries.len()
             );
             return Err(NetError::Protocol(message));
         }
-        Request::Push(entries) => {
+        MembershipRequest::Push(entries) => {
             state.links.record_push(remote_id, state.now);
-            state.apply_entries(entries, Source::Peer(remote_id))?;
+            state.apply_entries(entries, EntrySource::Peer(remote_id))?;
             return Ok(None);
         }
-        Request::Unsubscribe => {
+        MembershipRequest::Unsubscribe => {
             state.links.cancel_subscription(remote_id);
             return Ok(None);
         }
-        Request::LostContacts => Reply::LostContacts(state.contacts.list_lost()),
-        Request::Query(query) => answer_query(state, query),
-        Request::Sample(range) => {
+        MembershipRequest::LostContacts => {
+            MembershipReply::LostContacts(state.contacts.list_lost())
+        }
+        MembershipRequest::Query(query) => answer_query(state, query),
+        MembershipRequest::Sample(range) => {
             let routes = select_spread(state.iter_routes(), range, MAX_SAMPLE_CONTACTS);
             let mut contacts = convert_routes(state, routes);
             let time = state.time.get_time(state.now);
@@ -91,12 +95,12 @@ pub(super) fn handle_request(
                     uptime_seconds: contact.uptime_seconds,
                 }
             }));
-            Reply::Contacts(contacts)
+            MembershipReply::Contacts(contacts)
         }
-        Request::Nearest(target) => {
+        MembershipRequest::Nearest(target) => {
             let holders = list_public_holders(state, target, remote_id);
             if !holders.is_empty() {
-                return Ok(Some(Reply::Contacts(holders)));
+                return Ok(Some(MembershipReply::Contacts(holders)));
             }
             let routes = state.iter_routes().filter(|route| {
                 route.public_uptime_seconds.is_some() && route.address.peer_id != remote_id
@@ -105,12 +109,12 @@ pub(super) fn handle_request(
             match state.view.known_range() {
                 // It saves the sender a query, with each of its contacts after a mass restart.
                 AddressRange::EMPTY => create_referral(state, routes),
-                _ => Reply::Contacts(convert_routes(state, routes)),
+                _ => MembershipReply::Contacts(convert_routes(state, routes)),
             }
         }
         // The caller sends the reply.
-        Request::Probe => return Ok(None),
-        Request::ProbeReply => {
+        MembershipRequest::Probe => return Ok(None),
+        MembershipRequest::ProbeReply => {
             state.probes.handle_reply(remote_id);
             state.has_pending_work = true;
             return Ok(None);
@@ -120,7 +124,11 @@ pub(super) fn handle_request(
 
 /// The public peers, this one included, that hold most of a slice that starts at `target` and is as long
 /// as the own. None outside the known range.
-fn list_public_holders(state: &State, target: Address, remote_id: PeerId) -> Vec<Contact> {
+fn list_public_holders(
+    state: &MembershipState,
+    target: Address,
+    remote_id: PeerId,
+) -> Vec<Contact> {
     let slice = AddressRange::new(target, state.own.slice_range.length().max(1));
     let measure_overlap =
         |member: &Member| (slice.intersect(member.slice_range).map(|it| it.length())).sum::<u64>();
@@ -140,10 +148,10 @@ fn list_public_holders(state: &State, target: Address, remote_id: PeerId) -> Vec
 }
 
 fn compute_difference(
-    state: &State,
+    state: &MembershipState,
     remote_range: AddressRange,
     mut fingerprints: BTreeSet<Fingerprint>,
-) -> Reply {
+) -> MembershipReply {
     let entries = state
         .iter_shared(remote_range)
         .filter(|member| !fingerprints.remove(&member.fingerprint()))
@@ -151,7 +159,7 @@ fn compute_difference(
         .collect();
     let mut suspected_fingerprints = state.list_suspicions(remote_range);
     suspected_fingerprints.retain(|fingerprint| fingerprints.remove(fingerprint));
-    Reply::Difference {
+    MembershipReply::Difference {
         entries,
         suspected_fingerprints,
         unknown_fingerprints: fingerprints,
@@ -160,8 +168,8 @@ fn compute_difference(
 
 /// Counts the reply to `query` if it is a view, and returns whether nearer peers should send it
 /// instead. In a small ring, a ticket's contact would otherwise send a view for every join.
-fn should_delegate_query(state: &mut State, query: Query) -> bool {
-    if !matches!(query.scope, Scope::View { .. }) {
+fn should_delegate_query(state: &mut MembershipState, query: PeerQuery) -> bool {
+    if !matches!(query.scope, QueryScope::View { .. }) {
         return false;
     }
     let own_distance = get_ring_distance(state.own.position, query.target);
@@ -175,14 +183,14 @@ fn should_delegate_query(state: &mut State, query: Query) -> bool {
     false
 }
 
-fn answer_query(state: &mut State, query: Query) -> Reply {
+fn answer_query(state: &mut MembershipState, query: PeerQuery) -> MembershipReply {
     let known_range = state.view.known_range();
     if !known_range.contains(query.target) || should_delegate_query(state, query) {
         let routes = select_nearest(state.iter_routes(), query.target, MAX_REFERRAL_CONTACTS);
         return create_referral(state, routes);
     }
     match query.scope {
-        Scope::Holders => {
+        QueryScope::Holders => {
             let radius = known_range.length() / HOLDERS_RADIUS_DIVISOR;
             let list_holders = |radius| {
                 let range = restrict_to_radius(known_range, query.target, radius);
@@ -200,10 +208,10 @@ fn answer_query(state: &mut State, query: Query) -> Reply {
                 .find(|(_, records)| records.len() <= MAX_PREFERRED_HOLDERS)
                 .unwrap_or_else(|| list_holders(radius));
             let records = lumen_net::Compressed(records);
-            Reply::Holders { range, records }
+            MembershipReply::Holders { range, records }
         }
-        Scope::View { excluded_range } => {
-            let create_reply = |range| Reply::Found {
+        QueryScope::View { excluded_range } => {
+            let create_reply = |range| MembershipReply::Found {
                 range,
                 entries: lumen_net::Compressed(
                     (state.iter_online())
@@ -239,14 +247,20 @@ pub(super) fn restrict_to_radius(
         .unwrap_or(range)
 }
 
-fn create_referral(state: &State, routes: Vec<Route<&PeerAddress>>) -> Reply {
-    Reply::Referral {
+fn create_referral(
+    state: &MembershipState,
+    routes: Vec<RoutingEntry<&PeerAddress>>,
+) -> MembershipReply {
+    MembershipReply::Referral {
         responder: state.own.to_entry(state.now),
         member_ids: state.list_joined_peers(),
         contacts: convert_routes(state, routes),
     }
 }
 
-fn convert_routes(state: &State, routes: Vec<Route<&PeerAddress>>) -> Vec<Contact> {
+fn convert_routes(
+    state: &MembershipState,
+    routes: Vec<RoutingEntry<&PeerAddress>>,
+) -> Vec<Contact> {
     Vec::from_iter(routes.into_iter().map(|route| state.convert_route(route)))
 }

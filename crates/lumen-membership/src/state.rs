@@ -9,14 +9,14 @@ use tokio::time::Instant;
 
 use super::contacts::Contacts;
 use super::duplicate_identity::DuplicateDetector;
-use super::links::{Change, Links};
+use super::links::{HeartbeatLinks, PeerChange};
 use super::mass_loss::MassLossDetector;
-use super::message::{Contact, Entry};
+use super::message::{Contact, PeerEntry};
 use super::network_time::{ClockReading, NetworkTime};
 use super::probe_scheduler::ProbeScheduler;
 use super::public_contacts::PublicContact;
 use super::record::{Fingerprint, MachineHash, SignedRecord, is_address_bounded};
-use super::routing::{Route, RoutingTable};
+use super::routing::{RoutingEntry, RoutingTable};
 use super::timing::{DETECTION_TIME, HEARTBEAT_INTERVAL, SUSPICION_TIMEOUT};
 use super::view::{JOINING_PERIOD, Liveness, Member, Novelty, Transition, Uptime, View};
 use super::{Neighborhood, PeerRecord, extent};
@@ -26,14 +26,14 @@ const MAX_RINGLESS_MEMBERS: usize = 2;
 
 /// Where entries come from.
 #[derive(Clone, Copy)]
-pub(super) enum Source {
+pub(super) enum EntrySource {
     /// A look-up, which has verified them. The neighbors know them, so they are not forwarded.
     Lookup,
     /// A peer that reports changes. They are forwarded, and its outdated entries are corrected.
     Peer(PeerId),
 }
 
-pub(super) struct State {
+pub(super) struct MembershipState {
     /// The time at which the state was last locked.
     pub now: Instant,
     started_at: Instant,
@@ -43,7 +43,7 @@ pub(super) struct State {
     /// Whether further own records announce a departure.
     pub has_departed: bool,
     pub view: View,
-    pub links: Links,
+    pub links: HeartbeatLinks,
     pub duplicates: DuplicateDetector,
     pub table: RoutingTable<PeerAddress>,
     pub contacts: Contacts,
@@ -76,7 +76,7 @@ pub(super) struct State {
     pub has_pending_work: bool,
 }
 
-impl State {
+impl MembershipState {
     pub fn new(
         peer_key: SecretKey,
         record: PeerRecord,
@@ -106,7 +106,7 @@ impl State {
             peer_key,
             replication,
             view: View::new(own.position),
-            links: Links::default(),
+            links: HeartbeatLinks::default(),
             duplicates: DuplicateDetector::default(),
             table: RoutingTable::new(own.position),
             own,
@@ -220,7 +220,7 @@ impl State {
         self.update_contacts();
         self.view = View::new(self.own.position);
         self.table = RoutingTable::new(self.own.position);
-        self.links = Links::default();
+        self.links = HeartbeatLinks::default();
         self.update_view_clocks();
         self.epoch += 1;
         self.jump_sum = Duration::ZERO;
@@ -318,7 +318,7 @@ impl State {
         (self.contacts.public).insert_contacts(contacts, self.own.position, time);
     }
 
-    pub fn convert_route(&self, route: Route<&PeerAddress>) -> Contact {
+    pub fn convert_route(&self, route: RoutingEntry<&PeerAddress>) -> Contact {
         let age_seconds = self.get_elapsed_seconds() - route.seen_at_seconds;
         Contact {
             address: route.address.clone(),
@@ -384,7 +384,11 @@ impl State {
     }
 
     /// Merges `entries` into the view, up to the first one with an invalid record.
-    pub fn apply_entries(&mut self, entries: Vec<Entry>, source: Source) -> Result<(), NetError> {
+    pub fn apply_entries(
+        &mut self,
+        entries: Vec<PeerEntry>,
+        source: EntrySource,
+    ) -> Result<(), NetError> {
         for entry in entries {
             let peer_id = entry.signed.record.peer_id();
             if peer_id == self.own.peer_id() {
@@ -394,13 +398,13 @@ impl State {
             match (self.view.classify_entry(&entry), source) {
                 (Novelty::NewRecord, _) => self.insert_entry(entry, source)?,
                 (Novelty::NewSuspicion, _) => self.suspect_member(peer_id),
-                (Novelty::Outdated, Source::Peer(sender_id)) => {
+                (Novelty::Outdated, EntrySource::Peer(sender_id)) => {
                     self.links.queue_correction(sender_id, peer_id);
                     continue;
                 }
                 _ => {}
             }
-            if let Source::Peer(sender_id) = source {
+            if let EntrySource::Peer(sender_id) = source {
                 self.links.cancel_for_link(sender_id, peer_id);
             }
         }
@@ -408,7 +412,7 @@ impl State {
     }
 
     /// Supersedes a suspicion of this peer, or a record that an earlier process signed.
-    fn apply_own_entry(&mut self, entry: &Entry) -> Result<(), NetError> {
+    fn apply_own_entry(&mut self, entry: &PeerEntry) -> Result<(), NetError> {
         if (entry.signed.precedence(), entry.is_suspected)
             > (self.own.signed.precedence(), self.own.signed.has_departed)
         {
@@ -421,7 +425,7 @@ impl State {
         Ok(())
     }
 
-    fn insert_entry(&mut self, entry: Entry, source: Source) -> Result<(), NetError> {
+    fn insert_entry(&mut self, entry: PeerEntry, source: EntrySource) -> Result<(), NetError> {
         let previous = self.view.get_member(entry.signed.record.peer_id());
         // These changes follow a failure, which may have broken links too.
         let is_urgent = previous.is_some_and(|old| {
@@ -429,12 +433,14 @@ impl State {
                 && old.signed.record.address != entry.signed.record.address;
             has_moved || entry.is_suspected || old.liveness == Liveness::Suspected
         });
-        let forward_entry = |links: &mut Links, member: &Member| match source {
-            Source::Lookup => {}
-            Source::Peer(_) if is_urgent => links.queue_where_relevant(member, Change::Entry),
-            Source::Peer(sender_id) => links.queue_onward(member, sender_id, &self.own),
+        let forward_entry = |links: &mut HeartbeatLinks, member: &Member| match source {
+            EntrySource::Lookup => {}
+            EntrySource::Peer(_) if is_urgent => {
+                links.queue_where_relevant(member, PeerChange::Entry)
+            }
+            EntrySource::Peer(sender_id) => links.queue_onward(member, sender_id, &self.own),
         };
-        if let Source::Peer(_) = source {
+        if let EntrySource::Peer(_) = source {
             entry.signed.verify_record()?;
         }
         // A link must also learn of a slice that no longer overlaps its range.
@@ -451,7 +457,7 @@ impl State {
             self.contacts.record_return(&member.signed.record.address);
         }
         forward_entry(&mut self.links, &member);
-        if matches!(source, Source::Peer(_))
+        if matches!(source, EntrySource::Peer(_))
             && transition == Transition::CameOnline
             && member.established_at <= self.now
         {
@@ -470,7 +476,8 @@ impl State {
         self.view.suspect_member(peer_id, self.now);
         self.has_changed = true;
         if let Some(member) = self.view.get_member(peer_id) {
-            self.links.queue_where_relevant(member, Change::Suspicion);
+            self.links
+                .queue_where_relevant(member, PeerChange::Suspicion);
             self.links.request_selection();
         }
     }
@@ -559,7 +566,7 @@ impl State {
     pub fn add_contact(&mut self, contact: Contact) {
         let position = contact.address.peer_id.position();
         if is_address_bounded(&contact.address) && !self.view.known_range().contains(position) {
-            self.table.insert_route(Route {
+            self.table.insert_route(RoutingEntry {
                 position,
                 seen_at_seconds: self.get_elapsed_seconds() - i64::from(contact.age_seconds),
                 public_uptime_seconds: contact.address.is_public.then_some(contact.uptime_seconds),
@@ -569,9 +576,9 @@ impl State {
     }
 
     /// The online members, and the routing table outside the known range.
-    pub fn iter_routes(&self) -> impl Iterator<Item = Route<&PeerAddress>> {
+    pub fn iter_routes(&self) -> impl Iterator<Item = RoutingEntry<&PeerAddress>> {
         let seen_at_seconds = self.get_elapsed_seconds();
-        let members = self.view.iter_online().map(move |member| Route {
+        let members = self.view.iter_online().map(move |member| RoutingEntry {
             position: member.position,
             seen_at_seconds,
             public_uptime_seconds: member

@@ -9,10 +9,10 @@ use lumen_net::{Encoded, NetError, decode_message, encode_message};
 
 use super::PeerRecord;
 use super::contacts::Contacts;
-use super::message::{Entry, MAX_PUSH_ENTRIES, Request};
+use super::message::{MAX_PUSH_ENTRIES, MembershipRequest, PeerEntry};
 use super::record::{MachineHash, SignedRecord, create_connected_address};
 use super::server::handle_request;
-use super::state::State;
+use super::state::MembershipState;
 use super::view::MAX_MEMBERS;
 
 fn create_key(index: usize) -> SecretKey {
@@ -34,8 +34,8 @@ fn create_record(index: usize, version: u64) -> PeerRecord {
     }
 }
 
-fn sign_entry(key_index: usize, record: PeerRecord) -> Entry {
-    Entry {
+fn sign_entry(key_index: usize, record: PeerRecord) -> PeerEntry {
+    PeerEntry {
         signed: SignedRecord::sign_record(&create_key(key_index), record, false),
         is_suspected: false,
         seconds_until_established: 30,
@@ -44,16 +44,16 @@ fn sign_entry(key_index: usize, record: PeerRecord) -> Entry {
     }
 }
 
-fn create_entry(index: usize, version: u64, is_suspected: bool) -> Entry {
-    Entry {
+fn create_entry(index: usize, version: u64, is_suspected: bool) -> PeerEntry {
+    PeerEntry {
         is_suspected,
         ..sign_entry(index, create_record(index, version))
     }
 }
 
 /// The state of peer 0 at version 10, alone on the ring.
-fn create_state() -> State {
-    let mut state = State::new(
+fn create_state() -> MembershipState {
+    let mut state = MembershipState::new(
         create_key(0),
         create_record(0, 10),
         5,
@@ -64,8 +64,13 @@ fn create_state() -> State {
     state
 }
 
-fn push_entries(state: &mut State, entries: Vec<Entry>) -> Result<(), NetError> {
-    handle_request(state, create_key(1).peer_id(), Request::Push(entries)).map(drop)
+fn push_entries(state: &mut MembershipState, entries: Vec<PeerEntry>) -> Result<(), NetError> {
+    handle_request(
+        state,
+        create_key(1).peer_id(),
+        MembershipRequest::Push(entries),
+    )
+    .map(drop)
 }
 
 #[test]
@@ -145,7 +150,7 @@ fn members_and_subscribers_are_bounded() {
     let mut state = create_state();
     for index in 1..MAX_MEMBERS + 100 {
         push_entries(&mut state, vec![create_entry(index, 1, false)]).unwrap();
-        let heartbeat = Request::Heartbeat {
+        let heartbeat = MembershipRequest::Heartbeat {
             known_range: AddressRange::FULL,
             covered_range: AddressRange::FULL,
             entry: None,
@@ -183,7 +188,7 @@ fn relayed_clocks_move_network_time_only_within_the_own_samples() {
         let clock = Timestamp(seconds * 1_000_000);
         state.time.add_sample(machine, clock, state.now, state.now);
     }
-    let forge_entry = |index| Entry {
+    let forge_entry = |index| PeerEntry {
         clock: Timestamp::MAX,
         ..create_entry(index, 1, false)
     };
@@ -217,7 +222,7 @@ fn record_with_a_field_of_a_later_revision_is_accepted_and_forwarded_unchanged()
         assert_eq!(push_entries(&mut state, vec![entry]).is_ok(), is_accepted);
         for member in state.view.iter() {
             let forwarded = encode_message(&member.to_entry(state.now)).unwrap();
-            let entry: Entry = decode_message(&forwarded).unwrap();
+            let entry: PeerEntry = decode_message(&forwarded).unwrap();
             assert_eq!(entry.signed.content.as_bytes(), later.as_bytes());
         }
     }

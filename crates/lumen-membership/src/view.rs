@@ -7,7 +7,7 @@ use std::time::Duration;
 use lumen_core::{Address, AddressRange, PeerId};
 use tokio::time::Instant;
 
-use super::message::Entry;
+use super::message::PeerEntry;
 use super::network_time::ClockReading;
 use super::pacing::compute_saturation_delay;
 use super::record::{Fingerprint, MachineHash, SignedRecord};
@@ -118,9 +118,9 @@ impl Member {
     }
 
     /// An offline member is sent as suspected: the receiver may be able to reach it.
-    pub fn to_entry(&self, now: Instant) -> Entry {
+    pub fn to_entry(&self, now: Instant) -> PeerEntry {
         let until_established = self.established_at.saturating_duration_since(now);
-        Entry {
+        PeerEntry {
             signed: self.signed.clone(),
             is_suspected: self.has_failed(),
             seconds_until_established: until_established.as_secs_f32().ceil() as u8,
@@ -198,7 +198,7 @@ impl View {
         self.iter().filter(|member| member.is_online())
     }
 
-    pub fn classify_entry(&self, entry: &Entry) -> Novelty {
+    pub fn classify_entry(&self, entry: &PeerEntry) -> Novelty {
         let record = &entry.signed.record;
         let member = self.get_member(record.peer_id());
         let ordering =
@@ -233,7 +233,7 @@ impl View {
     }
 
     /// Stores a verified entry that was classified as [`Novelty::NewRecord`].
-    pub fn insert_entry(&mut self, entry: Entry, now: Instant) -> (Transition, Member) {
+    pub fn insert_entry(&mut self, entry: PeerEntry, now: Instant) -> (Transition, Member) {
         let key = self.get_key(entry.signed.record.peer_id());
         let previous = self.members.get(&key);
         let was_online = previous.is_some_and(|member| member.is_online());

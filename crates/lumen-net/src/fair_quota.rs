@@ -22,21 +22,21 @@ const MAX_CANDIDATE_COUNT: usize = 64;
 /// preempted, so an overloaded peer refuses new requests instead of discarding its progress.
 #[derive(Default)]
 pub struct FairQuota<const MAX_PEER_AMOUNT: usize, const MAX_TOTAL_AMOUNT: usize> {
-    usage: Arc<Mutex<Usage>>,
+    usage: Arc<Mutex<QuotaUsage>>,
 }
 
 /// A peer and a sequence number.
 type EntryKey = (PeerId, u64);
 
-struct Entry {
+struct QuotaEntry {
     amount: usize,
     /// `None` if the reservation cannot be preempted.
     activity: Option<Arc<StreamActivity>>,
 }
 
 #[derive(Default)]
-struct Usage {
-    entries: BTreeMap<EntryKey, Entry>,
+struct QuotaUsage {
+    entries: BTreeMap<EntryKey, QuotaEntry>,
     next_sequence_number: u64,
     total_amount: usize,
     amounts_by_peer: BTreeMap<PeerId, usize>,
@@ -45,7 +45,7 @@ struct Usage {
 
 /// A reserved amount, released on drop or by the preemption of its stream.
 pub struct Reservation {
-    usage: Arc<Mutex<Usage>>,
+    usage: Arc<Mutex<QuotaUsage>>,
     key: EntryKey,
 }
 
@@ -85,14 +85,14 @@ impl<const MAX_PEER_AMOUNT: usize, const MAX_TOTAL_AMOUNT: usize>
         let key = (peer_id, usage.next_sequence_number);
         usage.next_sequence_number += 1;
         let activity = activity.cloned();
-        usage.entries.insert(key, Entry { amount, activity });
+        usage.entries.insert(key, QuotaEntry { amount, activity });
         usage.set_peer_amount(peer_id, peer_amount);
         let usage = self.usage.clone();
         Some(Reservation { usage, key })
     }
 }
 
-impl Usage {
+impl QuotaUsage {
     fn get_peer_amount(&self, peer_id: PeerId) -> usize {
         self.amounts_by_peer.get(&peer_id).copied().unwrap_or(0)
     }
@@ -107,7 +107,7 @@ impl Usage {
         self.total_amount = self.total_amount - old_amount + amount;
     }
 
-    fn remove_entry(&mut self, key: EntryKey) -> Option<Entry> {
+    fn remove_entry(&mut self, key: EntryKey) -> Option<QuotaEntry> {
         let entry = self.entries.remove(&key)?;
         self.set_peer_amount(key.0, self.get_peer_amount(key.0) - entry.amount);
         Some(entry)

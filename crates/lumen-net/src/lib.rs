@@ -41,8 +41,9 @@ pub use header::{NetworkSecret, Service};
 pub use load::{Load, LoadPermit, Priority};
 pub use network::{Network, NetworkOptions};
 pub use router::{
-    Cipher, CipherContext, ForwardingLimits, Link, MAX_DATAGRAM_BYTES, MAX_PACKET_BYTES, Nonce,
-    NullCipher, Received, RelayUrl, Route, Router, RouterOptions, ShortId, Transmit, WIRE_VERSION,
+    Cipher, CipherContext, ForwardingLimits, Link, MAX_DATAGRAM_BYTES, MAX_PACKET_BYTES,
+    NullCipher, PacketNonce, Received, RelayUrl, Route, Router, RouterOptions, ShortId, Transmit,
+    WIRE_VERSION,
 };
 pub use stream::Stream;
 pub use ticket::{PeerAddressV1, Ticket, TicketError};

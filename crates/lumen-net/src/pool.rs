@@ -45,40 +45,40 @@ pub(crate) const DIAL_DELAY_BUDGET: Duration = Duration::from_secs(1);
 const DIAL_SHARING_PERIOD: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Phase {
+enum ConnectionPhase {
     Unauthenticated,
     /// Available for new outgoing streams.
     Active,
     Draining,
 }
 
-struct Entry {
+struct PoolEntry {
     connection: Arc<PooledConnection>,
-    phase: Phase,
+    phase: ConnectionPhase,
     phase_started_at: Instant,
     /// The connection is expected to be used again.
     is_retained: bool,
 }
 
-impl Entry {
+impl PoolEntry {
     fn is_active(&self) -> bool {
-        self.phase == Phase::Active
+        self.phase == ConnectionPhase::Active
     }
 
     fn is_transient(&self, last_used_at: Instant) -> bool {
         !self.is_retained && last_used_at < self.phase_started_at + TRANSIENT_PERIOD
     }
 
-    fn set_phase(&mut self, phase: Phase) {
+    fn set_phase(&mut self, phase: ConnectionPhase) {
         (self.phase, self.phase_started_at) = (phase, Instant::now());
     }
 
     fn is_expired(&self) -> bool {
         let phase_duration = self.phase_started_at.elapsed();
         match self.phase {
-            Phase::Active => false,
-            Phase::Unauthenticated => phase_duration >= AUTHENTICATION_TIMEOUT,
-            Phase::Draining => {
+            ConnectionPhase::Active => false,
+            ConnectionPhase::Unauthenticated => phase_duration >= AUTHENTICATION_TIMEOUT,
+            ConnectionPhase::Draining => {
                 let usage = self.connection.get_usage();
                 usage.lease_count == 0
                     && phase_duration.min(usage.last_used_at.elapsed()) >= DRAIN_TIMEOUT
@@ -100,7 +100,7 @@ struct Dial {
 #[derive(Default)]
 pub(crate) struct Pool {
     /// Each peer's connections, ordered by their latest evidence of liveness: the last is preferred.
-    connections: BTreeMap<PeerId, Vec<Entry>>,
+    connections: BTreeMap<PeerId, Vec<PoolEntry>>,
     dials: Vec<Dial>,
     /// When each peer's connection began to drain, within [`REDIAL_PERIOD`].
     drained_peers: BTreeMap<PeerId, Instant>,
@@ -129,7 +129,7 @@ impl Pool {
     pub fn get_connected_peers(&self) -> Vec<PeerId> {
         self.connections
             .iter()
-            .filter(|(_, entries)| entries.iter().any(Entry::is_active))
+            .filter(|(_, entries)| entries.iter().any(PoolEntry::is_active))
             .map(|(peer_id, _)| *peer_id)
             .collect()
     }
@@ -189,9 +189,9 @@ impl Pool {
         }
         let entries = self.connections.entry(connection.remote_id).or_default();
         entries.reserve_exact(1);
-        entries.push(Entry {
+        entries.push(PoolEntry {
             connection: connection.clone(),
-            phase: Phase::Unauthenticated,
+            phase: ConnectionPhase::Unauthenticated,
             phase_started_at: Instant::now(),
             is_retained: self.drained_peers.contains_key(&connection.remote_id),
         });
@@ -202,7 +202,7 @@ impl Pool {
     fn find_displaced_connection(&self, remote_id: &PeerId) -> Option<Arc<PooledConnection>> {
         let unauthenticated = self
             .iter_entries()
-            .filter(|entry| entry.phase == Phase::Unauthenticated);
+            .filter(|entry| entry.phase == ConnectionPhase::Unauthenticated);
         let entry = match self.connections.get(remote_id) {
             Some(entries) if entries.len() >= MAX_CONNECTIONS_PER_PEER => entries.first(),
             _ if unauthenticated.clone().count() >= MAX_UNAUTHENTICATED_CONNECTIONS => {
@@ -221,10 +221,10 @@ impl Pool {
             return;
         };
         match entries[index].phase {
-            Phase::Draining => {}
-            Phase::Active => entries[index..].rotate_left(1),
-            Phase::Unauthenticated => {
-                entries[index].set_phase(Phase::Active);
+            ConnectionPhase::Draining => {}
+            ConnectionPhase::Active => entries[index..].rotate_left(1),
+            ConnectionPhase::Unauthenticated => {
+                entries[index].set_phase(ConnectionPhase::Active);
                 connection.transport.expand_receive_window();
                 entries[index..].rotate_left(1);
                 self.dials
@@ -237,7 +237,7 @@ impl Pool {
     /// Refusing new connections instead would let stalled ones lock out every other peer.
     fn close_excess_connection(&mut self) {
         let authenticated = (self.iter_entries())
-            .filter(|entry| entry.phase != Phase::Unauthenticated)
+            .filter(|entry| entry.phase != ConnectionPhase::Unauthenticated)
             .map(|entry| &entry.connection);
         let excess = (authenticated.clone().count() > MAX_CONNECTIONS)
             .then(|| authenticated.min_by_key(|connection| connection.get_usage().last_used_at));
@@ -249,15 +249,15 @@ impl Pool {
     /// Stops opening streams on `connection`.
     pub fn mark_draining(&mut self, connection: &Arc<PooledConnection>) {
         if let Some((entries, index)) = self.find_entry(connection)
-            && entries[index].phase != Phase::Draining
+            && entries[index].phase != ConnectionPhase::Draining
         {
-            entries[index].set_phase(Phase::Draining);
+            entries[index].set_phase(ConnectionPhase::Draining);
         }
     }
 
     /// Closes expired connections, marks idle ones as draining and returns the latter.
     pub fn evict_connections(&mut self) -> Vec<Arc<PooledConnection>> {
-        self.close_matching(Entry::is_expired);
+        self.close_matching(PoolEntry::is_expired);
         self.dials.shrink_to_fit();
         self.drained_peers
             .retain(|_, time| time.elapsed() < REDIAL_PERIOD);
@@ -281,7 +281,7 @@ impl Pool {
                 _ => IDLE_TIMEOUT,
             };
             if usage.last_used_at.elapsed() >= idle_timeout {
-                entry.set_phase(Phase::Draining);
+                entry.set_phase(ConnectionPhase::Draining);
                 evicted.push(entry.connection.clone());
             }
         }
@@ -300,7 +300,9 @@ impl Pool {
             if entries.is_empty() {
                 self.connections.remove(&connection.remote_id);
             }
-            if entry.phase == Phase::Draining && self.drained_peers.len() < MAX_CONNECTIONS {
+            if entry.phase == ConnectionPhase::Draining
+                && self.drained_peers.len() < MAX_CONNECTIONS
+            {
                 self.drained_peers
                     .insert(connection.remote_id, entry.phase_started_at);
             }
@@ -319,7 +321,7 @@ impl Pool {
         self.dials.clear();
     }
 
-    fn close_matching(&mut self, predicate: impl Fn(&Entry) -> bool) {
+    fn close_matching(&mut self, predicate: impl Fn(&PoolEntry) -> bool) {
         self.connections.retain(|_, entries| {
             for entry in entries.extract_if(.., |entry| predicate(entry)) {
                 entry.connection.transport.close();
@@ -328,14 +330,14 @@ impl Pool {
         });
     }
 
-    fn iter_entries(&self) -> impl Iterator<Item = &Entry> + Clone {
+    fn iter_entries(&self) -> impl Iterator<Item = &PoolEntry> + Clone {
         self.connections.values().flatten()
     }
 
     fn find_entry(
         &mut self,
         connection: &Arc<PooledConnection>,
-    ) -> Option<(&mut Vec<Entry>, usize)> {
+    ) -> Option<(&mut Vec<PoolEntry>, usize)> {
         let entries = self.connections.get_mut(&connection.remote_id)?;
         let index = entries
             .iter()

@@ -32,7 +32,7 @@ pub(crate) struct NetworkQuotas {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct Usage {
+pub(crate) struct ConnectionUsage {
     /// The remote side has proved the secret.
     pub is_remote_authenticated: bool,
     /// The remote side has answered the local proof, so further streams omit it.
@@ -52,7 +52,7 @@ pub(crate) struct PooledConnection {
     pub remote_id: PeerId,
     local_proof: Proof,
     remote_proof: Proof,
-    usage: Mutex<Usage>,
+    usage: Mutex<ConnectionUsage>,
     /// The bytes that all streams have written and read.
     pub payload: Mutex<Traffic>,
     became_idle: Notify,
@@ -72,7 +72,7 @@ impl PooledConnection {
             remote_id,
             local_proof: secret.compute_proof(local_id, &remote_id),
             remote_proof: secret.compute_proof(&remote_id, local_id),
-            usage: Mutex::new(Usage {
+            usage: Mutex::new(ConnectionUsage {
                 is_remote_authenticated: false,
                 is_local_authenticated: false,
                 has_drain_request: false,
@@ -87,7 +87,7 @@ impl PooledConnection {
         })
     }
 
-    pub fn get_usage(&self) -> Usage {
+    pub fn get_usage(&self) -> ConnectionUsage {
         *self.usage.lock()
     }
 

@@ -46,13 +46,13 @@ fn get_guaranteed_share(service: Service) -> f64 {
 
 /// The limiters of one network.
 pub(crate) struct RateLimits {
-    pub upload: Direction,
-    pub download: Direction,
+    pub upload: DirectionLimiter,
+    pub download: DirectionLimiter,
 }
 
 /// What the payload of one direction is charged to.
 #[derive(Clone)]
-pub(crate) struct Direction {
+pub(crate) struct DirectionLimiter {
     limiter: Option<Arc<RateLimiter>>,
     load: Arc<Load>,
 }
@@ -62,7 +62,7 @@ impl RateLimits {
         let create_limiter = |limit: Option<u64>, select_counter: fn(Traffic) -> u64| {
             let transport = transport.clone();
             let read_counter = Box::new(move || select_counter(transport.get_traffic()));
-            Direction {
+            DirectionLimiter {
                 limiter: limit.map(|limit| Arc::new(RateLimiter::new(limit, read_counter))),
                 load: load.clone(),
             }
@@ -100,12 +100,12 @@ impl RateLimits {
 }
 
 /// A token bucket whose balance, in bytes, can be negative.
-struct Bucket {
+struct ByteBucket {
     bytes_per_second: f64,
     balance: f64,
 }
 
-impl Bucket {
+impl ByteBucket {
     fn new(bytes_per_second: f64) -> Self {
         Self {
             bytes_per_second,
@@ -125,10 +125,10 @@ impl Bucket {
 }
 
 struct Accounts {
-    total: Bucket,
-    guaranteed: [Bucket; Service::ALL.len()],
+    total: ByteBucket,
+    guaranteed: [ByteBucket; Service::ALL.len()],
     /// Only of a download limit.
-    incoming_writes: Bucket,
+    incoming_writes: ByteBucket,
     /// Payload that is paid for but not yet visible in the transport's counter.
     prepaid_bytes: u64,
     counter: u64,
@@ -166,10 +166,10 @@ impl RateLimiter {
             grant_bytes: (rate / GRANTS_PER_SECOND).clamp(MIN_GRANT_BYTES, MAX_GRANT_BYTES)
                 as usize,
             accounts: Mutex::new(Accounts {
-                total: Bucket::new(rate),
+                total: ByteBucket::new(rate),
                 guaranteed: Service::ALL
-                    .map(|service| Bucket::new(rate * get_guaranteed_share(service))),
-                incoming_writes: Bucket::new(rate * INCOMING_WRITE_SHARE),
+                    .map(|service| ByteBucket::new(rate * get_guaranteed_share(service))),
+                incoming_writes: ByteBucket::new(rate * INCOMING_WRITE_SHARE),
                 prepaid_bytes: 0,
                 counter: read_counter(),
                 updated_at: Instant::now(),
@@ -218,7 +218,7 @@ impl RateLimiter {
 /// One stream's access to a limiter. The default is unlimited.
 #[derive(Default)]
 pub(crate) struct Throttle {
-    account: Option<(Direction, Service)>,
+    account: Option<(DirectionLimiter, Service)>,
     /// The progress of the request that the bytes belong to.
     pub progress: Option<TransferProgress>,
     /// No byte is admitted before this time.
@@ -226,7 +226,7 @@ pub(crate) struct Throttle {
 }
 
 impl Throttle {
-    pub fn new(direction: &Direction, service: Service) -> Self {
+    pub fn new(direction: &DirectionLimiter, service: Service) -> Self {
         Self {
             account: (service != Service::Unknown).then(|| (direction.clone(), service)),
             ..Self::default()

@@ -14,11 +14,11 @@ pub(crate) const CREDIT_PER_BYTE: Duration = Duration::from_millis(1);
 /// Shared by both halves of a stream and by its reservations.
 #[derive(Default)]
 pub(crate) struct StreamActivity {
-    state: Mutex<State>,
+    state: Mutex<ActivityState>,
     preemption: SetOnce<()>,
 }
 
-struct State {
+struct ActivityState {
     /// The running reads and writes.
     transfer_count: u8,
     /// Set before the first transfer and during each one. `lag` excludes the time since.
@@ -26,7 +26,7 @@ struct State {
     lag: Duration,
 }
 
-impl Default for State {
+impl Default for ActivityState {
     fn default() -> Self {
         Self {
             transfer_count: 0,
@@ -37,12 +37,12 @@ impl Default for State {
 }
 
 /// Counts a read or write as running until dropped.
-struct Transfer<'a> {
+struct TransferGuard<'a> {
     activity: &'a StreamActivity,
     byte_count: usize,
 }
 
-impl<'a> Transfer<'a> {
+impl<'a> TransferGuard<'a> {
     fn new(activity: &'a StreamActivity) -> Self {
         let mut state = activity.state.lock();
         state.transfer_count += 1;
@@ -54,7 +54,7 @@ impl<'a> Transfer<'a> {
     }
 }
 
-impl Drop for Transfer<'_> {
+impl Drop for TransferGuard<'_> {
     fn drop(&mut self) {
         let mut state = self.activity.state.lock();
         let credit = CREDIT_PER_BYTE * self.byte_count as u32;
@@ -64,7 +64,7 @@ impl Drop for Transfer<'_> {
     }
 }
 
-impl State {
+impl ActivityState {
     fn get_lag(&self) -> Option<Duration> {
         Some(self.lag + self.waiting_since?.elapsed())
     }
@@ -76,7 +76,7 @@ impl StreamActivity {
         &self,
         operation: impl Future<Output = Result<usize, NetError>>,
     ) -> Result<usize, NetError> {
-        let mut transfer = Transfer::new(self);
+        let mut transfer = TransferGuard::new(self);
         transfer.byte_count = tokio::select! {
             biased;
             _ = self.preemption.wait() => Err(NetError::Overloaded("one peer's share of a quota")),

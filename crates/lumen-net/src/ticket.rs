@@ -111,7 +111,7 @@ impl Ticket {
 
 /// The encoded value of version 2.
 #[derive(Serialize, Deserialize)]
-struct Body {
+struct TicketBody {
     secret: NetworkSecret,
     replication: u8,
     contacts: Vec<BodyContact>,
@@ -138,7 +138,7 @@ enum BodyRoute {
 
 #[derive(Serialize, Deserialize)]
 enum BodyRelay {
-    /// An index into [`Body::relay_urls`].
+    /// An index into [`TicketBody::relay_urls`].
     Listed(usize),
     /// A URL, or the input of [`decode_compact_relay`].
     Url(String),
@@ -164,7 +164,7 @@ fn decode_compact_relay(compact: &str) -> Option<String> {
     Some(RelayUrl::from_key(&address.to_string(), key)?.to_string())
 }
 
-impl From<&Ticket> for Body {
+impl From<&Ticket> for TicketBody {
     fn from(ticket: &Ticket) -> Self {
         let encode_relay = |text: &String, relay_count: usize| {
             let index = ticket.relay_urls.iter().position(|listed| listed == text);
@@ -203,7 +203,7 @@ impl From<&Ticket> for Body {
     }
 }
 
-impl Body {
+impl TicketBody {
     /// `None` if a relay index is out of range, or a packed relay is invalid.
     fn into_ticket(self) -> Option<Ticket> {
         let decode_relay = |relay| match relay {
@@ -274,7 +274,7 @@ pub enum TicketError {
 
 impl fmt::Display for Ticket {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut bytes = postcard::to_vec(&Body::from(self)).map_err(|_| fmt::Error)?;
+        let mut bytes = postcard::to_vec(&TicketBody::from(self)).map_err(|_| fmt::Error)?;
         let checksum = blake3::hash(&bytes);
         bytes.extend_from_slice(&checksum.as_bytes()[..CHECKSUM_BYTES]);
         let text = bs58::encode(bytes).into_string();
@@ -300,7 +300,7 @@ impl FromStr for Ticket {
             Some(VERSION) if text.len() > MAX_BASE58_BYTES => return Err(TicketError::Malformed),
             Some(VERSION) => (bs58::decode(characters.as_str()).into_vec().ok())
                 .and_then(|bytes| decode_value(&bytes))
-                .and_then(Body::into_ticket),
+                .and_then(TicketBody::into_ticket),
             Some(version @ '0'..='9') => return Err(TicketError::UnknownVersion(version)),
             _ => return Err(TicketError::Malformed),
         };

@@ -20,7 +20,7 @@ pub struct TrafficMeter(Subject);
 enum Subject {
     #[default]
     Nothing,
-    Connection(Arc<Baseline>),
+    Connection(Arc<TrafficBaseline>),
     Datagrams(Arc<Mutex<DatagramUsage>>),
 }
 
@@ -32,7 +32,7 @@ pub(crate) struct DatagramUsage {
     pub needs_connection: bool,
 }
 
-struct Baseline {
+struct TrafficBaseline {
     connection: Arc<PooledConnection>,
     stream_payload: Arc<Mutex<Traffic>>,
     /// The connection's transport bytes and payload when the stream started.
@@ -48,7 +48,7 @@ impl TrafficMeter {
     pub(crate) fn new(lease: &StreamLease, includes_handshake: bool) -> Self {
         let (connection, usage) = (lease.connection.clone(), lease.connection.get_usage());
         let payload = *connection.payload.lock();
-        Self(Subject::Connection(Arc::new(Baseline {
+        Self(Subject::Connection(Arc::new(TrafficBaseline {
             stream_payload: lease.payload.clone(),
             traffic: connection.transport.get_traffic(),
             payload,

@@ -15,11 +15,11 @@ use crate::stream_activity::CREDIT_PER_BYTE;
 /// Requests progress while they transfer at least 1 kB/s together, or wait for this peer's own rate
 /// limit. Only their own bytes count, not those of their connections.
 #[derive(Clone, Default)]
-pub struct TransferProgress(Arc<Node>);
+pub struct TransferProgress(Arc<ProgressNode>);
 
 #[derive(Default)]
-struct Node {
-    state: Mutex<State>,
+struct ProgressNode {
+    state: Mutex<ProgressState>,
     parent: Option<TransferProgress>,
 }
 
@@ -32,7 +32,7 @@ pub struct TransferTotals {
     pub duration: Duration,
 }
 
-struct State {
+struct ProgressState {
     totals: TransferTotals,
     /// The waiting time that the progress so far accounts for.
     credit: Duration,
@@ -44,7 +44,7 @@ struct State {
     is_acknowledged: bool,
 }
 
-impl Default for State {
+impl Default for ProgressState {
     fn default() -> Self {
         Self {
             totals: TransferTotals::default(),
@@ -58,7 +58,7 @@ impl Default for State {
     }
 }
 
-impl State {
+impl ProgressState {
     fn add_credit(&mut self, credit: Duration) {
         self.totals.duration += self.active_at.elapsed().min(credit);
         self.credit += credit;
@@ -78,7 +78,7 @@ impl Drop for ThrottledWait<'_> {
 impl TransferProgress {
     /// Creates the progress of a part of these requests. What it counts also counts here.
     pub fn create_child(&self) -> Self {
-        Self(Arc::new(Node {
+        Self(Arc::new(ProgressNode {
             state: Mutex::default(),
             parent: Some(self.clone()),
         }))
@@ -168,7 +168,7 @@ impl TransferProgress {
         }
     }
 
-    fn lock_state(&self) -> parking_lot::MutexGuard<'_, State> {
+    fn lock_state(&self) -> parking_lot::MutexGuard<'_, ProgressState> {
         let mut state = self.0.state.lock();
         if state.throttled_count > 0 {
             let wait = state.active_at.elapsed();
@@ -178,7 +178,7 @@ impl TransferProgress {
         state
     }
 
-    fn update_states(&self, update: impl Fn(&mut State)) {
+    fn update_states(&self, update: impl Fn(&mut ProgressState)) {
         for progress in std::iter::successors(Some(self), |progress| progress.0.parent.as_ref()) {
             update(&mut progress.lock_state());
         }

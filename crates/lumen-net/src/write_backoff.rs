@@ -27,7 +27,7 @@ pub struct BackoffNotice {
     pub avoidance_ms: u32,
 }
 
-struct Backoff {
+struct ReceiverBackoff {
     delayed_until: Instant,
     avoided_until: Instant,
     request_permits: Arc<Semaphore>,
@@ -35,7 +35,7 @@ struct Backoff {
 
 /// The latest notice from each receiver of writes, or to each sender.
 #[derive(Default)]
-pub struct WriteBackoffs(Mutex<BTreeMap<PeerId, Backoff>>);
+pub struct WriteBackoffs(Mutex<BTreeMap<PeerId, ReceiverBackoff>>);
 
 impl WriteBackoffs {
     /// Applies a `notice` from or to `peer_id`.
@@ -48,7 +48,7 @@ impl WriteBackoffs {
         backoffs.retain(|_, backoff| backoff.avoided_until > now);
         let get_end = |time_ms: u32| now + MAX_BACKOFF.min(Duration::from_millis(time_ms.into()));
         if backoffs.len() < MAX_PEER_COUNT {
-            let backoff = Backoff {
+            let backoff = ReceiverBackoff {
                 delayed_until: get_end(notice.delay_ms),
                 avoided_until: get_end(notice.avoidance_ms),
                 request_permits,

@@ -26,7 +26,7 @@ const MAX_PUSH_DELAY: Duration = Duration::from_secs(15);
 const MAX_ARRIVAL_COUNT: usize = 1 << 16;
 
 /// When a new record arrived, by both clocks: the monotonic one stops in a suspend.
-struct Arrival {
+struct ArrivalTime {
     id: IdPrefix,
     arrived_at: Instant,
     wall_time: Timestamp,
@@ -36,7 +36,7 @@ struct Arrival {
 #[derive(Default)]
 pub(crate) struct Arrivals {
     /// Oldest first.
-    records: Mutex<VecDeque<Arrival>>,
+    records: Mutex<VecDeque<ArrivalTime>>,
     /// The times of the latest short writes, newest first.
     short_write_times: Mutex<VecDeque<Instant>>,
     own_write_count: AtomicUsize,
@@ -89,7 +89,7 @@ impl Arrivals {
             true => arrivals.len().saturating_sub(MAX_BATCHED_ARRIVAL_COUNT),
             false => arrivals.len(),
         };
-        let is_recent = |(index, arrival): &(usize, &Arrival)| {
+        let is_recent = |(index, arrival): &(usize, &ArrivalTime)| {
             let max_age = match *index < first_batched_index {
                 true => MAX_ARRIVAL_AGE,
                 false => MAX_BATCHED_ARRIVAL_AGE,
@@ -104,16 +104,20 @@ impl Arrivals {
     pub fn add_arrivals(&self, ids: Vec<IdPrefix>, wall_time: Timestamp) {
         let mut arrivals = self.records.lock();
         let now = Instant::now();
-        arrivals.extend(ids.into_iter().take(MAX_ARRIVAL_COUNT).map(|id| Arrival {
-            id,
-            arrived_at: now,
-            wall_time,
-        }));
+        arrivals.extend(
+            ids.into_iter()
+                .take(MAX_ARRIVAL_COUNT)
+                .map(|id| ArrivalTime {
+                    id,
+                    arrived_at: now,
+                    wall_time,
+                }),
+        );
         remove_expired_arrivals(&mut arrivals, now);
     }
 }
 
-fn remove_expired_arrivals(arrivals: &mut VecDeque<Arrival>, now: Instant) {
+fn remove_expired_arrivals(arrivals: &mut VecDeque<ArrivalTime>, now: Instant) {
     let expired_count =
         arrivals.partition_point(|arrival| now - arrival.arrived_at > MAX_BATCHED_ARRIVAL_AGE);
     let excess_count = arrivals.len().saturating_sub(MAX_ARRIVAL_COUNT);

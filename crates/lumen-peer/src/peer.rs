@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use crate::identity::NetworkParameters;
 use crate::ingest::Ingest;
 use crate::membership::{Membership, MembershipConfig, PeerRecord, try_write_contacts};
-use crate::reads::{self, CoverageRange, ListQuery, ReadError, RecordPage};
+use crate::reads::{self, CoverageRange, ListQuery, ListingPage, ReadError};
 use crate::reconfiguration::Reconfiguration;
 use crate::repair::{LeaveProgress, Repair};
 use crate::replication::{self, Replication, SyncError, SyncReport};
@@ -24,7 +24,7 @@ use crate::services::Services;
 use crate::slice::{self, PersistedState, SliceManager};
 use crate::voting::MissingQuorum;
 use crate::voting::{self, Voting};
-use crate::writes::{self, WriteError, WriteResult};
+use crate::writes::{self, PeerWriteResult, WriteError};
 use crate::{
     Environment, Identity, NetworkChoice, PeerConfig, PeerStatus, status, store_maintenance,
 };
@@ -233,7 +233,7 @@ impl Peer {
         payload: Bytes,
         timestamp: Option<Timestamp>,
         timeout: Duration,
-    ) -> Result<WriteResult, WriteError> {
+    ) -> Result<PeerWriteResult, WriteError> {
         writes::write_payload(&self.writes, payload, timestamp, timeout).await
     }
 
@@ -243,7 +243,7 @@ impl Peer {
         &self,
         records: Vec<Bytes>,
         timeout: impl Into<writes::WriteTimeout>,
-    ) -> Result<Vec<WriteResult>, WriteError> {
+    ) -> Result<Vec<PeerWriteResult>, WriteError> {
         writes::write_records(&self.writes, records, timeout.into()).await
     }
 
@@ -253,7 +253,10 @@ impl Peer {
     }
 
     /// The current result of an earlier write; `None` if this peer never took the record.
-    pub async fn get_write_result(&self, id: RecordId) -> Result<Option<WriteResult>, WriteError> {
+    pub async fn get_write_result(
+        &self,
+        id: RecordId,
+    ) -> Result<Option<PeerWriteResult>, WriteError> {
         writes::get_write_result(&self.writes, &self.reads, id).await
     }
 
@@ -287,7 +290,7 @@ impl Peer {
     }
 
     /// Returns one page of the network's records, in ID order.
-    pub async fn list_records(&self, query: ListQuery) -> Result<RecordPage, ReadError> {
+    pub async fn list_records(&self, query: ListQuery) -> Result<ListingPage, ReadError> {
         reads::list_records(&self.reads, query).await
     }
 

@@ -37,7 +37,7 @@ pub use filter::{
 pub use inference::{TypeHint, TypeInference};
 pub use members::{Members, encode_object, get_cell_text};
 pub use number::{parse_finite_number, parse_number};
-pub use observation::Observation;
+pub use observation::ObservationFields;
 pub use options::FilterOptions;
 
 /// An invalid filter or column choice. The message names the input and its correction.

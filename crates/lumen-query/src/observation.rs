@@ -12,9 +12,9 @@ static FIELDS: LazyLock<[Field; 3]> = LazyLock::new(|| {
 });
 
 /// Finds what standard formats need in the members of a payload, whatever their names.
-pub struct Observation<'a>(pub &'a Members<'a>);
+pub struct ObservationFields<'a>(pub &'a Members<'a>);
 
-impl<'a> Observation<'a> {
+impl<'a> ObservationFields<'a> {
     /// The value of `@species`.
     pub fn find_species(&self) -> Option<Cow<'a, str>> {
         let get_text = |value| Some(get_cell_text(value)).filter(|text| !text.trim().is_empty());

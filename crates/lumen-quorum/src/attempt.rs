@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::MAX_CONFIGURATION_COUNT;
 use crate::{
-    Ballot, Branch, Configuration, Epoch, History, HistoryMap, Lineage, Rule, Tally, Voter,
+    Ballot, Branch, Configuration, Epoch, HistoryMap, Lineage, Rule, Tally, Voter, VoterHistory,
     VoterState,
 };
 
@@ -82,7 +82,7 @@ impl Probe {
     }
 }
 
-impl History {
+impl VoterHistory {
     /// Adds `configuration` to the proposals of every lineage, which joins them. The founder's lineage
     /// becomes one with `lineage_id`, so that the founder's first disk image cannot continue it.
     ///

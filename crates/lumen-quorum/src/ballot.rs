@@ -7,18 +7,18 @@ use lumen_core::{AddressRange, RingMap};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::HistoryList;
-use crate::history::Digest;
+use crate::history::HistoryDigest;
 use crate::{Epoch, Incarnation, StoreId};
 
 /// The digests of the histories that a requester has, and that a [`Ballot`] thus need not contain.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct KnownHistories(pub(crate) BTreeSet<Digest>);
+pub struct KnownHistories(pub(crate) BTreeSet<HistoryDigest>);
 
 /// One range of a [`Ballot`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Vote {
     /// The peer's durable history, from before the work until after it.
-    pub stamp: Digest,
+    pub stamp: HistoryDigest,
     /// The vote counts only in configurations of greater epochs. `None` if the peer gives no vote.
     pub vote_floor: Option<Epoch>,
 }

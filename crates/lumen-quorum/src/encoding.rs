@@ -6,7 +6,9 @@ use std::sync::Arc;
 use lumen_core::AddressRange;
 use serde::{Deserialize, Serialize};
 
-use crate::{Branch, Configuration, Epoch, History, HistoryMap, Lineage, MAX_VOTER_COUNT, Voter};
+use crate::{
+    Branch, Configuration, Epoch, HistoryMap, Lineage, MAX_VOTER_COUNT, Voter, VoterHistory,
+};
 
 /// Bounds what one message can make its receiver hash and store per history.
 pub(crate) const MAX_CONFIGURATION_COUNT: usize = 256;
@@ -38,7 +40,7 @@ pub(crate) struct EncodedHistories {
 /// Histories that serialize as [`EncodedHistories`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(into = "EncodedHistories", try_from = "EncodedHistories")]
-pub(crate) struct HistoryList(pub Vec<History>);
+pub(crate) struct HistoryList(pub Vec<VoterHistory>);
 
 impl From<HistoryList> for EncodedHistories {
     fn from(list: HistoryList) -> Self {
@@ -80,7 +82,10 @@ impl TryFrom<EncodedHistories> for HistoryList {
     }
 }
 
-fn decode_history(voters: &[Voter], branches: &[EncodedBranch]) -> Result<History, InvalidHistory> {
+fn decode_history(
+    voters: &[Voter],
+    branches: &[EncodedBranch],
+) -> Result<VoterHistory, InvalidHistory> {
     let configuration_count: usize = branches.iter().map(|it| 1 + it.2.len()).sum();
     if configuration_count > MAX_CONFIGURATION_COUNT {
         return Err(InvalidHistory("too many configurations"));

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::encoding::EncodedHistoryMap;
 use crate::{Configuration, Epoch, Lineage};
 
-/// Identifies a [`History`] in a message.
-pub(crate) type Digest = [u8; 8];
+/// Identifies a [`VoterHistory`] in a message.
+pub(crate) type HistoryDigest = [u8; 8];
 
 /// The part of a history that belongs to one lineage.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
@@ -41,21 +41,21 @@ impl Branch {
 
 /// What is known of the voters of an address. The default is the empty history.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct History {
-    digest: Digest,
+pub struct VoterHistory {
+    digest: HistoryDigest,
     branches: Arc<BTreeMap<Lineage, Branch>>,
 }
 
-static EMPTY_HISTORY: LazyLock<History> = LazyLock::new(|| History::from_iter([]));
+static EMPTY_HISTORY: LazyLock<VoterHistory> = LazyLock::new(|| VoterHistory::from_iter([]));
 
-impl Default for History {
+impl Default for VoterHistory {
     fn default() -> Self {
         EMPTY_HISTORY.clone()
     }
 }
 
 /// Merges the branches: per lineage, the greatest installed configuration and all greater proposals.
-impl FromIterator<(Lineage, Branch)> for History {
+impl FromIterator<(Lineage, Branch)> for VoterHistory {
     fn from_iter<I: IntoIterator<Item = (Lineage, Branch)>>(parts: I) -> Self {
         let mut branches = BTreeMap::<Lineage, Branch>::new();
         for (lineage, part) in parts {
@@ -76,7 +76,7 @@ impl FromIterator<(Lineage, Branch)> for History {
     }
 }
 
-impl History {
+impl VoterHistory {
     /// A history that consists of one installed configuration.
     pub fn from_installed(lineage: Lineage, configuration: Arc<Configuration>) -> Self {
         let branch = Branch {
@@ -86,7 +86,7 @@ impl History {
         Self::from_iter([(lineage, branch)])
     }
 
-    pub(crate) fn digest(&self) -> Digest {
+    pub(crate) fn digest(&self) -> HistoryDigest {
         self.digest
     }
 
@@ -155,10 +155,10 @@ impl History {
 /// A history for each address. Adjacent equal histories coalesce.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(into = "EncodedHistoryMap", try_from = "EncodedHistoryMap")]
-pub struct HistoryMap(RingMap<History>);
+pub struct HistoryMap(RingMap<VoterHistory>);
 
-impl FromIterator<(AddressRange, History)> for HistoryMap {
-    fn from_iter<I: IntoIterator<Item = (AddressRange, History)>>(entries: I) -> Self {
+impl FromIterator<(AddressRange, VoterHistory)> for HistoryMap {
+    fn from_iter<I: IntoIterator<Item = (AddressRange, VoterHistory)>>(entries: I) -> Self {
         let mut map = Self::default();
         for (range, history) in entries {
             map.insert(range, history);
@@ -169,12 +169,12 @@ impl FromIterator<(AddressRange, History)> for HistoryMap {
 
 impl HistoryMap {
     /// The history of `address`, which may be empty.
-    pub fn get(&self, address: Address) -> &History {
+    pub fn get(&self, address: Address) -> &VoterHistory {
         self.0.get(address).unwrap_or(&EMPTY_HISTORY)
     }
 
     /// Replaces the histories in `range`.
-    pub fn insert(&mut self, range: AddressRange, history: History) {
+    pub fn insert(&mut self, range: AddressRange, history: VoterHistory) {
         match history.is_empty() {
             true => self.0.remove(range),
             false => self.0.insert(range, history),
@@ -187,7 +187,7 @@ impl HistoryMap {
     }
 
     /// The histories that are not empty.
-    pub fn iter(&self) -> impl Iterator<Item = (AddressRange, &History)> {
+    pub fn iter(&self) -> impl Iterator<Item = (AddressRange, &VoterHistory)> {
         self.0.iter_range(AddressRange::FULL)
     }
 
@@ -195,7 +195,7 @@ impl HistoryMap {
     pub fn iter_parts(
         &self,
         range: AddressRange,
-    ) -> impl Iterator<Item = (AddressRange, &History)> {
+    ) -> impl Iterator<Item = (AddressRange, &VoterHistory)> {
         let gaps = self.0.iter_gaps(range).map(|gap| (gap, &*EMPTY_HISTORY));
         self.0.iter_range(range).chain(gaps)
     }
@@ -212,7 +212,7 @@ impl HistoryMap {
     }
 
     /// Merges `history` into `range`. Returns whether that changed anything.
-    pub fn merge_history(&mut self, range: AddressRange, history: &History) -> bool {
+    pub fn merge_history(&mut self, range: AddressRange, history: &VoterHistory) -> bool {
         let changes = Vec::from_iter(self.iter_parts(range).filter_map(|(part, current)| {
             let merged = current.merge_with(history);
             (merged != *current).then_some((part, merged))

@@ -6,7 +6,7 @@ use lumen_core::ranges::{RangeSet, split_at_boundaries};
 use lumen_core::{AddressRange, IdPrefix, PeerId, RingMap, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, History, HistoryMap, Lineage, StoreId};
+use crate::{Epoch, HistoryMap, Lineage, StoreId, VoterHistory};
 
 /// A further loss counts as one of unknown records.
 const MAX_LOST_RECORD_COUNT: usize = 4096;
@@ -113,7 +113,7 @@ impl Ledger {
     pub(crate) fn iter_named_parts(
         &self,
         range: AddressRange,
-        history: &History,
+        history: &VoterHistory,
     ) -> impl Iterator<Item = AddressRange> {
         (self.vote_floors.iter_parts(range)).filter_map(|(part, vote_floor)| {
             (history.iter_configurations())
@@ -139,7 +139,7 @@ impl Ledger {
     }
 
     /// Whether `history` names this store, but a loss has ended its vote somewhere in `range`.
-    pub fn has_lost_vote(&self, range: AddressRange, history: &History) -> bool {
+    pub fn has_lost_vote(&self, range: AddressRange, history: &VoterHistory) -> bool {
         let vote_floor = self.get_max_vote_floor(range);
         history.iter_installed().any(|installed| {
             let admits_floor = |floor| installed.admits_store(self.peer_id, self.store_id, floor);
@@ -148,7 +148,10 @@ impl Ledger {
     }
 
     /// Divides `range` into parts with one active and one dormant history each.
-    pub fn list_parts(&self, range: AddressRange) -> Vec<(AddressRange, History, History)> {
+    pub fn list_parts(
+        &self,
+        range: AddressRange,
+    ) -> Vec<(AddressRange, VoterHistory, VoterHistory)> {
         let maps = [&self.histories, &self.dormant_histories];
         let boundaries = maps.iter().flat_map(|map| map.iter_parts(range));
         let parts = split_at_boundaries(range, boundaries.map(|it| it.0));
@@ -169,7 +172,7 @@ impl Ledger {
     }
 
     /// Merges `history` into `range`. A dormant lineage stays dormant. Returns whether anything changed.
-    pub(crate) fn merge_history(&mut self, range: AddressRange, history: &History) -> bool {
+    pub(crate) fn merge_history(&mut self, range: AddressRange, history: &VoterHistory) -> bool {
         let mut has_changed = false;
         for (part, previous, dormant) in self.list_parts(range) {
             has_changed |= self.expose_own_image(&previous, history);
@@ -246,8 +249,9 @@ impl Ledger {
             (self.vote_floors).raise_epoch(part, epochs.fold(dormant.get_max_epoch(), Epoch::max));
         }
         (self.lost_records).retain(|id, _| !range.contains(id.address()));
-        self.histories.insert(range, History::default());
-        self.dormant_histories.insert(range, History::default());
+        self.histories.insert(range, VoterHistory::default());
+        self.dormant_histories
+            .insert(range, VoterHistory::default());
         self.reserved_epochs.0.remove(range);
     }
 }

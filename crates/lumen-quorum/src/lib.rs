@@ -20,7 +20,7 @@ mod voter_state;
 pub use attempt::{Attempt, Probe, ProbeReply};
 pub use ballot::{Ballot, KnownHistories};
 pub use configuration::{Configuration, Epoch, Incarnation, MAX_VOTER_COUNT, StoreId, Voter};
-pub use history::{Branch, History, HistoryMap};
+pub use history::{Branch, HistoryMap, VoterHistory};
 pub use ledger::Ledger;
 pub use lineage::Lineage;
 pub use selection::{Candidate, Fitness, choose_voters, rate_seniority};

@@ -8,7 +8,7 @@ use lumen_core::ranges::{RangeSet, split_at_boundaries};
 use lumen_core::{Address, AddressRange};
 use serde::{Deserialize, Serialize};
 
-use crate::{Branch, Configuration, History, HistoryMap, Ledger, Tally, VoterState};
+use crate::{Branch, Configuration, HistoryMap, Ledger, Tally, VoterHistory, VoterState};
 
 /// One line of configurations. Configurations of different lineages never replace each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -47,7 +47,7 @@ impl Lineage {
 
 impl Tally {
     /// Divides H into parts with one history and one set of lineages that have a quorum.
-    fn list_live_lineages(&self) -> Vec<(AddressRange, &History, History)> {
+    fn list_live_lineages(&self) -> Vec<(AddressRange, &VoterHistory, VoterHistory)> {
         let undecided_parts = self.list_undecided_parts();
         let mut parts = Vec::new();
         for (range, history) in self.histories().iter() {
@@ -98,7 +98,7 @@ impl Tally {
             let origin_id = find_origin_id(part.start());
             (
                 part,
-                History::from_recovery(
+                VoterHistory::from_recovery(
                     Lineage {
                         origin_id,
                         ..lineage
@@ -111,7 +111,7 @@ impl Tally {
     }
 }
 
-fn is_superseded(lineage: &Lineage, branch: &Branch, live: &History) -> bool {
+fn is_superseded(lineage: &Lineage, branch: &Branch, live: &VoterHistory) -> bool {
     (live.branches().keys()).any(|it| branch.is_unfinished() || it.may_supersede(lineage))
 }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use lumen_core::{AddressRange, PeerId};
 
-use crate::{Branch, History, HistoryMap, Ledger, Lineage, Tally};
+use crate::{Branch, HistoryMap, Ledger, Lineage, Tally, VoterHistory};
 
 impl Branch {
     /// The founder, if it is still the sole voter of the first configuration.
@@ -18,7 +18,7 @@ impl Branch {
     }
 }
 
-impl History {
+impl VoterHistory {
     /// The origin of each lineage that may have saved a record.
     pub(crate) fn list_origins(&self) -> Self {
         // A founder that crashes can forget its first proposal, whose lineage then has no voter.
@@ -63,7 +63,7 @@ impl Ledger {
     }
 
     /// The sets of several origins that have met at one address.
-    pub fn list_rival_origins(&self) -> BTreeSet<History> {
+    pub fn list_rival_origins(&self) -> BTreeSet<VoterHistory> {
         let origins = self.list_origins();
         let sets = origins.iter().map(|(_, set)| set);
         sets.filter(|it| it.branches().len() > 1).cloned().collect()
@@ -81,7 +81,7 @@ impl Ledger {
         let (origins, rival_sets) = (self.list_origins(), self.list_rival_origins());
         let mut missing = HistoryMap::default();
         for (range, stamp) in stamps.iter() {
-            let has_member = |set: &&History| {
+            let has_member = |set: &&VoterHistory| {
                 let mut origin_ids = stamp.branches().keys().map(|it| it.origin_id);
                 origin_ids.any(|id| set.branches().contains_key(&Lineage::from_founder(id)))
             };
@@ -95,7 +95,11 @@ impl Ledger {
 
     /// Call this before `history` is merged into `active`. A founder stores each lineage before its first install,
     /// so one that it lacks shows that its disk is an old image. That ends its quorum in the whole ring.
-    pub(crate) fn expose_own_image(&mut self, active: &History, history: &History) -> bool {
+    pub(crate) fn expose_own_image(
+        &mut self,
+        active: &VoterHistory,
+        history: &VoterHistory,
+    ) -> bool {
         active.is_founded_by(self.peer_id()) && {
             let origins = active.select_foreign_origins(&history.list_origins());
             self.histories.merge_history(AddressRange::FULL, &origins)

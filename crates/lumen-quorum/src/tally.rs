@@ -6,10 +6,10 @@ use std::sync::Arc;
 use lumen_core::ranges::{RangeSet, split_at_boundaries};
 use lumen_core::{Address, AddressRange, PeerId, RingMap};
 
-use crate::history::Digest;
+use crate::history::HistoryDigest;
 use crate::{
-    Ballot, Configuration, Epoch, History, HistoryMap, Incarnation, KnownHistories, Lineage,
-    StoreId, Voter,
+    Ballot, Configuration, Epoch, HistoryMap, Incarnation, KnownHistories, Lineage, StoreId, Voter,
+    VoterHistory,
 };
 
 /// What an operation needs of a vote's stamp. H is the merge of all stamps.
@@ -35,7 +35,7 @@ struct ReceivedBallot {
     store_id: StoreId,
     incarnation: Incarnation,
     /// The stamp and the vote floor.
-    votes: RingMap<(History, Option<Epoch>)>,
+    votes: RingMap<(VoterHistory, Option<Epoch>)>,
 }
 
 /// The state of one operation. It must be given only ballots that were opened after it began.
@@ -53,7 +53,7 @@ pub struct Tally {
     histories: HistoryMap,
     /// The history under which each address was decided.
     decided: HistoryMap,
-    known: BTreeMap<Digest, History>,
+    known: BTreeMap<HistoryDigest, VoterHistory>,
     ballots: Vec<ReceivedBallot>,
     /// The ranges of the votes of `ballots`, most of which have the same ones.
     vote_ranges: BTreeSet<AddressRange>,
@@ -63,7 +63,7 @@ pub struct Tally {
 impl Tally {
     /// Starts an operation on `ranges`. `hints` may be outdated.
     pub fn new(rule: Rule, ranges: &[AddressRange], hints: HistoryMap) -> Self {
-        let known = (hints.iter().map(|(_, it)| it.clone())).chain([History::default()]);
+        let known = (hints.iter().map(|(_, it)| it.clone())).chain([VoterHistory::default()]);
         let ranges = RangeSet::from_iter(ranges.iter().copied());
         Self {
             rule,
@@ -117,7 +117,7 @@ impl Tally {
     pub fn get_known_histories_in(&self, ranges: &[AddressRange]) -> KnownHistories {
         let parts = ranges.iter().flat_map(|it| self.iter_expected_parts(*it));
         let histories = parts.map(|(_, it)| it).filter(|it| !it.is_empty());
-        KnownHistories(histories.map(History::digest).collect())
+        KnownHistories(histories.map(VoterHistory::digest).collect())
     }
 
     /// Whether `ballot` needs no attached history.
@@ -256,7 +256,7 @@ impl Tally {
         configuration: &Arc<Configuration>,
         voter: &Voter,
     ) -> impl Iterator<Item = BallotIndex> {
-        let is_valid_stamp = move |stamp: &History| match self.rule {
+        let is_valid_stamp = move |stamp: &VoterHistory| match self.rule {
             Rule::Read => stamp == self.histories.get(address),
             Rule::Write | Rule::Spread => {
                 (stamp.branches().get(&lineage)).is_some_and(|it| it.contains(configuration))
@@ -294,7 +294,7 @@ impl Tally {
     }
 
     /// H at `address`, or the hint where H is empty. It tells only whom to ask.
-    pub fn get_expected_history(&self, address: Address) -> &History {
+    pub fn get_expected_history(&self, address: Address) -> &VoterHistory {
         match self.histories.get(address) {
             history if history.is_empty() => self.hints.get(address),
             history => history,
@@ -305,7 +305,7 @@ impl Tally {
     fn iter_expected_parts(
         &self,
         range: AddressRange,
-    ) -> impl Iterator<Item = (AddressRange, &History)> {
+    ) -> impl Iterator<Item = (AddressRange, &VoterHistory)> {
         (self.histories.iter_parts(range)).flat_map(|(part, history)| match history.is_empty() {
             true => Vec::from_iter(self.hints.iter_parts(part)),
             false => vec![(part, history)],

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use lumen_core::VerifiedRecord;
 use lumen_peer::Peer;
 use lumen_peer::reads::ReadError;
-use lumen_peer::writes::WriteStatus;
+use lumen_peer::writes::PeerWriteStatus;
 use lumen_sim::{LinkProfile, SimulatedPeer, Simulation, WRITE_TIMEOUT, run_simulation};
 use rand::seq::IndexedRandom;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -45,7 +45,7 @@ async fn run_operation(
             let results = peer
                 .write_records(vec![record.bytes().clone()], WRITE_TIMEOUT)
                 .await;
-            results.is_ok_and(|results| results[0].status == WriteStatus::Saved)
+            results.is_ok_and(|results| results[0].status == PeerWriteStatus::Saved)
         }
         Operation::Read => peer.read_record(record.id()).await.as_ref() == Ok(&record),
         Operation::ReadAbsent => peer.read_record(record.id()).await == Err(ReadError::NotFound),

@@ -39,7 +39,7 @@ pub use network::{
     Direction, HostKind, IDLE_TIMEOUT, LinkProfile, MAPPING_TIMEOUT, MachineIndex, MessageCounts,
     PACKET_ROLE_NAMES, PacketFaults, SimulatedNetwork, TRAFFIC_CLASS_NAMES,
 };
-pub use peer::{DiskImage, SimulatedPeer, StartError, WRITE_TIMEOUT};
+pub use peer::{DirectoryBackup, SimulatedPeer, StartError, WRITE_TIMEOUT};
 pub use process::Process;
 pub use runtime::run_simulation;
 pub use simulation::Simulation;

@@ -26,7 +26,7 @@ const CONVERGENCE_TARGET: Duration = Duration::from_secs(180);
 
 /// Deterministic simulator and history checker. Exits with 1 on any violation.
 #[derive(Parser)]
-enum Command {
+enum SimulatorCommand {
     /// Run and check the scenarios of some seeds. Set RUST_LOG to trace one seed.
     Run {
         /// Seeds or half-open ranges, such as `17` or `0..10000`.
@@ -101,8 +101,8 @@ fn parse_seed_range(text: &str) -> Result<Range<u64>, std::num::ParseIntError> {
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    let has_passed = match Command::parse() {
-        Command::Run {
+    let has_passed = match SimulatorCommand::parse() {
+        SimulatorCommand::Run {
             seeds,
             jobs,
             fail_fast,
@@ -114,24 +114,24 @@ fn main() -> anyhow::Result<ExitCode> {
                 .build_global()?;
             run_campaign(seeds, &selection, fail_fast)
         }
-        Command::History { seed, selection } => {
+        SimulatorCommand::History { seed, selection } => {
             write_history(
                 BufWriter::new(std::io::stdout()),
                 &selection.draw_scenario(seed).record_history(),
             )?;
             true
         }
-        Command::Scale(experiment) => {
+        SimulatorCommand::Scale(experiment) => {
             experiment.run();
             true
         }
-        Command::Load(load_test) => load_test.run_and_check().violations.is_empty(),
-        Command::Grow(growth_test) => {
+        SimulatorCommand::Load(load_test) => load_test.run_and_check().violations.is_empty(),
+        SimulatorCommand::Grow(growth_test) => {
             let (times, report) = growth_test.run_and_check();
             println!("{times:.0?}\n{}", serde_json::to_string_pretty(&report)?);
             report.violations.is_empty() && times.nearby_voters.is_some()
         }
-        Command::Check { files } => check_files(&files)?,
+        SimulatorCommand::Check { files } => check_files(&files)?,
     };
     Ok(if has_passed {
         ExitCode::SUCCESS

@@ -3,33 +3,33 @@
 use bytes::Bytes;
 use lumen_core::IdPrefix;
 use lumen_peer::reads::{ScanOutcome, ScanPage, ScanResponse};
-use lumen_peer::writes::message::{Body, Content, RequestHeader, Role};
+use lumen_peer::writes::message::{EncodedBatch, ReceiverRole, RequestHeader, WriteContent};
 
 /// The first frame of a request to store `content_bytes` of records.
-pub fn create_store_request(content_bytes: usize, role: Role) -> RequestHeader {
+pub fn create_store_request(content_bytes: usize, role: ReceiverRole) -> RequestHeader {
     RequestHeader {
         nonce: [0; 16],
         known: Default::default(),
         role,
-        content: Content::NextFrame { content_bytes },
+        content: WriteContent::NextFrame { content_bytes },
     }
 }
 
 /// Makes the receiver the coordinator of a write.
-pub fn create_coordinator_role() -> Role {
+pub fn create_coordinator_role() -> ReceiverRole {
     let author_machine_id = "mock".into();
-    Role::Coordinator { author_machine_id }
+    ReceiverRole::Coordinator { author_machine_id }
 }
 
 /// A single-frame request to store the batch `frame`, of at most 1,000 bytes of records.
 pub fn create_direct_request(frame: Bytes, needs_acknowledgement: bool) -> RequestHeader {
     let content_bytes = 1000;
     let role = match needs_acknowledgement {
-        true => Role::Holder,
-        false => Role::Push,
+        true => ReceiverRole::Holder,
+        false => ReceiverRole::Push,
     };
     RequestHeader {
-        content: Content::Inline(Body {
+        content: WriteContent::Inline(EncodedBatch {
             content_bytes,
             frame,
         }),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use lumen_core::{PeerId, RecordId, Timestamp, VerifiedRecord};
 use lumen_net::PeerAddress;
 use lumen_peer::ring_recovery::{RecoveryOptions, RecoveryReport};
-use lumen_peer::writes::{WriteResult, WriteStatus};
+use lumen_peer::writes::{PeerWriteResult, PeerWriteStatus};
 use lumen_peer::{Identity, NetworkChoice, Peer, PeerConfig, PeerError};
 use parking_lot::Mutex;
 
@@ -30,14 +30,14 @@ pub enum StartError {
 }
 
 /// A backup of a data directory.
-pub struct DiskImage {
+pub struct DirectoryBackup {
     /// The peer whose keys the image has.
     pub peer_id: PeerId,
     time: Timestamp,
     disk: SimulatedDisk,
 }
 
-impl DiskImage {
+impl DirectoryBackup {
     /// Makes the image what a backup becomes if it is copied over the files of `disk`.
     pub(crate) fn add_missing_files(&mut self, disk: &SimulatedDisk) {
         let merged_disk = disk.clone_image();
@@ -341,8 +341,8 @@ impl SimulatedPeer {
     }
 
     /// Copies the data directory. Panics before the first start.
-    pub fn take_image(&self) -> DiskImage {
-        DiskImage {
+    pub fn take_image(&self) -> DirectoryBackup {
+        DirectoryBackup {
             peer_id: self.peer_id(),
             time: self.0.simulation.get_true_time(),
             disk: self.disk().clone_image(),
@@ -350,7 +350,7 @@ impl SimulatedPeer {
     }
 
     /// Like [`SimulatedPeer::restore_disk`], and records the age of `image` in the history.
-    pub fn restore_image(&self, image: DiskImage) {
+    pub fn restore_image(&self, image: DirectoryBackup) {
         self.restore_disk(image.disk);
         (self.0.simulation).record_observation(Observation::DiskRestored {
             peer_id: image.peer_id,
@@ -380,7 +380,7 @@ impl SimulatedPeer {
     }
 
     /// Writes `records` with the default timeout. Panics unless all are saved.
-    pub async fn save_records(&self, records: &[VerifiedRecord]) -> Vec<WriteResult> {
+    pub async fn save_records(&self, records: &[VerifiedRecord]) -> Vec<PeerWriteResult> {
         let encoded = records
             .iter()
             .map(|record| record.bytes().clone())
@@ -392,7 +392,12 @@ impl SimulatedPeer {
             .expect("the peer is running")
             .expect("the write is accepted");
         for result in &results {
-            assert_eq!(result.status, WriteStatus::Saved, "record {}", result.id);
+            assert_eq!(
+                result.status,
+                PeerWriteStatus::Saved,
+                "record {}",
+                result.id
+            );
         }
         results
     }

@@ -8,7 +8,7 @@ use std::ops::Range;
 use lumen_core::MIN_RECORD_BYTES;
 
 use crate::catalog::{Catalog, FileState};
-use crate::frame::{ControlEntry, Frame, LogEntry, RECORD_OVERHEAD_BYTES};
+use crate::frame::{ControlEntry, LogEntry, LogFrame, RECORD_OVERHEAD_BYTES};
 use crate::location::Location;
 use crate::log_files::{CacheMode, format_log_name};
 use crate::log_reader::LogReader;
@@ -108,7 +108,7 @@ impl Store {
         Err(io::Error::other(format!("a part of {name} is unreadable")))
     }
 
-    fn copy_live_frames(&self, file_number: u32, frames: Vec<Frame>) -> io::Result<()> {
+    fn copy_live_frames(&self, file_number: u32, frames: Vec<LogFrame>) -> io::Result<()> {
         // The writer's lock keeps a deletion from falling between the selection and the commit.
         let mut writer = self.lock_writer();
         let catalog = self.catalog.read();
@@ -122,7 +122,11 @@ impl Store {
 }
 
 /// Returns the part of `frame` that the catalog or a replay still depends on.
-fn extract_live_entry(catalog: &Catalog, file_number: u32, mut frame: Frame) -> Option<LogEntry> {
+fn extract_live_entry(
+    catalog: &Catalog,
+    file_number: u32,
+    mut frame: LogFrame,
+) -> Option<LogEntry> {
     let position = Some((file_number, frame.offset));
     let is_live = match &mut frame.entry {
         LogEntry::Record { id, .. } if catalog.is_write_withdrawn(id) => false,

@@ -10,7 +10,7 @@ use bytes::BytesMut;
 use lumen_core::IdPrefix;
 use serde::{Deserialize, Serialize};
 
-use crate::frame::{Frame, LogEntry, decode_frame, encode_erased_frame, is_same_frame};
+use crate::frame::{LogEntry, LogFrame, decode_frame, encode_erased_frame, is_same_frame};
 use crate::location::Location;
 use crate::log_files::{CacheMode, format_log_name, read_existing_bytes};
 use crate::reads::read_frame_bytes;
@@ -107,7 +107,7 @@ impl Store {
             let bytes = read_frame_bytes(&self.log_files, location, CacheMode::Cached)?;
             // The length in a damaged header could extend over other frames.
             match decode_frame(&bytes, 0, file_number, location.offset()) {
-                Some(Frame {
+                Some(LogFrame {
                     offset,
                     length,
                     entry: LogEntry::Record { id, .. },

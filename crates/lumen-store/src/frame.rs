@@ -33,7 +33,7 @@ const KIND_ERASED: u8 = 4;
 
 /// A log entry and its position in a log file.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Frame {
+pub struct LogFrame {
     /// The offset of the marker.
     pub offset: u64,
     /// The length of the whole frame.
@@ -117,7 +117,7 @@ pub(crate) fn encode_frame(
     file_number: u32,
     offset: u64,
     output: &mut Vec<u8>,
-) -> Frame {
+) -> LogFrame {
     let start = output.len();
     let body_start = start + HEADER_BYTES;
     output.resize(body_start, MARKER_BYTE);
@@ -142,7 +142,7 @@ pub(crate) fn encode_frame(
         "frame length {length} exceeds the limit"
     );
     write_header(&mut output[start..], kind, file_number, offset);
-    Frame {
+    LogFrame {
         offset,
         length: length as u64,
         entry,
@@ -185,7 +185,7 @@ pub(crate) fn decode_frame(
     start: usize,
     file_number: u32,
     offset: u64,
-) -> Option<Frame> {
+) -> Option<LogFrame> {
     let (&descriptor, remainder) = buffer
         .get(start..)?
         .strip_prefix(&MARKER)?
@@ -211,7 +211,7 @@ pub(crate) fn decode_frame(
         }),
         _ => return None,
     };
-    Some(Frame {
+    Some(LogFrame {
         offset,
         length: length as u64,
         entry,

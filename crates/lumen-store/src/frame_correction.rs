@@ -1,12 +1,12 @@
 //! Identifies a frame in which one byte has changed. The checksum locates that byte.
 
-use crate::frame::{Frame, HEADER_BYTES, LogEntry, MARKER, compute_checksum, decode_frame};
+use crate::frame::{HEADER_BYTES, LogEntry, LogFrame, MARKER, compute_checksum, decode_frame};
 
 /// That of CRC-32, in reflected bit order.
 const POLYNOMIAL: u32 = 0xedb8_8320;
 
 /// The frame that fills `bytes` if at most one of them is changed. A record's hash confirms the result.
-pub(crate) fn correct_frame(bytes: &[u8], file_number: u32, offset: u64) -> Option<Frame> {
+pub(crate) fn correct_frame(bytes: &[u8], file_number: u32, offset: u64) -> Option<LogFrame> {
     let mut corrected = bytes.to_vec();
     let (header, body) = corrected.split_at_mut_checked(HEADER_BYTES)?;
     let (marker, fields) = header.split_at_mut(MARKER.len());

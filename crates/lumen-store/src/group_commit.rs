@@ -6,11 +6,11 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 
 /// Each request belongs to a blocked thread, so the thread count bounds the queue.
 pub(crate) struct GroupCommit<Request, Response> {
-    state: Mutex<State<Request, Response>>,
+    state: Mutex<CommitQueueState<Request, Response>>,
     group_finished: Condvar,
 }
 
-struct State<Request, Response> {
+struct CommitQueueState<Request, Response> {
     /// The requests with the sequence numbers just below `next_sequence_number`.
     requests: Vec<Request>,
     next_sequence_number: u64,
@@ -20,7 +20,7 @@ struct State<Request, Response> {
 
 impl<Request, Response> GroupCommit<Request, Response> {
     pub fn new() -> Self {
-        let state = State {
+        let state = CommitQueueState {
             requests: Vec::new(),
             next_sequence_number: 0,
             responses: BTreeMap::new(),

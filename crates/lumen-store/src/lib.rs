@@ -53,7 +53,7 @@ mod writes;
 pub use author_tag::compute_author_tag;
 pub use error::StoreError;
 pub use file_system::{File, FileSystem};
-pub use frame::{ControlEntry, Frame, LogEntry};
+pub use frame::{ControlEntry, LogEntry, LogFrame};
 pub use options::StoreOptions;
 pub use os_file_system::OsFileSystem;
 pub use platform::add_path_to_error;

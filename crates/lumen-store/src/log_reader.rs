@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 
 use crate::File;
-use crate::frame::{Frame, MAX_FRAME_BYTES};
+use crate::frame::{LogFrame, MAX_FRAME_BYTES};
 use crate::frame_correction::correct_frame;
 use crate::log_files::{CacheMode, LogFiles, PAGE_BYTES, read_existing_bytes};
 use crate::scanner::{LogItem, Scanner};
@@ -41,7 +41,7 @@ impl LogReader {
     }
 
     /// The frame that `gap` was, if only one of its bytes has changed.
-    pub fn identify_gap(&self, gap: &Range<u64>) -> Option<Frame> {
+    pub fn identify_gap(&self, gap: &Range<u64>) -> Option<LogFrame> {
         (gap.end - gap.start <= MAX_FRAME_BYTES as u64).then_some(())?;
         correct_frame(&self.read_range(gap.clone()), self.file_number, gap.start)
     }

@@ -27,14 +27,14 @@ const LEFTOVER_SEARCH_INTERVAL_CALLS: u64 = 128;
 
 /// Counters of the catalog at one moment.
 #[derive(Clone, Copy, Default)]
-struct Progress {
+struct CatalogCounters {
     stored_id_count: u64,
     applied_id_count: u64,
     applied_bytes: u64,
     damage_event_count: u64,
 }
 
-impl Progress {
+impl CatalogCounters {
     fn from_catalog(catalog: &Catalog) -> Self {
         Self {
             stored_id_count: (catalog.index.len() + catalog.receipts.len()) as u64,
@@ -56,10 +56,10 @@ impl Progress {
 pub(crate) struct MaintenanceState {
     /// The first file that the durable snapshot does not cover completely.
     replay_start: u32,
-    snapshot_progress: Progress,
+    snapshot_progress: CatalogCounters,
     /// At the latest attempt to write a snapshot.
-    attempt_progress: Progress,
-    previous_call_progress: Progress,
+    attempt_progress: CatalogCounters,
+    previous_call_progress: CatalogCounters,
     call_count: u64,
     /// Whether a bulk append has written a snapshot since the previous maintenance call.
     has_bulk_snapshot: bool,
@@ -125,7 +125,7 @@ impl Store {
         let Some(mut state) = self.maintenance.try_lock() else {
             return;
         };
-        let progress = Progress::from_catalog(&self.catalog.read());
+        let progress = CatalogCounters::from_catalog(&self.catalog.read());
         if !state.has_bulk_snapshot
             && progress.get_replay_cost(state.attempt_progress)
                 >= MIN_BULK_TAIL_ID_COUNT.max(progress.stored_id_count / BUSY_TAIL_DIVISOR)
@@ -137,7 +137,7 @@ impl Store {
     }
 
     fn check_snapshot_due(&self, state: &mut MaintenanceState) -> bool {
-        let progress = Progress::from_catalog(&self.catalog.read());
+        let progress = CatalogCounters::from_catalog(&self.catalog.read());
         let previous_call_progress = std::mem::replace(&mut state.previous_call_progress, progress);
         let id_count = progress.stored_id_count;
         let is_idle =
@@ -168,7 +168,7 @@ impl Store {
         // Recovery does not find the damage that a snapshot has applied.
         writer.sync_damage_flag(&self.catalog)?;
         drop(writer);
-        state.attempt_progress = Progress::from_catalog(&catalog);
+        state.attempt_progress = CatalogCounters::from_catalog(&catalog);
         let replay_start = catalog.files.get_replay_start();
         let length = write_snapshot(&*self.log_files.file_system, catalog, || {
             drop(serialization_guard)

@@ -9,7 +9,7 @@ use std::ops::Range;
 use bytes::BytesMut;
 
 use crate::catalog::{FileState, create_index_entry};
-use crate::frame::Frame;
+use crate::frame::LogFrame;
 use crate::location::Location;
 use crate::log_files::CacheMode;
 use crate::log_reader::LogReader;
@@ -113,7 +113,7 @@ impl Store {
     }
 
     /// Indexes the record in `frame`, unless the index has a copy with at least its origin.
-    fn restore_record(&self, file_number: u32, frame: Frame) {
+    fn restore_record(&self, file_number: u32, frame: LogFrame) {
         let Some(entry) = create_index_entry(file_number, &frame) else {
             return;
         };
@@ -136,7 +136,7 @@ impl Store {
         &self,
         file_number: u32,
         range: Range<u64>,
-        handle_frame: impl Fn(Frame),
+        handle_frame: impl Fn(LogFrame),
     ) -> Vec<Range<u64>> {
         let file_length = self.catalog.read().files.get_length(file_number);
         let reader = LogReader::open(&self.log_files, file_number, CacheMode::Uncached);

@@ -16,7 +16,7 @@ use crate::log_end::{LogEnd, LogEndWriter};
 use crate::log_files::{LogFiles, format_log_name, read_existing_bytes};
 use crate::reads::{MAX_MERGED_GAP_BYTES, read_indexed_records};
 use crate::replay_items::{ReadAhead, ReplayItem, read_items};
-use crate::snapshot::{LOST_WRITES_VERSION, SNAPSHOT_VERSION, Snapshot, UNTAGGED_VERSION};
+use crate::snapshot::{LOST_WRITES_VERSION, SNAPSHOT_VERSION, StoreSnapshot, UNTAGGED_VERSION};
 use crate::snapshot_check::load_snapshot;
 use crate::write_ids::recover_write_ids;
 use crate::write_migration::migrate_loss_state;
@@ -137,7 +137,7 @@ fn recover_log(
         (last_file_number, min_length),
         is_from_earlier_release,
     )?;
-    let Snapshot {
+    let StoreSnapshot {
         mut catalog,
         file_length: snapshot_bytes,
         version: snapshot_version,

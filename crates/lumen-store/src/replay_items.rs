@@ -7,7 +7,7 @@ use std::ops::Range;
 use lumen_sync::IndexEntry;
 
 use crate::catalog::{FileTable, create_index_entry};
-use crate::frame::{Frame, LogEntry};
+use crate::frame::{LogEntry, LogFrame};
 use crate::log_files::{CacheMode, LogFiles};
 use crate::log_reader::LogReader;
 use crate::parallel::{get_thread_count, map_in_parallel};
@@ -21,9 +21,9 @@ const MIN_READ_AHEAD_BYTES: u64 = 8 << 20;
 pub(crate) enum ReplayItem {
     /// Consecutive record frames, and their offsets.
     Records(Vec<IndexEntry>, Range<u64>),
-    Control(Frame),
+    Control(LogFrame),
     /// A gap, and the frame that it held.
-    DamagedFrame(Range<u64>, Frame),
+    DamagedFrame(Range<u64>, LogFrame),
     /// Other damage, or a torn write.
     Gap(Range<u64>),
     /// A gap in which a read failed.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use crate::frame::{Frame, MARKER, MAX_FRAME_BYTES, decode_frame};
+use crate::frame::{LogFrame, MARKER, MAX_FRAME_BYTES, decode_frame};
 use crate::log_files::parse_log_name;
 
 const WINDOW_BYTES: u64 = 256 << 10;
@@ -13,7 +13,7 @@ const WINDOW_BYTES: u64 = 256 << 10;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum LogItem {
     /// A frame with a valid checksum.
-    Frame(Frame),
+    Frame(LogFrame),
     /// A maximal range of offsets without a valid frame: damage, a torn write or a failed read.
     Gap(Range<u64>),
 }
@@ -69,7 +69,7 @@ impl<F: Fn(Range<u64>) -> Bytes> Scanner<F> {
     }
 
     /// Decodes the frame at `offset`. After `None`, the window spans the longest possible frame.
-    fn peek_frame(&mut self) -> Option<Frame> {
+    fn peek_frame(&mut self) -> Option<LogFrame> {
         loop {
             let frame = decode_frame(
                 &self.window,

@@ -47,22 +47,22 @@ impl LogCursor {
     }
 }
 
-enum Verdict {
+enum ScrubVerdict {
     ValidRecord(IdPrefix),
     ValidControlEntry,
     Damaged,
 }
 
 /// Returns the offsets of `item` and what they hold.
-fn check_item(item: LogItem) -> (Range<u64>, Verdict) {
+fn check_item(item: LogItem) -> (Range<u64>, ScrubVerdict) {
     let frame = match item {
-        LogItem::Gap(range) => return (range, Verdict::Damaged),
+        LogItem::Gap(range) => return (range, ScrubVerdict::Damaged),
         LogItem::Frame(frame) => frame,
     };
     let verdict = match frame.entry {
-        LogEntry::Control(_) => Verdict::ValidControlEntry,
-        entry => (entry.into_record()).map_or(Verdict::Damaged, |record| {
-            Verdict::ValidRecord(record.id().prefix())
+        LogEntry::Control(_) => ScrubVerdict::ValidControlEntry,
+        entry => (entry.into_record()).map_or(ScrubVerdict::Damaged, |record| {
+            ScrubVerdict::ValidRecord(record.id().prefix())
         }),
     };
     (frame.offset..frame.offset + frame.length, verdict)
@@ -126,15 +126,15 @@ impl Store {
                     cursor.offset = range.end;
                     report.checked_bytes += range.end - range.start;
                     match verdict {
-                        Verdict::ValidRecord(id) => {
+                        ScrubVerdict::ValidRecord(id) => {
                             valid_ids.push(id);
                             valid_offsets.push(range.start);
                         }
-                        Verdict::ValidControlEntry => {}
-                        Verdict::Damaged if reader.is_unreadable(&range) => {
+                        ScrubVerdict::ValidControlEntry => {}
+                        ScrubVerdict::Damaged if reader.is_unreadable(&range) => {
                             unreadable_ranges.push(range)
                         }
-                        Verdict::Damaged => damaged_ranges.push(range),
+                        ScrubVerdict::Damaged => damaged_ranges.push(range),
                     }
                     if report.checked_bytes >= max_bytes {
                         break;

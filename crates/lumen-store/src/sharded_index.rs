@@ -12,7 +12,7 @@ use crate::parallel::{MIN_PARALLEL_ENTRY_COUNT, get_thread_count, map_in_paralle
 /// One thread builds the index of this many entries at a time, which is one full shard.
 const BULK_PART_LENGTH: usize = 1 << 16;
 
-struct Shard {
+struct IndexShard {
     /// The lowest ID that belongs here. Lower IDs than any shard's belong to the first.
     start: IdPrefix,
     index: RwLock<RegionIndex>,
@@ -21,7 +21,7 @@ struct Shard {
 /// Each operation is atomic per ID, not per batch.
 pub(crate) struct ShardedIndex {
     /// In ID order, and never empty. The user of a shard also holds this lock for reading.
-    shards: RwLock<Vec<Shard>>,
+    shards: RwLock<Vec<IndexShard>>,
     /// The joined shards, until the next update.
     snapshot: Mutex<Option<RegionIndex>>,
     entry_count: AtomicUsize,
@@ -202,14 +202,14 @@ impl ShardedIndex {
     }
 }
 
-fn find_shard(shards: &[Shard], id: &IdPrefix) -> usize {
+fn find_shard(shards: &[IndexShard], id: &IdPrefix) -> usize {
     shards[1..].partition_point(|shard| shard.start.to_u128() <= id.to_u128())
 }
 
-fn create_shards(indexes: impl IntoIterator<Item = RegionIndex>) -> Vec<Shard> {
+fn create_shards(indexes: impl IntoIterator<Item = RegionIndex>) -> Vec<IndexShard> {
     let mut indexes = Vec::from_iter(indexes.into_iter().flat_map(RegionIndex::into_shards));
     indexes.resize_with(indexes.len().max(1), RegionIndex::default);
-    let create_shard = |index: RegionIndex| Shard {
+    let create_shard = |index: RegionIndex| IndexShard {
         start: index.first_id().unwrap_or(IdPrefix([0; 16])),
         index: index.into(),
     };

@@ -36,7 +36,7 @@ struct Metadata {
 
 /// The default stands for a missing snapshot.
 #[derive(Default)]
-pub(crate) struct Snapshot {
+pub(crate) struct StoreSnapshot {
     pub catalog: Catalog,
     pub file_length: u64,
     pub version: u16,
@@ -110,7 +110,7 @@ pub(crate) fn write_snapshot(
     })
 }
 
-pub(crate) fn read_snapshot(file_system: &dyn FileSystem) -> io::Result<Snapshot> {
+pub(crate) fn read_snapshot(file_system: &dyn FileSystem) -> io::Result<StoreSnapshot> {
     let file = file_system.open_file(SNAPSHOT_NAME)?;
     let file_length = file.get_length()?;
     let mut reader = BlockReader {
@@ -187,7 +187,7 @@ pub(crate) fn read_snapshot(file_system: &dyn FileSystem) -> io::Result<Snapshot
         }
     })?;
     catalog.index = Arc::new(index.into());
-    Ok(Snapshot {
+    Ok(StoreSnapshot {
         catalog,
         file_length,
         version,

@@ -7,13 +7,13 @@ use lumen_core::IdPrefix;
 use crate::Origin;
 use crate::catalog::Catalog;
 use crate::file_system::{format_temporary_name, remove_file_if_present};
-use crate::frame::{ControlEntry, Frame, LogEntry, decode_frame};
+use crate::frame::{ControlEntry, LogEntry, LogFrame, decode_frame};
 use crate::location::Location;
 use crate::log_files::{CacheMode, LogFiles, format_log_name};
 use crate::log_reader::LogReader;
 use crate::reads::read_frame_bytes;
 use crate::scanner::LogItem;
-use crate::snapshot::{LOST_WRITES_VERSION, SNAPSHOT_NAME, Snapshot, read_snapshot};
+use crate::snapshot::{LOST_WRITES_VERSION, SNAPSHOT_NAME, StoreSnapshot, read_snapshot};
 
 /// Returns the snapshot, or removes an unusable one and returns the default. The second result is a
 /// removed snapshot that describes a later state of this log.
@@ -24,10 +24,10 @@ pub(crate) fn load_snapshot(
     file_numbers: &[u32],
     (last_file_number, min_length): (u32, u64),
     is_from_earlier_release: bool,
-) -> io::Result<(Snapshot, Option<Snapshot>)> {
+) -> io::Result<(StoreSnapshot, Option<StoreSnapshot>)> {
     let file_system = &*log_files.file_system;
     remove_file_if_present(file_system, &format_temporary_name(SNAPSHOT_NAME))?;
-    let is_newer_than_log = |snapshot: &Snapshot| {
+    let is_newer_than_log = |snapshot: &StoreSnapshot| {
         let files = &snapshot.catalog.files;
         // A newest file below `min_length` was truncated by damage, and not by a restore.
         let is_restored = |length| {
@@ -66,14 +66,14 @@ pub(crate) fn load_snapshot(
     };
     tracing::warn!(reason, "rebuilding the index from the log files");
     file_system.remove_file(SNAPSHOT_NAME)?;
-    Ok((Snapshot::default(), newer_snapshot))
+    Ok((StoreSnapshot::default(), newer_snapshot))
 }
 
 /// The first of `file_numbers` with a valid frame that contradicts `snapshot`, which damage cannot
 /// cause. A file is scanned only if its last indexed record is not at its location.
 fn find_contradicting_file(
     log_files: &LogFiles,
-    snapshot: &Snapshot,
+    snapshot: &StoreSnapshot,
     file_numbers: &[u32],
 ) -> Option<u32> {
     let is_stored = |&(id, location): &(IdPrefix, Location)| {
@@ -88,7 +88,7 @@ fn find_contradicting_file(
     })
 }
 
-fn is_frame_of_record(frame: &Frame, expected_id: IdPrefix, location: Location) -> bool {
+fn is_frame_of_record(frame: &LogFrame, expected_id: IdPrefix, location: Location) -> bool {
     frame.offset == location.offset()
         && match &frame.entry {
             LogEntry::Record { id, .. } => *id == expected_id,
@@ -107,7 +107,7 @@ fn has_contradicting_frame(log_files: &LogFiles, catalog: &Catalog, file_number:
     let range = 0..file.length;
     let mut records = catalog.find_records(file_number, std::slice::from_ref(&range));
     records.sort_unstable_by_key(|(_, location)| location.0);
-    let overlaps_other_record = |frame: &Frame| {
+    let overlaps_other_record = |frame: &LogFrame| {
         let count = records
             .partition_point(|(_, location)| location.offset() < frame.offset + frame.length);
         records[..count].last().is_some_and(|&(id, location)| {
@@ -116,7 +116,7 @@ fn has_contradicting_frame(log_files: &LogFiles, catalog: &Catalog, file_number:
         })
     };
     // Own records are never deleted, so the catalog knows each one that it has read.
-    let is_unknown_own_record = |frame: &Frame| {
+    let is_unknown_own_record = |frame: &LogFrame| {
         matches!(&frame.entry, LogEntry::Record { id, origin: Origin::Own, .. }
             if file.unreadable_gaps.is_none()
                 && catalog.get_location(id).is_none()

@@ -8,7 +8,7 @@ use parking_lot::{RwLock, RwLockWriteGuard};
 
 use crate::catalog::{Catalog, create_index_entry};
 use crate::error::is_space_error;
-use crate::frame::{ControlEntry, Frame, LOG_VERSION, LogEntry, encode_frame};
+use crate::frame::{ControlEntry, LOG_VERSION, LogEntry, LogFrame, encode_frame};
 use crate::location::MAX_FILE_NUMBER;
 use crate::log_end::{LogEnd, LogEndWriter};
 use crate::log_files::format_log_name;
@@ -90,7 +90,7 @@ impl ActiveFile {
         &mut self,
         entries: &mut impl Iterator<Item = LogEntry>,
         max_length: u64,
-        mut handle_frame: impl FnMut(Frame),
+        mut handle_frame: impl FnMut(LogFrame),
     ) -> io::Result<u64> {
         let mut buffer = Vec::new();
         let mut end_offset = self.length;
@@ -317,12 +317,12 @@ impl LogWriter {
         active_file.trailer = ControlEntry::Commit;
         active_file.write_trailer();
 
-        let is_record = |frame: &Frame| matches!(frame.entry, LogEntry::Record { .. });
+        let is_record = |frame: &LogFrame| matches!(frame.entry, LogEntry::Record { .. });
         let has_new_records =
             unindexed.is_some() && (!replicas.is_empty() || frames.iter().any(is_record));
         let (mut log_end, new_write_ids) = {
             let catalog = catalog.read();
-            let get_new_write_id = |frame: &Frame| match frame.entry {
+            let get_new_write_id = |frame: &LogFrame| match frame.entry {
                 LogEntry::Record { id, origin, .. } => {
                     (origin == Origin::Own && !catalog.is_known_write(&id)).then_some(id)
                 }

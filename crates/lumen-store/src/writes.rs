@@ -280,7 +280,7 @@ impl Store {
         if available_bytes >= self.own_allowance_bytes.load(Ordering::Relaxed) {
             self.own_allowance_bytes.store(0, Ordering::Relaxed);
         }
-        let mut group = Group {
+        let mut group = CommitGroup {
             entries: Vec::with_capacity(requests.iter().map(|(entries, _)| entries.len()).sum()),
             replica_counts: Vec::new(),
             author_share_bytes: self.get_author_share_bytes(),
@@ -321,7 +321,7 @@ impl RequestEntry {
 }
 
 /// The entries of the requests that share one fsync. Their record IDs are distinct.
-struct Group<'a> {
+struct CommitGroup<'a> {
     entries: Vec<LogEntry>,
     /// For each request, the number of its replicas in `entries`.
     replica_counts: Vec<usize>,
@@ -332,7 +332,7 @@ struct Group<'a> {
     own_allowance_bytes: Option<&'a AtomicU64>,
 }
 
-impl Group<'_> {
+impl CommitGroup<'_> {
     /// Adds the entries of `request` other than duplicate records, or none if they exceed the quota.
     fn add_request(
         &mut self,

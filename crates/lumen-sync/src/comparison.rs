@@ -7,7 +7,7 @@ use crate::action::{Action, ListItem};
 use crate::policy::Cause;
 use crate::region::Region;
 use crate::sketch::{decode_sketch, merge_sketch};
-use crate::snapshot::Snapshot;
+use crate::snapshot::IndexSnapshot;
 
 /// The difference within one region.
 pub(crate) struct Difference {
@@ -19,7 +19,7 @@ pub(crate) struct Difference {
 
 /// The item of each entry in a list of `list_length` items with tags of `tag_bits` bits.
 pub(crate) fn iter_list_items<'a>(
-    snapshot: &'a Snapshot,
+    snapshot: &'a IndexSnapshot,
     region: &'a Region,
     list_length: usize,
     tag_bits: u32,
@@ -35,7 +35,7 @@ pub(crate) fn iter_list_items<'a>(
 }
 
 pub(crate) fn compare_summary(
-    snapshot: &Snapshot,
+    snapshot: &IndexSnapshot,
     region: &Region,
     remote_count: usize,
     fingerprint: u32,
@@ -52,7 +52,7 @@ pub(crate) fn compare_summary(
 /// Removes from `region` the entries that match none of `items`. Returns them, and the indexes of
 /// the items that match no entry.
 pub(crate) fn extract_unmatched(
-    snapshot: &mut Snapshot,
+    snapshot: &mut IndexSnapshot,
     region: &mut Region,
     items: Vec<ListItem>,
     tag_bits: u32,
@@ -87,7 +87,7 @@ pub(crate) fn extract_unmatched(
 }
 
 pub(crate) fn compare_list(
-    snapshot: &mut Snapshot,
+    snapshot: &mut IndexSnapshot,
     region: &mut Region,
     items: Vec<ListItem>,
 ) -> Difference {
@@ -101,7 +101,7 @@ pub(crate) fn compare_list(
 }
 
 pub(crate) fn compare_sketch(
-    snapshot: &Snapshot,
+    snapshot: &IndexSnapshot,
     region: &Region,
     remote_count: usize,
     remote_sums: &[u32],

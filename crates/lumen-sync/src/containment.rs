@@ -11,7 +11,7 @@ use crate::action::MAX_COUNT;
 use crate::bits::{BitReader, BitWriter};
 use crate::lthash::LtHash;
 use crate::sketch::{MAX_CAPACITY, decode_sketch, merge_sketch, toggle_tags};
-use crate::snapshot::Snapshot;
+use crate::snapshot::IndexSnapshot;
 use crate::tag::to_unsalted_tag;
 use crate::{IndexEntry, RegionIndex, RoundError};
 
@@ -51,11 +51,11 @@ pub fn find_tagged_entries(
     range: AddressRange,
     tags: &[u32],
 ) -> Vec<IndexEntry> {
-    let snapshot = Snapshot::new(index, range, Timestamp::MAX);
+    let snapshot = IndexSnapshot::new(index, range, Timestamp::MAX);
     snapshot.find_tags(&snapshot.create_root_region(), tags)
 }
 
-fn compute_sums(snapshot: &Snapshot) -> Vec<u32> {
+fn compute_sums(snapshot: &IndexSnapshot) -> Vec<u32> {
     snapshot.compute_sketch(&snapshot.create_root_region(), MAX_CAPACITY)
 }
 
@@ -73,7 +73,7 @@ impl SetSketch {
         (digest.into_iter()).for_each(|byte| writer.write_bits(byte.into(), 8));
         writer.write_flag(digest != remote_digest);
         if digest != remote_digest {
-            for sum in compute_sums(&Snapshot::new(index, range, Timestamp::MAX)) {
+            for sum in compute_sums(&IndexSnapshot::new(index, range, Timestamp::MAX)) {
                 writer.write_bits(sum.into(), u32::BITS);
             }
         }
@@ -126,7 +126,7 @@ impl SetSketch {
         if own_count.abs_diff(self.record_count) >= self.sums.len() {
             return None;
         }
-        let snapshot = Snapshot::new(index.clone(), self.range, Timestamp::MAX);
+        let snapshot = IndexSnapshot::new(index.clone(), self.range, Timestamp::MAX);
         let mut sums = compute_sums(&snapshot);
         toggle_tags(
             &mut sums,

@@ -13,10 +13,12 @@ use crate::error::check_limit;
 use crate::estimation::{TwoSidedEstimator, estimate_false_matches};
 use crate::histogram::{Histogram, HistogramPair};
 use crate::opening_sketches::OpeningSketches;
-use crate::policy::{Cause, Mismatch, Plan, choose_plan, plan_address_split, plan_description};
+use crate::policy::{
+    ActionPlan, Cause, Mismatch, choose_plan, plan_address_split, plan_description,
+};
 use crate::region::{Region, Split};
 use crate::sketch::MAX_CAPACITY;
-use crate::snapshot::Snapshot;
+use crate::snapshot::IndexSnapshot;
 use crate::{IndexEntry, MAX_MESSAGE_BYTES, RoundError};
 
 /// A message takes no further action once it has this size. The rest waits for the next message.
@@ -46,7 +48,7 @@ enum LastSent {
 }
 
 /// The outcome of one received action.
-enum Reply {
+enum ActionOutcome {
     Closing(Action),
     /// The plan depends on the region's siblings, so it is chosen after the whole message is read.
     Unresolved {
@@ -61,7 +63,7 @@ pub(crate) struct Discovery {
     /// Unsent actions, each with the region that it opens.
     unsent_actions: VecDeque<(Action, Option<OpenRegion>)>,
     /// For the message that is being read, in the order of its actions.
-    replies: Vec<Reply>,
+    replies: Vec<ActionOutcome>,
     /// For the message that is being read, by `Region::group_id`.
     estimators: BTreeMap<usize, TwoSidedEstimator>,
     region_count: usize,
@@ -75,7 +77,7 @@ impl Discovery {
     }
 
     /// Starts discovery on the side that receives the first action.
-    pub fn expect_root(&mut self, snapshot: &Snapshot) {
+    pub fn expect_root(&mut self, snapshot: &IndexSnapshot) {
         let region = self.create_root(snapshot);
         self.expect_action(region);
     }
@@ -83,7 +85,7 @@ impl Discovery {
     /// Starts discovery on the side that sends the first action.
     pub fn resolve_root(
         &mut self,
-        snapshot: &mut Snapshot,
+        snapshot: &mut IndexSnapshot,
         remote_count: usize,
         OpeningSketches { mut parts }: OpeningSketches,
     ) -> Result<(), RoundError> {
@@ -121,7 +123,7 @@ impl Discovery {
 
     fn resolve_mismatch(
         &mut self,
-        snapshot: &mut Snapshot,
+        snapshot: &mut IndexSnapshot,
         region: Region,
         remote_count: usize,
         cause: Cause,
@@ -137,7 +139,7 @@ impl Discovery {
 
     pub fn read_actions(
         &mut self,
-        snapshot: &mut Snapshot,
+        snapshot: &mut IndexSnapshot,
         reader: &mut BitReader,
     ) -> Result<(), RoundError> {
         let mut codec = ActionCodec::default();
@@ -148,8 +150,8 @@ impl Discovery {
         }
         for reply in std::mem::take(&mut self.replies) {
             match reply {
-                Reply::Closing(action) => self.unsent_actions.push_back((action, None)),
-                Reply::Unresolved { region, mismatch } => {
+                ActionOutcome::Closing(action) => self.unsent_actions.push_back((action, None)),
+                ActionOutcome::Unresolved { region, mismatch } => {
                     self.resolve_region(snapshot, region, mismatch)?
                 }
             }
@@ -169,7 +171,7 @@ impl Discovery {
         codec.write_end(writer);
     }
 
-    fn create_root(&mut self, snapshot: &Snapshot) -> Region {
+    fn create_root(&mut self, snapshot: &IndexSnapshot) -> Region {
         let root = snapshot.create_root_region();
         self.decoding_budget = MAX_CAPACITY + DECODED_SUMS_PER_RECORD * root.count();
         root
@@ -184,10 +186,10 @@ impl Discovery {
 
     fn handle_action(
         &mut self,
-        snapshot: &mut Snapshot,
+        snapshot: &mut IndexSnapshot,
         open_region: OpenRegion,
         action: Action,
-    ) -> Result<Option<Reply>, RoundError> {
+    ) -> Result<Option<ActionOutcome>, RoundError> {
         let OpenRegion {
             mut region,
             last_sent,
@@ -271,9 +273,9 @@ impl Discovery {
         Ok(Some(match result {
             Ok(Difference { surplus, reply }) => {
                 self.records_to_send.extend(surplus);
-                Reply::Closing(reply)
+                ActionOutcome::Closing(reply)
             }
-            Err(cause) => Reply::Unresolved {
+            Err(cause) => ActionOutcome::Unresolved {
                 region,
                 mismatch: Mismatch {
                     count,
@@ -288,11 +290,11 @@ impl Discovery {
     /// Settles the records that match nothing on the other side, and leaves the rest unresolved.
     fn handle_filter(
         &mut self,
-        snapshot: &mut Snapshot,
+        snapshot: &mut IndexSnapshot,
         mut region: Region,
         items: Vec<ListItem>,
         tag_bits: u32,
-    ) -> Reply {
+    ) -> ActionOutcome {
         let counts = [region.count(), items.len()];
         let (surplus, indexes) = extract_unmatched(snapshot, &mut region, items, tag_bits);
         let hidden_pairs = estimate_false_matches(counts, [surplus.len(), indexes.len()], tag_bits);
@@ -304,13 +306,13 @@ impl Discovery {
         };
         self.records_to_send.extend(surplus);
         self.replies
-            .push(Reply::Closing(Action::IndexRequest(indexes)));
-        Reply::Unresolved { region, mismatch }
+            .push(ActionOutcome::Closing(Action::IndexRequest(indexes)));
+        ActionOutcome::Unresolved { region, mismatch }
     }
 
     fn compute_histogram(
         &mut self,
-        snapshot: &Snapshot,
+        snapshot: &IndexSnapshot,
         region: &Region,
         part_count: usize,
     ) -> Result<Histogram, RoundError> {
@@ -322,7 +324,7 @@ impl Discovery {
     /// Queues this side's actions on a region that differs.
     fn resolve_region(
         &mut self,
-        snapshot: &mut Snapshot,
+        snapshot: &mut IndexSnapshot,
         region: Region,
         mismatch: Mismatch,
     ) -> Result<(), RoundError> {
@@ -344,61 +346,61 @@ impl Discovery {
 
     fn apply_plan(
         &mut self,
-        snapshot: &mut Snapshot,
+        snapshot: &mut IndexSnapshot,
         mut region: Region,
-        plan: &Plan,
+        plan: &ActionPlan,
     ) -> Result<(), RoundError> {
         let count = region.count();
         let (action, last_sent) = match plan {
             _ if count == 0 => (Action::Empty, None),
-            Plan::Summary => (
+            ActionPlan::Summary => (
                 Action::Summary {
                     count,
                     fingerprint: snapshot.compute_fingerprint(&region),
                 },
                 Some(LastSent::Other),
             ),
-            Plan::Histogram { part_count } => (
+            ActionPlan::Histogram { part_count } => (
                 Action::Histogram {
                     histogram: self.compute_histogram(snapshot, &region, *part_count)?,
                     fingerprint: snapshot.compute_fingerprint(&region),
                 },
                 Some(LastSent::Other),
             ),
-            Plan::Describe => {
+            ActionPlan::Describe => {
                 let plan = plan_description(&region);
                 return self.apply_plan(snapshot, region, &plan);
             }
-            Plan::List | Plan::Filter { .. } if count > MAX_LIST_LENGTH => {
+            ActionPlan::List | ActionPlan::Filter { .. } if count > MAX_LIST_LENGTH => {
                 let plan = match region.address_count() {
-                    1 => Plan::Split(Split::Hash, vec![Plan::Summary]),
+                    1 => ActionPlan::Split(Split::Hash, vec![ActionPlan::Summary]),
                     _ => plan_address_split(count.div_ceil(MAX_LIST_LENGTH / 8), plan.clone()),
                 };
                 return self.apply_plan(snapshot, region, &plan);
             }
-            Plan::Split(Split::Address { fanout }, child_plans)
+            ActionPlan::Split(Split::Address { fanout }, child_plans)
                 if *fanout as u64 > region.address_count() =>
             {
                 let plan =
                     plan_address_split(region.address_count() as usize, child_plans[0].clone());
                 return self.apply_plan(snapshot, region, &plan);
             }
-            &Plan::Filter { tag_bits } => {
+            &ActionPlan::Filter { tag_bits } => {
                 let items = iter_list_items(snapshot, &region, count, tag_bits).collect();
                 (Action::Filter { tag_bits, items }, Some(LastSent::Filter))
             }
-            Plan::Sketch { capacity } => (
+            ActionPlan::Sketch { capacity } => (
                 Action::Sketch {
                     count,
                     sums: snapshot.compute_sketch(&region, *capacity),
                 },
                 Some(LastSent::Other),
             ),
-            Plan::List => {
+            ActionPlan::List => {
                 let items = iter_list_items(snapshot, &region, count, u32::BITS);
                 (Action::List(items.collect()), Some(LastSent::List))
             }
-            Plan::Split(split, child_plans) => {
+            ActionPlan::Split(split, child_plans) => {
                 let action = Action::Split(split.clone());
                 record_action(&mut region, &action);
                 self.unsent_actions.push_back((action, None));
@@ -422,7 +424,7 @@ impl Discovery {
 
     fn split_region(
         &mut self,
-        snapshot: &mut Snapshot,
+        snapshot: &mut IndexSnapshot,
         region: Region,
         split: &Split,
     ) -> Result<Vec<Region>, RoundError> {
@@ -466,7 +468,7 @@ mod tests {
         actions.for_each(|action| codec.write_action(&mut writer, &action));
         codec.write_end(&mut writer);
         let mut snapshot =
-            Snapshot::new(RegionIndex::default(), AddressRange::FULL, Timestamp::MAX);
+            IndexSnapshot::new(RegionIndex::default(), AddressRange::FULL, Timestamp::MAX);
         let mut discovery = Discovery::default();
         discovery.expect_root(&snapshot);
         discovery.read_actions(&mut snapshot, &mut BitReader::new(&writer.into_bytes()))

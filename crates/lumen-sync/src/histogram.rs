@@ -5,7 +5,7 @@ use lumen_core::Timestamp;
 
 use crate::IndexEntry;
 use crate::region::{Region, Split, to_quantum, to_timestamp};
-use crate::snapshot::Snapshot;
+use crate::snapshot::IndexSnapshot;
 
 /// The time moments cover the first of this many address parts, which is a random sample.
 const SAMPLE_DIVISOR: usize = 32;
@@ -20,7 +20,7 @@ pub(crate) struct Histogram {
 }
 
 impl Histogram {
-    pub fn compute(snapshot: &Snapshot, region: &Region, part_count: usize) -> Self {
+    pub fn compute(snapshot: &IndexSnapshot, region: &Region, part_count: usize) -> Self {
         let mut time_moments = [0i64; 3];
         for entry in iter_sample(snapshot, region) {
             let quantum = to_quantum(entry.timestamp);
@@ -58,7 +58,7 @@ impl HistogramPair {
 
     /// Finds a time interval without own records that seems to hold the records that this side
     /// lacks: it contains their mean timestamp, plus and minus one standard deviation.
-    pub fn find_gap(&self, snapshot: &Snapshot, region: &Region) -> Option<Split> {
+    pub fn find_gap(&self, snapshot: &IndexSnapshot, region: &Region) -> Option<Split> {
         let [count, sum, square_sum] = [0, 1, 2].map(|exponent| {
             self.remote.time_moments[exponent].wrapping_sub(self.own.time_moments[exponent])
         });
@@ -77,7 +77,7 @@ impl HistogramPair {
 }
 
 fn iter_sample<'a>(
-    snapshot: &'a Snapshot,
+    snapshot: &'a IndexSnapshot,
     region: &'a Region,
 ) -> impl Iterator<Item = &'a IndexEntry> {
     let end = region.get_part_offsets(0, SAMPLE_DIVISOR).end;

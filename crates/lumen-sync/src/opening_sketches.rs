@@ -6,7 +6,7 @@ use crate::bits::{BitReader, BitWriter};
 use crate::policy::choose_fanout;
 use crate::region::Split;
 use crate::sketch::MAX_CAPACITY;
-use crate::snapshot::Snapshot;
+use crate::snapshot::IndexSnapshot;
 
 /// They fill 26 kB. For a larger difference, a round trip matters less than the bytes that a split by time saves.
 const MAX_PART_COUNT: usize = 100;
@@ -22,7 +22,7 @@ pub(crate) struct OpeningSketches {
 
 impl OpeningSketches {
     /// Has no part if the responder needs none, or if `expected_count` differences are too many.
-    pub fn compute(snapshot: &mut Snapshot, expected_count: usize) -> Self {
+    pub fn compute(snapshot: &mut IndexSnapshot, expected_count: usize) -> Self {
         let root = snapshot.create_root_region();
         let regions = match choose_fanout(expected_count as f64) {
             _ if root.count() == 0 || expected_count > MAX_OPENING_DIFFERENCE => Vec::new(),

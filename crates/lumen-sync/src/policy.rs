@@ -4,10 +4,10 @@
 use crate::action::MAX_FILTER_TAG_BITS;
 use crate::histogram::HistogramPair;
 use crate::region::{
-    MAX_FANOUT, MAX_TIME_BOUNDARIES, Members, Region, Split, list_time_boundaries, to_quantum,
+    MAX_FANOUT, MAX_TIME_BOUNDARIES, Region, RegionMembers, Split, list_time_boundaries, to_quantum,
 };
 use crate::sketch::MAX_CAPACITY;
-use crate::snapshot::Snapshot;
+use crate::snapshot::IndexSnapshot;
 
 /// The capacity of the first sketch, beyond the difference of the root counts.
 const ROOT_SPARE_CAPACITY: usize = 16;
@@ -76,7 +76,7 @@ pub(crate) enum Cause {
 }
 
 #[derive(Clone)]
-pub(crate) enum Plan {
+pub(crate) enum ActionPlan {
     /// Lets the other side choose.
     Summary,
     Histogram {
@@ -93,18 +93,18 @@ pub(crate) enum Plan {
     },
     /// Splits the region and applies one plan to each child. The last plan repeats. A fanout
     /// is reduced to the region's number of addresses.
-    Split(Split, Vec<Plan>),
+    Split(Split, Vec<ActionPlan>),
 }
 
 /// `two_sided` is the estimate of `TwoSidedEstimator`. Unless the round `has_budget` for more
 /// regions and more decoding, the region is listed.
 pub(crate) fn choose_plan(
-    snapshot: &Snapshot,
+    snapshot: &IndexSnapshot,
     region: &Region,
     mismatch: &Mismatch,
     two_sided: f64,
     has_budget: bool,
-) -> Plan {
+) -> ActionPlan {
     let Mismatch {
         count,
         remote_count,
@@ -113,16 +113,16 @@ pub(crate) fn choose_plan(
     } = *mismatch;
     let count_difference = count.abs_diff(remote_count);
     if count <= SHORT_LIST_LENGTH || !has_budget {
-        return Plan::List;
+        return ActionPlan::List;
     }
     match *cause {
         Cause::Fingerprint if region.depth == 0 => plan_root(snapshot, region, count_difference),
         Cause::Fingerprint => {
             if let Some(split) = choose_time_split(snapshot, region, mismatch, two_sided) {
-                Plan::Split(split, vec![Plan::Summary])
+                ActionPlan::Split(split, vec![ActionPlan::Summary])
             } else if two_sided > MIN_TWO_SIDED_TIME_SPLIT_DIFFERENCE
                 && region.depth <= 2
-                && matches!(region.members, Members::Indexed { .. })
+                && matches!(region.members, RegionMembers::Indexed { .. })
             {
                 // After a partition, most differences lie in a recent segment, where filters find them.
                 plan_recent_segments(snapshot, region, two_sided / count as f64, 0)
@@ -130,7 +130,7 @@ pub(crate) fn choose_plan(
                 // If the side with the records decodes, it needs no request.
                 histograms
                     .as_ref()
-                    .map_or(Plan::Summary, |_| Plan::Histogram {
+                    .map_or(ActionPlan::Summary, |_| ActionPlan::Histogram {
                         part_count: choose_fanout(count_difference as f64).min(MAX_FANOUT),
                     })
             } else if let Some(plan) = plan_filters(region, count_difference, two_sided) {
@@ -148,12 +148,12 @@ pub(crate) fn choose_plan(
             plan_sketches(region, 1, count_difference + 2 * max_pairs as usize, 0.0)
         }
         Cause::SketchOverflow(capacity) if count <= LIST_ITEMS_PER_FAILED_SUM * capacity => {
-            Plan::List
+            ActionPlan::List
         }
         Cause::SketchOverflow(capacity) if region.has_estimated_capacity() => {
             // In a time segment, a difference that seemed one-sided can be dense on both sides.
             let growth = if two_sided < capacity as f64 / 4.0
-                && matches!(region.members, Members::Segment(_))
+                && matches!(region.members, RegionMembers::Segment(_))
             {
                 3.0
             } else {
@@ -162,28 +162,29 @@ pub(crate) fn choose_plan(
             let two_sided = two_sided.max(growth * capacity as f64);
             plan_sketches(region, 1, count_difference, two_sided)
         }
-        Cause::TagCollision(ref tags) if !tags.is_empty() => {
-            Plan::Split(Split::Tags(tags.clone()), vec![Plan::Summary, Plan::List])
-        }
-        _ if region.address_count() == 1 => Plan::List,
+        Cause::TagCollision(ref tags) if !tags.is_empty() => ActionPlan::Split(
+            Split::Tags(tags.clone()),
+            vec![ActionPlan::Summary, ActionPlan::List],
+        ),
+        _ if region.address_count() == 1 => ActionPlan::List,
         Cause::SketchOverflow(_) if region.depth <= 1 => plan_root_histogram(count, 0),
-        Cause::SketchOverflow(_) => plan_address_split(SAMPLE_FANOUT, Plan::Summary),
-        Cause::TagCollision(_) if count <= MAX_COLLISION_LIST_LENGTH => Plan::List,
-        Cause::TagCollision(_) => plan_address_split(SAMPLE_FANOUT, Plan::Summary),
+        Cause::SketchOverflow(_) => plan_address_split(SAMPLE_FANOUT, ActionPlan::Summary),
+        Cause::TagCollision(_) if count <= MAX_COLLISION_LIST_LENGTH => ActionPlan::List,
+        Cause::TagCollision(_) => plan_address_split(SAMPLE_FANOUT, ActionPlan::Summary),
     }
 }
 
-pub(crate) fn plan_address_split(fanout: usize, child_plan: Plan) -> Plan {
+pub(crate) fn plan_address_split(fanout: usize, child_plan: ActionPlan) -> ActionPlan {
     match fanout.min(MAX_FANOUT) {
-        fanout @ 2.. => Plan::Split(Split::Address { fanout }, vec![child_plan]),
+        fanout @ 2.. => ActionPlan::Split(Split::Address { fanout }, vec![child_plan]),
         _ => child_plan,
     }
 }
 
-fn plan_root(snapshot: &Snapshot, root: &Region, count_difference: usize) -> Plan {
+fn plan_root(snapshot: &IndexSnapshot, root: &Region, count_difference: usize) -> ActionPlan {
     let capacity = count_difference + ROOT_SPARE_CAPACITY;
     if capacity <= MAX_CAPACITY {
-        return Plan::Sketch { capacity };
+        return ActionPlan::Sketch { capacity };
     }
     let is_sparse = count_difference <= root.count() / FULL_SCAN_RECORDS_PER_DIFFERENCE;
     let recent_fraction = if is_sparse {
@@ -196,11 +197,11 @@ fn plan_root(snapshot: &Snapshot, root: &Region, count_difference: usize) -> Pla
 
 /// Splits off telescoping segments that hold at most the latest `recent_fraction` of the records.
 fn plan_recent_segments(
-    snapshot: &Snapshot,
+    snapshot: &IndexSnapshot,
     region: &Region,
     recent_fraction: f64,
     count_difference: usize,
-) -> Plan {
+) -> ActionPlan {
     let (end, samples) = snapshot.sample_quanta(region);
     let first_quantum = samples[((samples.len() - 1) as f64 * (1.0 - recent_fraction)) as usize];
     let boundaries = list_time_boundaries(end, None, MAX_TIME_BOUNDARIES);
@@ -216,9 +217,9 @@ fn plan_recent_segments(
             scale_to_earliest(region.count()),
             scale_to_earliest(count_difference),
         ),
-        Plan::Describe,
+        ActionPlan::Describe,
     ];
-    Plan::Split(
+    ActionPlan::Split(
         Split::Time {
             end,
             exponent: None,
@@ -230,21 +231,21 @@ fn plan_recent_segments(
 
 /// Plans a histogram that estimates a two-sided difference closely, and in whose parts a one-sided
 /// difference fits one sketch each.
-fn plan_root_histogram(count: usize, count_difference: usize) -> Plan {
+fn plan_root_histogram(count: usize, count_difference: usize) -> ActionPlan {
     let part_count = choose_fanout(count_difference as f64).clamp(ROOT_PART_COUNT, MAX_FANOUT);
     match part_count.min(count / MIN_RECORDS_PER_PART) {
-        0 | 1 => Plan::Summary,
-        part_count => Plan::Histogram { part_count },
+        0 | 1 => ActionPlan::Summary,
+        part_count => ActionPlan::Histogram { part_count },
     }
 }
 
 /// Plans the first action on a time segment, about whose difference nothing is known.
-pub(crate) fn plan_description(region: &Region) -> Plan {
+pub(crate) fn plan_description(region: &Region) -> ActionPlan {
     // A multiple of `SAMPLE_FANOUT` has many divisors for `plan_counted_sketches`.
     let part_count = (region.count() / SEGMENT_RECORDS_PER_PART).clamp(ROOT_PART_COUNT, MAX_FANOUT);
     match part_count.min(region.count() / MIN_RECORDS_PER_PART) / SAMPLE_FANOUT {
-        0 => Plan::Summary,
-        factor => Plan::Histogram {
+        0 => ActionPlan::Summary,
+        factor => ActionPlan::Histogram {
             part_count: factor * SAMPLE_FANOUT,
         },
     }
@@ -255,7 +256,7 @@ pub(crate) fn choose_fanout(difference_count: f64) -> usize {
 }
 
 /// Plans filters, if the difference is so dense that they are shorter than sketches and lists.
-fn plan_filters(region: &Region, count_difference: usize, two_sided: f64) -> Option<Plan> {
+fn plan_filters(region: &Region, count_difference: usize, two_sided: f64) -> Option<ActionPlan> {
     let count = region.count();
     let density = two_sided.max(count_difference as f64) / count as f64;
     let tag_bits = ((density * FILTER_ITEMS_PER_FALSE_MATCH) as u64).checked_ilog2()? + 1;
@@ -268,8 +269,12 @@ fn plan_filters(region: &Region, count_difference: usize, two_sided: f64) -> Opt
     } else {
         MIN_FILTER_SAVING
     };
-    (!region.is_filtered && filter_words + min_saving <= sketch_words.min(count))
-        .then(|| plan_address_split(count.div_ceil(FILTER_LENGTH), Plan::Filter { tag_bits }))
+    (!region.is_filtered && filter_words + min_saving <= sketch_words.min(count)).then(|| {
+        plan_address_split(
+            count.div_ceil(FILTER_LENGTH),
+            ActionPlan::Filter { tag_bits },
+        )
+    })
 }
 
 /// Plans sketches over address parts whose count differences are known from `histograms`.
@@ -277,7 +282,7 @@ fn plan_counted_sketches(
     region: &Region,
     histograms: &HistogramPair,
     count_difference: usize,
-) -> Plan {
+) -> ActionPlan {
     let part_count = histograms.part_count();
     let fanout = (choose_fanout(count_difference as f64)..part_count)
         .find(|fanout| part_count.is_multiple_of(*fanout))
@@ -288,7 +293,7 @@ fn plan_counted_sketches(
     let child_plans = histograms.iter_counts(fanout).map(|(count, remote_count)| {
         plan_sketches(region, fanout, count.abs_diff(remote_count), 0.0)
     });
-    Plan::Split(Split::Address { fanout }, child_plans.collect())
+    ActionPlan::Split(Split::Address { fanout }, child_plans.collect())
 }
 
 /// For one of `part_count` equal address parts of `region`, plans one sketch, several over smaller
@@ -298,7 +303,7 @@ fn plan_sketches(
     part_count: usize,
     count_difference: usize,
     two_sided: f64,
-) -> Plan {
+) -> ActionPlan {
     let add_spare_capacity = |mean: f64| (mean + CAPACITY_DEVIATIONS * mean.sqrt()) as usize + 2;
     let mut capacity = (count_difference + 3).max(add_spare_capacity(two_sided));
     let mut fanout = 1;
@@ -310,17 +315,17 @@ fn plan_sketches(
         capacity = add_spare_capacity(expected / fanout as f64);
     }
     if fanout * capacity >= region.count() / part_count {
-        Plan::List
+        ActionPlan::List
     } else if fanout > MAX_FANOUT {
-        plan_address_split(MAX_FANOUT, Plan::Summary)
+        plan_address_split(MAX_FANOUT, ActionPlan::Summary)
     } else {
-        plan_address_split(fanout, Plan::Sketch { capacity })
+        plan_address_split(fanout, ActionPlan::Sketch { capacity })
     }
 }
 
 /// Chooses a split by time, if it is likely to leave one side without records in some child.
 fn choose_time_split(
-    snapshot: &Snapshot,
+    snapshot: &IndexSnapshot,
     region: &Region,
     mismatch: &Mismatch,
     two_sided: f64,
@@ -345,8 +350,8 @@ fn choose_time_split(
 }
 
 /// Covers this side's records of a time segment with 8 to 17 shorter segments.
-fn choose_segment_split(snapshot: &Snapshot, region: &Region) -> Option<Split> {
-    let Members::Segment(_) = region.members else {
+fn choose_segment_split(snapshot: &IndexSnapshot, region: &Region) -> Option<Split> {
+    let RegionMembers::Segment(_) = region.members else {
         return None;
     };
     let quanta = snapshot

@@ -39,11 +39,11 @@ pub(crate) struct Region {
     pub segment_id: usize,
     /// Equal for the children of one split by time, and for the address parts of one segment.
     pub group_id: usize,
-    pub members: Members,
+    pub members: RegionMembers,
 }
 
 #[derive(Clone)]
-pub(crate) enum Members {
+pub(crate) enum RegionMembers {
     /// The region spans most of time, so it uses the index's stored counts and sketches, minus the
     /// `excluded` handles. These are in offset order, and have no timestamp in `time_span`.
     Indexed {
@@ -74,11 +74,11 @@ pub(crate) fn is_in_gap([start, end]: [Timestamp; 2], timestamp: Timestamp) -> b
     (timestamp.0.wrapping_sub(start.0) as u64) < end.0.wrapping_sub(start.0) as u64
 }
 
-impl Members {
+impl RegionMembers {
     pub fn count(&self) -> usize {
         match self {
-            Members::Indexed { count, .. } => *count,
-            Members::Segment(handles) => handles.len(),
+            RegionMembers::Indexed { count, .. } => *count,
+            RegionMembers::Segment(handles) => handles.len(),
         }
     }
 }
@@ -93,7 +93,7 @@ impl Region {
         self.sketch_count == Some(1)
     }
 
-    pub fn create_child(&self, offsets: Range<u64>, members: Members) -> Self {
+    pub fn create_child(&self, offsets: Range<u64>, members: RegionMembers) -> Self {
         Self {
             offsets,
             members,

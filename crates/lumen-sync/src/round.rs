@@ -8,7 +8,7 @@ use crate::error::check_limit;
 use crate::handshake::{Handshake, MAX_EXCLUDED_COUNT};
 use crate::lthash::LtHash;
 use crate::opening_sketches::OpeningSketches;
-use crate::snapshot::{Snapshot, to_short_id};
+use crate::snapshot::{IndexSnapshot, to_short_id};
 use crate::{IndexEntry, RegionIndex, RoundError};
 
 const PROTOCOL_VERSION: u8 = 6;
@@ -52,7 +52,7 @@ pub struct RoundStep {
     pub message: Option<Vec<u8>>,
 }
 
-enum Phase {
+enum RoundPhase {
     AwaitingRequest {
         proposed: Vec<IdPrefix>,
     },
@@ -83,9 +83,9 @@ enum Opening {
 /// marker, and after the other side's end marker it sends `compute_final_digest`. Equal digests
 /// prove equal sets. On a mismatch the initiator starts a new round with `initiate_fallback`.
 pub struct Round {
-    phase: Phase,
+    phase: RoundPhase,
     own_range: AddressRange,
-    snapshot: Snapshot,
+    snapshot: IndexSnapshot,
     discovery: Discovery,
     message_count: usize,
     remote_record_count: usize,
@@ -126,7 +126,7 @@ impl Round {
     /// Creates the responder, whose first `handle_message` takes the initiator's first message.
     pub fn respond(mut input: RoundInput) -> Self {
         let proposed = std::mem::take(&mut input.recent_arrivals);
-        Self::new(input, Phase::AwaitingRequest { proposed })
+        Self::new(input, RoundPhase::AwaitingRequest { proposed })
     }
 
     /// May scan the snapshot, so an asynchronous caller runs it on a compute thread.
@@ -134,19 +134,19 @@ impl Round {
         if self.is_discovery_finished() {
             return Err(RoundError::UnexpectedMessage);
         }
-        let phase = std::mem::replace(&mut self.phase, Phase::Failed);
+        let phase = std::mem::replace(&mut self.phase, RoundPhase::Failed);
         self.message_count += 1;
         check_limit("message count", self.message_count, MAX_MESSAGE_COUNT)?;
         check_limit("message size", message.len(), MAX_MESSAGE_BYTES)?;
         let (mut reader, mut writer) = (BitReader::new(message), BitWriter::default());
         let phase = match phase {
-            Phase::AwaitingRequest { proposed } => {
+            RoundPhase::AwaitingRequest { proposed } => {
                 self.handle_request(&mut reader, &mut writer, &proposed)?
             }
-            Phase::AwaitingResponse => self.handle_response(&mut reader, &mut writer)?,
-            Phase::AwaitingVerdict => self.handle_verdict(&mut reader)?,
-            Phase::Narrowing => self.handle_actions(&mut reader)?,
-            Phase::Agreed | Phase::Probed | Phase::Failed => {
+            RoundPhase::AwaitingResponse => self.handle_response(&mut reader, &mut writer)?,
+            RoundPhase::AwaitingVerdict => self.handle_verdict(&mut reader)?,
+            RoundPhase::Narrowing => self.handle_actions(&mut reader)?,
+            RoundPhase::Agreed | RoundPhase::Probed | RoundPhase::Failed => {
                 return Err(RoundError::UnexpectedMessage);
             }
         };
@@ -184,13 +184,15 @@ impl Round {
 
     /// Whether this side expects no further message.
     pub fn is_discovery_finished(&self) -> bool {
-        matches!(self.phase, Phase::Agreed | Phase::Probed | Phase::Narrowing)
-            && self.discovery.is_finished()
+        matches!(
+            self.phase,
+            RoundPhase::Agreed | RoundPhase::Probed | RoundPhase::Narrowing
+        ) && self.discovery.is_finished()
     }
 
     /// Whether the root digests were equal, so that no final digest is needed.
     pub fn is_agreed(&self) -> bool {
-        matches!(self.phase, Phase::Agreed)
+        matches!(self.phase, RoundPhase::Agreed)
     }
 
     /// The addresses that the round covers, known after the first `handle_message`.
@@ -226,11 +228,11 @@ impl Round {
         self.hash.compute_digest(self.snapshot.salt)
     }
 
-    fn new(input: RoundInput, phase: Phase) -> Self {
+    fn new(input: RoundInput, phase: RoundPhase) -> Self {
         Self {
             phase,
             own_range: input.range,
-            snapshot: Snapshot::new(input.index, input.range, input.timestamp_limit),
+            snapshot: IndexSnapshot::new(input.index, input.range, input.timestamp_limit),
             discovery: Discovery::default(),
             message_count: 0,
             remote_record_count: 0,
@@ -246,7 +248,7 @@ impl Round {
         opening: Opening,
     ) -> (Self, Vec<u8>) {
         let proposed = std::mem::take(&mut input.recent_arrivals);
-        let mut round = Self::new(input, Phase::AwaitingResponse);
+        let mut round = Self::new(input, RoundPhase::AwaitingResponse);
         round.snapshot.salt = options.salt;
         round.snapshot.is_fallback = opening == Opening::Fallback;
         round
@@ -282,7 +284,7 @@ impl Round {
         reader: &mut BitReader,
         writer: &mut BitWriter,
         proposed: &[IdPrefix],
-    ) -> Result<Phase, RoundError> {
+    ) -> Result<RoundPhase, RoundError> {
         let version = reader.read_bits(8)? as u8;
         if version != PROTOCOL_VERSION {
             return Err(RoundError::UnsupportedVersion(version));
@@ -325,7 +327,7 @@ impl Round {
         }
         response.write_to(writer);
         if self.is_probe {
-            return Ok(Phase::Probed);
+            return Ok(RoundPhase::Probed);
         }
         // A narrower scope can only remove records from the initiator's set.
         let has_verdict = is_agreed || is_scope_unchanged || response.count >= request.count;
@@ -333,7 +335,7 @@ impl Round {
         if has_verdict {
             self.write_verdict(writer, is_agreed, request.count, sketches)
         } else {
-            Ok(Phase::AwaitingVerdict)
+            Ok(RoundPhase::AwaitingVerdict)
         }
     }
 
@@ -341,7 +343,7 @@ impl Round {
         &mut self,
         reader: &mut BitReader,
         writer: &mut BitWriter,
-    ) -> Result<Phase, RoundError> {
+    ) -> Result<RoundPhase, RoundError> {
         let response = Handshake::read_from(reader)?;
         self.snapshot
             .restrict_ranges(self.own_range, response.range);
@@ -353,9 +355,9 @@ impl Round {
         self.own_record_count = self.snapshot.create_root_region().count();
         if self.is_probe {
             return Ok(if is_agreed {
-                Phase::Agreed
+                RoundPhase::Agreed
             } else {
-                Phase::Probed
+                RoundPhase::Probed
             });
         }
         if !reader.read_flag()? {
@@ -367,7 +369,7 @@ impl Round {
             );
         }
         match (reader.read_flag()?, is_agreed) {
-            (true, true) => Ok(Phase::Agreed),
+            (true, true) => Ok(RoundPhase::Agreed),
             (false, false) => self.handle_root_actions(reader),
             _ => Err(RoundError::Malformed),
         }
@@ -379,32 +381,32 @@ impl Round {
         is_agreed: bool,
         remote_count: usize,
         sketches: OpeningSketches,
-    ) -> Result<Phase, RoundError> {
+    ) -> Result<RoundPhase, RoundError> {
         writer.write_flag(is_agreed);
         if is_agreed {
-            return Ok(Phase::Agreed);
+            return Ok(RoundPhase::Agreed);
         }
         self.discovery
             .resolve_root(&mut self.snapshot, remote_count, sketches)?;
-        Ok(Phase::Narrowing)
+        Ok(RoundPhase::Narrowing)
     }
 
-    fn handle_verdict(&mut self, reader: &mut BitReader) -> Result<Phase, RoundError> {
+    fn handle_verdict(&mut self, reader: &mut BitReader) -> Result<RoundPhase, RoundError> {
         if reader.read_flag()? {
-            Ok(Phase::Agreed)
+            Ok(RoundPhase::Agreed)
         } else {
             self.handle_root_actions(reader)
         }
     }
 
-    fn handle_root_actions(&mut self, reader: &mut BitReader) -> Result<Phase, RoundError> {
+    fn handle_root_actions(&mut self, reader: &mut BitReader) -> Result<RoundPhase, RoundError> {
         self.discovery.expect_root(&self.snapshot);
         self.handle_actions(reader)
     }
 
-    fn handle_actions(&mut self, reader: &mut BitReader) -> Result<Phase, RoundError> {
+    fn handle_actions(&mut self, reader: &mut BitReader) -> Result<RoundPhase, RoundError> {
         self.discovery.read_actions(&mut self.snapshot, reader)?;
-        Ok(Phase::Narrowing)
+        Ok(RoundPhase::Narrowing)
     }
 
     fn apply_handshake(&mut self, remote: &Handshake) {

@@ -33,7 +33,7 @@ enum Sequence {
     Arrival,
 }
 
-struct Author {
+struct WorkloadAuthor {
     key: SecretKey,
     clock_offset_us: i64,
     latitude: f64,
@@ -44,7 +44,7 @@ struct Author {
 /// give different records.
 pub struct Workload {
     seed: u64,
-    authors: Vec<OnceLock<Box<Author>>>,
+    authors: Vec<OnceLock<Box<WorkloadAuthor>>>,
 }
 
 impl Workload {
@@ -105,7 +105,7 @@ impl Workload {
         &self,
         record_index: u64,
         arrival: Timestamp,
-    ) -> (ChaCha8Rng, &Author, Timestamp) {
+    ) -> (ChaCha8Rng, &WorkloadAuthor, Timestamp) {
         let mut rng = self.create_rng(Sequence::Record, record_index);
         let author = self.get_author(draw_zipf_index(&mut rng, AUTHOR_COUNT));
         let mut timestamp = Timestamp(arrival.0.saturating_add(author.clock_offset_us));
@@ -118,10 +118,10 @@ impl Workload {
         (rng, author, timestamp)
     }
 
-    fn get_author(&self, author_index: usize) -> &Author {
+    fn get_author(&self, author_index: usize) -> &WorkloadAuthor {
         self.authors[author_index].get_or_init(|| {
             let mut rng = self.create_rng(Sequence::Author, author_index as u64);
-            Box::new(Author {
+            Box::new(WorkloadAuthor {
                 key: SecretKey::from_bytes(rng.random()),
                 clock_offset_us: rng.random_range(-MAX_CLOCK_OFFSET_US..=MAX_CLOCK_OFFSET_US),
                 latitude: rng.random_range(-55.0..70.0),
@@ -133,7 +133,7 @@ impl Workload {
     fn generate_observation(
         &self,
         rng: &mut ChaCha8Rng,
-        author: &Author,
+        author: &WorkloadAuthor,
         timestamp: Timestamp,
     ) -> String {
         let taxon_index = draw_zipf_index(rng, TAXON_COUNT);

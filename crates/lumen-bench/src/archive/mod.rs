@@ -28,7 +28,7 @@ const SEGMENT_COUNT: usize = 1 << u16::BITS;
 const SEGMENT_LENGTH: u64 = RING_LENGTH / SEGMENT_COUNT as u64;
 
 #[derive(clap::Args)]
-pub struct Arguments {
+pub struct GenerationArguments {
     /// The value of --archive-records of `machine`
     #[arg(long = "records")]
     pub record_count: u64,
@@ -41,7 +41,7 @@ pub struct Arguments {
 }
 
 /// Prints the ID, author, timestamp in microseconds and payload of each record, separated by tabs.
-pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+pub fn run_command(arguments: GenerationArguments) -> anyhow::Result<()> {
     let load_start = convert_unix_seconds(arguments.start_time.into());
     let archive = Archive::new(arguments.record_count, arguments.seed, load_start);
     let mut output = BufWriter::new(std::io::stdout().lock());
@@ -84,8 +84,8 @@ impl Archive {
     }
 
     /// Generates every record once, on the threads of the current pool.
-    pub fn build_catalog(&self) -> Catalog {
-        let mut catalog = Catalog {
+    pub fn build_catalog(&self) -> ArchiveCatalog {
+        let mut catalog = ArchiveCatalog {
             segment_indexes: Vec::with_capacity(self.record_count as usize),
             digests: SegmentDigests::default(),
         };
@@ -106,13 +106,13 @@ impl Archive {
 }
 
 /// Where the records of an archive lie on the ring.
-pub struct Catalog {
+pub struct ArchiveCatalog {
     /// By record index.
     segment_indexes: Vec<u16>,
     digests: SegmentDigests,
 }
 
-impl Catalog {
+impl ArchiveCatalog {
     /// The address segments in which `ids` are not exactly the archive's.
     pub fn iter_differing_segments(
         &self,

@@ -13,14 +13,14 @@ use rand::seq::IteratorRandom;
 use rayon::prelude::*;
 
 use super::read_only_directory::ReadOnlyDirectory;
-use super::{Archive, Catalog, SEGMENT_COUNT, SegmentDigests, get_segment};
+use super::{Archive, ArchiveCatalog, SEGMENT_COUNT, SegmentDigests, get_segment};
 
 const VERIFICATION_BATCH_RECORD_COUNT: usize = 2048;
 const APPEND_RECORD_COUNT: usize = 32 * VERIFICATION_BATCH_RECORD_COUNT;
 
 /// What an inspection needs to know.
 pub struct ExpectedRecords {
-    pub catalog: Catalog,
+    pub catalog: ArchiveCatalog,
     /// The records of the load. Any other record must belong to the archive.
     pub planned_ids: HashSet<IdPrefix>,
 }
@@ -34,7 +34,7 @@ fn open_store(directory: &Path) -> anyhow::Result<Store> {
 /// Returns the number of appended copies.
 pub fn fill_stores(
     archive: &Archive,
-    catalog: &Catalog,
+    catalog: &ArchiveCatalog,
     slices: &[(PathBuf, AddressRange)],
 ) -> anyhow::Result<usize> {
     let stores = slices.iter().map(|(directory, _)| open_store(directory));

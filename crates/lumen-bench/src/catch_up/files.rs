@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::ensure;
 use lumen_core::RecordId;
-use lumen_store::{ControlEntry, Frame, LogEntry, LogItem, parse_log_file};
+use lumen_store::{ControlEntry, LogEntry, LogFrame, LogItem, parse_log_file};
 use rayon::prelude::*;
 use rustix::fs::{Advice, fadvise};
 
@@ -87,7 +87,7 @@ pub fn list_logged_ids(directory: &Path) -> anyhow::Result<Vec<RecordId>> {
         let content = std::fs::read(directory.join(&name))?;
         let mut ids = Vec::new();
         for item in parse_log_file(&name, content.into()).unwrap_or_default() {
-            if let LogItem::Frame(Frame { entry, .. }) = item {
+            if let LogItem::Frame(LogFrame { entry, .. }) = item {
                 let is_deletion =
                     matches!(entry, LogEntry::Control(ControlEntry::Tombstones { .. }));
                 ensure!(

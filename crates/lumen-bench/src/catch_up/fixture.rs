@@ -17,11 +17,11 @@ use super::corpus::Corpus;
 use super::files::{
     copy_file, copy_files, evict_cached_pages, is_store_file, link_sealed_log_files,
 };
-use super::live_writer::{WriteHistory, Writer};
+use super::live_writer::{LiveWriter, WriteHistory};
 use super::pair::{load_store, open_store};
-use super::population::{MAX_HOST_COUNT, Member, Population, Templates};
-use super::{Arguments, Case};
-use crate::network::{HostKind, Network};
+use super::population::{MAX_HOST_COUNT, Population, PopulationMember, Templates};
+use super::{Case, CatchUpArguments};
+use crate::network::{HostKind, ShapedNetwork};
 
 pub const TIMEOUT: Duration = Duration::from_secs(300);
 /// Lets a peer store its contacts and its index snapshot before it is killed.
@@ -29,16 +29,16 @@ pub const SETTLING_TIME: Duration = Duration::from_secs(6);
 
 pub struct Fixture {
     _live_writes: JoinSet<()>,
-    pub sources: Vec<Member>,
-    pub returning_peers: Vec<Member>,
+    pub sources: Vec<PopulationMember>,
+    pub returning_peers: Vec<PopulationMember>,
     /// When each of them last stopped.
     pub stop_times: Vec<Option<Instant>>,
-    _bystanders: Vec<Member>,
+    _bystanders: Vec<PopulationMember>,
     /// The one source that churn currently keeps offline.
     pub offline_index: usize,
-    pub writer: Writer,
+    pub writer: LiveWriter,
     pub corpus: Corpus,
-    network: Option<Network>,
+    network: Option<ShapedNetwork>,
     has_warm_cache: bool,
     /// By the path of a measured binary, a copy that no other peer keeps in the page cache.
     binary_copies: BTreeMap<PathBuf, PathBuf>,
@@ -48,8 +48,8 @@ pub struct Fixture {
 
 impl Fixture {
     pub async fn build(
-        arguments: &Arguments,
-        mut network: Option<Network>,
+        arguments: &CatchUpArguments,
+        mut network: Option<ShapedNetwork>,
     ) -> anyhow::Result<Self> {
         let create_directory = |parent: &Path| {
             TempDir::with_prefix_in("lumen-bench-", parent)
@@ -89,7 +89,7 @@ impl Fixture {
         }
         let mut fixture = Self {
             _live_writes: JoinSet::new(),
-            writer: Writer::new(
+            writer: LiveWriter::new(
                 population.sources[0].process.client().clone(),
                 write_history,
             ),
@@ -154,7 +154,7 @@ impl Fixture {
         case: Case,
         binary: &Path,
     ) -> anyhow::Result<()> {
-        let Member { process, host, .. } = &mut self.returning_peers[peer_index];
+        let PopulationMember { process, host, .. } = &mut self.returning_peers[peer_index];
         if let Some(host) = host {
             host.change_address()?;
         }
@@ -205,7 +205,7 @@ impl Fixture {
 
 /// Fills a store with the corpus, and copies it at the point where each case's peer stopped.
 fn load_corpus(
-    arguments: &Arguments,
+    arguments: &CatchUpArguments,
     corpus: &Corpus,
     templates: &Templates,
     work_directory: &Path,

@@ -43,12 +43,12 @@ impl WriteHistory {
 
 /// Writes through one peer and records its writes.
 #[derive(Clone)]
-pub struct Writer {
+pub struct LiveWriter {
     client: Client,
     pub write_history: Arc<Mutex<WriteHistory>>,
 }
 
-impl Writer {
+impl LiveWriter {
     pub fn new(client: Client, write_history: WriteHistory) -> Self {
         Self {
             client,

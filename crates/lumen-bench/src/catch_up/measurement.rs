@@ -13,8 +13,8 @@ use serde::Serialize;
 
 use super::files::list_logged_ids;
 use super::fixture::{Fixture, TIMEOUT};
-use super::population::Member;
-use super::timeline::{Phase, Recorder};
+use super::population::PopulationMember;
+use super::timeline::{Recorder, TimelinePhase};
 use super::{Case, Disturbance};
 use crate::network::HostKind;
 use crate::process_usage::{read_anonymous_mib, read_cpu_seconds};
@@ -27,7 +27,7 @@ const SLOW_SOURCE_FACTOR: f64 = 20.0;
 
 /// The conditions of one catch-up.
 #[derive(Serialize)]
-pub struct Run {
+pub struct RunConditions {
     pub binary: PathBuf,
     pub case: Case,
     pub disturbance: Disturbance,
@@ -39,14 +39,14 @@ pub struct Run {
 #[derive(Serialize)]
 pub struct Measurement {
     #[serde(flatten)]
-    pub run: Run,
+    pub run: RunConditions,
     pub has_churn_event: bool,
     pub missing_record_count: u64,
     /// The size of the records that either side lacked.
     pub missing_bytes: u64,
     #[serde(flatten)]
-    pub cost: Cost,
-    pub phases: Vec<Phase>,
+    pub cost: CatchUpCost,
+    pub phases: Vec<TimelinePhase>,
     /// What the returning peer logged, which includes where its time went.
     pub log: String,
     #[serde(skip)]
@@ -55,7 +55,7 @@ pub struct Measurement {
 
 /// What the returning peer spent, summed over its processes.
 #[derive(Default, Serialize)]
-pub struct Cost {
+pub struct CatchUpCost {
     /// From process start until the slice is complete.
     pub seconds: f64,
     pub first_sync_message_seconds: Option<f64>,
@@ -69,7 +69,7 @@ pub struct Cost {
     pub duplicate_record_count: u64,
 }
 
-impl Cost {
+impl CatchUpCost {
     fn add_process(&mut self, pid: u32, status: &PeerStatus) -> anyhow::Result<()> {
         self.cpu_seconds += read_cpu_seconds(pid)?;
         self.wire_bytes += status.bytes_sent + status.bytes_received;
@@ -79,7 +79,10 @@ impl Cost {
     }
 }
 
-pub async fn measure_catch_up(fixture: &mut Fixture, run: Run) -> anyhow::Result<Measurement> {
+pub async fn measure_catch_up(
+    fixture: &mut Fixture,
+    run: RunConditions,
+) -> anyhow::Result<Measurement> {
     let (case, disturbance) = (run.case, run.disturbance);
     let mut peer_index = fixture.select_returning_peer(run.kind).await;
     let mut returning_indexes = peer_index..peer_index + 1;
@@ -119,7 +122,7 @@ pub async fn measure_catch_up(fixture: &mut Fixture, run: Run) -> anyhow::Result
         .get_log_path();
     std::fs::write(&log_path, "")?;
 
-    let Member { process, host, .. } = &mut fixture.returning_peers[peer_index];
+    let PopulationMember { process, host, .. } = &mut fixture.returning_peers[peer_index];
     let command_prefix = process.spec.command_prefix.clone();
     let pid_path = log_path.with_extension("pid");
     std::fs::write(&pid_path, "")?;
@@ -171,7 +174,7 @@ pub async fn measure_catch_up(fixture: &mut Fixture, run: Run) -> anyhow::Result
         fixture.returning_peers[index].remove_peer().await?;
         fixture.stop_times[index] = Some(tokio::time::Instant::now());
     }
-    for (index, Member { process, .. }) in fixture.sources.iter_mut().enumerate() {
+    for (index, PopulationMember { process, .. }) in fixture.sources.iter_mut().enumerate() {
         if index != fixture.offline_index {
             if !process.is_running() {
                 process.restart().await?;
@@ -199,8 +202,8 @@ async fn observe_catch_up(
     disturbance: Disturbance,
     recorder: &mut Recorder,
     halfway_count: u64,
-) -> anyhow::Result<(Cost, u64)> {
-    let (mut cost, started_at) = (Cost::default(), recorder.started_at);
+) -> anyhow::Result<(CatchUpCost, u64)> {
+    let (mut cost, started_at) = (CatchUpCost::default(), recorder.started_at);
     let mut pending_disturbance = Some(disturbance);
     let sources = &mut fixture.sources[1..];
     let peer = &mut fixture.returning_peers[peer_index].process;
@@ -269,10 +272,10 @@ async fn wait_for_replication(
     Ok(())
 }
 
-async fn read_bytes_sent(sources: &[Member]) -> anyhow::Result<Vec<u64>> {
-    let read = async |Member {
+async fn read_bytes_sent(sources: &[PopulationMember]) -> anyhow::Result<Vec<u64>> {
+    let read = async |PopulationMember {
                           process: source, ..
-                      }: &Member| {
+                      }: &PopulationMember| {
         Ok(if source.is_running() {
             source.client().get_status().await?.bytes_sent
         } else {

@@ -19,7 +19,7 @@ use serde::Serialize;
 
 use self::corpus::CorpusArguments;
 use self::fixture::Fixture;
-use crate::network::{HostKind, Network, NetworkArguments};
+use crate::network::{HostKind, NetworkArguments, ShapedNetwork};
 use crate::roofline;
 
 /// What the returning peer lacks. Each case also lacks the records of the cases before it.
@@ -61,7 +61,7 @@ enum Disturbance {
 }
 
 #[derive(clap::Args)]
-pub struct Arguments {
+pub struct CatchUpArguments {
     /// The `lumen` binary to measure
     #[arg(long, default_value_os_t = crate::get_default_binary())]
     binary: PathBuf,
@@ -121,8 +121,8 @@ pub struct Arguments {
     network: NetworkArguments,
 }
 
-pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let start_network = || Network::start_on_one_machine(population::MAX_HOST_COUNT);
+pub fn run_command(arguments: CatchUpArguments) -> anyhow::Result<()> {
+    let start_network = || ShapedNetwork::start_on_one_machine(population::MAX_HOST_COUNT);
     let network = (!arguments.is_unshaped).then(start_network).transpose()?;
     run_until_interrupted(run_cases(&arguments, network))
 }
@@ -139,8 +139,11 @@ fn run_until_interrupted(
     })
 }
 
-async fn run_cases(arguments: &Arguments, network: Option<Network>) -> anyhow::Result<()> {
-    let mut report = report::Report::create(arguments.output.as_deref())?;
+async fn run_cases(
+    arguments: &CatchUpArguments,
+    network: Option<ShapedNetwork>,
+) -> anyhow::Result<()> {
+    let mut report = report::CatchUpReport::create(arguments.output.as_deref())?;
     let mut fixture = Fixture::build(arguments, network).await?;
     let idle_write_latencies = fixture.writer.take_latencies_ms();
     for &case in &arguments.cases {
@@ -157,7 +160,7 @@ async fn run_cases(arguments: &Arguments, network: Option<Network>) -> anyhow::R
                     for binary in
                         std::iter::once(&arguments.binary).chain(&arguments.compared_binaries)
                     {
-                        let run = measurement::Run {
+                        let run = measurement::RunConditions {
                             binary: binary.clone(),
                             case,
                             disturbance,

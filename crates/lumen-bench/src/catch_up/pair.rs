@@ -21,7 +21,7 @@ use crate::process_usage::read_anonymous_mib;
 const LOAD_BATCH_RECORD_COUNT: u64 = 1 << 16;
 
 #[derive(clap::Args)]
-pub struct Arguments {
+pub struct PairArguments {
     /// The `lumen` binary to measure
     #[arg(long, default_value_os_t = crate::get_default_binary())]
     binary: PathBuf,
@@ -42,11 +42,11 @@ pub struct Arguments {
     corpus: CorpusArguments,
 }
 
-pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+pub fn run_command(arguments: PairArguments) -> anyhow::Result<()> {
     super::run_until_interrupted(run_cases(arguments))
 }
 
-async fn run_cases(mut arguments: Arguments) -> anyhow::Result<()> {
+async fn run_cases(mut arguments: PairArguments) -> anyhow::Result<()> {
     let directory = TempDir::with_prefix_in("lumen-bench-", &arguments.work_directory)?;
     let template = directory.path().join("template");
     let spec = ClusterSpec {

@@ -2,7 +2,7 @@
 
 use super::measurement::Measurement;
 use super::report::get_name;
-use super::timeline::{ACTIVITY_NAMES, PHASES, Phase};
+use super::timeline::{ACTIVITY_NAMES, PHASES, TimelinePhase};
 use crate::statistics::compute_quantile;
 
 /// No protocol needs fewer: the referral, the view, the fingerprints, and the records with the votes.
@@ -65,8 +65,14 @@ fn print_heading(runs: &[&Measurement]) {
 }
 
 /// Table cells: the mean duration of `phases` per run, and the share of each activity.
-fn format_shares<'a>(phases: impl Iterator<Item = &'a Phase> + Clone, run_count: usize) -> String {
-    let total_seconds: f64 = phases.clone().map(Phase::get_duration_seconds).sum();
+fn format_shares<'a>(
+    phases: impl Iterator<Item = &'a TimelinePhase> + Clone,
+    run_count: usize,
+) -> String {
+    let total_seconds: f64 = phases
+        .clone()
+        .map(TimelinePhase::get_duration_seconds)
+        .sum();
     let shares = (0..ACTIVITY_NAMES.len()).map(|index| {
         let seconds: f64 = phases.clone().map(|it| it.activity_seconds[index]).sum();
         format!("{:.0}", 100.0 * seconds / total_seconds.max(f64::EPSILON))

@@ -18,10 +18,10 @@ use lumen_store::{OsFileSystem, StateFiles};
 use rustix::thread::{CpuSet, sched_getaffinity};
 use tokio::time::sleep;
 
-use super::Arguments;
+use super::CatchUpArguments;
 use super::files::{copy_files, is_store_file, replace_store};
 use super::fixture::{SETTLING_TIME, TIMEOUT, get_state_template};
-use crate::network::{Host, HostKind, Network};
+use crate::network::{Host, HostKind, ShapedNetwork};
 
 pub const MAX_HOST_COUNT: usize = 256;
 /// One in this many of the peers that a returning peer remembers is still online.
@@ -46,7 +46,7 @@ const RETURNING_SEGMENT_INDEXES: [u64; 2] = [30, 1];
 const CLOCK_OPTION: &str = "--clock-offset-ms=";
 
 /// A peer process and its host, which it lacks on loopback.
-pub struct Member {
+pub struct PopulationMember {
     pub process: PeerProcess,
     pub host: Option<Host>,
     /// In a home network.
@@ -62,14 +62,14 @@ pub struct Templates {
 
 pub struct Population {
     /// One more than are online at any time.
-    pub sources: Vec<Member>,
+    pub sources: Vec<PopulationMember>,
     /// Stopped. The first have [`ALL_KINDS`].
-    pub returning_peers: Vec<Member>,
-    pub bystanders: Vec<Member>,
+    pub returning_peers: Vec<PopulationMember>,
+    pub bystanders: Vec<PopulationMember>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Role {
+enum MemberRole {
     Source,
     Bystander,
     /// A bystander that the returning peers remember, and that does not know their part of the ring.
@@ -87,8 +87,8 @@ impl Population {
     /// The contact in the ticket is gone, and so is every public source. The remembered peers that
     /// answer directly are thus the public survivors, which have to refer the returning peer.
     pub async fn build(
-        arguments: &Arguments,
-        network: Option<&Network>,
+        arguments: &CatchUpArguments,
+        network: Option<&ShapedNetwork>,
         directory: &Path,
         templates: &Templates,
     ) -> anyhow::Result<Self> {
@@ -97,9 +97,9 @@ impl Population {
         let [surviving_source_count, survivor_count] =
             [source_count, bystander_count].map(|count| count.div_ceil(SURVIVOR_PERIOD));
         let mut builder = Builder::new(arguments, network, directory, &templates.week_old_store)?;
-        let founder = (builder.start_members([(Role::Source, HostKind::Public)])).await?;
+        let founder = (builder.start_members([(MemberRole::Source, HostKind::Public)])).await?;
         builder.ticket = Some(founder[0].process.client().create_ticket().await?.parse()?);
-        let mut roles = builder.draw_roles(Role::Source, source_count - 1);
+        let mut roles = builder.draw_roles(MemberRole::Source, source_count - 1);
         for (_, kind) in &mut roles[..surviving_source_count] {
             if *kind == HostKind::Public {
                 *kind = HostKind::PortRestricted;
@@ -107,18 +107,18 @@ impl Population {
         }
         let mut sources = builder.start_members(roles).await?;
         sources.extend(founder);
-        let mut roles = builder.draw_roles(Role::Survivor, survivor_count);
+        let mut roles = builder.draw_roles(MemberRole::Survivor, survivor_count);
         for (_, kind) in roles.iter_mut().take(PUBLIC_SURVIVOR_COUNT) {
             *kind = HostKind::Public;
         }
-        roles.extend(builder.draw_roles(Role::Bystander, bystander_count - survivor_count));
+        roles.extend(builder.draw_roles(MemberRole::Bystander, bystander_count - survivor_count));
         let mut bystanders = builder.start_members(roles).await?;
         let further_kinds = (1..).map(|index| match &arguments.kinds[..] {
             [] => HostKind::from_index(index),
             kinds => kinds[index % kinds.len()],
         });
         let kinds = (ALL_KINDS.into_iter().chain(further_kinds)).take(RETURNING_PEER_COUNT);
-        let roles = kinds.map(|kind| (Role::Returning, kind));
+        let roles = kinds.map(|kind| (MemberRole::Returning, kind));
         let mut returning_peers = builder.start_members(roles).await?;
         wait_for_neighbors(sources.iter().chain(&returning_peers), &bystanders).await?;
         eprintln!("the network of a week ago is ready");
@@ -147,12 +147,12 @@ impl Population {
                 host.change_address()?;
             }
         }
-        for Member { process, .. } in &sources {
+        for PopulationMember { process, .. } in &sources {
             replace_store(&templates.current_store, &process.spec.data_directory)?;
         }
         let members = sources.iter_mut().chain(&mut bystanders);
         try_join_all(members.map(|member| member.process.restart())).await?;
-        for Member { process, .. } in &sources {
+        for PopulationMember { process, .. } in &sources {
             process.wait_until_complete(TIMEOUT).await?;
         }
         eprintln!("a week has passed");
@@ -166,22 +166,22 @@ impl Population {
         );
         // Each source is a voter of most ranges, and has to hand its votes over before the next one stops.
         for (role, members, surviving_count, concurrent_count) in [
-            (Role::Source, &mut sources, surviving_source_count, 1),
-            (Role::Bystander, &mut bystanders, survivor_count, 8),
+            (MemberRole::Source, &mut sources, surviving_source_count, 1),
+            (MemberRole::Bystander, &mut bystanders, survivor_count, 8),
         ] {
             let mut departing = members.split_off(surviving_count);
             let mut roles = builder.draw_roles(role, departing.len());
-            let bystander_roles = roles.iter_mut().filter(|it| it.0 == Role::Bystander);
+            let bystander_roles = roles.iter_mut().filter(|it| it.0 == MemberRole::Bystander);
             for (role, segment_index) in bystander_roles.zip(RETURNING_SEGMENT_INDEXES) {
-                *role = (Role::Neighbor(segment_index), HostKind::Public);
+                *role = (MemberRole::Neighbor(segment_index), HostKind::Public);
             }
             members.extend(builder.start_members(roles).await?);
             for departing in departing.chunks_mut(concurrent_count) {
-                try_join_all(departing.iter_mut().map(Member::remove_peer)).await?;
+                try_join_all(departing.iter_mut().map(PopulationMember::remove_peer)).await?;
             }
         }
         // A week's departures took a minute, so nearly all routes of the survivors are outdated.
-        for Member { process, .. } in bystanders.iter_mut().take(PUBLIC_SURVIVOR_COUNT) {
+        for PopulationMember { process, .. } in bystanders.iter_mut().take(PUBLIC_SURVIVOR_COUNT) {
             process.terminate().await?;
             process.restart().await?;
         }
@@ -196,7 +196,7 @@ impl Population {
     }
 }
 
-impl Member {
+impl PopulationMember {
     /// Adds a week to the clock of the next start.
     fn advance_clock(&mut self) {
         for argument in &mut self.process.spec.extra_arguments {
@@ -214,11 +214,11 @@ impl Member {
     }
 }
 
-async fn print_members(title: &str, members: &[Member]) -> anyhow::Result<()> {
+async fn print_members(title: &str, members: &[PopulationMember]) -> anyhow::Result<()> {
     let hosts = members.iter().filter_map(|member| member.host.as_ref());
     let kinds = Vec::from_iter(hosts.map(|host| host.kind));
     let (mut problem_codes, mut neighbor_counts) = (BTreeSet::new(), Vec::new());
-    for Member { process, .. } in members {
+    for PopulationMember { process, .. } in members {
         let status = process.client().get_status().await?;
         neighbor_counts.push(status.neighbor_count);
         problem_codes.extend(status.problems.into_iter().map(|problem| problem.code));
@@ -232,11 +232,11 @@ async fn print_members(title: &str, members: &[Member]) -> anyhow::Result<()> {
 /// Waits until each of `members` is complete, has the others and `bystanders` as its neighbors, and
 /// has stored them.
 async fn wait_for_neighbors(
-    members: impl Iterator<Item = &Member> + Clone,
-    bystanders: &[Member],
+    members: impl Iterator<Item = &PopulationMember> + Clone,
+    bystanders: &[PopulationMember],
 ) -> anyhow::Result<()> {
     let neighbor_count = members.clone().count() + bystanders.len() - 1;
-    for Member { process, .. } in members {
+    for PopulationMember { process, .. } in members {
         let ready = process.wait_for_status(TIMEOUT, |status| {
             status.state == ChunkState::Complete && status.neighbor_count >= neighbor_count
         });
@@ -257,8 +257,8 @@ fn write_peer_key(data_directory: &Path, segment_index: u64) -> anyhow::Result<(
 }
 
 struct Builder<'a> {
-    arguments: &'a Arguments,
-    network: Option<&'a Network>,
+    arguments: &'a CatchUpArguments,
+    network: Option<&'a ShapedNetwork>,
     spec: ClusterSpec,
     store_template: &'a Path,
     is_week_ago: bool,
@@ -273,8 +273,8 @@ struct Builder<'a> {
 
 impl<'a> Builder<'a> {
     fn new(
-        arguments: &'a Arguments,
-        network: Option<&'a Network>,
+        arguments: &'a CatchUpArguments,
+        network: Option<&'a ShapedNetwork>,
         directory: &Path,
         store_template: &'a Path,
     ) -> anyhow::Result<Self> {
@@ -304,7 +304,7 @@ impl<'a> Builder<'a> {
     }
 
     /// Returns `count` peers with the kinds of a home network.
-    fn draw_roles(&mut self, role: Role, count: usize) -> Vec<(Role, HostKind)> {
+    fn draw_roles(&mut self, role: MemberRole, count: usize) -> Vec<(MemberRole, HostKind)> {
         let kinds = (self.kind_index..self.kind_index + count).map(HostKind::from_index);
         self.kind_index += count;
         kinds.map(|kind| (role, kind)).collect()
@@ -313,8 +313,8 @@ impl<'a> Builder<'a> {
     /// Starts a peer for each of `roles`, and waits until each is complete.
     async fn start_members(
         &mut self,
-        roles: impl IntoIterator<Item = (Role, HostKind)>,
-    ) -> anyhow::Result<Vec<Member>> {
+        roles: impl IntoIterator<Item = (MemberRole, HostKind)>,
+    ) -> anyhow::Result<Vec<PopulationMember>> {
         let mut members = Vec::new();
         for roles in Vec::from_iter(roles).chunks(CONCURRENT_JOIN_COUNT) {
             let hosts = roles
@@ -324,7 +324,7 @@ impl<'a> Builder<'a> {
             let processes = start_peers(specs).await?.into_iter();
             for ((process, host), &(_, kind)) in processes.zip(hosts).zip(roles) {
                 process.wait_until_complete(TIMEOUT).await?;
-                members.push(Member {
+                members.push(PopulationMember {
                     process,
                     host,
                     kind,
@@ -336,22 +336,22 @@ impl<'a> Builder<'a> {
 
     fn create_host(
         &mut self,
-        role: Role,
+        role: MemberRole,
         kind: HostKind,
     ) -> anyhow::Result<(PeerSpec, Option<Host>)> {
         let index = self.next_host_index;
         self.next_host_index += 1;
         // Three peers in seven have no offset, so network time stays near the writer's clock.
         let clock_offset_ms = match role {
-            Role::Returning => [240_000, -240_000][index % 2],
+            MemberRole::Returning => [240_000, -240_000][index % 2],
             _ => [0, 0, 0, 240_000, -240_000, 120_000, -120_000][index % 7],
         };
         let clock_offset_ms =
             clock_offset_ms - WEEK.as_millis() as i64 * i64::from(self.is_week_ago);
-        let is_holder = matches!(role, Role::Source | Role::Returning);
+        let is_holder = matches!(role, MemberRole::Source | MemberRole::Returning);
         let disk_quota = if is_holder { "1TB" } else { "1MB" };
         let replication = match role {
-            Role::Survivor => NetworkChoice::MIN_REPLICATION,
+            MemberRole::Survivor => NetworkChoice::MIN_REPLICATION,
             _ => self.spec.replication,
         };
         let ticket = self.ticket.clone().map(|ticket| Ticket {
@@ -374,14 +374,16 @@ impl<'a> Builder<'a> {
         // peers, so that a survivor's view ends before it reaches them.
         let offset = index as u64 / 2 * 4 % 15;
         let segment_index = match role {
-            Role::Returning => RETURNING_SEGMENT_INDEXES[usize::from(kind != HostKind::Public)],
-            Role::Neighbor(segment_index) => segment_index,
-            Role::Source | Role::Bystander => [1 + offset, 31 - offset][index % 2],
-            Role::Survivor => 16,
+            MemberRole::Returning => {
+                RETURNING_SEGMENT_INDEXES[usize::from(kind != HostKind::Public)]
+            }
+            MemberRole::Neighbor(segment_index) => segment_index,
+            MemberRole::Source | MemberRole::Bystander => [1 + offset, 31 - offset][index % 2],
+            MemberRole::Survivor => 16,
         };
         write_peer_key(&spec.data_directory, segment_index)?;
         let cores = match role {
-            Role::Returning => &self.returning_cores,
+            MemberRole::Returning => &self.returning_cores,
             _ => &self.other_cores,
         };
         if !cores.is_empty() {

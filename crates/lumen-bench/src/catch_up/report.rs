@@ -14,12 +14,12 @@ const MIN_RUNS_FOR_P99: usize = 300;
 /// A run is an outlier if it takes this many times the median of its case.
 const OUTLIER_FACTOR: f64 = 1.5;
 
-pub struct Report {
+pub struct CatchUpReport {
     output: Option<File>,
     measurements: Vec<Measurement>,
 }
 
-impl Report {
+impl CatchUpReport {
     pub fn create(output_path: Option<&Path>) -> anyhow::Result<Self> {
         Ok(Self {
             output: output_path.map(File::create).transpose()?,

@@ -27,7 +27,7 @@ pub const PHASES: [(&str, &str); 7] = [
 
 /// What a peer does at an instant. The first variant that applies counts.
 #[derive(Clone, Copy)]
-enum Activity {
+enum TimelineActivity {
     /// Its uplink or downlink carries a packet.
     Link,
     /// A thread runs or waits for a core.
@@ -41,7 +41,7 @@ enum Activity {
 pub const ACTIVITY_NAMES: [&str; 4] = ["link", "computing", "disk", "waiting"];
 
 #[derive(Default, Serialize)]
-pub struct Phase {
+pub struct TimelinePhase {
     pub name: &'static str,
     /// Since the start of the process.
     pub end_seconds: f64,
@@ -49,14 +49,14 @@ pub struct Phase {
     pub activity_seconds: [f64; ACTIVITY_NAMES.len()],
 }
 
-impl Phase {
+impl TimelinePhase {
     pub fn get_duration_seconds(&self) -> f64 {
         self.activity_seconds.iter().sum()
     }
 }
 
 /// The counters of one status response.
-struct Progress {
+struct StatusCounters {
     seconds: f64,
     neighbor_count: usize,
     discovery_bytes: u64,
@@ -66,10 +66,10 @@ struct Progress {
 
 pub struct Recorder {
     pub started_at: Instant,
-    progress: Vec<Progress>,
+    progress: Vec<StatusCounters>,
     /// Dropping it stops `sampler`.
     stop_sender: mpsc::Sender<()>,
-    sampler: JoinHandle<Vec<(f64, Activity)>>,
+    sampler: JoinHandle<Vec<(f64, TimelineActivity)>>,
 }
 
 impl Recorder {
@@ -79,15 +79,15 @@ impl Recorder {
         let (started_at, read_link) = (Instant::now(), host.map(Host::create_link_reader));
         let sample_activity = move || {
             if (read_link.as_ref().map(|read_link| read_link())).is_some_and(|it| it.is_busy()) {
-                return Activity::Link;
+                return TimelineActivity::Link;
             }
             let pid = std::fs::read_to_string(&pid_path).unwrap_or_default();
             match pid.trim().parse().map(read_thread_states) {
-                Ok(states) if states.contains(&'R') => Activity::Computing,
-                Ok(states) if states.contains(&'D') => Activity::Disk,
-                Ok(_) => Activity::Waiting,
+                Ok(states) if states.contains(&'R') => TimelineActivity::Computing,
+                Ok(states) if states.contains(&'D') => TimelineActivity::Disk,
+                Ok(_) => TimelineActivity::Waiting,
                 // The process is being spawned.
-                Err(_) => Activity::Computing,
+                Err(_) => TimelineActivity::Computing,
             }
         };
         let sampler = std::thread::spawn(move || {
@@ -106,7 +106,7 @@ impl Recorder {
     }
 
     pub fn add_status(&mut self, seconds: f64, status: &PeerStatus) {
-        self.progress.push(Progress {
+        self.progress.push(StatusCounters {
             seconds,
             neighbor_count: status.neighbor_count,
             discovery_bytes: status.sync.discovery_bytes,
@@ -116,7 +116,7 @@ impl Recorder {
     }
 
     /// Returns one entry for each of [`PHASES`]. The latest status must be the first complete one.
-    pub fn finish_recording(self, expected_record_count: u64) -> Vec<Phase> {
+    pub fn finish_recording(self, expected_record_count: u64) -> Vec<TimelinePhase> {
         drop(self.stop_sender);
         let samples = self.sampler.join().expect("the sampler does not panic");
         let end_times = find_end_times(&self.progress, expected_record_count);
@@ -124,9 +124,9 @@ impl Recorder {
     }
 }
 
-fn find_end_times(progress: &[Progress], expected_record_count: u64) -> [f64; PHASES.len()] {
+fn find_end_times(progress: &[StatusCounters], expected_record_count: u64) -> [f64; PHASES.len()] {
     let last = progress.last().expect("a complete status was added");
-    let find_first = |is_reached: &dyn Fn(&Progress) -> bool| {
+    let find_first = |is_reached: &dyn Fn(&StatusCounters) -> bool| {
         progress.iter().find(|it| is_reached(it)).unwrap_or(last)
     };
     let durable = find_first(&|it| it.record_count >= expected_record_count);
@@ -147,15 +147,21 @@ fn find_end_times(progress: &[Progress], expected_record_count: u64) -> [f64; PH
 }
 
 /// Each sample stands for the time since the previous one.
-fn divide_samples(end_times: [f64; PHASES.len()], samples: &[(f64, Activity)]) -> Vec<Phase> {
+fn divide_samples(
+    end_times: [f64; PHASES.len()],
+    samples: &[(f64, TimelineActivity)],
+) -> Vec<TimelinePhase> {
     let mut start_seconds = 0.0;
     let create_phase = |((name, _), end_seconds): ((&'static str, _), f64)| {
-        let mut phase = Phase {
+        let mut phase = TimelinePhase {
             name,
             end_seconds,
-            ..Phase::default()
+            ..TimelinePhase::default()
         };
-        for &(seconds, activity) in samples.iter().chain([&(f64::MAX, Activity::Waiting)]) {
+        for &(seconds, activity) in samples
+            .iter()
+            .chain([&(f64::MAX, TimelineActivity::Waiting)])
+        {
             let seconds = seconds.clamp(start_seconds, end_seconds);
             phase.activity_seconds[activity as usize] += seconds - start_seconds;
             start_seconds = seconds;
@@ -170,9 +176,9 @@ fn divide_samples(end_times: [f64; PHASES.len()], samples: &[(f64, Activity)]) -
 #[test]
 fn samples_are_divided_at_the_ends_of_phases() {
     let samples = [
-        (2.0, Activity::Disk),
-        (3.0, Activity::Computing),
-        (8.0, Activity::Link),
+        (2.0, TimelineActivity::Disk),
+        (3.0, TimelineActivity::Computing),
+        (8.0, TimelineActivity::Link),
     ];
     let phases = divide_samples([1.0, 4.0, 4.0, 4.0, 7.0, 7.0, 9.0], &samples);
     assert_eq!(

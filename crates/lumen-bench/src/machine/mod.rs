@@ -28,7 +28,9 @@ use lumen_sim::checker::{DiskInspector, Observation};
 use self::loading::{ArchiveArguments, Loader};
 use self::schedule::Schedule;
 use crate::history::{Entry, History, SyncUsage, Usage};
-use crate::network::{AddressPlan, MAX_RELAY_COUNT, Network, NetworkArguments, Tunnel, namespace};
+use crate::network::{
+    AddressPlan, MAX_RELAY_COUNT, NetworkArguments, ShapedNetwork, Tunnel, namespace,
+};
 use crate::plan::{Plan, RecordGenerator, format_machine_name, get_true_time, sleep_until};
 use crate::summary::write_summary;
 
@@ -136,7 +138,7 @@ fn resolve_address(text: &str) -> anyhow::Result<SocketAddr> {
 struct Machine {
     arguments: Arguments,
     /// `None` with `--listen`.
-    network: Option<Network>,
+    network: Option<ShapedNetwork>,
     generator: RecordGenerator,
     /// `None` without an archive.
     loader: Option<Loader>,
@@ -186,7 +188,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 /// Starts this machine's part of the emulated network. The relays run on machine 0.
-fn start_network(arguments: &Arguments) -> anyhow::Result<Option<Network>> {
+fn start_network(arguments: &Arguments) -> anyhow::Result<Option<ShapedNetwork>> {
     if arguments.listen.is_some() {
         return Ok(None);
     }
@@ -208,7 +210,7 @@ fn start_network(arguments: &Arguments) -> anyhow::Result<Option<Network>> {
     );
     let peer_count = usize::from(arguments.peer_count);
     let plan = AddressPlan::new(machine_index, machine_count, peer_count + MAX_RELAY_COUNT)?;
-    let mut network = Network::start(plan, Some(tunnel))?;
+    let mut network = ShapedNetwork::start(plan, Some(tunnel))?;
     if machine_index == 0 {
         let host_indexes = peer_count..peer_count + usize::from(arguments.network.relay_count);
         network.start_relays(host_indexes, &arguments.binary, &arguments.data_directory)?;
@@ -218,7 +220,7 @@ fn start_network(arguments: &Arguments) -> anyhow::Result<Option<Network>> {
 
 impl Machine {
     /// Opens the history. After a crash, records that its online peers went offline at its end.
-    fn open(arguments: Arguments, network: Option<Network>) -> anyhow::Result<Self> {
+    fn open(arguments: Arguments, network: Option<ShapedNetwork>) -> anyhow::Result<Self> {
         let (mut online_ids, mut unresolved_writes) = (BTreeSet::new(), BTreeMap::new());
         let (mut restart_count, mut last_time) = (0, Timestamp::MIN);
         let history = History::open(&arguments.history_directory, |time, entry| {

@@ -13,10 +13,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use lumen::cluster::PeerSpec;
 use lumen_sim::{HostKind, MAPPING_TIMEOUT};
 
-use super::Network;
+use super::ShapedNetwork;
 use super::addresses::AddressPlan;
 use super::namespace::{Namespace, run_script};
-use super::shaper::{Link, MTU, Shaper};
+use super::shaper::{HostLink, MTU, Shaper};
 
 /// The port of the operator guide.
 const PUBLIC_PORT: u16 = 4711;
@@ -34,7 +34,7 @@ pub struct Host {
 
 impl Host {
     pub(super) fn create(
-        network: &Network,
+        network: &ShapedNetwork,
         index: usize,
         kind: HostKind,
         generation: usize,
@@ -67,7 +67,7 @@ impl Host {
             ))?;
             Ok(device)
         })?;
-        let link = Link::new(host.get_public_address(), kind == HostKind::NoUdp);
+        let link = HostLink::new(host.get_public_address(), kind == HostKind::NoUdp);
         host.shaper.add_host(index, link, device);
         host.configure_addresses()?;
         Ok(host)
@@ -105,12 +105,12 @@ impl Host {
     }
 
     /// Reads or changes the host's link.
-    pub fn with_link<T>(&self, access: impl FnOnce(&mut Link) -> T) -> T {
+    pub fn with_link<T>(&self, access: impl FnOnce(&mut HostLink) -> T) -> T {
         self.shaper.with_link(self.index, access)
     }
 
     /// Returns a function that reads the host's link from any thread.
-    pub fn create_link_reader(&self) -> impl Fn() -> Link + Send + use<> {
+    pub fn create_link_reader(&self) -> impl Fn() -> HostLink + Send + use<> {
         let (shaper, index) = (self.shaper.clone(), self.index);
         move || shaper.with_link(index, |link| *link)
     }

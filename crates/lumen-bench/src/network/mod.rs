@@ -53,15 +53,15 @@ impl NetworkArguments {
     }
 }
 
-pub struct Network {
+pub struct ShapedNetwork {
     /// Has the other end of each host's API link.
     namespace: Namespace,
     plan: AddressPlan,
     shaper: Arc<Shaper>,
-    relays: Vec<Relay>,
+    relays: Vec<RelayProcess>,
 }
 
-impl Network {
+impl ShapedNetwork {
     /// Moves the calling thread, and the threads that it starts later, to a namespace from which only
     /// the hosts' APIs are reachable. Call [`namespace::acquire_root`] first.
     pub fn start(plan: AddressPlan, tunnel: Option<Tunnel>) -> anyhow::Result<Self> {
@@ -115,26 +115,27 @@ impl Network {
                 link.downlink.bits_per_second = RELAY_BITS_PER_SECOND;
             });
             let directory = directory.join(format!("relay-{index}"));
-            self.relays.push(Relay::start(host, binary, &directory)?);
+            self.relays
+                .push(RelayProcess::start(host, binary, &directory)?);
         }
         Ok(())
     }
 
     /// The options of `lumen run` that name the relays.
     pub fn list_relay_options(&self) -> Vec<String> {
-        let format_option = |relay: &Relay| format!("--relay={}", relay.url);
+        let format_option = |relay: &RelayProcess| format!("--relay={}", relay.url);
         self.relays.iter().map(format_option).collect()
     }
 }
 
 /// A `lumen relay` process, which is killed when this is dropped or its thread ends.
-struct Relay {
+struct RelayProcess {
     process: Child,
     url: String,
     _host: Host,
 }
 
-impl Relay {
+impl RelayProcess {
     fn start(host: Host, binary: &Path, directory: &Path) -> anyhow::Result<Self> {
         std::fs::create_dir_all(directory)?;
         let mut process = Command::new("setpriv")
@@ -164,7 +165,7 @@ impl Relay {
     }
 }
 
-impl Drop for Relay {
+impl Drop for RelayProcess {
     fn drop(&mut self) {
         let _ = self.process.kill();
         let _ = self.process.wait();

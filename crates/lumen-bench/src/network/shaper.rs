@@ -55,7 +55,7 @@ impl Queue {
         }
     }
 
-    fn count_packet(&mut self, header: &Header) {
+    fn count_packet(&mut self, header: &Ipv4Header) {
         self.offered_bytes += header.payload_bytes as u64;
         self.offered_packet_count += 1;
     }
@@ -74,7 +74,7 @@ impl Queue {
 
 /// A host's link: by default 20 Mbit/s up, 100 Mbit/s down and no random loss.
 #[derive(Clone, Copy)]
-pub struct Link {
+pub struct HostLink {
     pub uplink: Queue,
     pub downlink: Queue,
     /// The probability of losing a packet, in each direction.
@@ -85,7 +85,7 @@ pub struct Link {
     pub(super) is_udp_blocked: bool,
 }
 
-impl Link {
+impl HostLink {
     /// Whether a packet is being transmitted in either direction.
     pub fn is_busy(&self) -> bool {
         self.uplink.idle_at.max(self.downlink.idle_at) > Instant::now()
@@ -104,14 +104,14 @@ impl Link {
 
 /// The fields of an IPv4 packet that the shaper uses.
 #[derive(Clone, Copy)]
-struct Header {
+struct Ipv4Header {
     source: Ipv4Addr,
     destination: Ipv4Addr,
     is_udp: bool,
     payload_bytes: usize,
 }
 
-impl Header {
+impl Ipv4Header {
     fn parse_packet(packet: &[u8]) -> Option<Self> {
         let fixed: &[u8; 20] = packet.first_chunk().filter(|bytes| bytes[0] >> 4 == 4)?;
         let segment = packet.get(usize::from(fixed[0] & 15) * 4..)?;
@@ -129,13 +129,13 @@ impl Header {
 }
 
 enum NextHop {
-    Downlink(Header),
+    Downlink(Ipv4Header),
     Device(Arc<SyncDevice>),
 }
 
-struct State {
+struct ShaperState {
     /// By host index.
-    hosts: BTreeMap<usize, (Link, Arc<SyncDevice>)>,
+    hosts: BTreeMap<usize, (HostLink, Arc<SyncDevice>)>,
     /// By due time and sequence number.
     packets: BTreeMap<(Instant, u64), (Vec<u8>, NextHop)>,
     next_sequence_number: u64,
@@ -149,7 +149,7 @@ struct State {
 pub(super) struct Shaper {
     plan: AddressPlan,
     tunnel: Option<Tunnel>,
-    state: Mutex<State>,
+    state: Mutex<ShaperState>,
     packet_added: Condvar,
 }
 
@@ -158,7 +158,7 @@ impl Shaper {
         let shaper = Arc::new(Self {
             plan,
             tunnel,
-            state: Mutex::new(State {
+            state: Mutex::new(ShaperState {
                 hosts: BTreeMap::new(),
                 packets: BTreeMap::new(),
                 next_sequence_number: 0,
@@ -176,7 +176,7 @@ impl Shaper {
         shaper
     }
 
-    pub fn add_host(self: &Arc<Self>, host_index: usize, link: Link, device: SyncDevice) {
+    pub fn add_host(self: &Arc<Self>, host_index: usize, link: HostLink, device: SyncDevice) {
         let device = Arc::new(device);
         let host = (link, device.clone());
         self.state.lock().hosts.insert(host_index, host);
@@ -185,7 +185,7 @@ impl Shaper {
         });
     }
 
-    pub fn with_link<T>(&self, host_index: usize, access: impl FnOnce(&mut Link) -> T) -> T {
+    pub fn with_link<T>(&self, host_index: usize, access: impl FnOnce(&mut HostLink) -> T) -> T {
         let mut state = self.state.lock();
         let (link, _) = state.hosts.get_mut(&host_index).expect("the host exists");
         access(link)
@@ -217,7 +217,7 @@ impl Shaper {
         let mut buffer = [0; MTU];
         while let Ok(length) = device.recv(&mut buffer) {
             let packet = &mut buffer[..length];
-            let Some(header) = Header::parse_packet(packet) else {
+            let Some(header) = Ipv4Header::parse_packet(packet) else {
                 continue;
             };
             if header.is_udp {
@@ -247,7 +247,13 @@ impl Shaper {
     }
 
     /// Passes on a packet that reaches the downlink of its destination at `due_at`.
-    fn route_packet(&self, state: &mut State, due_at: Instant, packet: &[u8], header: Header) {
+    fn route_packet(
+        &self,
+        state: &mut ShaperState,
+        due_at: Instant,
+        packet: &[u8],
+        header: Ipv4Header,
+    ) {
         let find_machine = |address| self.plan.find_host(address).map(|(index, _)| index);
         let own_index = self.plan.machine_index;
         match (&self.tunnel, find_machine(header.destination)) {
@@ -267,14 +273,20 @@ impl Shaper {
         while let Ok(length) = tunnel.socket.recv(&mut buffer) {
             let (mut state, now) = (self.state.lock(), Instant::now());
             for (delay, packet) in iter_packets(&buffer[..length]) {
-                if let Some(header) = Header::parse_packet(packet) {
+                if let Some(header) = Ipv4Header::parse_packet(packet) {
                     self.route_packet(&mut state, now + delay, packet, header);
                 }
             }
         }
     }
 
-    fn schedule_packet(&self, state: &mut State, due_at: Instant, packet: Vec<u8>, hop: NextHop) {
+    fn schedule_packet(
+        &self,
+        state: &mut ShaperState,
+        due_at: Instant,
+        packet: Vec<u8>,
+        hop: NextHop,
+    ) {
         let key = (due_at, state.next_sequence_number);
         state.next_sequence_number += 1;
         state.packets.insert(key, (packet, hop));
@@ -309,7 +321,13 @@ impl Shaper {
         }
     }
 
-    fn enter_downlink(&self, state: &mut State, arrival: Instant, packet: Vec<u8>, header: Header) {
+    fn enter_downlink(
+        &self,
+        state: &mut ShaperState,
+        arrival: Instant,
+        packet: Vec<u8>,
+        header: Ipv4Header,
+    ) {
         let Some((link, device)) = (self.plan.find_host(header.destination))
             .and_then(|(_, host_index)| state.hosts.get_mut(&host_index))
             .filter(|(link, _)| link.public_address == header.destination)

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 
-use super::{AddressPlan, Host, HostKind, Network};
+use super::{AddressPlan, Host, HostKind, ShapedNetwork};
 
 /// How long a datagram that must not arrive is awaited.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(400);
@@ -15,7 +15,7 @@ const DELIVERY_TIMEOUT: Duration = Duration::from_secs(30);
 /// Returns a public host and one of `kind`, or `None` on a machine that cannot emulate them.
 fn create_hosts(kind: HostKind) -> Result<Option<[Host; 2]>> {
     let create_nat_host = || {
-        let network = Network::start(AddressPlan::new(0, 1, 2)?, None)?;
+        let network = ShapedNetwork::start(AddressPlan::new(0, 1, 2)?, None)?;
         anyhow::Ok((network.add_host(1, kind, 0)?, network))
     };
     match create_nat_host() {

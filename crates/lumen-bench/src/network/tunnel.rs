@@ -21,7 +21,7 @@ const FRAME_HEADER_BYTES: usize = size_of::<u32>() + size_of::<u16>();
 const BATCH_DELAY: Duration = Duration::from_millis(10);
 
 /// The due time of each packet, and its content.
-type Batch = Vec<(Instant, Vec<u8>)>;
+type PacketBatch = Vec<(Instant, Vec<u8>)>;
 
 /// The UDP socket to the shapers of the other machines.
 pub struct Tunnel {
@@ -33,7 +33,7 @@ pub struct Tunnel {
     /// The periods in which packets between two sets of machines are dropped.
     partitions: Vec<Partition>,
     /// By the machine index of the next hop.
-    batches: Mutex<BTreeMap<usize, Batch>>,
+    batches: Mutex<BTreeMap<usize, PacketBatch>>,
     batch_started: Condvar,
 }
 
@@ -100,7 +100,7 @@ fn find_next_hop(own_index: usize, destination: usize, hub_count: usize) -> usiz
     (hubs.into_iter().find(|hub| *hub != own_index)).unwrap_or(destination)
 }
 
-fn encode_batch(batch: &Batch, now: Instant) -> Vec<Vec<u8>> {
+fn encode_batch(batch: &PacketBatch, now: Instant) -> Vec<Vec<u8>> {
     let mut datagrams: Vec<Vec<u8>> = Vec::new();
     for (due_at, packet) in batch {
         let frame_bytes = FRAME_HEADER_BYTES + packet.len();

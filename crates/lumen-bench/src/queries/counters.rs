@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::network::namespace::Namespace;
 
 #[derive(clap::Args)]
-pub struct Arguments {
+pub struct CountersArguments {
     /// The value of --data-directory of `machine`
     #[arg(long)]
     data_directory: PathBuf,
@@ -41,7 +41,7 @@ impl Counters {
     }
 }
 
-pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+pub fn run_command(arguments: CountersArguments) -> anyhow::Result<()> {
     for stream in TcpListener::bind(arguments.listen)?.incoming() {
         let mut counters = Counters::default();
         for entry in std::fs::read_dir(&arguments.data_directory)? {

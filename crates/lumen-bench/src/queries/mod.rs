@@ -29,7 +29,7 @@ const NEW_RECORD_DIVISOR: u64 = 1000;
 const WRITE_COUNT: usize = 21;
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
-enum Query {
+enum QueryKind {
     Author,
     Species,
     Area,
@@ -41,9 +41,9 @@ enum Query {
 
 #[derive(clap::Args)]
 #[group(skip)]
-pub struct Arguments {
+pub struct QueriesArguments {
     #[command(flatten)]
-    archive: archive::Arguments,
+    archive: archive::GenerationArguments,
     /// The address of `lumen-bench counters` on every machine
     #[arg(
         long,
@@ -64,7 +64,7 @@ pub struct Arguments {
         value_delimiter = ',',
         default_value = "author,species,area,cursor,writes"
     )]
-    queries: Vec<Query>,
+    queries: Vec<QueryKind>,
     /// The runs of each query but the full export
     #[arg(long, default_value_t = 3)]
     repeats: u64,
@@ -75,7 +75,7 @@ pub struct Arguments {
 
 /// What all peers did during an operation.
 #[derive(Clone, Copy, Default)]
-struct Cost {
+struct QueryCost {
     seconds: f64,
     sent_bytes: f64,
     read_bytes: f64,
@@ -83,14 +83,14 @@ struct Cost {
 }
 
 struct Benchmark {
-    arguments: Arguments,
+    arguments: QueriesArguments,
     reference: Reference,
     directory: tempfile::TempDir,
-    idle_cost: Cost,
+    idle_cost: QueryCost,
     wrong_result_count: usize,
 }
 
-pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+pub fn run_command(arguments: QueriesArguments) -> anyhow::Result<()> {
     let start = convert_unix_seconds(arguments.archive.start_time.into());
     let archive = Archive::new(
         arguments.archive.record_count,
@@ -111,14 +111,14 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         arguments,
         reference,
         directory: tempfile::tempdir()?,
-        idle_cost: Cost::default(),
+        idle_cost: QueryCost::default(),
         wrong_result_count: 0,
     };
     benchmark.measure_selections()?;
-    if benchmark.arguments.queries.contains(&Query::Cursor) {
+    if benchmark.arguments.queries.contains(&QueryKind::Cursor) {
         benchmark.measure_incremental_exports()?;
     }
-    if benchmark.arguments.queries.contains(&Query::Writes) {
+    if benchmark.arguments.queries.contains(&QueryKind::Writes) {
         benchmark.measure_write_delay()?;
     }
     let count = benchmark.wrong_result_count;
@@ -134,9 +134,14 @@ impl Benchmark {
         self.measure_idle_cost()?;
         for _ in 0..self.arguments.repeats {
             for (query, label, value, expected_ids) in [
-                (Query::Author, "author", &*author.to_string(), &author_ids),
-                (Query::Species, "species", &species, &species_ids),
-                (Query::Area, "area", AREA, &area_ids),
+                (
+                    QueryKind::Author,
+                    "author",
+                    &*author.to_string(),
+                    &author_ids,
+                ),
+                (QueryKind::Species, "species", &species, &species_ids),
+                (QueryKind::Area, "area", AREA, &area_ids),
             ] {
                 if self.arguments.queries.contains(&query) {
                     self.measure_export(label, &[&format!("--{label}={value}")], expected_ids)?;
@@ -229,12 +234,12 @@ impl Benchmark {
         Ok(command)
     }
 
-    fn measure_cost<T>(&self, operation: impl FnOnce() -> T) -> anyhow::Result<(T, Cost)> {
+    fn measure_cost<T>(&self, operation: impl FnOnce() -> T) -> anyhow::Result<(T, QueryCost)> {
         let (before, started_at) = (request_counters(&self.arguments.counters)?, Instant::now());
         let result = operation();
         let after = request_counters(&self.arguments.counters)?;
         let subtract = |after: u64, before| after.checked_sub(before).context("a peer has stopped");
-        let cost = Cost {
+        let cost = QueryCost {
             seconds: started_at.elapsed().as_secs_f64(),
             sent_bytes: subtract(after.sent_bytes, before.sent_bytes)? as f64,
             read_bytes: subtract(after.read_bytes, before.read_bytes)? as f64,
@@ -287,11 +292,11 @@ impl Benchmark {
 
 fn read_exported_ids(path: &Path) -> anyhow::Result<Vec<IdPrefix>> {
     #[derive(Deserialize)]
-    struct ExportedLine {
+    struct ExportedId {
         id: RecordId,
     }
 
-    let parse_id = |line: &str| anyhow::Ok(serde_json::from_str::<ExportedLine>(line)?.id.prefix());
+    let parse_id = |line: &str| anyhow::Ok(serde_json::from_str::<ExportedId>(line)?.id.prefix());
     let lines = BufReader::new(File::open(path)?).lines();
     lines.map(|line| parse_id(&line?)).collect()
 }

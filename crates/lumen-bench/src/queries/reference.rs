@@ -16,7 +16,7 @@ const FILTER_SELECTIVITY_DIVISOR: usize = 100;
 
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
-struct Observation {
+struct ReferenceObservation {
     scientific_name: String,
     decimal_latitude: f64,
     decimal_longitude: f64,
@@ -41,7 +41,7 @@ impl Reference {
             let records = indexes.into_par_iter().map(|index| {
                 let record = Record::decode(archive.generate_record(index))?;
                 anyhow::Ok((
-                    serde_json::from_slice::<Observation>(record.payload())?,
+                    serde_json::from_slice::<ReferenceObservation>(record.payload())?,
                     record,
                 ))
             });

@@ -20,7 +20,7 @@ use rand_chacha::ChaCha8Rng;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::network::{Host, HostKind, MAX_RELAY_COUNT, Network, NetworkArguments};
+use crate::network::{Host, HostKind, MAX_RELAY_COUNT, NetworkArguments, ShapedNetwork};
 use crate::plan::get_true_time;
 use crate::process_usage::{read_anonymous_mib, read_cpu_seconds};
 use crate::statistics::compute_quantile;
@@ -35,7 +35,7 @@ const KILL_PERIOD: usize = 20;
 const SUSPENSION_DURATION: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
-pub struct Arguments {
+pub struct RequestsArguments {
     /// The `lumen` executable
     #[arg(long, default_value_os_t = crate::get_default_binary())]
     binary: PathBuf,
@@ -61,13 +61,13 @@ pub struct Arguments {
     /// write) or kill-public (half of the public peers, then write). Costs per request exclude the
     /// rates of the latest step without requests
     #[arg(default_values = ["write:30@0", "write:40@15", "read:30@15", "absent:30@5"])]
-    steps: Vec<Step>,
+    steps: Vec<RequestStep>,
     #[command(flatten)]
     network: NetworkArguments,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
-enum Operation {
+enum RequestKind {
     Write,
     Read,
     Absent,
@@ -75,20 +75,20 @@ enum Operation {
     KillPublic,
 }
 
-impl Operation {
+impl RequestKind {
     fn is_write(self) -> bool {
         !matches!(self, Self::Read | Self::Absent)
     }
 }
 
 #[derive(Clone, Copy)]
-struct Step {
-    operation: Operation,
+struct RequestStep {
+    operation: RequestKind,
     seconds: u32,
     requests_per_second: u32,
 }
 
-impl FromStr for Step {
+impl FromStr for RequestStep {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> anyhow::Result<Self> {
@@ -96,7 +96,7 @@ impl FromStr for Step {
             anyhow::bail!("expected OPERATION:SECONDS@REQUESTS_PER_SECOND");
         };
         Ok(Self {
-            operation: Operation::from_str(operation, false).map_err(|error| anyhow!(error))?,
+            operation: RequestKind::from_str(operation, false).map_err(|error| anyhow!(error))?,
             seconds: seconds.parse()?,
             requests_per_second: rate.parse()?,
         })
@@ -104,11 +104,11 @@ impl FromStr for Step {
 }
 
 /// The latency in milliseconds, or the name of a result other than the expected one.
-type Outcome = Result<f64, String>;
+type RequestOutcome = Result<f64, String>;
 
 /// What all peers together used during one step.
 #[derive(Clone, Copy, Default)]
-struct Usage {
+struct StepUsage {
     datagrams_per_second: f64,
     cores: f64,
     max_memory_mib: f64,
@@ -118,12 +118,16 @@ struct Usage {
     sent_bytes_per_second: [f64; 3],
 }
 
-pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let network = Network::start_on_one_machine(usize::from(arguments.peers) + MAX_RELAY_COUNT)?;
+pub fn run_command(arguments: RequestsArguments) -> anyhow::Result<()> {
+    let network =
+        ShapedNetwork::start_on_one_machine(usize::from(arguments.peers) + MAX_RELAY_COUNT)?;
     tokio::runtime::Runtime::new()?.block_on(run_steps(&arguments, network))
 }
 
-async fn run_steps(arguments: &Arguments, mut network: Network) -> anyhow::Result<()> {
+async fn run_steps(
+    arguments: &RequestsArguments,
+    mut network: ShapedNetwork,
+) -> anyhow::Result<()> {
     let directory = tempfile::tempdir()?;
     let peer_count = usize::from(arguments.peers);
     let relay_indexes = peer_count..peer_count + usize::from(arguments.network.relay_count);
@@ -147,7 +151,7 @@ async fn run_steps(arguments: &Arguments, mut network: Network) -> anyhow::Resul
         eprintln!("{:?} at {}/s", step.operation, step.requests_per_second);
         measurements.push((step, generator.run_step(step).await?));
     }
-    let mut idle_usage = Usage::default();
+    let mut idle_usage = StepUsage::default();
     for (step, (usage, requests)) in measurements {
         print_step(step, usage, idle_usage, requests.join_all().await);
         if step.requests_per_second == 0 {
@@ -166,9 +170,9 @@ async fn run_steps(arguments: &Arguments, mut network: Network) -> anyhow::Resul
 }
 
 async fn start_cluster(
-    arguments: &Arguments,
+    arguments: &RequestsArguments,
     spec: ClusterSpec,
-    network: &Network,
+    network: &ShapedNetwork,
     hosts: &[Host],
 ) -> anyhow::Result<LocalCluster> {
     let peers = Vec::new();
@@ -232,14 +236,17 @@ struct LoadGenerator {
 
 impl LoadGenerator {
     /// Starts the requests on schedule, whatever the response times.
-    async fn run_step(&mut self, step: Step) -> anyhow::Result<(Usage, JoinSet<Outcome>)> {
+    async fn run_step(
+        &mut self,
+        step: RequestStep,
+    ) -> anyhow::Result<(StepUsage, JoinSet<RequestOutcome>)> {
         let survivor_count = self.hosts.len() - self.hosts.len() / KILL_PERIOD;
         let mut public_count = 0;
         self.kill_peers(|index, kind| {
             public_count += usize::from(kind == HostKind::Public);
             match step.operation {
-                Operation::Kill => index >= survivor_count,
-                Operation::KillPublic => kind == HostKind::Public && public_count % 2 == 1,
+                RequestKind::Kill => index >= survivor_count,
+                RequestKind::KillPublic => kind == HostKind::Public && public_count % 2 == 1,
                 _ => false,
             }
         });
@@ -269,7 +276,7 @@ impl LoadGenerator {
         let compute_mean = |values: &[f64]| values.iter().sum::<f64>() / values.len() as f64;
         let datagram_count = self.count_sent_packets() - initial_datagrams;
         let sync_counts = self.sum_sync_counts().await?;
-        let usage = Usage {
+        let usage = StepUsage {
             sync_counts_per_second: [0, 1]
                 .map(|it| (sync_counts[it] - initial_sync_counts[it]) as f64 / seconds),
             sent_bytes_per_second: [
@@ -307,7 +314,7 @@ impl LoadGenerator {
             let record_index = self.rng.random::<u32>().into();
             let record = self.workload.generate_record(record_index, get_true_time());
             peer.resume()?;
-            match send_request(peer.client().clone(), Operation::Write, record).await {
+            match send_request(peer.client().clone(), RequestKind::Write, record).await {
                 Ok(latency_ms) => println!("{:?} wake-up: saved in {latency_ms:.0} ms", host.kind),
                 Err(name) => println!("{:?} wake-up: {name}", host.kind),
             }
@@ -341,10 +348,10 @@ impl LoadGenerator {
         pids.map(read_value).collect()
     }
 
-    fn draw_request(&mut self, operation: Operation) -> anyhow::Result<(Client, VerifiedRecord)> {
+    fn draw_request(&mut self, operation: RequestKind) -> anyhow::Result<(Client, VerifiedRecord)> {
         let peers = &self.cluster.peers;
         let mut peer_index = self.rng.random_range(0..peers.len());
-        let record = if operation == Operation::Read {
+        let record = if operation == RequestKind::Read {
             let record = self.written_records.choose(&mut self.rng);
             record.context("a read step must follow a write")?.clone()
         } else {
@@ -361,7 +368,11 @@ impl LoadGenerator {
     }
 }
 
-async fn send_request(client: Client, operation: Operation, record: VerifiedRecord) -> Outcome {
+async fn send_request(
+    client: Client,
+    operation: RequestKind,
+    record: VerifiedRecord,
+) -> RequestOutcome {
     let get_code = |error: ClientError| error.code().unwrap_or("no_response").to_owned();
     let started_at = Instant::now();
     if operation.is_write() {
@@ -373,7 +384,7 @@ async fn send_request(client: Client, operation: Operation, record: VerifiedReco
         }
     } else {
         let result = client.read_record(record.id()).await.map_err(get_code)?;
-        let expected = (operation == Operation::Read).then_some(record.bytes());
+        let expected = (operation == RequestKind::Read).then_some(record.bytes());
         if result.as_ref().map(|record| record.bytes()) != expected {
             return Err("wrong_result".into());
         }
@@ -381,7 +392,12 @@ async fn send_request(client: Client, operation: Operation, record: VerifiedReco
     Ok(started_at.elapsed().as_secs_f64() * 1e3)
 }
 
-fn print_step(step: Step, usage: Usage, idle_usage: Usage, outcomes: Vec<Outcome>) {
+fn print_step(
+    step: RequestStep,
+    usage: StepUsage,
+    idle_usage: StepUsage,
+    outcomes: Vec<RequestOutcome>,
+) {
     print!(
         "{:?} {} s at {}/s: {:.0} datagrams/s, {:.2} cores, at most {:.0} MiB",
         step.operation,

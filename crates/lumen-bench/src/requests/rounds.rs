@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, sleep};
 
-use crate::network::{Host, HostKind, Network};
+use crate::network::{Host, HostKind, ShapedNetwork};
 use crate::statistics::compute_quantile;
 
 /// Packets that follow a round's result within this time still count.
@@ -19,13 +19,13 @@ const STALL_DURATION: Duration = Duration::from_secs(7);
 
 /// The state of the responder's link.
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Condition {
+enum LinkCondition {
     Undisturbed,
     PacketLoss,
     Stall,
 }
 
-struct Member<'a> {
+struct RoundPeer<'a> {
     process: &'a PeerProcess,
     host: &'a Host,
     status: PeerStatus,
@@ -43,7 +43,7 @@ struct RoundCost {
 /// Runs `round_count` undisturbed rounds per pair of kinds, a quarter as many with packet loss and
 /// one with a stall, and prints a Markdown table.
 pub(super) async fn measure_rounds<'a>(
-    network: &Network,
+    network: &ShapedNetwork,
     peers: impl Iterator<Item = (&'a PeerProcess, &'a Host)>,
     round_count: usize,
     rng: &mut ChaCha8Rng,
@@ -51,7 +51,7 @@ pub(super) async fn measure_rounds<'a>(
     let mut members = Vec::new();
     for (process, host) in peers {
         let status = process.client().get_status().await?;
-        members.push(Member {
+        members.push(RoundPeer {
             process,
             host,
             status,
@@ -63,9 +63,9 @@ pub(super) async fn measure_rounds<'a>(
     println!("|{}", "---|".repeat(9));
     let kinds = HostKind::value_variants();
     for (condition, round_count) in [
-        (Condition::Undisturbed, round_count),
-        (Condition::PacketLoss, round_count.div_ceil(4)),
-        (Condition::Stall, 1),
+        (LinkCondition::Undisturbed, round_count),
+        (LinkCondition::PacketLoss, round_count.div_ceil(4)),
+        (LinkCondition::Stall, 1),
     ] {
         for (&initiator_kind, &responder_kind) in iter_pairs(kinds) {
             let pairs = Vec::from_iter(iter_pairs(&members).filter(|(initiator, responder)| {
@@ -106,10 +106,10 @@ fn iter_pairs<T>(items: &[T]) -> impl Iterator<Item = (&T, &T)> {
 
 /// Returns `None` if the round fails or moves a record.
 async fn measure_round(
-    network: &Network,
-    initiator: &Member<'_>,
-    responder: &Member<'_>,
-    condition: Condition,
+    network: &ShapedNetwork,
+    initiator: &RoundPeer<'_>,
+    responder: &RoundPeer<'_>,
+    condition: LinkCondition,
 ) -> Option<RoundCost> {
     let set_loss = |value| {
         responder
@@ -120,9 +120,9 @@ async fn measure_round(
     network.start_capture(&[initiator.host, responder.host]);
     let disturb_link = async {
         match condition {
-            Condition::Undisturbed => {}
-            Condition::PacketLoss => set_loss(LOSS_PROBABILITY),
-            Condition::Stall => {
+            LinkCondition::Undisturbed => {}
+            LinkCondition::PacketLoss => set_loss(LOSS_PROBABILITY),
+            LinkCondition::Stall => {
                 set_loss(1.0);
                 sleep(STALL_DURATION).await;
                 set_loss(0.0);
@@ -135,7 +135,7 @@ async fn measure_round(
     set_loss(0.0);
     let link_bytes = network.take_captured_bytes() as f64;
     let mut background_bytes = f64::NAN;
-    if condition == Condition::Undisturbed {
+    if condition == LinkCondition::Undisturbed {
         sleep(started_at.elapsed()).await;
         background_bytes = network.take_captured_bytes() as f64;
     }

@@ -10,7 +10,8 @@ use lumen_core::{AddressRange, PeerId};
 use tokio::time::Instant;
 
 use super::{
-    Link, Links, SHORTCUT_REPAYMENT_INTERVAL, UNRESPONSIVE_LINK_TIMEOUT, get_shared_level,
+    HeartbeatLink, HeartbeatLinks, SHORTCUT_REPAYMENT_INTERVAL, UNRESPONSIVE_LINK_TIMEOUT,
+    get_shared_level,
 };
 use crate::extent::Side;
 use crate::pacing::compute_saturation_delay;
@@ -35,25 +36,25 @@ const ENTRIES_PER_DATAGRAM: usize = 4;
 
 /// What a link may not know about a peer. A later variant includes the earlier ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Change {
+pub(crate) enum PeerChange {
     Suspicion,
     Entry,
     /// The link has sent an outdated entry. No budget applies.
     Correction,
 }
 
-impl Link {
+impl HeartbeatLink {
     pub(super) fn is_comparison_due(&self) -> bool {
         self.needs_comparison && self.known_range.is_some() && self.unanswered_since.is_none()
     }
 
-    fn queue_change(&mut self, subject_id: PeerId, change: Change) {
+    fn queue_change(&mut self, subject_id: PeerId, change: PeerChange) {
         let queued = self.queued_changes.entry(subject_id).or_insert(change);
         *queued = change.max(*queued);
     }
 }
 
-impl Links {
+impl HeartbeatLinks {
     /// Repays the budgets. Call it before the `start_` methods.
     pub fn advance_time(&mut self, now: Instant, queuing_delay: Duration) {
         (self.change_budget).advance_time(now, DATAGRAM_INTERVAL.max(queuing_delay));
@@ -83,7 +84,7 @@ impl Links {
     fn get_comparison_delay(&self, now: Instant) -> Option<Duration> {
         let spacing = (self.compared_at).map(|time| time + MIN_COMPARISON_INTERVAL - now);
         let delay = (self.change_budget).get_delay(DATAGRAMS_PER_COMPARISON, MAX_COMPARISON_DEBT);
-        let is_needed = self.links.values().any(Link::is_comparison_due);
+        let is_needed = self.links.values().any(HeartbeatLink::is_comparison_due);
         is_needed.then(|| delay.max(spacing.unwrap_or_default()))
     }
 
@@ -111,13 +112,13 @@ impl Links {
     /// Queues the entry of `subject_id` for every link.
     pub fn queue_for_all(&mut self, subject_id: PeerId) {
         for link in self.links.values_mut() {
-            link.queue_change(subject_id, Change::Entry);
+            link.queue_change(subject_id, PeerChange::Entry);
             self.has_pending_work = true;
         }
     }
 
     /// Queues the `change` of `member` for the links whose known range it is relevant to.
-    pub fn queue_where_relevant(&mut self, member: &Member, change: Change) {
+    pub fn queue_where_relevant(&mut self, member: &Member, change: PeerChange) {
         for link in self.links.values_mut() {
             if (link.known_range).is_none_or(|range| member.is_relevant_to(range)) {
                 link.queue_change(member.peer_id(), change);
@@ -143,7 +144,7 @@ impl Links {
             if (is_on_way || is_uncovered)
                 && (link.known_range).is_none_or(|range| member.is_relevant_to(range))
             {
-                link.queue_change(member.peer_id(), Change::Entry);
+                link.queue_change(member.peer_id(), PeerChange::Entry);
                 self.has_pending_work = true;
             }
         }
@@ -151,7 +152,7 @@ impl Links {
 
     pub fn queue_correction(&mut self, link_id: PeerId, subject_id: PeerId) {
         if let Some(link) = self.links.get_mut(&link_id) {
-            link.queue_change(subject_id, Change::Correction);
+            link.queue_change(subject_id, PeerChange::Correction);
             self.has_pending_work = true;
         }
     }
@@ -172,14 +173,16 @@ impl Links {
         own_id: PeerId,
         view: &View,
         now: Instant,
-    ) -> Vec<(PeerId, BTreeMap<PeerId, Change>)> {
-        let is_responsive =
-            |link_id: &PeerId, link: &Link| !link.is_unresponsive(view.get_member(*link_id), now);
+    ) -> Vec<(PeerId, BTreeMap<PeerId, PeerChange>)> {
+        let is_responsive = |link_id: &PeerId, link: &HeartbeatLink| {
+            !link.is_unresponsive(view.get_member(*link_id), now)
+        };
         let links = (self.links.iter()).filter(|(link_id, link)| is_responsive(link_id, link));
         let datagram_counts = links.map(|(_, link)| {
             let changes = link.queued_changes.iter().filter(|(id, _)| **id != own_id);
             let count = |kind| changes.clone().filter(|(_, it)| **it == kind).count();
-            count(Change::Entry).div_ceil(ENTRIES_PER_DATAGRAM) + count(Change::Suspicion).min(1)
+            count(PeerChange::Entry).div_ceil(ENTRIES_PER_DATAGRAM)
+                + count(PeerChange::Suspicion).min(1)
         });
         let datagram_count = datagram_counts.sum();
         let failing_ids = (self.links.keys()).filter(|id| self.is_failing(**id, view, now));
@@ -195,7 +198,7 @@ impl Links {
             changes.retain(|subject_id, change| {
                 let is_pushed = (is_affordable && (is_responsive || *subject_id == own_id))
                     || *subject_id == link_id
-                    || *change == Change::Correction;
+                    || *change == PeerChange::Correction;
                 link.needs_comparison |= !is_pushed;
                 is_pushed
             });

@@ -12,7 +12,7 @@ use std::time::Duration;
 use lumen_core::{Address, AddressRange, PeerId};
 use tokio::time::Instant;
 
-pub(super) use self::changes::Change;
+pub(super) use self::changes::PeerChange;
 use super::extent::{Side, join_extents};
 use super::pacing::{Budget, compute_saturation_delay};
 use super::timing::{
@@ -52,7 +52,7 @@ fn get_shared_level(peer_ids: [PeerId; 2]) -> usize {
 }
 
 #[derive(Default)]
-struct Link {
+struct HeartbeatLink {
     /// `None` for a subscriber that this peer did not select.
     heartbeat_interval: Option<Duration>,
     /// The lowest level of the skip graph that has this link.
@@ -78,10 +78,10 @@ struct Link {
     needs_comparison: bool,
     compared_at: Option<Instant>,
     is_heartbeat_running: bool,
-    queued_changes: BTreeMap<PeerId, Change>,
+    queued_changes: BTreeMap<PeerId, PeerChange>,
 }
 
-impl Link {
+impl HeartbeatLink {
     fn was_heard_within(&self, period: Duration, now: Instant) -> bool {
         self.heard_at.is_some_and(|time| now - time < period)
     }
@@ -117,8 +117,8 @@ impl Link {
 }
 
 #[derive(Default)]
-pub(super) struct Links {
-    links: BTreeMap<PeerId, Link>,
+pub(super) struct HeartbeatLinks {
+    links: BTreeMap<PeerId, HeartbeatLink>,
     /// On each side, how far the known range of the nearest link extends.
     covered_extents: [u32; 2],
     /// When the latest comparison of views started.
@@ -129,7 +129,7 @@ pub(super) struct Links {
     pub has_pending_work: bool,
 }
 
-impl Links {
+impl HeartbeatLinks {
     pub fn request_selection(&mut self) {
         self.has_pending_work = true;
     }
@@ -178,7 +178,12 @@ impl Links {
         deselected_ids
     }
 
-    fn select_link(&mut self, member: &Member, interval: Duration, level: Option<usize>) -> &Link {
+    fn select_link(
+        &mut self,
+        member: &Member,
+        interval: Duration,
+        level: Option<usize>,
+    ) -> &HeartbeatLink {
         let link = self.links.entry(member.peer_id()).or_default();
         link.level = link.level.into_iter().chain(level).min();
         link.heartbeat_interval = Some(
@@ -413,7 +418,8 @@ mod tests {
     #[test]
     fn overload_explains_a_silence_of_16_queuing_delays() {
         let [own_id, link_id] = [1, 2].map(|number| PeerId([number; 32]));
-        let (mut links, mut view, start) = (Links::default(), View::new(0), Instant::now());
+        let (mut links, mut view, start) =
+            (HeartbeatLinks::default(), View::new(0), Instant::now());
         links.request_probe(link_id, start);
         assert_eq!(links.start_heartbeats(start), [(link_id, true)]);
         for (seconds, delay_seconds, expected) in
@@ -431,14 +437,14 @@ mod tests {
     #[test]
     fn unresponsive_link_gets_other_entries_only_after_it_answers() {
         let [own_id, link_id, other_id] = [1, 2, 3].map(|number| PeerId([number; 32]));
-        let (mut links, view, start) = (Links::default(), View::new(0), Instant::now());
+        let (mut links, view, start) = (HeartbeatLinks::default(), View::new(0), Instant::now());
         links.request_probe(link_id, start);
         assert_eq!(links.start_heartbeats(start), [(link_id, true)]);
         for subject_id in [own_id, link_id, other_id] {
             links.queue_for_all(subject_id);
         }
         let now = start + UNRESPONSIVE_LINK_TIMEOUT;
-        let expected = BTreeMap::from([own_id, link_id].map(|id| (id, Change::Entry)));
+        let expected = BTreeMap::from([own_id, link_id].map(|id| (id, PeerChange::Entry)));
         assert_eq!(
             links.start_pushes(own_id, &view, now),
             [(link_id, expected)]

@@ -49,7 +49,7 @@ enum Coding {
 }
 
 #[derive(Default)]
-struct Column<'a> {
+struct FieldColumn<'a> {
     separator: &'a [u8],
     values: Vec<&'a [u8]>,
     /// The timestamp of each value's record.
@@ -104,8 +104,8 @@ pub(super) fn write_payloads(
     dictionaries.extend(used_dictionaries);
 }
 
-fn split_payloads<'a>(payloads: &[(&'a [u8], i64)]) -> Vec<Column<'a>> {
-    let mut columns = vec![Column::default(), Column::default()];
+fn split_payloads<'a>(payloads: &[(&'a [u8], i64)]) -> Vec<FieldColumn<'a>> {
+    let mut columns = vec![FieldColumn::default(), FieldColumn::default()];
     let mut indexes = HashMap::<&[u8], u8>::default();
     for &(payload, timestamp) in payloads {
         let (mut rest, mut current) = (payload, usize::from(START));
@@ -124,9 +124,9 @@ fn split_payloads<'a>(payloads: &[(&'a [u8], i64)]) -> Vec<Column<'a>> {
                 let separator = find_separator(rest, current == usize::from(START))?;
                 if columns.len() < MAX_COLUMN_COUNT && !indexes.contains_key(separator) {
                     indexes.insert(separator, columns.len() as u8);
-                    columns.push(Column {
+                    columns.push(FieldColumn {
                         separator,
-                        ..Column::default()
+                        ..FieldColumn::default()
                     });
                 }
                 indexes.get(separator).copied()

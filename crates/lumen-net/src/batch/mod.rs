@@ -39,7 +39,7 @@ enum Format {
 
 /// Encodes records of at most [`MAX_BATCH_BYTES`] in total, keeping their order.
 pub fn encode_batch<'a>(records: impl IntoIterator<Item = &'a Record>) -> Bytes {
-    Context::default().encode_records(&Vec::from_iter(records))
+    CompressionContext::default().encode_records(&Vec::from_iter(records))
 }
 
 /// Decodes a batch to unverified record bytes, which share one allocation. A batch that expands to
@@ -50,7 +50,7 @@ pub fn decode_batch(batch: &[u8]) -> Result<Vec<Bytes>, NetError> {
 
 /// Encodes the batches of one stream, which refer to the authors and values of earlier ones.
 #[derive(Default)]
-pub struct BatchEncoder(Context);
+pub struct BatchEncoder(CompressionContext);
 
 impl BatchEncoder {
     /// Like [`encode_batch`], but it may change the order of `records`. One [`BatchDecoder`] must
@@ -68,7 +68,7 @@ impl BatchEncoder {
 
 /// Decodes the batches of one stream.
 #[derive(Default)]
-pub struct BatchDecoder(Context);
+pub struct BatchDecoder(CompressionContext);
 
 impl BatchDecoder {
     /// Like [`decode_batch`]. After an error, the stream's later batches cannot be decoded.
@@ -79,13 +79,13 @@ impl BatchDecoder {
 
 /// The state that the encoder and the decoder of a stream have in common.
 #[derive(Default)]
-struct Context {
+struct CompressionContext {
     has_batches: bool,
     authors: Dictionary,
     fields: Dictionaries,
 }
 
-impl Context {
+impl CompressionContext {
     fn finish_batch(&mut self) {
         self.has_batches = true;
         if self.authors.count_bytes() > MAX_AUTHOR_DICTIONARY_BYTES {

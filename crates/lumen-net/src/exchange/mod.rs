@@ -23,13 +23,14 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
 use self::packet::{
-    Body, MAX_RESPONSE_FRAGMENTS, Packet, Reply, RequesterClock, StreamPacket, Token,
+    ExchangePacket, ExchangeReply, ExchangeToken, MAX_RESPONSE_FRAGMENTS, PacketBody,
+    RequesterClock, StreamPacket,
 };
 pub use self::requester::Delivery;
-use self::responder::{IncomingExchanges, Origin};
+use self::responder::{IncomingExchanges, PacketOrigin};
 use self::senders::RecentSenders;
 use self::silence::Silences;
-use self::uptime::{ACTIVITY_INTERVAL, Uptime};
+use self::uptime::{ACTIVITY_INTERVAL, UptimeTracker};
 use crate::network_state::NetworkState;
 use crate::{Datagram, DatagramSocket, NetworkSecret, PeerAddress};
 
@@ -39,19 +40,19 @@ const MAX_ROUND_TRIP_TIME: Duration = Duration::from_secs(20);
 const MAX_OVERLOADED_ROUND_TRIP_TIME: Duration = Duration::from_mins(10);
 
 /// A packet for a running request or short stream.
-enum Arrival {
-    Reply(Reply),
+enum ReceivedPacket {
+    Reply(ExchangeReply),
     Stream(StreamPacket),
 }
 
 /// Receives the packets of one request or short stream, each with its UDP payload bytes, until it is dropped.
-struct Registration {
+struct PacketSubscription {
     exchanges: Arc<Exchanges>,
     key: ExchangeKey,
-    arrivals: mpsc::Receiver<(Arrival, u64)>,
+    arrivals: mpsc::Receiver<(ReceivedPacket, u64)>,
 }
 
-impl Registration {
+impl PacketSubscription {
     fn new(exchanges: &Arc<Exchanges>, key: ExchangeKey) -> Self {
         let (sender, arrivals) = mpsc::channel(MAX_RESPONSE_FRAGMENTS);
         exchanges.registrations.lock().insert(key, sender);
@@ -63,7 +64,7 @@ impl Registration {
     }
 }
 
-impl Drop for Registration {
+impl Drop for PacketSubscription {
     fn drop(&mut self) {
         self.exchanges.registrations.lock().remove(&self.key);
     }
@@ -78,15 +79,15 @@ pub(crate) struct Exchanges {
     token_count: AtomicU64,
     senders: Mutex<RecentSenders>,
     silences: Mutex<Silences>,
-    registrations: Mutex<BTreeMap<ExchangeKey, mpsc::Sender<(Arrival, u64)>>>,
+    registrations: Mutex<BTreeMap<ExchangeKey, mpsc::Sender<(ReceivedPacket, u64)>>>,
     incoming: Mutex<IncomingExchanges>,
-    uptime: Mutex<Uptime>,
+    uptime: Mutex<UptimeTracker>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct ExchangeKey {
     remote_id: PeerId,
-    exchange_id: Token,
+    exchange_id: ExchangeToken,
 }
 
 impl Exchanges {
@@ -105,7 +106,7 @@ impl Exchanges {
             silences: Mutex::default(),
             registrations: Mutex::default(),
             incoming: Mutex::default(),
-            uptime: Mutex::new(Uptime::new(Instant::now())),
+            uptime: Mutex::new(UptimeTracker::new(Instant::now())),
         }
     }
 
@@ -157,7 +158,7 @@ impl Exchanges {
 
     fn handle_datagram(self: &Arc<Self>, network: &Arc<NetworkState>, datagram: Datagram) {
         let remote_id = datagram.remote_id;
-        let Ok(packet) = postcard::from_bytes::<Packet>(&datagram.payload) else {
+        let Ok(packet) = postcard::from_bytes::<ExchangePacket>(&datagram.payload) else {
             return;
         };
         self.senders.lock().record_arrival(remote_id);
@@ -166,34 +167,36 @@ impl Exchanges {
             remote_id,
             exchange_id: packet.exchange_id,
         };
-        let origin = Origin {
+        let origin = PacketOrigin {
             route: datagram.route,
             clock: RequesterClock::from_reading(packet.clock_ms),
         };
         match packet.body {
-            Body::Request {
+            PacketBody::Request {
                 service,
                 expects_response,
                 fragment,
             } => self.handle_request(network, key, origin, service, expects_response, fragment),
-            Body::Resume { token, missing } => self.resume_response(key, origin, token, missing),
-            Body::Reply(reply) => {
-                self.record_round_trip(network, &remote_id, packet.clock_ms);
-                self.deliver_arrival(key, Arrival::Reply(reply), datagram.wire_bytes);
+            PacketBody::Resume { token, missing } => {
+                self.resume_response(key, origin, token, missing)
             }
-            Body::Backoff(notice) => {
+            PacketBody::Reply(reply) => {
+                self.record_round_trip(network, &remote_id, packet.clock_ms);
+                self.deliver_arrival(key, ReceivedPacket::Reply(reply), datagram.wire_bytes);
+            }
+            PacketBody::Backoff(notice) => {
                 // An older notice may be replayed.
                 if self.measure_round_trip(packet.clock_ms) <= MAX_ROUND_TRIP_TIME {
                     network.write_backoffs.add_notice(remote_id, notice);
                 }
             }
-            Body::Stream(packet) => {
+            PacketBody::Stream(packet) => {
                 self.handle_stream_packet(network, (key, origin), packet, datagram.wire_bytes);
             }
         }
     }
 
-    fn deliver_arrival(&self, key: ExchangeKey, arrival: Arrival, wire_bytes: u64) {
+    fn deliver_arrival(&self, key: ExchangeKey, arrival: ReceivedPacket, wire_bytes: u64) {
         if let Some(sender) = self.registrations.lock().get(&key) {
             sender.try_send((arrival, wire_bytes)).ok();
         }
@@ -224,15 +227,15 @@ impl Exchanges {
         }
     }
 
-    fn generate_token(&self) -> Token {
+    fn generate_token(&self) -> ExchangeToken {
         let count = self.token_count.fetch_add(1, Ordering::Relaxed);
         let hash = blake3::keyed_hash(&self.token_key, &count.to_le_bytes());
         std::array::from_fn(|index| hash.as_bytes()[index])
     }
 }
 
-fn encode_packet(key: ExchangeKey, clock: RequesterClock, body: Body) -> Vec<u8> {
-    let packet = Packet {
+fn encode_packet(key: ExchangeKey, clock: RequesterClock, body: PacketBody) -> Vec<u8> {
+    let packet = ExchangePacket {
         exchange_id: key.exchange_id,
         clock_ms: clock.get_time_ms(),
         body,

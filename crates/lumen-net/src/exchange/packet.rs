@@ -7,11 +7,11 @@ use tokio::time::Instant;
 use crate::router::AMPLIFICATION_FACTOR;
 use crate::{BackoffNotice, MAX_DATAGRAM_BYTES, MAX_PACKET_BYTES, Service};
 
-/// Leaves room for the fields of a [`Packet`], and for a few more.
+/// Leaves room for the fields of a [`ExchangePacket`], and for a few more.
 pub(super) const FRAGMENT_BYTES: usize = MAX_DATAGRAM_BYTES - 29;
 /// The same for a [`StreamPacket`].
 pub(super) const SEGMENT_BYTES: usize = MAX_DATAGRAM_BYTES - 40;
-/// What encryption and [`Packet`] add to a fragment: at most in a response, at least in a request.
+/// What encryption and [`ExchangePacket`] add to a fragment: at most in a response, at least in a request.
 const MAX_OVERHEAD_BYTES: usize = 100;
 const MIN_OVERHEAD_BYTES: usize = 92;
 pub(super) const MAX_REQUEST_FRAGMENTS: usize = 8;
@@ -19,38 +19,38 @@ pub(super) const MAX_REQUEST_FRAGMENTS: usize = 8;
 pub(super) const MAX_RESPONSE_FRAGMENTS: usize = FragmentSet::BITS as usize;
 
 /// A random value.
-pub(super) type Token = [u8; 8];
+pub(super) type ExchangeToken = [u8; 8];
 /// Bit `i` stands for fragment `i`.
 pub(super) type FragmentSet = u32;
 
 /// New fields and variants go at the end, where a receiver skips them.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Packet {
+pub(super) struct ExchangePacket {
     /// Chosen by the requester.
-    pub exchange_id: Token,
+    pub exchange_id: ExchangeToken,
     /// The requester's clock. A responder returns that of the packet that it answers plus the time
     /// since its arrival, so that every reply measures a round trip, however late it is.
     #[serde(with = "postcard::fixint::le")]
     pub clock_ms: u32,
-    pub body: Body,
+    pub body: PacketBody,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) enum Body {
+pub(super) enum PacketBody {
     /// A part of a length-prefixed frame, which zeros may follow.
     Request {
         service: Service,
         expects_response: bool,
-        fragment: Fragment,
+        fragment: MessageFragment,
     },
     /// Asks for fragments of a response that were lost.
     Resume {
-        token: Token,
+        token: ExchangeToken,
         missing: FragmentSet,
     },
-    Reply(Reply),
+    Reply(ExchangeReply),
     Stream(StreamPacket),
-    /// Answers a write, also a notification, besides any [`Reply`].
+    /// Answers a write, also a notification, besides any [`ExchangeReply`].
     Backoff(BackoffNotice),
 }
 
@@ -60,7 +60,7 @@ pub(super) struct StreamPacket {
     /// Opens the stream. The opener sets it until it has received a packet.
     pub service: Option<Service>,
     /// Tells repeated executions of the sender's side apart.
-    pub token: Token,
+    pub token: ExchangeToken,
     /// The segments that the sender has received.
     pub received: FragmentSet,
     pub segment: Option<Segment>,
@@ -69,11 +69,11 @@ pub(super) struct StreamPacket {
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Segment {
     pub index: u8,
-    pub content: Content,
+    pub content: SegmentContent,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) enum Content {
+pub(super) enum SegmentContent {
     Data(Bytes),
     End,
     /// The sender's next bytes did not fit.
@@ -81,9 +81,12 @@ pub(super) enum Content {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) enum Reply {
+pub(super) enum ExchangeReply {
     /// A part of a length-prefixed frame. `token` tells the responses of repeated executions apart.
-    Response { token: Token, fragment: Fragment },
+    Response {
+        token: ExchangeToken,
+        fragment: MessageFragment,
+    },
     /// Answers a retransmitted request whose handler is still running.
     Pending,
     /// The handler ended without a frame, the responder has no capacity, or the short stream is unknown.
@@ -93,7 +96,7 @@ pub(super) enum Reply {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Fragment {
+pub(super) struct MessageFragment {
     pub index: u8,
     pub count: u8,
     pub data: Bytes,
@@ -120,14 +123,16 @@ impl RequesterClock {
     }
 }
 
-pub(super) fn split_message(message: &Bytes) -> impl Iterator<Item = Fragment> {
+pub(super) fn split_message(message: &Bytes) -> impl Iterator<Item = MessageFragment> {
     let chunks = message.chunks(FRAGMENT_BYTES);
     let count = chunks.len() as u8;
-    (0..count).zip(chunks).map(move |(index, chunk)| Fragment {
-        index,
-        count,
-        data: message.slice_ref(chunk),
-    })
+    (0..count)
+        .zip(chunks)
+        .map(move |(index, chunk)| MessageFragment {
+            index,
+            count,
+            data: message.slice_ref(chunk),
+        })
 }
 
 /// The length of a request whose source may receive `response_bytes` before it is validated.
@@ -144,7 +149,11 @@ pub(super) struct Reassembly(Vec<Bytes>);
 impl Reassembly {
     /// Returns the message once it is complete. Ignores a fragment whose count exceeds `max_count`
     /// or differs from that of the first one.
-    pub fn insert_fragment(&mut self, fragment: Fragment, max_count: usize) -> Option<Vec<u8>> {
+    pub fn insert_fragment(
+        &mut self,
+        fragment: MessageFragment,
+        max_count: usize,
+    ) -> Option<Vec<u8>> {
         let count = usize::from(fragment.count);
         if self.0.is_empty() && count <= max_count {
             self.0.resize(count, Bytes::new());

@@ -9,10 +9,10 @@ use lumen_core::PeerId;
 use tokio::time::{Instant, sleep};
 
 use super::packet::{
-    Body, FRAGMENT_BYTES, MAX_REQUEST_FRAGMENTS, MAX_RESPONSE_FRAGMENTS, Reassembly, Reply,
-    compute_padded_length, split_message,
+    ExchangeReply, FRAGMENT_BYTES, MAX_REQUEST_FRAGMENTS, MAX_RESPONSE_FRAGMENTS, PacketBody,
+    Reassembly, compute_padded_length, split_message,
 };
-use super::{Arrival, ExchangeKey, Registration, encode_packet};
+use super::{ExchangeKey, PacketSubscription, ReceivedPacket, encode_packet};
 use crate::network_state::NetworkState;
 use crate::rate_limit::Throttle;
 use crate::{
@@ -55,7 +55,7 @@ impl Delivery<'_> {
     }
 }
 
-struct Request<'a> {
+struct OutgoingRequest<'a> {
     network: &'a NetworkState,
     address: &'a PeerAddress,
     key: ExchangeKey,
@@ -65,7 +65,7 @@ struct Request<'a> {
     delivery: Delivery<'a>,
 }
 
-impl<'a> Request<'a> {
+impl<'a> OutgoingRequest<'a> {
     /// `None` if `frame` needs a stream. Without `expected_response_bytes`, it is a notification.
     fn new(
         network: &'a NetworkState,
@@ -129,7 +129,7 @@ impl<'a> Request<'a> {
             }
         }
         for fragment in split_message(&self.message) {
-            let body = Body::Request {
+            let body = PacketBody::Request {
                 service: self.service,
                 expects_response: self.expects_response,
                 fragment,
@@ -138,7 +138,7 @@ impl<'a> Request<'a> {
         }
     }
 
-    fn send_packet(&self, attempt: u32, body: Body) {
+    fn send_packet(&self, attempt: u32, body: PacketBody) {
         let exchanges = &self.network.exchanges;
         let payload = encode_packet(self.key, exchanges.clock, body);
         // Hole punching costs 5 packets, and this peer may never contact the holder again.
@@ -160,7 +160,7 @@ impl<'a> Request<'a> {
         progress: Option<&TransferProgress>,
     ) -> Result<Option<Bytes>, NetError> {
         let (exchanges, peer_id) = (&self.network.exchanges, self.key.remote_id);
-        let mut registration = Registration::new(exchanges, self.key);
+        let mut registration = PacketSubscription::new(exchanges, self.key);
         self.send_under_limit(0, progress).await?;
         let min_delay = match self.service {
             _ if matches!(self.delivery, Delivery::Redundant) => MIN_REDUNDANT_RETRANSMISSION_DELAY,
@@ -177,15 +177,15 @@ impl<'a> Request<'a> {
             let (reply, byte_count) = tokio::select! {
                 biased;
                 arrival = registration.arrivals.recv() => match arrival {
-                    Some((Arrival::Reply(reply), byte_count)) => (reply, byte_count),
-                    Some((Arrival::Stream(_), _)) => continue,
+                    Some((ReceivedPacket::Reply(reply), byte_count)) => (reply, byte_count),
+                    Some((ReceivedPacket::Stream(_), _)) => continue,
                     None => return self.network.pool.lock().check_running().and(Err(NetError::Paused)),
                 },
                 () = &mut timer => {
                     retransmission_count += 1;
                     let missing = reassembly.get_missing_set();
                     match response_token {
-                        Some(token) => self.send_packet(retransmission_count - 1, Body::Resume { token, missing }),
+                        Some(token) => self.send_packet(retransmission_count - 1, PacketBody::Resume { token, missing }),
                         None => self.send_fragments(retransmission_count),
                     }
                     timer.as_mut().reset(Instant::now() + compute_delay(retransmission_count));
@@ -195,15 +195,15 @@ impl<'a> Request<'a> {
             self.delivery
                 .update_traffic(|traffic| traffic.bytes_received += byte_count);
             match (progress, &reply) {
-                (None, _) | (_, Reply::Closed) => {}
-                (Some(progress), Reply::Pending) => progress.record_acknowledgement(),
+                (None, _) | (_, ExchangeReply::Closed) => {}
+                (Some(progress), ExchangeReply::Pending) => progress.record_acknowledgement(),
                 (Some(progress), _) => progress.record_response(),
             }
             let (token, fragment) = match reply {
-                Reply::Response { token, fragment } => (token, fragment),
-                Reply::Pending => continue,
-                Reply::Closed => return Err(NetError::Closed),
-                Reply::StreamRequired => return Ok(None),
+                ExchangeReply::Response { token, fragment } => (token, fragment),
+                ExchangeReply::Pending => continue,
+                ExchangeReply::Closed => return Err(NetError::Closed),
+                ExchangeReply::StreamRequired => return Ok(None),
             };
             if response_token.is_none() {
                 retransmission_count = 0;
@@ -261,7 +261,8 @@ impl NetworkState {
         delivery: Delivery<'_>,
     ) -> Result<Bytes, NetError> {
         let expected_bytes = Some(expected_response_bytes);
-        if let Some(request) = Request::new(self, address, service, frame, expected_bytes, delivery)
+        if let Some(request) =
+            OutgoingRequest::new(self, address, service, frame, expected_bytes, delivery)
             && let Some(response) = request.fetch_response(None).await?
         {
             return Ok(response);
@@ -285,7 +286,7 @@ impl NetworkState {
     ) -> Result<Option<Bytes>, NetError> {
         let (expected_bytes, delivery) =
             (Some(expected_response_bytes), Delivery::DatagramsOrStream);
-        match Request::new(self, address, service, frame, expected_bytes, delivery) {
+        match OutgoingRequest::new(self, address, service, frame, expected_bytes, delivery) {
             Some(request) => request.fetch_response(Some(progress)).await,
             None => Ok(None),
         }
@@ -300,7 +301,7 @@ impl NetworkState {
         attempt: u32,
     ) -> Result<(), NetError> {
         let delivery = Delivery::DatagramsOrStream;
-        if let Some(request) = Request::new(self, address, service, frame, None, delivery) {
+        if let Some(request) = OutgoingRequest::new(self, address, service, frame, None, delivery) {
             return request.send_under_limit(attempt, None).await;
         }
         let mut receiver = Box::pin(self.send_on_stream(address, service, frame)).await?;

@@ -13,8 +13,8 @@ use tokio::io::AsyncWrite;
 use tokio::time::Instant;
 
 use super::packet::{
-    Body, FRAGMENT_BYTES, Fragment, FragmentSet, MAX_REQUEST_FRAGMENTS, MAX_RESPONSE_FRAGMENTS,
-    Reassembly, Reply, RequesterClock, Token, split_message,
+    ExchangeReply, ExchangeToken, FRAGMENT_BYTES, FragmentSet, MAX_REQUEST_FRAGMENTS,
+    MAX_RESPONSE_FRAGMENTS, MessageFragment, PacketBody, Reassembly, RequesterClock, split_message,
 };
 use super::{ExchangeKey, Exchanges, encode_packet};
 use crate::network_state::NetworkState;
@@ -37,20 +37,20 @@ const HANDLER_SHARE_DIVISOR: usize = 8;
 
 /// Where and when a packet that is to be answered came from.
 #[derive(Clone, Copy)]
-pub(super) struct Origin {
+pub(super) struct PacketOrigin {
     pub route: Route,
     pub clock: RequesterClock,
 }
 
-struct Response {
-    token: Token,
+struct StoredResponse {
+    token: ExchangeToken,
     message: Bytes,
     sent_bytes: usize,
 }
 
-impl Response {
+impl StoredResponse {
     /// The packets with the fragments in `set`, unless the response was already sent too often.
-    fn create_replies(&mut self, set: FragmentSet) -> Vec<Reply> {
+    fn create_replies(&mut self, set: FragmentSet) -> Vec<ExchangeReply> {
         let fragments = split_message(&self.message);
         let fragments = Vec::from_iter(fragments.filter(|fragment| set >> fragment.index & 1 == 1));
         self.sent_bytes += fragments
@@ -58,9 +58,9 @@ impl Response {
             .map(|fragment| fragment.data.len())
             .sum::<usize>();
         if self.sent_bytes > MAX_TRANSMISSION_COUNT * self.message.len().max(FRAGMENT_BYTES) {
-            return vec![Reply::StreamRequired];
+            return vec![ExchangeReply::StreamRequired];
         }
-        let create_reply = |fragment| Reply::Response {
+        let create_reply = |fragment| ExchangeReply::Response {
             token: self.token,
             fragment,
         };
@@ -71,8 +71,8 @@ impl Response {
 enum Exchange {
     Receiving(Reassembly),
     /// The request has arrived, and this packet answers a retransmission.
-    Replying(Reply),
-    Responding(Response),
+    Replying(ExchangeReply),
+    Responding(StoredResponse),
 }
 
 impl Exchange {
@@ -85,7 +85,7 @@ impl Exchange {
     }
 
     /// The packets that answer the request, of a response only the fragments in `set`.
-    fn create_replies(&mut self, set: FragmentSet) -> Vec<Reply> {
+    fn create_replies(&mut self, set: FragmentSet) -> Vec<ExchangeReply> {
         match self {
             Exchange::Receiving(_) => Vec::new(),
             Exchange::Replying(reply) => vec![reply.clone()],
@@ -183,7 +183,7 @@ impl AsRef<[u8]> for RequestBuffer {
 struct ResponseWriter {
     permit: Arc<HandlerPermit>,
     /// `None` for a notification, and after the response.
-    origin: Option<Origin>,
+    origin: Option<PacketOrigin>,
     message: Vec<u8>,
 }
 
@@ -208,7 +208,7 @@ impl AsyncWrite for ResponseWriter {
         if self.origin.is_some() {
             self.message.extend_from_slice(bytes);
             if find_frame_end(&self.message).is_some() {
-                let response = Response {
+                let response = StoredResponse {
                     token: self.permit.exchanges.generate_token(),
                     message: std::mem::take(&mut self.message).into(),
                     sent_bytes: 0,
@@ -234,13 +234,13 @@ impl StreamWriter for ResponseWriter {
     }
 
     fn require_stream(&mut self) {
-        self.finish_exchange(Exchange::Replying(Reply::StreamRequired));
+        self.finish_exchange(Exchange::Replying(ExchangeReply::StreamRequired));
     }
 }
 
 impl Drop for ResponseWriter {
     fn drop(&mut self) {
-        self.finish_exchange(Exchange::Replying(Reply::Closed));
+        self.finish_exchange(Exchange::Replying(ExchangeReply::Closed));
     }
 }
 
@@ -256,10 +256,10 @@ impl Exchanges {
         self: &Arc<Self>,
         network: &NetworkState,
         key: ExchangeKey,
-        origin: Origin,
+        origin: PacketOrigin,
         service: Service,
         expects_response: bool,
-        fragment: Fragment,
+        fragment: MessageFragment,
     ) {
         let mut replies = Vec::new();
         let message = self.incoming.lock().update_exchange(key, |exchange| {
@@ -272,7 +272,7 @@ impl Exchanges {
             };
             let mut message = reassembly.insert_fragment(fragment, MAX_REQUEST_FRAGMENTS)?;
             message.truncate(find_frame_end(&message)?);
-            *exchange = Exchange::Replying(Reply::Pending);
+            *exchange = Exchange::Replying(ExchangeReply::Pending);
             Some(message)
         });
         self.send_replies(key, origin, replies);
@@ -287,12 +287,12 @@ impl Exchanges {
                 .count_incoming_write(message.len() + header_bytes)
         {
             network.sent_backoffs.add_notice(key.remote_id, notice);
-            let payload = encode_packet(key, origin.clock, Body::Backoff(notice));
+            let payload = encode_packet(key, origin.clock, PacketBody::Backoff(notice));
             (self.socket).send_reply(key.remote_id, origin.route, &payload);
         }
         let Some(permit) = HandlerPermit::acquire(self, key) else {
             if expects_response {
-                self.finish_exchange(key, origin, Exchange::Replying(Reply::Closed));
+                self.finish_exchange(key, origin, Exchange::Replying(ExchangeReply::Closed));
             }
             return;
         };
@@ -322,20 +322,20 @@ impl Exchanges {
     pub(super) fn resume_response(
         &self,
         key: ExchangeKey,
-        origin: Origin,
-        token: Token,
+        origin: PacketOrigin,
+        token: ExchangeToken,
         missing: FragmentSet,
     ) {
         let replies = match self.incoming.lock().exchanges.get_mut(&key) {
             Some(Exchange::Responding(response)) if response.token == token => {
                 response.create_replies(missing)
             }
-            _ => vec![Reply::StreamRequired],
+            _ => vec![ExchangeReply::StreamRequired],
         };
         self.send_replies(key, origin, replies);
     }
 
-    fn finish_exchange(&self, key: ExchangeKey, origin: Origin, outcome: Exchange) {
+    fn finish_exchange(&self, key: ExchangeKey, origin: PacketOrigin, outcome: Exchange) {
         let replies = self.incoming.lock().update_exchange(key, |exchange| {
             *exchange = outcome;
             exchange.create_replies(FragmentSet::MAX)
@@ -343,9 +343,14 @@ impl Exchanges {
         self.send_replies(key, origin, replies);
     }
 
-    pub(super) fn send_replies(&self, key: ExchangeKey, origin: Origin, replies: Vec<Reply>) {
+    pub(super) fn send_replies(
+        &self,
+        key: ExchangeKey,
+        origin: PacketOrigin,
+        replies: Vec<ExchangeReply>,
+    ) {
         for reply in replies {
-            let payload = encode_packet(key, origin.clock, Body::Reply(reply));
+            let payload = encode_packet(key, origin.clock, PacketBody::Reply(reply));
             (self.socket).send_reply(key.remote_id, origin.route, &payload);
         }
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
-use super::packet::{Content, FragmentSet, SEGMENT_BYTES, Segment};
+use super::packet::{FragmentSet, SEGMENT_BYTES, Segment, SegmentContent};
 
 /// The segments of one direction, which all may be in flight at once.
 pub(super) const MAX_SEGMENTS: usize = FragmentSet::BITS as usize;
@@ -20,14 +20,14 @@ pub(super) struct SendBuffer {
 impl SendBuffer {
     /// Returns the new segments. Empty `bytes`, and `bytes` that do not fit, end the stream.
     pub fn append_bytes(&mut self, bytes: Bytes) -> Vec<Segment> {
-        let create_content = |part| Content::Data(bytes.slice_ref(part));
+        let create_content = |part| SegmentContent::Data(bytes.slice_ref(part));
         let mut contents = Vec::from_iter(bytes.chunks(SEGMENT_BYTES).map(create_content));
         if bytes.is_empty() {
-            contents.push(Content::End);
+            contents.push(SegmentContent::End);
         } else if self.segment_count + contents.len() >= MAX_SEGMENTS {
-            contents = vec![Content::Overflow];
+            contents = vec![SegmentContent::Overflow];
         }
-        self.has_ended = !matches!(contents[0], Content::Data(_));
+        self.has_ended = !matches!(contents[0], SegmentContent::Data(_));
         let create_segment = |content| {
             let index = self.segment_count as u8;
             self.segment_count += 1;
@@ -57,7 +57,7 @@ impl SendBuffer {
 /// The received segments, until all earlier ones have arrived.
 #[derive(Default)]
 pub(super) struct ReceiveBuffer {
-    pending: BTreeMap<u8, Content>,
+    pending: BTreeMap<u8, SegmentContent>,
     next_index: u8,
     pub received: FragmentSet,
 }
@@ -72,7 +72,7 @@ impl ReceiveBuffer {
         }
     }
 
-    pub fn take_next_content(&mut self) -> Option<Content> {
+    pub fn take_next_content(&mut self) -> Option<SegmentContent> {
         let content = self.pending.remove(&self.next_index)?;
         self.next_index += 1;
         Some(content)

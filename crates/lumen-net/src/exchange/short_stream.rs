@@ -11,11 +11,13 @@ use futures::future::OptionFuture;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, WriteHalf, duplex, split};
 use tokio::time::{Instant, sleep_until};
 
-use super::packet::{Body, Content, Reply, Segment, StreamPacket, Token};
+use super::packet::{
+    ExchangeReply, ExchangeToken, PacketBody, Segment, SegmentContent, StreamPacket,
+};
 use super::requester::MIN_RETRANSMISSION_DELAY;
-use super::responder::{HandlerPermit, Origin};
+use super::responder::{HandlerPermit, PacketOrigin};
 use super::segments::{MAX_SEGMENTS, ReceiveBuffer, SendBuffer};
-use super::{Arrival, ExchangeKey, Exchanges, Registration, encode_packet};
+use super::{ExchangeKey, Exchanges, PacketSubscription, ReceivedPacket, encode_packet};
 use crate::network_state::NetworkState;
 use crate::stream_activity::StreamActivity;
 use crate::traffic_meter::DatagramUsage;
@@ -37,21 +39,21 @@ const MAX_TRAFFIC_PER_PAYLOAD_BYTE: u64 = 6;
 
 impl StreamWriter for WriteHalf<DuplexStream> {}
 
-enum Role {
+enum ShortStreamRole {
     Opener { service: Service },
     Acceptor { _permit: Arc<HandlerPermit> },
 }
 
 /// The task of one side. It ends once the [`Stream`] is dropped and its frames are acknowledged.
-struct Driver {
+struct ShortStreamDriver {
     network: Arc<NetworkState>,
     address: PeerAddress,
-    registration: Registration,
-    role: Role,
+    registration: PacketSubscription,
+    role: ShortStreamRole,
     meter: TrafficMeter,
-    token: Token,
+    token: ExchangeToken,
     /// Packets with another token belong to a repeated execution of the handler.
-    remote_token: Option<Token>,
+    remote_token: Option<ExchangeToken>,
     send_buffer: SendBuffer,
     receive_buffer: ReceiveBuffer,
     /// Its other end is the [`Stream`].
@@ -61,19 +63,19 @@ struct Driver {
     acknowledge_at: Option<Instant>,
 }
 
-impl Driver {
+impl ShortStreamDriver {
     fn start_stream(
         network: &Arc<NetworkState>,
         address: PeerAddress,
-        registration: Registration,
-        (service, role): (Service, Role),
+        registration: PacketSubscription,
+        (service, role): (Service, ShortStreamRole),
         meter: TrafficMeter,
     ) -> Stream {
         let (pipe, stream_end) = duplex(PIPE_BYTES);
         let (reader, writer) = split(stream_end);
         let mut sender = FrameSender::new(Box::new(writer), Vec::new(), None);
         let mut receiver = FrameReceiver::new(Box::new(reader), false, None);
-        if let Role::Acceptor { .. } = role {
+        if let ShortStreamRole::Acceptor { .. } = role {
             sender.activity = Some(Arc::<StreamActivity>::default());
             receiver.activity = sender.activity.clone();
         }
@@ -105,12 +107,12 @@ impl Driver {
             let is_open = tokio::select! {
                 biased;
                 arrival = self.registration.arrivals.recv() => match arrival {
-                    Some((Arrival::Stream(packet), byte_count)) => {
+                    Some((ReceivedPacket::Stream(packet), byte_count)) => {
                         self.update_usage(|usage| usage.traffic.bytes_received += byte_count);
                         self.handle_packet(packet).await;
                         true
                     }
-                    Some((Arrival::Reply(_), _)) | None => false,
+                    Some((ReceivedPacket::Reply(_), _)) | None => false,
                 },
                 Ok(_) = self.pipe.read_buf(&mut bytes), if !self.send_buffer.has_ended => {
                     // Consecutive frames share a segment.
@@ -144,8 +146,8 @@ impl Driver {
         while let Some(content) = self.receive_buffer.take_next_content() {
             self.count_content(&content);
             match content {
-                Content::Data(data) => self.pipe.write_all(&data).await.ok(),
-                Content::End | Content::Overflow => self.pipe.shutdown().await.ok(),
+                SegmentContent::Data(data) => self.pipe.write_all(&data).await.ok(),
+                SegmentContent::End | SegmentContent::Overflow => self.pipe.shutdown().await.ok(),
             };
         }
     }
@@ -162,11 +164,11 @@ impl Driver {
         }
     }
 
-    fn count_content(&self, content: &Content) {
+    fn count_content(&self, content: &SegmentContent) {
         self.update_usage(|usage| match content {
-            Content::Data(data) => usage.payload_bytes += data.len() as u64,
-            Content::End => {}
-            Content::Overflow => usage.needs_connection = true,
+            SegmentContent::Data(data) => usage.payload_bytes += data.len() as u64,
+            SegmentContent::End => {}
+            SegmentContent::Overflow => usage.needs_connection = true,
         });
     }
 
@@ -205,10 +207,10 @@ impl Driver {
             return;
         }
         let service = match self.role {
-            Role::Opener { service } if self.remote_token.is_none() => Some(service),
+            ShortStreamRole::Opener { service } if self.remote_token.is_none() => Some(service),
             _ => None,
         };
-        let body = Body::Stream(StreamPacket {
+        let body = PacketBody::Stream(StreamPacket {
             service,
             token: self.token,
             received: self.receive_buffer.received,
@@ -224,7 +226,8 @@ impl Driver {
     fn is_over_traffic_limit(&self) -> bool {
         let usage = self.meter.get_datagram_usage();
         let limit = MIN_TRAFFIC_LIMIT_BYTES.max(MAX_TRAFFIC_PER_PAYLOAD_BYTE * usage.payload_bytes);
-        matches!(self.role, Role::Opener { .. }) && usage.traffic.get_total_bytes() > limit
+        matches!(self.role, ShortStreamRole::Opener { .. })
+            && usage.traffic.get_total_bytes() > limit
     }
 
     fn update_usage(&self, update: impl FnOnce(&mut DatagramUsage)) {
@@ -244,10 +247,10 @@ impl NetworkState {
             remote_id: address.peer_id,
             exchange_id: self.exchanges.generate_token(),
         };
-        let registration = Registration::new(&self.exchanges, key);
-        let role = (service, Role::Opener { service });
+        let registration = PacketSubscription::new(&self.exchanges, key);
+        let role = (service, ShortStreamRole::Opener { service });
         let address = address.clone();
-        Ok(Driver::start_stream(
+        Ok(ShortStreamDriver::start_stream(
             self,
             address,
             registration,
@@ -262,24 +265,24 @@ impl Exchanges {
     pub(super) fn handle_stream_packet(
         self: &Arc<Self>,
         network: &Arc<NetworkState>,
-        (key, origin): (ExchangeKey, Origin),
+        (key, origin): (ExchangeKey, PacketOrigin),
         packet: StreamPacket,
         wire_bytes: u64,
     ) {
         if !self.registrations.lock().contains_key(&key) {
             let acquire_permit = |service| Some((service, HandlerPermit::acquire(self, key)?));
             let Some((service, permit)) = packet.service.and_then(acquire_permit) else {
-                let replies = Vec::from_iter(packet.segment.map(|_| Reply::Closed));
+                let replies = Vec::from_iter(packet.segment.map(|_| ExchangeReply::Closed));
                 return self.send_replies(key, origin, replies);
             };
-            network.queue_incoming_stream(Driver::start_stream(
+            network.queue_incoming_stream(ShortStreamDriver::start_stream(
                 network,
                 PeerAddress::new(key.remote_id, Vec::new()),
-                Registration::new(self, key),
-                (service, Role::Acceptor { _permit: permit }),
+                PacketSubscription::new(self, key),
+                (service, ShortStreamRole::Acceptor { _permit: permit }),
                 TrafficMeter::for_datagrams(),
             ));
         }
-        self.deliver_arrival(key, Arrival::Stream(packet), wire_bytes);
+        self.deliver_arrival(key, ReceivedPacket::Stream(packet), wire_bytes);
     }
 }

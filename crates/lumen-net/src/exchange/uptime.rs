@@ -4,15 +4,15 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// A running process calls [`Uptime::record_activity`] at least this often.
+/// A running process calls [`UptimeTracker::record_activity`] at least this often.
 pub(super) const ACTIVITY_INTERVAL: Duration = Duration::from_secs(1);
 
-pub(super) struct Uptime {
+pub(super) struct UptimeTracker {
     resumed_at: Instant,
     active_at: Instant,
 }
 
-impl Uptime {
+impl UptimeTracker {
     pub fn new(now: Instant) -> Self {
         Self {
             resumed_at: now,

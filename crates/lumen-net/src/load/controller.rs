@@ -114,7 +114,7 @@ impl Priority {
     }
 }
 
-struct Bucket {
+struct AdmissionBucket {
     token_count: f64,
     running_count: u32,
 }
@@ -122,7 +122,7 @@ struct Bucket {
 /// Call [`Self::advance_time`] before every other method.
 pub(super) struct LoadController {
     now: Instant,
-    buckets: [Bucket; Priority::ALL.len()],
+    buckets: [AdmissionBucket; Priority::ALL.len()],
     round_trips: QueuingDelayEstimator,
     /// Round trips miss an overload of batches, because the scheduler favors a thread that only
     /// answers a datagram. Every holder, however, stores its share of all writes.
@@ -148,7 +148,7 @@ impl LoadController {
     pub fn new(now: Instant) -> Self {
         Self {
             now,
-            buckets: Priority::ALL.map(|priority| Bucket {
+            buckets: Priority::ALL.map(|priority| AdmissionBucket {
                 token_count: priority.get_burst_size(),
                 running_count: 0,
             }),

@@ -28,13 +28,13 @@ const CONSTANT_DELAY_PERIOD: Duration = Duration::from_secs(60);
 const MAX_PATH_ROUND_TRIP: Duration = Duration::from_secs(2);
 
 /// The extremes of the tercile since `started_at`.
-struct Period {
+struct DelayPeriod {
     started_at: Instant,
     min_tercile: Duration,
     max_tercile: Duration,
 }
 
-impl Period {
+impl DelayPeriod {
     fn new(started_at: Instant, tercile: Duration) -> Self {
         Self {
             started_at,
@@ -44,7 +44,7 @@ impl Period {
     }
 }
 
-struct Sample {
+struct DelaySample {
     added_at: Instant,
     peer_id: Option<PeerId>,
     response_time: Duration,
@@ -52,13 +52,13 @@ struct Sample {
 
 pub(super) struct QueuingDelayEstimator {
     /// Newest first.
-    samples: VecDeque<Sample>,
+    samples: VecDeque<DelaySample>,
     /// The lowest tercile so far.
     baseline: Duration,
     excess: Duration,
     /// The part of `excess` that has been constant for a [`CONSTANT_DELAY_PERIOD`].
     constant_excess: Duration,
-    period: Period,
+    period: DelayPeriod,
     updated_at: Instant,
 }
 
@@ -69,7 +69,7 @@ impl QueuingDelayEstimator {
             baseline: INITIAL_BASELINE,
             excess: Duration::ZERO,
             constant_excess: Duration::ZERO,
-            period: Period::new(now, Duration::ZERO),
+            period: DelayPeriod::new(now, Duration::ZERO),
             updated_at: now,
         }
     }
@@ -79,7 +79,7 @@ impl QueuingDelayEstimator {
         let elapsed = (now - std::mem::replace(&mut self.updated_at, now)).min(ESTIMATE_LIFETIME);
         (self.samples).retain(|sample| peer_id.is_none() || sample.peer_id != peer_id);
         self.samples.truncate(MAX_SAMPLE_COUNT - 1);
-        self.samples.push_front(Sample {
+        self.samples.push_front(DelaySample {
             added_at: now,
             peer_id,
             response_time,
@@ -103,7 +103,7 @@ impl QueuingDelayEstimator {
         if period.max_tercile - period.min_tercile >= MIN_QUEUING_DELAY
             || tercile > MAX_PATH_ROUND_TRIP
         {
-            *period = Period::new(now, tercile);
+            *period = DelayPeriod::new(now, tercile);
         }
         self.constant_excess = match now - period.started_at >= CONSTANT_DELAY_PERIOD {
             true => period.min_tercile.saturating_sub(self.baseline),

@@ -8,8 +8,10 @@ use lumen_core::PeerId;
 use tokio::time::Instant;
 
 use super::introducers::KEEP_ALIVE_INTERVAL;
-use super::packet::{Packet, ShortId, Token, are_tokens_equal, compute_token, encode_forwarded};
-use super::table::Table;
+use super::packet::{
+    RouterPacket, RouterToken, ShortId, are_tokens_equal, compute_token, encode_forwarded,
+};
+use super::table::LruTable;
 use super::{Link, Route, Router, Transmit};
 use crate::{NetworkOptions, NetworkSecret};
 
@@ -81,7 +83,7 @@ impl Debt {
     }
 }
 
-struct Client {
+struct ForwardingClient {
     registered_at: Instant,
     is_surplus: bool,
 }
@@ -90,8 +92,8 @@ pub(super) struct Forwarder {
     limits: ForwardingLimits,
     total_debt: Debt,
     /// A replay from another address has its own debt.
-    peer_debts: Table<(PeerId, IpAddr), Debt>,
-    clients: BTreeMap<PeerId, Client>,
+    peer_debts: LruTable<(PeerId, IpAddr), Debt>,
+    clients: BTreeMap<PeerId, ForwardingClient>,
 }
 
 impl Forwarder {
@@ -99,7 +101,7 @@ impl Forwarder {
         Self {
             limits,
             total_debt: Debt::new(now),
-            peer_debts: Table::new(),
+            peer_debts: LruTable::new(),
             clients: BTreeMap::new(),
         }
     }
@@ -115,7 +117,7 @@ impl Forwarder {
         }
         let regular = self.clients.values().filter(|client| !client.is_surplus);
         let is_surplus = regular.count() >= PREFERRED_MAX_CLIENTS.min(affordable_count / 8);
-        let client = Client {
+        let client = ForwardingClient {
             registered_at: now,
             is_surplus,
         };
@@ -145,7 +147,7 @@ pub(super) fn compute_forward_proof(
     [sender_id, forwarder_id]: [PeerId; 2],
     target: ShortId,
     inner: &[u8],
-) -> Token {
+) -> RouterToken {
     let purpose = b"lumen-forward-proof-v1";
     compute_token(
         &secret.0,
@@ -174,12 +176,12 @@ impl Router {
         &mut self,
         now: Instant,
         (link, byte_count): (Link, usize),
-        (target, proof): (ShortId, Token),
+        (target, proof): (ShortId, RouterToken),
         inner: &[u8],
     ) -> Option<()> {
-        let (sender_id, is_quic) = match Packet::decode(inner)? {
-            Packet::Sealed { header, .. } => (header.sender_id, false),
-            Packet::Quic => (self.links.get_peer_id(link)?, true),
+        let (sender_id, is_quic) = match RouterPacket::decode(inner)? {
+            RouterPacket::Sealed { header, .. } => (header.sender_id, false),
+            RouterPacket::Quic => (self.links.get_peer_id(link)?, true),
             _ => return None,
         };
         let peer_ids = [sender_id, self.local_id];

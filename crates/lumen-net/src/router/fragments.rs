@@ -8,9 +8,10 @@ use lumen_core::PeerId;
 use tokio::time::Instant;
 
 use super::packet::{
-    FORWARD_OVERHEAD_BYTES, FRAGMENT_KIND, Frame, MAX_FRAMES_BYTES, Token, are_tokens_equal,
+    FORWARD_OVERHEAD_BYTES, FRAGMENT_KIND, MAX_FRAMES_BYTES, RouterFrame, RouterToken,
+    are_tokens_equal,
 };
-use super::routes::Backoff;
+use super::routes::AttemptBackoff;
 use super::{Link, MAX_PACKET_BYTES, RESPONSE_TIMEOUT, Router, Transmit};
 
 /// The UDP payload of an IPv4 packet of 576 bytes.
@@ -30,13 +31,13 @@ pub(super) struct MtuState {
     needs_fragments: bool,
     /// The large packets since the latest answered probe.
     large_packet_count: u8,
-    backoff: Backoff,
+    backoff: AttemptBackoff,
     /// The tokens of the whole and the fragmented probe, until the whole one is answered.
-    tokens: Option<[Token; 2]>,
+    tokens: Option<[RouterToken; 2]>,
     next_packet_id: u8,
 }
 
-struct Fragment {
+struct PacketFragment {
     /// The link, the packet's ID and its number of fragments.
     packet_key: (Link, u8, u8),
     index: u8,
@@ -47,7 +48,7 @@ struct Fragment {
 pub(super) struct Fragmentation {
     is_enabled: bool,
     /// Oldest first.
-    pending_fragments: VecDeque<Fragment>,
+    pending_fragments: VecDeque<PacketFragment>,
 }
 
 impl Router {
@@ -86,7 +87,7 @@ impl Router {
                     .unsigned_abs()
                     < 64
         });
-        pending.push_back(Fragment {
+        pending.push_back(PacketFragment {
             packet_key,
             index,
             payload: payload.to_vec(),
@@ -159,15 +160,15 @@ impl Router {
         Some(())
     }
 
-    fn seal_probe(&mut self, peer_id: PeerId, token: Token) -> Option<Vec<u8>> {
-        let mut frames = Frame::Ping { token }.encode();
+    fn seal_probe(&mut self, peer_id: PeerId, token: RouterToken) -> Option<Vec<u8>> {
+        let mut frames = RouterFrame::Ping { token }.encode();
         // Each zero is an empty frame, which the receiver skips.
         frames.resize(MAX_FRAMES_BYTES + FORWARD_OVERHEAD_BYTES, 0);
         self.seal_frames(peer_id, frames)
     }
 
     /// Records the answer to a probe, if `token` is that of one.
-    pub(super) fn handle_probe_answer(&mut self, now: Instant, link: Link, token: Token) {
+    pub(super) fn handle_probe_answer(&mut self, now: Instant, link: Link, token: RouterToken) {
         if let Some(state) = self.links.get_mtu_state(link)
             && let Some(tokens) = state.tokens
             && let Some(index) = tokens.iter().position(|own| are_tokens_equal(*own, token))
@@ -177,7 +178,7 @@ impl Router {
             // Packet loss may have hit the whole probes, so they continue at doubling intervals.
             if !state.needs_fragments {
                 state.tokens = None;
-                state.backoff = Backoff {
+                state.backoff = AttemptBackoff {
                     attempt_count: 0,
                     next_attempt_at: Some(now + PROBE_INTERVAL),
                 };

@@ -7,9 +7,9 @@ use std::net::SocketAddr;
 use lumen_core::PeerId;
 use tokio::time::Instant;
 
-use super::packet::Frame;
+use super::packet::RouterFrame;
 use super::reachability::has_wider_scope;
-use super::routes::Peer;
+use super::routes::PeerRoutes;
 use super::{Link, Route, Router, Trust};
 use crate::{Introducer, PeerAddress};
 
@@ -57,7 +57,7 @@ impl Router {
     pub(super) fn add_gateway_route(
         &self,
         now: Instant,
-        peer: &Peer,
+        peer: &PeerRoutes,
         route: Route,
         groups: &mut Vec<Vec<Route>>,
     ) {
@@ -80,7 +80,7 @@ impl Router {
         now: Instant,
         peer_id: PeerId,
         (route, trust): (Route, Trust),
-        frames: &[Frame],
+        frames: &[RouterFrame],
     ) {
         if let Route::Forwarded { forwarder_id, link } = route
             && let Some(address) = self.peers.get(&peer_id.into()).map(|peer| &peer.address)
@@ -88,7 +88,7 @@ impl Router {
         {
             if let ([], [socket_address, ..]) = (&*address.introducers, &*address.socket_addresses)
             {
-                let frames = [Frame::Introduce {
+                let frames = [RouterFrame::Introduce {
                     peer_id,
                     socket_address: *socket_address,
                 }];
@@ -108,7 +108,7 @@ impl Router {
             && let Some(gateway) = self.find_gateway(&peer.address)
             && !peer.address.introducers.contains(&gateway)
         {
-            let frames = [Frame::IntroduceClient {
+            let frames = [RouterFrame::IntroduceClient {
                 peer_id,
                 introducers: peer.address.introducers.clone(),
             }];
@@ -134,8 +134,8 @@ impl Router {
         };
         let socket_addresses = vec![socket_address];
         let frames = [
-            Frame::Punch { socket_addresses },
-            Frame::RequestTcpPing { socket_address },
+            RouterFrame::Punch { socket_addresses },
+            RouterFrame::RequestTcpPing { socket_address },
         ];
         for introducer in introducers.iter().take(PeerAddress::MAX_INTRODUCERS) {
             let route = Route::Forwarded {

@@ -9,9 +9,9 @@ use tokio::time::Instant;
 
 use super::first_contact::{FIRST_REQUEST_DELAY, FirstContact};
 use super::links::is_local_address;
-use super::packet::Frame;
+use super::packet::RouterFrame;
 use super::reachability::has_wider_scope;
-use super::routes::Backoff;
+use super::routes::AttemptBackoff;
 use super::{Link, RESPONSE_TIMEOUT, Route, Router, Trust};
 use crate::{Introducer, PeerAddress};
 
@@ -36,13 +36,13 @@ const MAX_CANDIDATES: usize = 64;
 const TRIAL_BATCH_SIZE: usize = 4;
 const CANDIDATE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
-struct Candidate {
+struct IntroducerCandidate {
     introducer: Introducer,
-    backoff: Backoff,
+    backoff: AttemptBackoff,
 }
 
 /// An introducer, or a candidate that is being tried.
-struct Registration {
+struct IntroducerRegistration {
     introducer: Introducer,
     /// Another address that the introducer advertises. It replaces the current one once it answers.
     next_address: Option<SocketAddr>,
@@ -53,10 +53,10 @@ struct Registration {
     sent_at: Instant,
     unanswered_since: Option<Instant>,
     /// The retransmissions since `unanswered_since`.
-    backoff: Backoff,
+    backoff: AttemptBackoff,
 }
 
-impl Registration {
+impl IntroducerRegistration {
     fn is_silent_for(&self, now: Instant, duration: Duration) -> bool {
         (self.unanswered_since).is_some_and(|time| now - time >= duration)
     }
@@ -73,9 +73,9 @@ impl Registration {
 #[derive(Default)]
 pub(super) struct Introducers {
     /// Newest first.
-    candidates: VecDeque<Candidate>,
+    candidates: VecDeque<IntroducerCandidate>,
     /// Oldest first.
-    registrations: Vec<Registration>,
+    registrations: Vec<IntroducerRegistration>,
     working_count: usize,
     next_trial_at: Option<Instant>,
     pub next_maintenance_at: Option<Instant>,
@@ -112,9 +112,9 @@ impl Introducers {
             let worst = candidates.max_by_key(|(_, candidate)| candidate.backoff.attempt_count);
             self.candidates.remove(worst.map_or(0, |(index, _)| index));
         }
-        self.candidates.push_front(Candidate {
+        self.candidates.push_front(IntroducerCandidate {
             introducer,
-            backoff: Backoff::default(),
+            backoff: AttemptBackoff::default(),
         });
         if self.working_count < PeerAddress::MAX_INTRODUCERS {
             self.schedule_maintenance(now);
@@ -219,7 +219,7 @@ impl Router {
 
     fn send_registration_frames(&mut self, now: Instant, peer_id: PeerId, link: Link) {
         let route = Route::Direct(link);
-        let frames = [self.create_ping(now, peer_id, route), Frame::Register];
+        let frames = [self.create_ping(now, peer_id, route), RouterFrame::Register];
         self.send_frames(now, peer_id, route, Trust::Advertised, &frames);
     }
 
@@ -267,7 +267,7 @@ impl Router {
     /// Registers again and retries every candidate, whose failure may have been the own network's.
     pub(super) fn restart_registrations(&mut self, now: Instant) {
         for index in 0..self.introducers.registrations.len() {
-            self.introducers.registrations[index].backoff = Backoff::default();
+            self.introducers.registrations[index].backoff = AttemptBackoff::default();
             self.send_registration(now, index);
         }
         self.retry_candidates(now);
@@ -275,7 +275,7 @@ impl Router {
 
     fn retry_candidates(&mut self, now: Instant) {
         for candidate in &mut self.introducers.candidates {
-            candidate.backoff = Backoff::default();
+            candidate.backoff = AttemptBackoff::default();
         }
         self.introducers.next_trial_at = None;
         self.introducers.schedule_maintenance(now);
@@ -399,7 +399,7 @@ impl Router {
                 return;
             };
             self.introducers.next_trial_at = Some(now + interval);
-            self.introducers.registrations.push(Registration {
+            self.introducers.registrations.push(IntroducerRegistration {
                 introducer,
                 next_address: None,
                 is_accepted: false,
@@ -407,7 +407,7 @@ impl Router {
                 answer_delay: Duration::ZERO,
                 sent_at: now,
                 unanswered_since: None,
-                backoff: Backoff::default(),
+                backoff: AttemptBackoff::default(),
             });
             self.send_registration(now, self.introducers.registrations.len() - 1);
         }
@@ -441,7 +441,7 @@ impl Router {
                 && !(introducers.registrations.iter())
                     .any(|entry| entry.introducer.peer_id == peer_id)
         }));
-        let get_rank = |candidate: &Candidate| {
+        let get_rank = |candidate: &IntroducerCandidate| {
             let ip = candidate.introducer.socket_address.ip();
             let mut registrations = introducers.registrations.iter();
             let shares_ip = registrations.any(|entry| entry.introducer.socket_address.ip() == ip);

@@ -9,8 +9,8 @@ use serde::Serialize;
 use tokio::time::Instant;
 
 use super::fragments::MtuState;
-use super::packet::{Frame, Token, are_tokens_equal, compute_token};
-use super::table::Table;
+use super::packet::{RouterFrame, RouterToken, are_tokens_equal, compute_token};
+use super::table::LruTable;
 use super::{RESPONSE_TIMEOUT, Route, Router, Transmit};
 
 /// A source address may be forged, so it receives at most this multiple of the bytes that it sent,
@@ -89,8 +89,8 @@ struct UdpState {
     is_blocked: bool,
 }
 
-pub(super) struct Links {
-    states: Table<Link, LinkState>,
+pub(super) struct LinkTable {
+    states: LruTable<Link, LinkState>,
     /// Packets beyond the allowance of their link, oldest first.
     unvalidated_packets: VecDeque<(Instant, Transmit)>,
     /// Packets to repeat over TCP unless a datagram arrives first, ordered by when they are due.
@@ -109,10 +109,10 @@ fn postpone_packet(queue: &mut VecDeque<(Instant, Transmit)>, time: Instant, tra
     queue.insert(index, (time, transmit));
 }
 
-impl Links {
+impl LinkTable {
     pub fn new() -> Self {
         Self {
-            states: Table::new(),
+            states: LruTable::new(),
             unvalidated_packets: VecDeque::new(),
             fallback_packets: VecDeque::new(),
             udp_states: Default::default(),
@@ -315,7 +315,7 @@ impl Router {
         Some(byte_count)
     }
 
-    fn compute_ping_token(&self, period: u64, peer_id: PeerId, route: Route) -> Token {
+    fn compute_ping_token(&self, period: u64, peer_id: PeerId, route: Route) -> RouterToken {
         // A ping may be repeated over TCP, so only the address of the link counts.
         let is_direct = matches!(route, Route::Direct(_));
         let subject = (period, peer_id, is_direct, route.link().remote_address());
@@ -327,7 +327,7 @@ impl Router {
         (now - self.started_at).as_secs() / TOKEN_PERIOD_SECONDS + 1
     }
 
-    pub(super) fn create_token(&self, now: Instant, peer_id: PeerId, route: Route) -> Token {
+    pub(super) fn create_token(&self, now: Instant, peer_id: PeerId, route: Route) -> RouterToken {
         self.compute_ping_token(self.get_token_period(now), peer_id, route)
     }
 
@@ -336,7 +336,7 @@ impl Router {
         now: Instant,
         peer_id: PeerId,
         route: Route,
-        token: Token,
+        token: RouterToken,
     ) -> bool {
         let period = self.get_token_period(now);
         let mut expected = [period, period - 1].into_iter();
@@ -349,9 +349,9 @@ impl Router {
         now: Instant,
         peer_id: PeerId,
         route: Route,
-    ) -> Frame<'static> {
+    ) -> RouterFrame<'static> {
         let token = self.create_token(now, peer_id, route);
-        Frame::Ping { token }
+        RouterFrame::Ping { token }
     }
 
     /// Whether `token` is from a recent ping on `link`. If so, the link is validated.
@@ -360,7 +360,7 @@ impl Router {
         now: Instant,
         peer_id: PeerId,
         link: Link,
-        token: Token,
+        token: RouterToken,
     ) -> bool {
         let is_valid = self.is_recent_token(now, peer_id, Route::Direct(link), token);
         if is_valid

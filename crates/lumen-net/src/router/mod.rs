@@ -33,22 +33,22 @@ pub use self::forwarding::ForwardingLimits;
 use self::fragments::Fragmentation;
 use self::introducers::Introducers;
 pub use self::links::Link;
-use self::links::Links;
+use self::links::LinkTable;
 pub(crate) use self::links::{AMPLIFICATION_FACTOR, is_local_address};
 #[cfg(feature = "sockets")]
 pub(crate) use self::packet::is_full_quic_packet;
 pub use self::packet::{
-    Cipher, CipherContext, MAX_DATAGRAM_BYTES, MAX_PACKET_BYTES, Nonce, NullCipher, ShortId,
+    Cipher, CipherContext, MAX_DATAGRAM_BYTES, MAX_PACKET_BYTES, NullCipher, PacketNonce, ShortId,
     WIRE_VERSION,
 };
-use self::reachability::Measurement;
+use self::reachability::AddressMeasurement;
 #[cfg(feature = "sockets")]
 pub(crate) use self::relay_url::ED25519_SPKI_PREFIX;
 pub use self::relay_url::RelayUrl;
 use self::relays::Relays;
-use self::routes::Peer;
+use self::routes::PeerRoutes;
 pub use self::routes::Route;
-use self::table::Table;
+use self::table::LruTable;
 use crate::{Datagram, NetworkSecret, PeerAddress, Reachability};
 
 /// After this long without an answer, another route or peer is tried in addition.
@@ -118,14 +118,14 @@ pub struct Router {
     token_key: [u8; 32],
     nonce_key: [u8; 32],
     started_at: Instant,
-    links: Links,
-    peers: Table<ShortId, Peer>,
+    links: LinkTable,
+    peers: LruTable<ShortId, PeerRoutes>,
     /// By the proof of a recent packet, its copies on new and on established links.
-    copy_counts: Table<packet::Token, [u8; 2]>,
+    copy_counts: LruTable<packet::RouterToken, [u8; 2]>,
     /// When a download was last asked to take another forwarder.
     forwarder_moved_at: Instant,
     first_contact: FirstContact,
-    measurement: Measurement,
+    measurement: AddressMeasurement,
     introducers: Introducers,
     relays: Relays,
     forwarder: Forwarder,
@@ -139,7 +139,7 @@ pub struct Router {
 impl Router {
     /// Creates a router that knows no peer.
     pub fn new(now: Instant, options: RouterOptions) -> Self {
-        let mut measurement = Measurement::default();
+        let mut measurement = AddressMeasurement::default();
         measurement.local_addresses = options.local_addresses;
         Self {
             local_id: options.peer_id,
@@ -150,9 +150,9 @@ impl Router {
             token_key: blake3::derive_key("lumen ping token key v1", &options.seed),
             nonce_key: blake3::derive_key("lumen nonce key v1", &options.seed),
             started_at: now,
-            links: Links::new(),
-            peers: Table::new(),
-            copy_counts: Table::new(),
+            links: LinkTable::new(),
+            peers: LruTable::new(),
+            copy_counts: LruTable::new(),
             forwarder_moved_at: now,
             first_contact: FirstContact::default(),
             measurement,

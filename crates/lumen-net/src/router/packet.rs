@@ -29,8 +29,9 @@ pub(super) const QUIC_LONG_HEADER_BIT: u8 = 0x80;
 
 const AEAD_TAG_BYTES: usize = 16;
 pub(super) const HEADER_BYTES: usize =
-    1 + size_of::<PeerId>() + size_of::<Nonce>() + size_of::<Token>();
-pub(super) const FORWARD_OVERHEAD_BYTES: usize = 1 + size_of::<ShortId>() + size_of::<Token>();
+    1 + size_of::<PeerId>() + size_of::<PacketNonce>() + size_of::<RouterToken>();
+pub(super) const FORWARD_OVERHEAD_BYTES: usize =
+    1 + size_of::<ShortId>() + size_of::<RouterToken>();
 pub(super) const FORWARDED_OVERHEAD_BYTES: usize = 1 + size_of::<ShortId>();
 pub(super) const MAX_FRAMES_BYTES: usize =
     MAX_PACKET_BYTES - FORWARD_OVERHEAD_BYTES - HEADER_BYTES - AEAD_TAG_BYTES;
@@ -38,9 +39,9 @@ const RELAY_QUERY_BYTES: usize = HEADER_BYTES + AEAD_TAG_BYTES;
 const DATAGRAM_FRAME_OVERHEAD_BYTES: usize = 5;
 
 /// The random nonce of a sealed packet.
-pub type Nonce = [u8; 12];
+pub type PacketNonce = [u8; 12];
 /// A truncated keyed hash, or a random value.
-pub(super) type Token = [u8; 8];
+pub(super) type RouterToken = [u8; 8];
 
 /// Stands for a peer ID in forwarded packets. It is a hash, so no other ID can be made to match.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -67,7 +68,7 @@ pub struct CipherContext<'a> {
     /// Part of the key.
     pub secret: NetworkSecret,
     /// Unique for the key.
-    pub nonce: Nonce,
+    pub nonce: PacketNonce,
     /// The associated data.
     pub header: &'a [u8],
 }
@@ -88,7 +89,7 @@ impl Cipher for NullCipher {
 }
 
 /// Hashes `parts`, of which only the last may vary in length. The first names the purpose.
-pub(super) fn compute_token(key: &[u8; 32], parts: &[&[u8]]) -> Token {
+pub(super) fn compute_token(key: &[u8; 32], parts: &[&[u8]]) -> RouterToken {
     let mut hasher = blake3::Hasher::new_keyed(key);
     for part in parts {
         hasher.update(part);
@@ -97,22 +98,22 @@ pub(super) fn compute_token(key: &[u8; 32], parts: &[&[u8]]) -> Token {
 }
 
 /// Integers are compared in constant time.
-pub(super) fn are_tokens_equal(first: Token, second: Token) -> bool {
+pub(super) fn are_tokens_equal(first: RouterToken, second: RouterToken) -> bool {
     u64::from_le_bytes(first) == u64::from_le_bytes(second)
 }
 
 /// The start of a sealed packet, which is the same in every wire version.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Header {
+pub(super) struct SealedHeader {
     pub version: u8,
     pub sender_id: PeerId,
-    pub nonce: Nonce,
+    pub nonce: PacketNonce,
     /// Proves the network secret, so that other hosts cause no key derivation.
-    pub proof: Token,
+    pub proof: RouterToken,
 }
 
-impl Header {
-    pub fn compute_proof(&self, secret: &NetworkSecret, receiver_id: PeerId) -> Token {
+impl SealedHeader {
+    pub fn compute_proof(&self, secret: &NetworkSecret, receiver_id: PeerId) -> RouterToken {
         let (version, sender) = (&[self.version], &self.sender_id.0);
         let purpose = b"lumen-packet-proof-v1";
         compute_token(
@@ -122,16 +123,16 @@ impl Header {
     }
 }
 
-pub(super) enum Packet<'a> {
+pub(super) enum RouterPacket<'a> {
     Quic,
     Sealed {
-        header: Header,
+        header: SealedHeader,
         ciphertext: &'a [u8],
     },
     /// Asks the receiver to pass `inner` on.
     Forward {
         target: ShortId,
-        proof: Token,
+        proof: RouterToken,
         inner: &'a [u8],
     },
     Forwarded {
@@ -145,7 +146,7 @@ pub(super) enum Packet<'a> {
     },
 }
 
-impl<'a> Packet<'a> {
+impl<'a> RouterPacket<'a> {
     /// `None` for a truncated packet or an unknown kind.
     pub fn decode(bytes: &'a [u8]) -> Option<Self> {
         let (&kind, body) = bytes.split_first()?;
@@ -176,7 +177,7 @@ impl<'a> Packet<'a> {
     }
 }
 
-pub(super) fn encode_forward(target: ShortId, proof: Token, inner: &[u8]) -> Vec<u8> {
+pub(super) fn encode_forward(target: ShortId, proof: RouterToken, inner: &[u8]) -> Vec<u8> {
     [&[FORWARD_KIND][..], &target.0, &proof, inner].concat()
 }
 
@@ -187,11 +188,12 @@ pub(super) fn encode_forwarded(sender: ShortId, inner: &[u8]) -> Vec<u8> {
 /// Whether `bytes`, with or without an envelope, starts a connection or belongs to a transfer.
 #[cfg(feature = "sockets")]
 pub(crate) fn is_full_quic_packet(bytes: &[u8]) -> bool {
-    let inner = match Packet::decode(bytes) {
-        Some(Packet::Forward { inner, .. } | Packet::Forwarded { inner, .. }) => inner,
+    let inner = match RouterPacket::decode(bytes) {
+        Some(RouterPacket::Forward { inner, .. } | RouterPacket::Forwarded { inner, .. }) => inner,
         _ => bytes,
     };
-    inner.len() >= FULL_QUIC_PACKET_BYTES && matches!(Packet::decode(inner), Some(Packet::Quic))
+    inner.len() >= FULL_QUIC_PACKET_BYTES
+        && matches!(RouterPacket::decode(inner), Some(RouterPacket::Quic))
 }
 
 pub(super) fn encode_relay_query(proof: [u8; 32], sender_id: PeerId) -> Vec<u8> {
@@ -202,13 +204,13 @@ pub(super) fn encode_relay_query(proof: [u8; 32], sender_id: PeerId) -> Vec<u8> 
 
 /// The content of a sealed packet. New variants and fields go at the end.
 #[derive(Serialize, Deserialize)]
-pub(super) enum Frame<'a> {
+pub(super) enum RouterFrame<'a> {
     Datagram(#[serde(serialize_with = "serialize_bytes")] &'a [u8]),
     Ping {
-        token: Token,
+        token: RouterToken,
     },
     Pong {
-        token: Token,
+        token: RouterToken,
         /// The source of the ping, if that came directly over UDP.
         observed_address: Option<SocketAddr>,
     },
@@ -225,17 +227,17 @@ pub(super) enum Frame<'a> {
     },
     /// Asks for a [`Self::DialBack`] to the source of this packet.
     RequestDialBack {
-        token: Token,
+        token: RouterToken,
     },
     /// Passes a [`Self::RequestDialBack`] to a third peer.
     DelegateDialBack {
-        token: Token,
+        token: RouterToken,
         peer_id: PeerId,
         socket_address: SocketAddr,
     },
     /// Arrives from a port that the receiver has never contacted.
     DialBack {
-        token: Token,
+        token: RouterToken,
         socket_address: SocketAddr,
     },
     /// Asks a forwarder to contact a public peer that the sender cannot reach over TCP.
@@ -247,7 +249,7 @@ pub(super) enum Frame<'a> {
     SelectForwarder,
     /// Asks for a [`Self::DialBack`] over TCP to the source of this packet.
     RequestTcpDialBack {
-        token: Token,
+        token: RouterToken,
     },
     /// Asks a forwarder to contact a peer through an introducer that the sender cannot reach.
     IntroduceClient {
@@ -264,7 +266,7 @@ fn serialize_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result
     serializer.serialize_bytes(bytes)
 }
 
-impl Frame<'_> {
+impl RouterFrame<'_> {
     /// The frame with its length prefix.
     pub fn encode(&self) -> Vec<u8> {
         let body = postcard::to_vec(self).expect("a frame is serializable");
@@ -274,10 +276,10 @@ impl Frame<'_> {
 }
 
 /// Skips frames of unknown kinds, and fields after the known ones.
-pub(super) fn decode_frames(mut bytes: &[u8]) -> Vec<Frame<'_>> {
+pub(super) fn decode_frames(mut bytes: &[u8]) -> Vec<RouterFrame<'_>> {
     let mut frames = Vec::new();
     while let Ok((body, rest)) = postcard::take_from_bytes::<&[u8]>(bytes) {
-        frames.extend(postcard::from_bytes::<Frame>(body));
+        frames.extend(postcard::from_bytes::<RouterFrame>(body));
         bytes = rest;
     }
     frames
@@ -285,13 +287,13 @@ pub(super) fn decode_frames(mut bytes: &[u8]) -> Vec<Frame<'_>> {
 
 #[test]
 fn unknown_frames_and_trailing_fields_are_skipped() {
-    let mut extended_ping = Frame::Ping { token: [7; 8] }.encode();
+    let mut extended_ping = RouterFrame::Ping { token: [7; 8] }.encode();
     extended_ping[0] += 2;
     extended_ping.extend([1, 2]);
     let unknown_frame = vec![3, 100, 1, 2];
-    let bytes = [unknown_frame, extended_ping, Frame::Register.encode()].concat();
+    let bytes = [unknown_frame, extended_ping, RouterFrame::Register.encode()].concat();
     assert!(matches!(
         decode_frames(&bytes)[..],
-        [Frame::Ping { token: [7, ..] }, Frame::Register]
+        [RouterFrame::Ping { token: [7, ..] }, RouterFrame::Register]
     ));
 }

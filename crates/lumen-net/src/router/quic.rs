@@ -6,8 +6,8 @@ use std::time::Duration;
 use lumen_core::PeerId;
 use tokio::time::Instant;
 
-use super::packet::{Frame, QUIC_LONG_HEADER_BIT};
-use super::routes::Backoff;
+use super::packet::{QUIC_LONG_HEADER_BIT, RouterFrame};
+use super::routes::AttemptBackoff;
 use super::{Link, RESPONSE_TIMEOUT, Route, Router, ShortId, Trust};
 use crate::{PeerAddress, Traffic};
 
@@ -70,7 +70,7 @@ impl Router {
                 self.forwarder_moved_at = now;
                 let frames = [
                     self.create_ping(now, peer_id, route),
-                    Frame::SelectForwarder,
+                    RouterFrame::SelectForwarder,
                 ];
                 self.send_frames(now, peer_id, route, Trust::Advertised, &frames);
             }
@@ -82,7 +82,7 @@ impl Router {
     pub fn prepare_dial(&mut self, now: Instant, address: &PeerAddress) -> bool {
         self.record_address(now, address);
         let peer = self.get_peer(now, address.peer_id);
-        (peer.has_unanswered_packet, peer.probe_backoff) = (true, Backoff::default());
+        (peer.has_unanswered_packet, peer.probe_backoff) = (true, AttemptBackoff::default());
         (peer.traversal_bytes, peer.dial_allowance_bytes) = (Some(0), DIAL_ALLOWANCE_BYTES);
         peer.dial_packets = Some(Vec::new());
         let initial_bytes = self.caused_bytes;
@@ -91,7 +91,7 @@ impl Router {
             let hop_id = route.0.get_hop_id(address.peer_id);
             self.get_peer(now, address.peer_id).quic_hop = Some((hop_id, now));
             let mut frames = vec![self.create_ping(now, address.peer_id, route.0)];
-            frames.extend(has_moved.then_some(Frame::SelectForwarder));
+            frames.extend(has_moved.then_some(RouterFrame::SelectForwarder));
             self.send_with_traversal(now, address.peer_id, route, frames);
         }
         self.count_quic_overhead(address.peer_id, initial_bytes);

@@ -8,7 +8,7 @@ use lumen_core::PeerId;
 use tokio::time::Instant;
 
 use super::links::is_local_address;
-use super::packet::{Frame, Token, are_tokens_equal};
+use super::packet::{RouterFrame, RouterToken, are_tokens_equal};
 use super::{Link, RESPONSE_TIMEOUT, Route, Router, Transmit, Trust};
 
 /// The bound on the own addresses that are advertised.
@@ -41,8 +41,8 @@ pub(super) fn has_wider_scope(address: SocketAddr, other: SocketAddr) -> bool {
 }
 
 #[derive(Default)]
-struct Check {
-    token: Token,
+struct ReachabilityCheck {
+    token: RouterToken,
     request_count: u32,
     /// How many requests the observers have confirmed with a pong.
     confirmed_count: u32,
@@ -51,7 +51,7 @@ struct Check {
 }
 
 #[derive(Default)]
-pub(super) struct Measurement {
+pub(super) struct AddressMeasurement {
     pub local_addresses: Vec<SocketAddr>,
     /// The own address as other peers see it, in the widest scope.
     observed_address: Option<SocketAddr>,
@@ -67,16 +67,16 @@ pub(super) struct Measurement {
     /// The result of the latest check.
     pub is_public: Option<bool>,
     pub has_configured_relay: bool,
-    check: Check,
+    check: ReachabilityCheck,
     /// The token of the latest dial-back over UDP, until a check ends without one.
-    udp_dial_back_token: Option<Token>,
+    udp_dial_back_token: Option<RouterToken>,
     check_interval: Duration,
     /// When the dial-backs for other peers are back within their rate.
     dial_backs_until: Option<Instant>,
     pub next_request_at: Option<Instant>,
 }
 
-impl Measurement {
+impl AddressMeasurement {
     pub fn get_observed_address(&self) -> Option<SocketAddr> {
         self.observed_address
     }
@@ -159,9 +159,9 @@ impl Measurement {
         };
         self.next_request_at = Some(now + self.check_interval);
         // The token stays valid for a late dial-back.
-        self.check = Check {
+        self.check = ReachabilityCheck {
             token: self.check.token,
-            ..Check::default()
+            ..ReachabilityCheck::default()
         };
     }
 
@@ -179,7 +179,7 @@ impl Measurement {
         &mut self,
         now: Instant,
         route: Route,
-        token: Token,
+        token: RouterToken,
         socket_address: SocketAddr,
     ) {
         if !are_tokens_equal(token, self.check.token)
@@ -291,13 +291,13 @@ impl Router {
         measurement.next_request_at = Some(now + RESPONSE_TIMEOUT * (1 << unconfirmed_count));
         let (route, token) = (Route::Direct(Link::Udp(observer)), check.token);
         let ping = self.create_ping(now, peer_id, route);
-        let mut frames = vec![ping, Frame::RequestDialBack { token }];
+        let mut frames = vec![ping, RouterFrame::RequestDialBack { token }];
         let measurement = &self.measurement;
         if measurement.has_udp_dial_back()
             && (measurement.observed_address)
                 .is_some_and(|own| measurement.needs_tcp_dial_back(own))
         {
-            frames.push(Frame::RequestTcpDialBack { token });
+            frames.push(RouterFrame::RequestTcpDialBack { token });
         }
         self.send_frames(now, peer_id, route, Trust::Source, &frames);
     }
@@ -308,7 +308,7 @@ impl Router {
         &mut self,
         now: Instant,
         (peer_id, socket_address): (PeerId, SocketAddr),
-        token: Token,
+        token: RouterToken,
     ) {
         let is_delegate = |(link, delegate_id): &(Link, PeerId)| {
             let address = link.remote_address();
@@ -329,7 +329,7 @@ impl Router {
         }
         let index = usize::from(self.generate_random::<1>()[0]) % delegates.len();
         let (link, delegate_id) = delegates[index];
-        let frame = Frame::DelegateDialBack {
+        let frame = RouterFrame::DelegateDialBack {
             token,
             peer_id,
             socket_address,
@@ -348,14 +348,14 @@ impl Router {
         now: Instant,
         peer_id: PeerId,
         link: Link,
-        token: Token,
+        token: RouterToken,
     ) {
         let busy_until = (self.measurement.dial_backs_until).map_or(now, |time| time.max(now));
         if busy_until - now >= DIAL_BACK_BURST {
             return;
         }
         self.measurement.dial_backs_until = Some(busy_until + DIAL_BACK_INTERVAL);
-        let frame = Frame::DialBack {
+        let frame = RouterFrame::DialBack {
             token,
             socket_address: link.remote_address(),
         };

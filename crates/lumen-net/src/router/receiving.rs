@@ -3,7 +3,7 @@
 use lumen_core::PeerId;
 use tokio::time::Instant;
 
-use super::packet::{Frame, HEADER_BYTES, Packet, are_tokens_equal, decode_frames};
+use super::packet::{HEADER_BYTES, RouterFrame, RouterPacket, are_tokens_equal, decode_frames};
 use super::{CipherContext, Link, MAX_PACKET_BYTES, Received, Route, Router, Trust, WIRE_VERSION};
 use crate::Datagram;
 
@@ -21,26 +21,28 @@ impl Router {
         }
         let was_udp_blocked = self.links.is_udp_blocked();
         let arrival = (Route::Direct(link), bytes.len());
-        let received = match Packet::decode(bytes)? {
-            Packet::Quic => self.handle_quic(now, arrival, self.links.get_peer_id(link)?, bytes),
-            Packet::Sealed { .. } => self.handle_sealed(now, arrival, bytes),
-            Packet::Forwarded { sender, inner } => {
+        let received = match RouterPacket::decode(bytes)? {
+            RouterPacket::Quic => {
+                self.handle_quic(now, arrival, self.links.get_peer_id(link)?, bytes)
+            }
+            RouterPacket::Sealed { .. } => self.handle_sealed(now, arrival, bytes),
+            RouterPacket::Forwarded { sender, inner } => {
                 let forwarder_id = self.links.get_peer_id(link)?;
                 let arrival = (Route::Forwarded { forwarder_id, link }, bytes.len());
-                match Packet::decode(inner)? {
-                    Packet::Quic => {
+                match RouterPacket::decode(inner)? {
+                    RouterPacket::Quic => {
                         self.handle_quic(now, arrival, self.peers.get(&sender)?.peer_id(), inner)
                     }
                     _ => self.handle_sealed(now, arrival, inner),
                 }
             }
-            Packet::Forward {
+            RouterPacket::Forward {
                 target,
                 proof,
                 inner,
             } => (self.forward_packet(now, (link, bytes.len()), (target, proof), inner))
                 .map(|()| Received::Control),
-            Packet::RelayQuery { proof, sender_id } => {
+            RouterPacket::RelayQuery { proof, sender_id } => {
                 (self.answer_relay_query(link, proof, sender_id)).map(|()| Received::Control)
             }
         };
@@ -96,7 +98,7 @@ impl Router {
         (route, byte_count): (Route, usize),
         bytes: &[u8],
     ) -> Option<Received<'static>> {
-        let Packet::Sealed { header, ciphertext } = Packet::decode(bytes)? else {
+        let RouterPacket::Sealed { header, ciphertext } = RouterPacket::decode(bytes)? else {
             return None;
         };
         let sender_id = Some(header.sender_id).filter(|id| *id != self.local_id)?;
@@ -127,7 +129,7 @@ impl Router {
         (self.get_secret(sender_id) == Some(secret)).then_some(())?;
         let frames = decode_frames(&plaintext);
         if let [
-            Frame::DialBack {
+            RouterFrame::DialBack {
                 token,
                 socket_address,
             },
@@ -162,7 +164,7 @@ impl Router {
         now: Instant,
         sender_id: PeerId,
         route: Route,
-        frames: &[Frame<'a>],
+        frames: &[RouterFrame<'a>],
     ) -> Option<&'a [u8]> {
         let is_member = self.is_member(sender_id);
         let udp_source = match route {
@@ -178,13 +180,13 @@ impl Router {
             }
             kinds.push(kind);
             match (frame, route) {
-                (Frame::Datagram(bytes), _) if is_member => payload = Some(*bytes),
-                (&Frame::Ping { token }, _) => answers.push(Frame::Pong {
+                (RouterFrame::Datagram(bytes), _) if is_member => payload = Some(*bytes),
+                (&RouterFrame::Ping { token }, _) => answers.push(RouterFrame::Pong {
                     token,
                     observed_address: udp_source,
                 }),
                 (
-                    &Frame::Pong {
+                    &RouterFrame::Pong {
                         token,
                         observed_address,
                     },
@@ -196,41 +198,42 @@ impl Router {
                         self.handle_address_report(now, (sender_id, source), report);
                     }
                 }
-                (Frame::Punch { socket_addresses }, _)
+                (RouterFrame::Punch { socket_addresses }, _)
                     if is_member
                         && !self.links.is_udp_blocked()
                         && self.start_requested_punch(now, sender_id) =>
                 {
                     self.punch_holes(now, sender_id, socket_addresses);
                 }
-                (&Frame::RequestTcpPing { socket_address }, _)
+                (&RouterFrame::RequestTcpPing { socket_address }, _)
                     if is_member
                         && self.links.is_udp_blocked()
                         && self.start_requested_punch(now, sender_id) =>
                 {
                     self.send_direct_ping(now, sender_id, Link::TcpOutgoing(socket_address));
                 }
-                (Frame::Register, Route::Direct(_)) => {
+                (RouterFrame::Register, Route::Direct(_)) => {
                     let result = self.register_client(now, sender_id);
-                    answers.extend(result.map(|is_crowded| Frame::Registered { is_crowded }));
+                    answers.extend(result.map(|is_crowded| RouterFrame::Registered { is_crowded }));
                 }
-                (&Frame::Registered { is_crowded }, _) if is_fresh => {
+                (&RouterFrame::Registered { is_crowded }, _) if is_fresh => {
                     self.handle_acceptance(
                         now,
                         (sender_id, route.link().remote_address()),
                         is_crowded,
                     );
                 }
-                (&Frame::RequestDialBack { token }, Route::Direct(Link::Udp(source))) => {
+                (&RouterFrame::RequestDialBack { token }, Route::Direct(Link::Udp(source))) => {
                     self.handle_dial_back_request(now, (sender_id, source), token);
                 }
-                (&Frame::RequestTcpDialBack { token }, Route::Direct(link @ Link::Udp(source)))
-                    if self.links.is_validated(link) =>
-                {
+                (
+                    &RouterFrame::RequestTcpDialBack { token },
+                    Route::Direct(link @ Link::Udp(source)),
+                ) if self.links.is_validated(link) => {
                     self.send_dial_back(now, sender_id, Link::TcpOutgoing(source), token);
                 }
                 (
-                    Frame::IntroduceClient {
+                    RouterFrame::IntroduceClient {
                         peer_id,
                         introducers,
                     },
@@ -239,7 +242,7 @@ impl Router {
                     self.handle_client_introduction(now, *peer_id, introducers);
                 }
                 (
-                    &Frame::DelegateDialBack {
+                    &RouterFrame::DelegateDialBack {
                         token,
                         peer_id,
                         socket_address,
@@ -249,7 +252,7 @@ impl Router {
                     self.send_dial_back(now, peer_id, Link::SecondaryUdp(socket_address), token);
                 }
                 (
-                    &Frame::Introduce {
+                    &RouterFrame::Introduce {
                         peer_id,
                         socket_address,
                     },
@@ -258,12 +261,12 @@ impl Router {
                     self.handle_introduction(now, peer_id, socket_address);
                 }
                 // A forwarder that has yet to answer a ping may be an outsider with a replay.
-                (Frame::SelectForwarder, Route::Forwarded { link, .. })
+                (RouterFrame::SelectForwarder, Route::Forwarded { link, .. })
                     if self.links.is_validated(link) || self.is_advertised(sender_id, link) =>
                 {
                     self.get_peer(now, sender_id).forget_forwarder();
                     // The dialer may have received a packet through another forwarder meanwhile.
-                    answers.extend((!answers.is_empty()).then_some(Frame::SelectForwarder));
+                    answers.extend((!answers.is_empty()).then_some(RouterFrame::SelectForwarder));
                 }
                 _ => {}
             }

@@ -22,13 +22,13 @@ pub(crate) const ED25519_SPKI_PREFIX: [u8; 12] = [
 ];
 
 /// The first 16 bytes of a BLAKE3 hash.
-type Digest = [u8; FIELD_BYTES];
+type TruncatedHash = [u8; FIELD_BYTES];
 
-fn compute_digest(bytes: &[u8]) -> Digest {
+fn compute_digest(bytes: &[u8]) -> TruncatedHash {
     blake3::hash(bytes).as_bytes().as_chunks().0[0]
 }
 
-pub(super) fn compute_pin(peer_id: PeerId) -> Digest {
+pub(super) fn compute_pin(peer_id: PeerId) -> TruncatedHash {
     compute_digest(&[&ED25519_SPKI_PREFIX[..], &peer_id.0].concat())
 }
 
@@ -37,8 +37,8 @@ pub(super) fn compute_pin(peer_id: PeerId) -> Digest {
 pub struct RelayUrl {
     /// `HOST:PORT`.
     authority: String,
-    pub(super) public_key_pin: Digest,
-    access_token: Digest,
+    pub(super) public_key_pin: TruncatedHash,
+    access_token: TruncatedHash,
 }
 
 impl RelayUrl {
@@ -58,7 +58,7 @@ impl RelayUrl {
     /// `None` if `authority` is invalid.
     pub(crate) fn from_key(
         authority: &str,
-        [public_key_pin, access_token]: [Digest; 2],
+        [public_key_pin, access_token]: [TruncatedHash; 2],
     ) -> Option<Self> {
         let url = Self {
             authority: authority.to_ascii_lowercase(),
@@ -68,7 +68,7 @@ impl RelayUrl {
         Self::parse_url(&url.to_string())
     }
 
-    pub(crate) fn get_key(&self) -> [Digest; 2] {
+    pub(crate) fn get_key(&self) -> [TruncatedHash; 2] {
         [self.public_key_pin, self.access_token]
     }
 

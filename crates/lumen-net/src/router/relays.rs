@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use super::packet::encode_relay_query;
 use super::relay_url::compute_pin;
-use super::routes::{Backoff, MAX_SOCKET_ADDRESSES};
+use super::routes::{AttemptBackoff, MAX_SOCKET_ADDRESSES};
 use super::{Link, RelayUrl, Router, Transmit};
 use crate::{Introducer, NetworkSecret, PeerAddress};
 
@@ -29,7 +29,7 @@ struct Relay {
     /// The key that the relay has proved, and where it answers. Until then, the URL may pin a peer's key.
     introducer: Option<Introducer>,
     /// `None` once the relay has answered.
-    query_backoff: Option<Backoff>,
+    query_backoff: Option<AttemptBackoff>,
 }
 
 #[derive(Default)]
@@ -46,8 +46,8 @@ fn compute_query_proof(secret: &NetworkSecret, sender_id: PeerId) -> blake3::Has
     )
 }
 
-fn create_query_backoff(now: Instant) -> Option<Backoff> {
-    Some(Backoff {
+fn create_query_backoff(now: Instant) -> Option<AttemptBackoff> {
+    Some(AttemptBackoff {
         attempt_count: 0,
         next_attempt_at: Some(now),
     })

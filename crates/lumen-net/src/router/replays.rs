@@ -3,7 +3,7 @@
 use lumen_core::PeerId;
 use tokio::time::Instant;
 
-use super::packet::Token;
+use super::packet::RouterToken;
 use super::{Link, Route, Router};
 
 /// A sender repeats a packet over TCP, and its forwarder passes each copy on over up to two routes.
@@ -19,7 +19,7 @@ impl Router {
         now: Instant,
         sender_id: PeerId,
         link: Link,
-        proof: Token,
+        proof: RouterToken,
     ) -> Option<()> {
         let is_established = self.links.is_validated(link)
             || self.get_route(now, sender_id).map(Route::link) == Some(link);

@@ -8,7 +8,7 @@ use lumen_core::PeerId;
 use tokio::time::Instant;
 
 use super::links::is_local_address;
-use super::packet::{FORWARD_OVERHEAD_BYTES, FORWARDED_OVERHEAD_BYTES, Frame, ShortId};
+use super::packet::{FORWARD_OVERHEAD_BYTES, FORWARDED_OVERHEAD_BYTES, RouterFrame, ShortId};
 use super::{Link, RESPONSE_TIMEOUT, Router, Trust};
 use crate::{Introducer, PeerAddress, Traffic};
 
@@ -71,12 +71,12 @@ impl Route {
 
 /// Spaces attempts at doubling intervals.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Backoff {
+pub(super) struct AttemptBackoff {
     pub attempt_count: u32,
     pub next_attempt_at: Option<Instant>,
 }
 
-impl Backoff {
+impl AttemptBackoff {
     pub fn is_due(self, now: Instant) -> bool {
         self.next_attempt_at.is_none_or(|time| now >= time)
     }
@@ -93,7 +93,7 @@ impl Backoff {
     }
 }
 
-pub(super) struct Peer {
+pub(super) struct PeerRoutes {
     /// The latest address that the peer was contacted with. It may hold only the ID.
     pub address: PeerAddress,
     /// The route in use, and when it last delivered a packet.
@@ -117,8 +117,8 @@ pub(super) struct Peer {
     /// Whether a QUIC packet was sent since the selected route last delivered a packet.
     pub has_unanswered_packet: bool,
     /// Pings on all routes while QUIC packets stay unanswered. The first attempt only starts the timer.
-    pub probe_backoff: Backoff,
-    punch_backoff: Backoff,
+    pub probe_backoff: AttemptBackoff,
+    punch_backoff: AttemptBackoff,
     /// When the own NAT was last opened toward the peer, unless a packet of it has arrived since.
     punched_at: Option<Instant>,
     /// When the peer's next request for hole punching is served.
@@ -129,7 +129,7 @@ pub(super) struct Peer {
     pub quic_overhead: Traffic,
 }
 
-impl Peer {
+impl PeerRoutes {
     pub fn peer_id(&self) -> PeerId {
         self.address.peer_id
     }
@@ -155,7 +155,7 @@ impl Router {
     /// The `attempt` of [`Self::send_request`] that uses every known route at once.
     pub const ALL_ROUTES_ATTEMPT: u32 = u32::MAX;
 
-    pub(super) fn get_peer(&mut self, now: Instant, peer_id: PeerId) -> &mut Peer {
+    pub(super) fn get_peer(&mut self, now: Instant, peer_id: PeerId) -> &mut PeerRoutes {
         let short_id = ShortId::from(peer_id);
         let route_offset = match self.peers.get(&short_id) {
             Some(peer) if peer.peer_id() == peer_id => 0,
@@ -164,7 +164,7 @@ impl Router {
                 u32::from(self.generate_random::<1>()[0])
             }
         };
-        self.peers.get_or_insert(now, short_id, || Peer {
+        self.peers.get_or_insert(now, short_id, || PeerRoutes {
             address: PeerAddress::new(peer_id, Vec::new()),
             selection: None,
             selected_at: now,
@@ -176,8 +176,8 @@ impl Router {
             dial_packets: None,
             route_offset,
             has_unanswered_packet: false,
-            probe_backoff: Backoff::default(),
-            punch_backoff: Backoff::default(),
+            probe_backoff: AttemptBackoff::default(),
+            punch_backoff: AttemptBackoff::default(),
             punched_at: None,
             next_requested_punch_at: now,
             traversal_bytes: None,
@@ -237,7 +237,7 @@ impl Router {
             }
         }
         if route.is_direct_udp() {
-            peer.punch_backoff = Backoff::default();
+            peer.punch_backoff = AttemptBackoff::default();
         }
         if peer.selection.is_none_or(|(selected, _)| selected != route) {
             peer.selected_at = now;
@@ -260,7 +260,7 @@ impl Router {
             let peer = self.get_peer(now, address.peer_id);
             // Earlier attempts may have gone to a socket that the peer no longer has.
             if peer.address.socket_addresses != address.socket_addresses {
-                peer.punch_backoff = Backoff::default();
+                peer.punch_backoff = AttemptBackoff::default();
             }
             if let Some((Route::Forwarded { forwarder_id, .. }, _)) = peer.selection
                 && (address.introducers.iter()).any(|introducer| {
@@ -295,7 +295,7 @@ impl Router {
     }
 
     /// The advertised routes of a peer, in groups that one attempt uses together.
-    fn list_route_groups(&self, now: Instant, peer: &Peer) -> Vec<Vec<Route>> {
+    fn list_route_groups(&self, now: Instant, peer: &PeerRoutes) -> Vec<Vec<Route>> {
         let address = &peer.address;
         let create_group = |introducer: &Introducer| {
             vec![Route::Forwarded {
@@ -416,7 +416,7 @@ impl Router {
         now: Instant,
         peer_id: PeerId,
         (route, trust): (Route, Trust),
-        mut frames: Vec<Frame>,
+        mut frames: Vec<RouterFrame>,
     ) {
         frames.extend(self.start_traversal(now, peer_id, route));
         self.send_with_introduction(now, peer_id, (route, trust), &frames);
@@ -428,7 +428,7 @@ impl Router {
         now: Instant,
         peer_id: PeerId,
         route: Route,
-    ) -> Option<Frame<'static>> {
+    ) -> Option<RouterFrame<'static>> {
         if route.is_direct_udp() || self.links.is_udp_blocked() {
             return None;
         }
@@ -444,7 +444,7 @@ impl Router {
             let socket_addresses = peer.address.socket_addresses.clone();
             self.punch_holes(now, peer_id, &socket_addresses);
         }
-        matches!(route, Route::Forwarded { .. }).then(|| Frame::Punch {
+        matches!(route, Route::Forwarded { .. }).then(|| RouterFrame::Punch {
             socket_addresses: self
                 .measurement
                 .list_addresses(self.measurement.get_observed_address()),
@@ -506,7 +506,7 @@ impl Router {
             self.request_client_introduction(now, peer_id);
         }
         for route in self.select_routes(now, peer_id, attempt) {
-            self.send_with_traversal(now, peer_id, route, vec![Frame::Datagram(payload)]);
+            self.send_with_traversal(now, peer_id, route, vec![RouterFrame::Datagram(payload)]);
         }
         if let Some(newer_address) = newer_address {
             self.record_address(now, &newer_address);
@@ -519,13 +519,18 @@ impl Router {
     pub fn send_notification(&mut self, now: Instant, address: &PeerAddress, payload: &[u8]) {
         self.record_address(now, address);
         for route in self.select_routes(now, address.peer_id, 0) {
-            self.send_with_introduction(now, address.peer_id, route, &[Frame::Datagram(payload)]);
+            self.send_with_introduction(
+                now,
+                address.peer_id,
+                route,
+                &[RouterFrame::Datagram(payload)],
+            );
         }
     }
 
     /// Sends `payload` on the route by which a datagram of `peer_id` has arrived.
     pub fn send_reply(&mut self, now: Instant, peer_id: PeerId, route: Route, payload: &[u8]) {
-        let frames = [Frame::Datagram(payload)];
+        let frames = [RouterFrame::Datagram(payload)];
         self.send_frames(now, peer_id, route, Trust::Source, &frames);
     }
 }

@@ -7,12 +7,14 @@ use tokio::time::Instant;
 
 use super::forwarding::compute_forward_proof;
 use super::links::is_local_address;
-use super::packet::{FORWARDED_OVERHEAD_BYTES, Frame, Header, MAX_FRAMES_BYTES, encode_forward};
-use super::{CipherContext, Link, Nonce, Route, Router, Transmit, Trust, WIRE_VERSION};
+use super::packet::{
+    FORWARDED_OVERHEAD_BYTES, MAX_FRAMES_BYTES, RouterFrame, SealedHeader, encode_forward,
+};
+use super::{CipherContext, Link, PacketNonce, Route, Router, Transmit, Trust, WIRE_VERSION};
 
 impl Router {
-    pub(super) fn encode_header(&self, peer_id: PeerId, nonce: Nonce) -> Option<Vec<u8>> {
-        let mut header = Header {
+    pub(super) fn encode_header(&self, peer_id: PeerId, nonce: PacketNonce) -> Option<Vec<u8>> {
+        let mut header = SealedHeader {
             version: WIRE_VERSION,
             sender_id: self.local_id,
             nonce,
@@ -25,8 +27,8 @@ impl Router {
     pub(super) fn seal_frames(&mut self, peer_id: PeerId, mut frames: Vec<u8>) -> Option<Vec<u8>> {
         // Copies of a memory snapshot draw the same random bytes, so the nonce also depends on the plaintext.
         let mut hasher = blake3::Hasher::new_keyed(&self.nonce_key);
-        hasher.update(&self.generate_random::<{ size_of::<Nonce>() }>());
-        let nonce: Nonce = hasher.update(&frames).finalize().as_bytes().as_chunks().0[0];
+        hasher.update(&self.generate_random::<{ size_of::<PacketNonce>() }>());
+        let nonce: PacketNonce = hasher.update(&frames).finalize().as_bytes().as_chunks().0[0];
         let header = self.encode_header(peer_id, nonce)?;
         let context = CipherContext {
             remote_id: peer_id,
@@ -45,9 +47,9 @@ impl Router {
         peer_id: PeerId,
         route: Route,
         trust: Trust,
-        frames: &[Frame],
+        frames: &[RouterFrame],
     ) {
-        let mut frames = frames.iter().map(Frame::encode).peekable();
+        let mut frames = frames.iter().map(RouterFrame::encode).peekable();
         while let Some(mut bytes) = frames.next() {
             while let Some(next) =
                 frames.next_if(|next| bytes.len() + next.len() <= MAX_FRAMES_BYTES)

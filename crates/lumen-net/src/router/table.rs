@@ -10,9 +10,9 @@ const MAX_ENTRIES: usize = 16_384;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Each value is stored with the time of its last use. An insertion evicts the idle ones.
-pub(super) struct Table<Key, Value>(LruCache<Key, (Value, Instant)>);
+pub(super) struct LruTable<Key, Value>(LruCache<Key, (Value, Instant)>);
 
-impl<Key: Hash + Eq, Value> Table<Key, Value> {
+impl<Key: Hash + Eq, Value> LruTable<Key, Value> {
     pub fn new() -> Self {
         Self(LruCache::unbounded())
     }

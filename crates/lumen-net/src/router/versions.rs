@@ -6,7 +6,7 @@ use std::time::Duration;
 use lumen_core::PeerId;
 use tokio::time::Instant;
 
-use super::packet::{Header, Nonce, Token};
+use super::packet::{PacketNonce, RouterToken, SealedHeader};
 use super::{Route, Router};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(3);
@@ -15,7 +15,7 @@ const REPORT_LIFETIME: Duration = Duration::from_secs(25);
 /// One that answers suffices. Further ones are reported when they next send.
 const MAX_MEMBER_COUNT: usize = 8;
 
-struct Member {
+struct VersionedPeer {
     version: u8,
     route: Route,
     answered_at: Instant,
@@ -23,7 +23,7 @@ struct Member {
 
 #[derive(Default)]
 pub(super) struct IncompatibleMembers {
-    members: BTreeMap<PeerId, Member>,
+    members: BTreeMap<PeerId, VersionedPeer>,
     pub next_check_at: Option<Instant>,
 }
 
@@ -40,7 +40,7 @@ impl Router {
         &mut self,
         now: Instant,
         route: Route,
-        header: Header,
+        header: SealedHeader,
         body: &[u8],
     ) {
         let peer_id = header.sender_id;
@@ -53,7 +53,7 @@ impl Router {
             if members.len() < MAX_MEMBER_COUNT || members.contains_key(&peer_id) {
                 members.insert(
                     peer_id,
-                    Member {
+                    VersionedPeer {
                         version: header.version,
                         route,
                         answered_at: now,
@@ -62,11 +62,11 @@ impl Router {
                 next_check_at.get_or_insert(now + CHECK_INTERVAL);
             }
         }
-        let mut nonce = Nonce::default();
-        if body.len() == size_of::<Token>() {
+        let mut nonce = PacketNonce::default();
+        if body.len() == size_of::<RouterToken>() {
             nonce[..body.len()].copy_from_slice(body);
         }
-        if body.len() >= size_of::<Token>() {
+        if body.len() >= size_of::<RouterToken>() {
             let token = (!is_fresh).then(|| self.create_token(now, peer_id, route));
             self.send_version(peer_id, route, nonce, token);
         }
@@ -82,11 +82,17 @@ impl Router {
         *next_check_at = (!members.is_empty()).then_some(now + CHECK_INTERVAL);
         for (peer_id, route) in Vec::from_iter(members.iter().map(|(id, it)| (*id, it.route))) {
             let token = self.create_token(now, peer_id, route);
-            self.send_version(peer_id, route, Nonce::default(), Some(token));
+            self.send_version(peer_id, route, PacketNonce::default(), Some(token));
         }
     }
 
-    fn send_version(&mut self, peer_id: PeerId, route: Route, nonce: Nonce, token: Option<Token>) {
+    fn send_version(
+        &mut self,
+        peer_id: PeerId,
+        route: Route,
+        nonce: PacketNonce,
+        token: Option<RouterToken>,
+    ) {
         if let Some(mut packet) = self.encode_header(peer_id, nonce) {
             packet.extend(token.iter().flatten());
             if let Some(transmit) = self.wrap_packet(peer_id, route, packet) {

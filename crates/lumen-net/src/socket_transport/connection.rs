@@ -13,7 +13,7 @@ use noq::{ConnectionError, PathId, RecvStream, SendStream, VarInt};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, ReadBuf};
 
-use super::driver::Driver;
+use super::driver::RouterDriver;
 use super::endpoint::INITIAL_ROUND_TRIP_TIME;
 use super::receive_window::{WindowBudget, WindowShare};
 use super::send_buffer::{BudgetedWriter, SendAccount, SendBudget};
@@ -21,13 +21,13 @@ use crate::{ByteStream, Connection, NetError, Traffic};
 
 /// Counts what the router adds to the packets of one peer from now on.
 pub(super) struct OverheadMeter {
-    driver: Arc<Driver>,
+    driver: Arc<RouterDriver>,
     remote_id: PeerId,
     baseline: Traffic,
 }
 
 impl OverheadMeter {
-    pub fn new(driver: &Arc<Driver>, remote_id: PeerId) -> Self {
+    pub fn new(driver: &Arc<RouterDriver>, remote_id: PeerId) -> Self {
         Self {
             driver: driver.clone(),
             remote_id,

@@ -49,7 +49,7 @@ struct StallFilter {
 }
 
 impl StallFilter {
-    fn filter_sample(&mut self, now: Instant, sample: Sample) -> Duration {
+    fn filter_sample(&mut self, now: Instant, sample: AcknowledgementSample) -> Duration {
         if now - self.period_started_at >= FILTER_PERIOD {
             self.minima.rotate_right(1);
             (self.minima[0], self.period_started_at) = (Duration::MAX, now);
@@ -65,7 +65,7 @@ impl StallFilter {
 
 /// The bytes and the round-trip times of the packets of one acknowledgement.
 #[derive(Clone, Copy, Debug)]
-struct Sample {
+struct AcknowledgementSample {
     byte_count: u64,
     shortest_time: Duration,
     longest_time: Duration,
@@ -96,7 +96,7 @@ pub(super) struct DelayLimit {
     /// When the window was last above its minimum.
     above_minimum_at: Instant,
     /// The acknowledgement that is being processed.
-    sample: Option<Sample>,
+    sample: Option<AcknowledgementSample>,
     stall_filter: StallFilter,
     /// `Some` until the window has first reached the path's capacity.
     startup_train: Option<Train>,
@@ -140,7 +140,7 @@ impl DelayLimit {
     }
 
     pub fn add_acknowledged_packet(&mut self, bytes: u64, round_trip_time: Duration) {
-        let sample = self.sample.get_or_insert(Sample {
+        let sample = self.sample.get_or_insert(AcknowledgementSample {
             byte_count: 0,
             shortest_time: round_trip_time,
             longest_time: round_trip_time,

@@ -82,14 +82,14 @@ pub(super) struct Receivers {
     pub quic_segments: mpsc::Receiver<QuicSegments>,
 }
 
-struct State {
+struct RouterDriverState {
     router: Router,
     /// When the timer task wakes.
     timer_deadline: Instant,
 }
 
-pub(super) struct Driver {
-    state: Mutex<State>,
+pub(super) struct RouterDriver {
+    state: Mutex<RouterDriverState>,
     timer_change: Notify,
     /// `None` after [`Self::close`].
     udp: RwLock<Option<Arc<UdpPort>>>,
@@ -106,7 +106,7 @@ pub(super) struct Driver {
     runtime: Handle,
 }
 
-impl Driver {
+impl RouterDriver {
     /// Starts tasks on the current tokio runtime, which run until [`Self::stop_tasks`].
     pub fn start(
         sockets: Sockets,
@@ -129,7 +129,7 @@ impl Driver {
         let (quic_sender, quic_segments) = mpsc::channel(QUIC_QUEUE_LENGTH);
         let driver = Arc::new(Self {
             local_address: watch::Sender::new(router.get_local_address()),
-            state: Mutex::new(State {
+            state: Mutex::new(RouterDriverState {
                 router,
                 timer_deadline: Instant::now(),
             }),

@@ -17,7 +17,7 @@ use tokio::task::{AbortHandle, JoinSet};
 
 use super::SocketOptions;
 use super::congestion::AdaptiveControllerFactory;
-use super::driver::Driver;
+use super::driver::RouterDriver;
 use super::quic_socket::{QuicSocket, get_virtual_address};
 use super::receive_window::UNAUTHENTICATED_WINDOW_BYTES;
 use super::tls::{create_tls_configs, get_remote_id};
@@ -81,7 +81,7 @@ pub(super) fn create_endpoint(
 /// Passes established connections to `sender` until the endpoint is closed.
 pub(super) async fn accept_connections(
     endpoint: Endpoint,
-    driver: Arc<Driver>,
+    driver: Arc<RouterDriver>,
     sender: mpsc::Sender<(PeerId, Connection)>,
 ) {
     let mut tasks = JoinSet::new();

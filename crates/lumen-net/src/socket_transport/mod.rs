@@ -30,7 +30,7 @@ use tokio::time::timeout;
 
 pub use self::cipher::PeerCipher;
 use self::connection::{OverheadMeter, QuicConnection};
-use self::driver::{Driver, Sockets};
+use self::driver::{RouterDriver, Sockets};
 use self::endpoint::{accept_connections, create_endpoint};
 use self::quic_socket::{QuicSocket, get_virtual_address};
 use self::receive_window::WindowBudget;
@@ -79,7 +79,7 @@ pub async fn bind_socket_transport(options: SocketOptions) -> Result<Arc<dyn Tra
         tracing::warn!(port = sockets.get_port(), %error, "cannot bind the TCP port: peers without UDP will reach this one through others");
     }
     let limits = ForwardingLimits::from(&options.limits);
-    let (driver, receivers) = Driver::start(sockets, &options.peer_key, limits, false);
+    let (driver, receivers) = RouterDriver::start(sockets, &options.peer_key, limits, false);
     let datagram_socket = Arc::new(RoutedSocket {
         driver: driver.clone(),
         datagrams: receivers.datagrams.into(),
@@ -117,7 +117,7 @@ pub async fn bind_socket_transport(options: SocketOptions) -> Result<Arc<dyn Tra
 }
 
 struct SocketTransport {
-    driver: Arc<Driver>,
+    driver: Arc<RouterDriver>,
     endpoint: Endpoint,
     datagram_socket: Arc<RoutedSocket>,
     /// Separate from `accepted_windows`, so that incoming connections cannot slow a catch-up.
@@ -235,7 +235,7 @@ impl Transport for SocketTransport {
 
 /// Sends the end of a handshake and the first requests again if the answer is late. The remote side
 /// discards requests that it cannot decrypt yet, and QUIC repeats those only after 9 round trips.
-async fn confirm_handshake(driver: Arc<Driver>, quic: noq::Connection, peer_id: PeerId) {
+async fn confirm_handshake(driver: Arc<RouterDriver>, quic: noq::Connection, peer_id: PeerId) {
     let delay = quic.rtt(PathId::ZERO).unwrap_or_default() * 5 / 4 + CONFIRMATION_MARGIN;
     let is_late = timeout(delay, quic.handshake_confirmed()).await.is_err();
     let packets = driver.with_router(|router, _| router.finish_dial(peer_id));
@@ -252,7 +252,7 @@ async fn confirm_handshake(driver: Arc<Driver>, quic: noq::Connection, peer_id: 
 }
 
 struct RoutedSocket {
-    driver: Arc<Driver>,
+    driver: Arc<RouterDriver>,
     datagrams: Mutex<mpsc::Receiver<Datagram>>,
 }
 

@@ -14,7 +14,7 @@ use noq::{AsyncUdpSocket, UdpSender};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
-use super::driver::{Driver, QuicSegments};
+use super::driver::{QuicSegments, RouterDriver};
 use crate::ShortId;
 
 /// A unique local /64, whose interface identifiers are short IDs.
@@ -39,7 +39,7 @@ fn get_short_id(address: SocketAddr) -> Option<ShortId> {
 }
 
 pub(super) struct QuicSocket {
-    pub driver: Arc<Driver>,
+    pub driver: Arc<RouterDriver>,
     pub segments: mpsc::Receiver<QuicSegments>,
 }
 
@@ -91,7 +91,7 @@ impl AsyncUdpSocket for QuicSocket {
 }
 
 struct QuicSender {
-    driver: Arc<Driver>,
+    driver: Arc<RouterDriver>,
     /// Set while the send buffer is full. The lock only makes the future `Sync`.
     writability: Mutex<Option<BoxFuture<'static, ()>>>,
 }

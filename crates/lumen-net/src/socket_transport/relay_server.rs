@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use lumen_core::SecretKey;
 
-use super::driver::{Driver, Sockets};
+use super::driver::{RouterDriver, Sockets};
 use crate::{ForwardingLimits, NetError, RelayUrl};
 
 /// The configuration of a relay.
@@ -25,7 +25,7 @@ pub struct RelayOptions {
 
 /// A running relay, which serves only holders of its URL. Dropping it stops it.
 pub struct RelayServer {
-    driver: Arc<Driver>,
+    driver: Arc<RouterDriver>,
     url: String,
 }
 
@@ -49,7 +49,7 @@ impl RelayServer {
             total_bytes_per_second: None,
             peer_bytes_per_second: (options.peer_bytes_per_second).map(|rate| rate.get().into()),
         };
-        let (driver, _) = Driver::start(sockets, &key, limits, true);
+        let (driver, _) = RouterDriver::start(sockets, &key, limits, true);
         driver.with_router(|router, _| router.set_network_secret(url.derive_secret()));
         let url = url.to_string();
         Ok(Self { driver, url })

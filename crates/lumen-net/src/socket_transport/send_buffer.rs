@@ -27,23 +27,23 @@ const LOW_PRIORITY: i32 = -1;
 
 /// Counts the buffered bytes of all connections.
 #[derive(Clone, Default)]
-pub(super) struct SendBudget(Arc<Mutex<Usage>>);
+pub(super) struct SendBudget(Arc<Mutex<BufferUsage>>);
 
 #[derive(Default)]
-struct Usage {
+struct BufferUsage {
     /// By sequence number.
-    entries: BTreeMap<u64, Entry>,
+    entries: BTreeMap<u64, BufferEntry>,
     next_sequence_number: u64,
     total_bytes: usize,
 }
 
-struct Entry {
+struct BufferEntry {
     connection: Arc<WeakConnectionHandle>,
     byte_count: usize,
     created_at: Instant,
 }
 
-impl Usage {
+impl BufferUsage {
     fn remove_entry(&mut self, sequence_number: u64) -> usize {
         let entry = self.entries.remove(&sequence_number);
         let byte_count = entry.map_or(0, |entry| entry.byte_count);
@@ -107,7 +107,7 @@ impl Charge {
     fn add_bytes(&self, byte_count: usize) {
         let mut usage = self.account.budget.0.lock();
         let entry = usage.entries.entry(self.sequence_number);
-        let entry = entry.or_insert_with(|| Entry {
+        let entry = entry.or_insert_with(|| BufferEntry {
             connection: self.account.connection.clone(),
             byte_count: 0,
             created_at: Instant::now(),

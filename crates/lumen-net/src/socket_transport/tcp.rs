@@ -13,8 +13,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::driver::Driver;
-use super::tcp_bundle::{Bundle, BundleHandler, JOIN_MARKER, Outgoing, Token};
+use super::driver::RouterDriver;
+use super::tcp_bundle::{Bundle, BundleHandler, JOIN_MARKER, LinkToken, Outgoing};
 use super::tcp_setup::{
     AUXILIARY_SEGMENT_BYTES, JoinKind, MIN_SEGMENT_BYTES, PRIMARY_SEGMENT_BYTES, SEGMENTS_PER_TURN,
     accept_join, configure_stream, connect_stream, request_join,
@@ -38,13 +38,13 @@ const MAX_OUTGOING_LINKS: usize = 256;
 const MAX_PENDING_LINKS: usize = 128;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
-struct Entry {
+struct TcpLinkEntry {
     bundle: Arc<Bundle<LinkHandler>>,
     sender: mpsc::Sender<Outgoing>,
     auxiliary_sender: mpsc::Sender<(TcpStream, OwnedSemaphorePermit)>,
     /// Dropping it closes the link.
     _close_sender: oneshot::Sender<()>,
-    token: Option<Token>,
+    token: Option<LinkToken>,
     /// Whether the router has accepted a packet.
     is_established: bool,
     /// When an established link last carried an outgoing packet, or else when it was created.
@@ -52,7 +52,7 @@ struct Entry {
 }
 
 pub(super) struct TcpLinks {
-    entries: HashMap<Link, Entry>,
+    entries: HashMap<Link, TcpLinkEntry>,
     max_incoming_count: usize,
     /// The segment size of the next primary connection.
     segment_bytes: usize,
@@ -100,14 +100,14 @@ impl TcpLinks {
 
 struct LinkHandler {
     /// Weak, because the driver owns the link's entry.
-    driver: std::sync::Weak<Driver>,
+    driver: std::sync::Weak<RouterDriver>,
     link: Link,
     /// When the router last accepted a packet.
     accepted_at: parking_lot::Mutex<Option<Instant>>,
 }
 
 impl LinkHandler {
-    fn update_entry(&self, update: impl FnOnce(&mut Entry)) -> Option<()> {
+    fn update_entry(&self, update: impl FnOnce(&mut TcpLinkEntry)) -> Option<()> {
         let driver = self.driver.upgrade()?;
         let mut links = driver.tcp_links.lock();
         update(links.entries.get_mut(&self.link)?);
@@ -134,12 +134,12 @@ impl BundleHandler for LinkHandler {
         }
     }
 
-    fn handle_token(&self, token: Token) {
+    fn handle_token(&self, token: LinkToken) {
         self.update_entry(|entry| entry.token = Some(token));
     }
 }
 
-impl Driver {
+impl RouterDriver {
     /// Queues `packet`, and dials an outgoing link if needed.
     pub(super) fn send_over_tcp(self: &Arc<Self>, link: Link, packet: Vec<u8>) {
         let mut links = self.tcp_links.lock();
@@ -188,7 +188,7 @@ impl Driver {
             accepted_at: Default::default(),
         };
         let bundle = Arc::new(Bundle::new(handler, receiver));
-        let entry = Entry {
+        let entry = TcpLinkEntry {
             bundle: bundle.clone(),
             sender,
             auxiliary_sender,
@@ -244,7 +244,7 @@ impl Driver {
     async fn dial_auxiliaries(&self, bundle: &Bundle<LinkHandler>, link: Link) -> io::Result<()> {
         loop {
             bundle.wait_for_transfer().await;
-            let (token, has_full_mtu): (Token, _) = (rand::random(), watch::Sender::new(false));
+            let (token, has_full_mtu): (LinkToken, _) = (rand::random(), watch::Sender::new(false));
             (bundle.handler)
                 .update_entry(|entry| drop(entry.sender.try_send(Outgoing::Token(token))));
             let permits = self.tcp_links.lock().auxiliary_permits.clone();
@@ -352,7 +352,7 @@ async fn segments_of_both_directions_fit_the_smallest_mtu_after_a_failed_link() 
     let address = std::net::SocketAddr::from(([127, 0, 0, 1], 0));
     let sockets = super::Sockets::bind(address, None).await.unwrap();
     let key = lumen_core::SecretKey::from_bytes([1; 32]);
-    let (driver, _) = Driver::start(sockets, &key, Default::default(), false);
+    let (driver, _) = RouterDriver::start(sockets, &key, Default::default(), false);
     let listener = super::tcp_setup::bind_listener(address).unwrap();
     let link = Link::TcpOutgoing(listener.local_addr().unwrap());
     for expected_bytes in [1100..=1160, 500..=536] {

@@ -19,9 +19,9 @@ use crate::router::is_full_quic_packet;
 
 /// In place of a packet's length: the number of the connection's next packet follows, as a u32.
 const SEQUENCE_MARKER: u16 = 0x8000;
-/// In place of a packet's length: the [`Token`] of the link follows.
+/// In place of a packet's length: the [`LinkToken`] of the link follows.
 const TOKEN_MARKER: u16 = 0x8001;
-/// The first two bytes of an auxiliary connection. The [`Token`] of its link follows.
+/// The first two bytes of an auxiliary connection. The [`LinkToken`] of its link follows.
 pub(super) const JOIN_MARKER: u16 = 0x8002;
 const READ_BUFFER_BYTES: usize = 16 << 10;
 /// A link closes if a packet waits this long for an earlier one.
@@ -30,20 +30,20 @@ const REORDERING_TIMEOUT: Duration = Duration::from_secs(4);
 const TRANSFER_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A random value by which an auxiliary connection names its link.
-pub(super) type Token = [u8; 16];
+pub(super) type LinkToken = [u8; 16];
 
 /// What the connections of a link deliver to its owner.
 pub(super) trait BundleHandler {
     fn handle_packets(&self, packets: &[&[u8]]);
-    fn handle_token(&self, token: Token);
+    fn handle_token(&self, token: LinkToken);
 }
 
 pub(super) enum Outgoing {
     Packet(Vec<u8>),
-    Token(Token),
+    Token(LinkToken),
 }
 
-struct SendQueue {
+struct BundleQueue {
     receiver: mpsc::Receiver<Outgoing>,
     next_number: u32,
 }
@@ -51,7 +51,7 @@ struct SendQueue {
 pub(super) struct Bundle<Handler> {
     pub handler: Handler,
     /// The lock is fair, so the writable connections take turns.
-    send_queue: Mutex<SendQueue>,
+    send_queue: Mutex<BundleQueue>,
     /// The number of the next packet to deliver.
     expected_number: watch::Sender<u32>,
     transferred_at: parking_lot::Mutex<Instant>,
@@ -62,7 +62,7 @@ impl<Handler: BundleHandler> Bundle<Handler> {
     pub fn new(handler: Handler, receiver: mpsc::Receiver<Outgoing>) -> Self {
         Self {
             handler,
-            send_queue: Mutex::new(SendQueue {
+            send_queue: Mutex::new(BundleQueue {
                 receiver,
                 next_number: 0,
             }),
@@ -197,7 +197,7 @@ impl<Handler: BundleHandler> Bundle<Handler> {
     }
 }
 
-impl SendQueue {
+impl BundleQueue {
     /// `next_number` is the number that the receiver gives to the connection's next packet.
     fn append_item(&mut self, bytes: &mut Vec<u8>, next_number: &mut u32, item: Outgoing) {
         match item {
@@ -240,7 +240,7 @@ mod tests {
             (packets.iter()).for_each(|packet| self.send(packet.to_vec()).unwrap());
         }
 
-        fn handle_token(&self, _: Token) {}
+        fn handle_token(&self, _: LinkToken) {}
     }
 
     async fn connect_pair() -> (TcpStream, TcpStream) {

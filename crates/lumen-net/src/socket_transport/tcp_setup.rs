@@ -8,7 +8,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::watch;
 
-use super::tcp_bundle::{JOIN_MARKER, Token};
+use super::tcp_bundle::{JOIN_MARKER, LinkToken};
 use super::udp::bind_socket;
 
 const LISTEN_BACKLOG: i32 = 256;
@@ -45,7 +45,7 @@ pub(super) enum JoinKind {
 /// The dialer's part of the setup of an auxiliary connection. The probe sets `has_full_mtu`.
 pub(super) async fn request_join(
     mut stream: TcpStream,
-    token: Token,
+    token: LinkToken,
     kind: JoinKind,
     has_full_mtu: &watch::Sender<bool>,
 ) -> io::Result<TcpStream> {
@@ -120,10 +120,12 @@ async fn only_an_immediate_connection_is_accepted_before_the_probe_has_passed() 
         let has_full_mtu = watch::Sender::new(false);
         let mut joining = std::pin::pin!(async {
             let accept = async {
-                server.read_exact(&mut [0; 2 + size_of::<Token>()]).await?;
+                server
+                    .read_exact(&mut [0; 2 + size_of::<LinkToken>()])
+                    .await?;
                 accept_join(server).await
             };
-            let request = request_join(client.unwrap(), Token::default(), kind, &has_full_mtu);
+            let request = request_join(client.unwrap(), LinkToken::default(), kind, &has_full_mtu);
             tokio::try_join!(request, accept).is_ok()
         });
         if kind == JoinKind::AfterProbe {

@@ -31,10 +31,11 @@ async fn bind_target() -> Arc<dyn Transport> {
 }
 
 /// An endpoint that seals its packets with the mock's key, and proves `tls_key_byte` in TLS.
-async fn bind_mock(tls_key_byte: u8) -> (Arc<Driver>, Endpoint) {
+async fn bind_mock(tls_key_byte: u8) -> (Arc<RouterDriver>, Endpoint) {
     let options = create_options(MOCK_KEY_BYTE);
     let sockets = Sockets::bind(options.listen_address, None).await.unwrap();
-    let (driver, receivers) = Driver::start(sockets, &options.peer_key, Default::default(), false);
+    let (driver, receivers) =
+        RouterDriver::start(sockets, &options.peer_key, Default::default(), false);
     driver.with_router(|router, _| router.set_network_secret(SECRET));
     let socket = QuicSocket {
         driver: driver.clone(),

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use lumen_core::{PeerId, SecretKey};
 use lumen_net::{
-    Cipher, CipherContext, Introducer, Link, NetworkSecret, Nonce, PeerAddress, PeerCipher,
+    Cipher, CipherContext, Introducer, Link, NetworkSecret, PacketNonce, PeerAddress, PeerCipher,
     Received, RelayUrl, Route, Router, RouterOptions, ShortId,
 };
 use tokio::time::Instant;
@@ -233,7 +233,7 @@ fn copies_of_one_process_seal_different_payloads_with_different_nonces() {
         let [mut sender, receiver] = create_members(now);
         (sender.router).send_notification(now, &receiver.address, payload);
         let packet = sender.router.poll_transmit().unwrap().packet;
-        packet[SENDER_ID_OFFSET + size_of::<PeerId>()..][..size_of::<Nonce>()].to_vec()
+        packet[SENDER_ID_OFFSET + size_of::<PeerId>()..][..size_of::<PacketNonce>()].to_vec()
     });
     assert_ne!(first, second);
 }

@@ -1,7 +1,7 @@
 //! The length of a peer's slice, as a function of snapshots. This module performs no I/O.
 //!
-//! [`Snapshot::compute_target`] gives the length that the slice should have, and
-//! [`Snapshot::compute_next_length`] how near to it the slice may move now. docs/repair.md states
+//! [`NeighborhoodSnapshot::compute_target`] gives the length that the slice should have, and
+//! [`NeighborhoodSnapshot::compute_next_length`] how near to it the slice may move now. docs/repair.md states
 //! the invariants.
 
 mod lengths;
@@ -15,7 +15,7 @@ pub use lengths::{
 };
 pub(crate) use lengths::{align_outward, compute_covering_length, measure_length_through};
 pub use sizer::{Sizer, SizingInput};
-pub use snapshot::{Snapshot, Target};
+pub use snapshot::{NeighborhoodSnapshot, SliceTarget};
 pub(crate) use snapshot::{compute_holder_rank, exceeds_quota};
 
 /// The other machines that must be complete before a range is withdrawn or a replica is deleted.

@@ -40,7 +40,7 @@ static NO_PEERS: BTreeSet<PeerId> = BTreeSet::new();
 
 /// A peer and its neighborhood at one instant.
 #[derive(Clone, Copy)]
-pub struct Snapshot<'a> {
+pub struct NeighborhoodSnapshot<'a> {
     /// The peer's position.
     pub position: Address,
     /// The peer's machine.
@@ -61,9 +61,9 @@ pub struct Snapshot<'a> {
     pub max_slice_length: u64,
 }
 
-/// The result of [`Snapshot::compute_target`].
+/// The result of [`NeighborhoodSnapshot::compute_target`].
 #[derive(Clone, Copy, Debug)]
-pub struct Target {
+pub struct SliceTarget {
     /// The length that the slice should have now.
     pub length: u64,
     /// The part of `length` in which the peer offers to vote. The rest is hysteresis, far from the other holders.
@@ -74,7 +74,7 @@ pub struct Target {
     pub is_growth_pending: bool,
 }
 
-/// The result of [`Snapshot::find_shortfall`].
+/// The result of [`NeighborhoodSnapshot::find_shortfall`].
 #[derive(Default)]
 struct Shortfall {
     /// The length to which the slice grows once `grace_period` has passed.
@@ -84,9 +84,9 @@ struct Shortfall {
     is_undecided: bool,
 }
 
-impl Snapshot<'_> {
+impl NeighborhoodSnapshot<'_> {
     /// Advances `sizer` by the online time `elapsed` since the previous call.
-    pub fn compute_target(&self, sizer: &mut Sizer, elapsed: Duration) -> Target {
+    pub fn compute_target(&self, sizer: &mut Sizer, elapsed: Duration) -> SliceTarget {
         let Self {
             neighborhood,
             length,
@@ -153,7 +153,7 @@ impl Snapshot<'_> {
                 .filter(|peer| peer.max_slice_length == 0 && !peer.slice.range().is_empty());
             sizer.record_replacements(replaced_peers.map(PeerRecord::peer_id));
         }
-        Target {
+        SliceTarget {
             length: target_length,
             voting_length: target_length.min(MAX_VOTING_LENGTH_FACTOR * required_length),
             essential_length: writable_length,
@@ -600,7 +600,7 @@ mod tests {
 
     #[test]
     fn first_slice_is_bounded_by_the_neighbors_slices_in_a_view_with_gaps() {
-        let snapshot = Snapshot {
+        let snapshot = NeighborhoodSnapshot {
             position: 0,
             machine_id: "own",
             replication: 12,
@@ -628,7 +628,7 @@ mod tests {
                     ..(*create_neighbor(number)).clone()
                 })
             });
-            let snapshot = Snapshot {
+            let snapshot = NeighborhoodSnapshot {
                 position: 0,
                 machine_id: "own",
                 replication: 12,

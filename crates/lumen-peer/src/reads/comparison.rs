@@ -18,9 +18,9 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::id_summary::IdSummary;
 use super::listing_window::TARGET_TRANSFER_DURATION;
-use super::message::{Mismatch, REQUEST_TIMEOUT, ScanScope};
+use super::message::{REQUEST_TIMEOUT, ScanScope, SketchMismatch};
 use super::request_group::{RequestGroup, TRANSFER_HEDGE_DELAY};
-use super::scan_source::{Source, SourcePage, StepQuery};
+use super::scan_source::{ScanSource, SourcePage, StepQuery};
 use crate::holder_selection::get_saturation_margin;
 use crate::membership::PeerRecord;
 
@@ -77,7 +77,7 @@ impl Scan {
 }
 
 /// The second phase of one step.
-pub(super) struct Comparison<'a> {
+pub(super) struct StepComparison<'a> {
     group: &'a RequestGroup<'a>,
     query: StepQuery<'a>,
     scan: Mutex<Scan>,
@@ -99,7 +99,7 @@ pub(super) struct Comparison<'a> {
     queue_head: tokio::sync::Mutex<()>,
 }
 
-impl<'a> Comparison<'a> {
+impl<'a> StepComparison<'a> {
     /// The scope of `query` must end with `first_page`.
     pub async fn new(
         group: &'a RequestGroup<'a>,
@@ -184,7 +184,7 @@ impl<'a> Comparison<'a> {
 
     /// Adds the records of `peer` to the scan, and only then returns its ballot.
     async fn compare_peer(&self, peer: &PeerRecord, known: &KnownHistories) -> Option<Ballot> {
-        let source = Source::from_peer(self.group.reads, peer);
+        let source = ScanSource::from_peer(self.group.reads, peer);
         let query = StepQuery {
             known_histories: known,
             ..self.query
@@ -234,9 +234,9 @@ impl<'a> Comparison<'a> {
     /// Fetches the records of `source` that the scan lacks at the time of the call.
     async fn fetch_difference(
         &self,
-        source: Source<'_>,
+        source: ScanSource<'_>,
         mut query: StepQuery<'_>,
-        mismatch: Mismatch,
+        mismatch: SketchMismatch,
     ) -> Option<SourcePage> {
         let (known_ids, is_unchanged);
         {
@@ -280,11 +280,11 @@ impl<'a> Comparison<'a> {
     /// Whether `page` adds no record, and ends in the first half of a range that a complete holder
     /// covered, before the IDs of a full summary. Merging it would let one holder shorten every step
     /// to one ID.
-    fn is_page_truncated(&self, source: Source<'_>, page: &SourcePage) -> bool {
+    fn is_page_truncated(&self, source: ScanSource<'_>, page: &SourcePage) -> bool {
         let (scan, first_id) = (self.scan.lock(), self.query.scope.first_id);
         let [first, last, reached] = [first_id, scan.last_id, page.last_id].map(IdPrefix::to_u128);
         self.has_first_page
-            && matches!(source, Source::Holder(_))
+            && matches!(source, ScanSource::Holder(_))
             && page.records.is_empty()
             && reached < first.midpoint(last)
             && page.last_id.address() - first_id.address() < MIN_EMPTY_PAGE_LENGTH

@@ -11,7 +11,7 @@ use tokio::sync::OnceCell;
 
 use super::CoverageRange;
 use super::Reads;
-use super::message::Request;
+use super::message::ReadRequest;
 use super::request_group::RequestGroup;
 use super::scan_source::PROBE_RESPONSE_BYTES;
 use crate::membership::PeerRecord;
@@ -33,7 +33,7 @@ impl ReportedSlices<'_> {
             return reads.slice.watch_reported_slice().borrow().clone();
         }
         let request_slice = async || {
-            let request = group.send_request(holder, Request::ReportedSlice);
+            let request = group.send_request(holder, ReadRequest::ReportedSlice);
             let Ok(Some(slice)) = group.run_until_stall(SLICE_TIMEOUT, request).await else {
                 return Slice::with_state(holder.slice.range(), ChunkState::Partial);
             };

@@ -22,13 +22,13 @@ pub enum IdSummary {
         /// The BLAKE3 hash of the ascending IDs. It alone proves that a decoded set is right.
         digest: [u8; 32],
         /// The tables, one after the other.
-        cells: Vec<Cell>,
+        cells: Vec<SummaryCell>,
     },
 }
 
 /// The XOR of some IDs, and the XOR of their checksums.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Cell([u8; 16], [u8; 4]);
+pub struct SummaryCell([u8; 16], [u8; 4]);
 
 impl IdSummary {
     /// The summary that only tells whether a set equals the ascending `ids`.
@@ -54,15 +54,16 @@ impl IdSummary {
     ) -> (Self, usize) {
         let cell_count =
             (2 * difference_count.min(ids.len()) + SPARE_CELL_COUNT).next_multiple_of(TABLE_COUNT);
-        if cell_count * size_of::<Cell>() >= size_of_val(ids) {
+        if cell_count * size_of::<SummaryCell>() >= size_of_val(ids) {
             let ids = &ids[..ids.len().min(max_id_count)];
             return (Self::List(ids.to_vec()), ids.len());
         }
         let max_cell_count =
-            max_id_count * size_of::<IdPrefix>() / size_of::<Cell>() / TABLE_COUNT * TABLE_COUNT;
+            max_id_count * size_of::<IdPrefix>() / size_of::<SummaryCell>() / TABLE_COUNT
+                * TABLE_COUNT;
         let id_count = (ids.len() * max_cell_count / cell_count).max(max_id_count);
         let ids = &ids[..ids.len().min(id_count)];
-        let mut cells = vec![Cell::default(); cell_count.min(max_cell_count)];
+        let mut cells = vec![SummaryCell::default(); cell_count.min(max_cell_count)];
         for id in ids {
             toggle_id(&mut cells, *id);
         }
@@ -144,13 +145,13 @@ fn compute_checksum(id: IdPrefix) -> [u8; 4] {
 }
 
 /// Adds `id` to the sketch, or removes it if present. Returns the indexes of its cells.
-fn toggle_id(cells: &mut [Cell], id: IdPrefix) -> [usize; TABLE_COUNT] {
+fn toggle_id(cells: &mut [SummaryCell], id: IdPrefix) -> [usize; TABLE_COUNT] {
     let table_length = cells.len() / TABLE_COUNT;
     let checksum = u32::from_le_bytes(compute_checksum(id));
     std::array::from_fn(|table| {
         let offset = (u64::from(hash_id(id, table)) * table_length as u64) >> u32::BITS;
         let index = table * table_length + offset as usize;
-        let Cell(id_sum, checksum_sum) = &mut cells[index];
+        let SummaryCell(id_sum, checksum_sum) = &mut cells[index];
         *id_sum = (u128::from_be_bytes(*id_sum) ^ id.to_u128()).to_be_bytes();
         *checksum_sum = (u32::from_le_bytes(*checksum_sum) ^ checksum).to_le_bytes();
         index
@@ -158,13 +159,13 @@ fn toggle_id(cells: &mut [Cell], id: IdPrefix) -> [usize; TABLE_COUNT] {
 }
 
 /// Removes and returns each ID that is alone in a cell, until none is.
-fn remove_decodable_ids(cells: &mut [Cell]) -> Vec<IdPrefix> {
+fn remove_decodable_ids(cells: &mut [SummaryCell]) -> Vec<IdPrefix> {
     let (mut ids, mut pending_indexes) = (Vec::new(), Vec::from_iter(0..cells.len()));
     // The cells of a malformed sketch can yield IDs without end.
     while ids.len() < cells.len()
         && let Some(index) = pending_indexes.pop()
     {
-        let Cell(id_sum, checksum) = cells[index];
+        let SummaryCell(id_sum, checksum) = cells[index];
         let id = IdPrefix(id_sum);
         if compute_checksum(id) == checksum {
             pending_indexes.extend(toggle_id(cells, id));
@@ -217,7 +218,7 @@ mod tests {
             if let IdSummary::Sketch { cells, .. } = &mut summary {
                 match seed % 3 {
                     0 => cells.truncate(seed as usize % cells.len()),
-                    1 => cells[0] = Cell(ids[0].0, compute_checksum(ids[0])),
+                    1 => cells[0] = SummaryCell(ids[0].0, compute_checksum(ids[0])),
                     _ => {}
                 }
             }

@@ -17,7 +17,7 @@ use super::Reads;
 use super::listing_plan::{StepRange, plan_steps, split_lookup_range};
 use super::listing_step::{StepResult, list_step_records};
 use super::scan::get_last_id;
-use super::{ListQuery, ReadError, RecordPage};
+use super::{ListQuery, ListingPage, ReadError};
 use crate::ring_walk::get_inclusive_range;
 
 /// A page takes no further step once it has this many bytes or has taken this long.
@@ -31,7 +31,7 @@ const MAX_LOOKAHEAD_FACTOR: f64 = 256.0;
 pub(crate) async fn list_records(
     reads: &Reads,
     mut query: ListQuery,
-) -> Result<RecordPage, ReadError> {
+) -> Result<ListingPage, ReadError> {
     let _permit = reads
         .listing_permits
         .try_acquire()
@@ -51,7 +51,7 @@ pub(crate) async fn list_records(
     Ok(page)
 }
 
-enum Event {
+enum ListingEvent {
     /// The result of a look-up.
     Planned(Vec<StepRange>),
     Listed(StepRange, StepResult),
@@ -62,11 +62,11 @@ struct PageBuilder<'a> {
     reads: &'a Reads,
     query: &'a ListQuery,
     started_at: Instant,
-    page: RecordPage,
+    page: ListingPage,
     page_bytes: usize,
     /// Keyed by their first IDs, like `results`.
     waiting_ranges: BTreeMap<IdPrefix, StepRange>,
-    tasks: FuturesUnordered<BoxFuture<'a, Event>>,
+    tasks: FuturesUnordered<BoxFuture<'a, ListingEvent>>,
     /// The finished steps that wait for an earlier one, each with the range that it has covered.
     results: BTreeMap<IdPrefix, (StepRange, StepResult)>,
     /// The highest ID at which a step has started.
@@ -85,7 +85,7 @@ impl<'a> PageBuilder<'a> {
             reads,
             query,
             started_at: Instant::now(),
-            page: RecordPage {
+            page: ListingPage {
                 records: Vec::new(),
                 retractions: Vec::new(),
                 uncovered_ranges: Vec::new(),
@@ -150,7 +150,7 @@ impl<'a> PageBuilder<'a> {
             if !range.is_planned() {
                 let remainder = split_lookup_range(reads, &mut range);
                 self.add_waiting_ranges(remainder);
-                (self.tasks).push(plan_steps(reads, range).map(Event::Planned).boxed());
+                (self.tasks).push(plan_steps(reads, range).map(ListingEvent::Planned).boxed());
                 continue;
             }
             self.last_started_id = self.last_started_id.max(first_id);
@@ -161,7 +161,7 @@ impl<'a> PageBuilder<'a> {
             self.tasks.push(Box::pin(async move {
                 let listing = list_step_records(reads, query, &range, max_record_count, step_count);
                 let result = listing.await;
-                Event::Listed(range, result)
+                ListingEvent::Listed(range, result)
             }));
         }
     }
@@ -170,10 +170,10 @@ impl<'a> PageBuilder<'a> {
         (self.waiting_ranges).extend(ranges.into_iter().map(|range| (range.first_id, range)));
     }
 
-    fn handle_event(&mut self, event: Event) {
+    fn handle_event(&mut self, event: ListingEvent) {
         let (mut range, result) = match event {
-            Event::Planned(ranges) => return self.add_waiting_ranges(ranges),
-            Event::Listed(range, result) => (range, result),
+            ListingEvent::Planned(ranges) => return self.add_waiting_ranges(ranges),
+            ListingEvent::Listed(range, result) => (range, result),
         };
         self.add_waiting_ranges(range.split_off_after(result.last_id));
         self.step_count += 1;

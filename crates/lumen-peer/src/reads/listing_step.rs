@@ -18,7 +18,7 @@ use lumen_store::RetractionSet;
 use rand::seq::SliceRandom;
 use tokio::time::timeout;
 
-use super::comparison::{COMPARISON_TIMEOUT, Comparison, Scan};
+use super::comparison::{COMPARISON_TIMEOUT, Scan, StepComparison};
 use super::hedging::ask_hedged;
 use super::id_summary::IdSummary;
 use super::listing_plan::StepRange;
@@ -26,7 +26,7 @@ use super::message::ScanScope;
 use super::replicas::find_possible_replicas;
 use super::request_group::{RequestGroup, TRANSFER_HEDGE_DELAY};
 use super::scan::{get_last_id, plan_local_scan};
-use super::scan_source::{Source, SourcePage, StepQuery};
+use super::scan_source::{ScanSource, SourcePage, StepQuery};
 use super::{ListQuery, Reads};
 use crate::holder_selection::{get_hedge_delay, rank_holders};
 use crate::membership::{Holders, PeerRecord};
@@ -177,7 +177,7 @@ async fn scan_own_store(
     let (last_id, ids) = plan_local_scan(reads, query.scope, query.max_record_count).await?;
     query.scope.last_id = last_id;
     let reading = async {
-        let reading = Source::OwnStore.scan_records(group, query, IdSummary::List(Vec::new()));
+        let reading = ScanSource::OwnStore.scan_records(group, query, IdSummary::List(Vec::new()));
         let page = timeout(COMPARISON_TIMEOUT, reading)
             .await
             .ok()
@@ -224,7 +224,7 @@ async fn compare_stores(
     {
         tally.add_ballot(*peer_id, &page.ballot);
     }
-    let comparison = Comparison::new(group, query, first_page).await;
+    let comparison = StepComparison::new(group, query, first_page).await;
     if has_holders && !comparison.compare_voters(&mut tally).await {
         let replicas = find_possible_replicas(reads, address).await;
         comparison.compare_unasked_peers(&replicas).await;
@@ -255,7 +255,7 @@ async fn scan_complete_holder(
         IdSummary::List(Vec::new())
     };
     if uses_own_store {
-        let scanning = Source::OwnStore.scan_records(group, query, summary.clone());
+        let scanning = ScanSource::OwnStore.scan_records(group, query, summary.clone());
         if let Ok(Some(page)) = timeout(COMPARISON_TIMEOUT, scanning).await {
             return Some((reads.identity.peer_key.peer_id(), page));
         }
@@ -268,7 +268,7 @@ async fn scan_complete_holder(
     let get_delay =
         |holder: &PeerRecord| get_hedge_delay(reads, holder.peer_id()) + TRANSFER_HEDGE_DELAY;
     let (peer_id, page) = ask_hedged(group, &holders, get_delay, |holder| {
-        Source::Holder(holder).scan_records(group, query, summary.clone())
+        ScanSource::Holder(holder).scan_records(group, query, summary.clone())
     })
     .await?;
     // A holder that has died then delays only the steps that have already chosen it.

@@ -28,14 +28,14 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) struct ListingWindow {
     /// The parent of every step's progress.
     pub progress: TransferProgress,
-    state: Mutex<State>,
+    state: Mutex<WindowState>,
     /// Held by the oldest waiting step.
     queue_head: tokio::sync::Mutex<()>,
     step_finished: Notify,
 }
 
 #[derive(Default)]
-struct State {
+struct WindowState {
     window_bytes: usize,
     reserved_bytes: usize,
     min_share_bytes: usize,
@@ -44,7 +44,7 @@ struct State {
     released_at: Option<Instant>,
 }
 
-impl State {
+impl WindowState {
     fn try_reserve(&mut self, share_count: usize, is_exclusive: bool) -> Option<usize> {
         let is_idle = self.step_count == 0;
         if is_idle && (self.released_at).is_none_or(|time| time.elapsed() > IDLE_TIMEOUT) {
@@ -117,12 +117,12 @@ impl ListingWindow {
         &self,
         count_shares: impl Fn() -> usize,
         is_exclusive: bool,
-    ) -> WindowShare<'_> {
+    ) -> StepShare<'_> {
         let _head = self.queue_head.lock().await;
         loop {
             let reserved = (self.state.lock()).try_reserve(count_shares(), is_exclusive);
             if let Some(byte_count) = reserved {
-                return WindowShare {
+                return StepShare {
                     window: self,
                     byte_count,
                     transferred_bytes: 0,
@@ -135,7 +135,7 @@ impl ListingWindow {
 }
 
 /// One step's part of the window. Dropping it resizes the window.
-pub(super) struct WindowShare<'a> {
+pub(super) struct StepShare<'a> {
     window: &'a ListingWindow,
     /// The bytes of records that the step may request from a holder.
     pub byte_count: usize,
@@ -144,7 +144,7 @@ pub(super) struct WindowShare<'a> {
     initial_totals: TransferTotals,
 }
 
-impl WindowShare<'_> {
+impl StepShare<'_> {
     /// Whether the listings have kept the link so busy that it may have delayed or lost responses.
     pub fn is_link_congested(&self) -> bool {
         self.measure_transfers().duration > TARGET_TRANSFER_DURATION
@@ -159,7 +159,7 @@ impl WindowShare<'_> {
     }
 }
 
-impl Drop for WindowShare<'_> {
+impl Drop for StepShare<'_> {
     fn drop(&mut self) {
         let mut state = self.window.state.lock();
         state.resize_window(self.transferred_bytes, self.measure_transfers());

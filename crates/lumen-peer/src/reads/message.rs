@@ -27,7 +27,7 @@ const EXPECTED_RECORD_BYTES: usize = 1500;
 const EXPECTED_PROBE_BYTES: usize = 300;
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) enum Request {
+pub(super) enum ReadRequest {
     /// Answered by a [`GetResponse`].
     Get(RecordId, KnownHistories),
     /// Answered by a [`ScanResponse`].
@@ -36,7 +36,7 @@ pub(super) enum Request {
     ReportedSlice,
 }
 
-impl Request {
+impl ReadRequest {
     pub fn get_max_response_bytes(&self) -> usize {
         match self {
             Self::Scan(request) if !request.is_probe() => MAX_BATCH_BYTES * 9 / 8,
@@ -132,7 +132,7 @@ pub type ScanResponse = ScanOutcome<Option<Bytes>>;
 #[allow(missing_docs)]
 pub enum ScanOutcome<Records> {
     Page(ScanPage, Records),
-    Mismatch(Mismatch),
+    Mismatch(SketchMismatch),
     /// The page has over twice `target_bytes`, which is below 64 KiB.
     TargetTooSmall,
 }
@@ -152,7 +152,7 @@ pub struct ScanPage {
 
 /// The holder could not decode the sketch of the known IDs, and has read nothing.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Mismatch {
+pub struct SketchMismatch {
     /// The request's `last_id`, or a lower one if the range has too many entries for one scan.
     pub last_id: IdPrefix,
     /// The number of candidates up to `last_id`.

@@ -108,7 +108,7 @@ impl ListQuery {
 
 /// One page of a listing.
 #[derive(Clone, Debug)]
-pub struct RecordPage {
+pub struct ListingPage {
     /// Distinct records in ID order, without retractions.
     pub records: Vec<VerifiedRecord>,
     /// The retractions by any key, in ID order. They match every filter, and count as records of the page.

@@ -17,7 +17,7 @@ use tokio::sync::{Notify, SetOnce};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::hedging::ask_hedged;
-use super::message::{GetResponse, REQUEST_TIMEOUT, Request};
+use super::message::{GetResponse, REQUEST_TIMEOUT, ReadRequest};
 use super::replicas::find_possible_replicas;
 use super::request_group::RequestGroup;
 use super::server::read_local_record;
@@ -234,7 +234,7 @@ impl RecordSearch<'_> {
         self.asked_ids.lock().insert(peer.peer_id());
         let result = match peer.peer_id() == reads.identity.peer_key.peer_id() {
             true => read_local_record(reads, id, &known).await,
-            false => match (self.group.send_request(peer, Request::Get(id, known))).await? {
+            false => match (self.group.send_request(peer, ReadRequest::Get(id, known))).await? {
                 GetResponse::Absent(ballot) => Err((ballot, Vec::new())),
                 GetResponse::Retracted(ballot, encoded) => {
                     Err((ballot, verify_retractions(reads, id, encoded).await?))

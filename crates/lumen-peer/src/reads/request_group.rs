@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use super::Reads;
 use super::listing_window::ListingWindow;
-use super::message::{REQUEST_TIMEOUT, Request};
+use super::message::{REQUEST_TIMEOUT, ReadRequest};
 use crate::holder_selection::{get_hedge_delay, report_failure};
 use crate::membership::PeerRecord;
 
@@ -97,7 +97,7 @@ impl<'a> RequestGroup<'a> {
     pub async fn send_request<Response: DeserializeOwned>(
         &self,
         peer: &PeerRecord,
-        request: Request,
+        request: ReadRequest,
     ) -> Option<Response> {
         let (peer_id, progress) = (peer.peer_id(), self.progress.create_child());
         let started_at = Instant::now();
@@ -114,7 +114,7 @@ impl<'a> RequestGroup<'a> {
     async fn exchange_messages<Response: DeserializeOwned>(
         &self,
         peer: &PeerRecord,
-        request: &Request,
+        request: &ReadRequest,
         progress: &TransferProgress,
     ) -> Result<Response, NetError> {
         let (network, address) = (&self.reads.network, &peer.address);

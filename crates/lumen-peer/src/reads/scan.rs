@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use super::Reads;
 use super::filter_cache::FilterCache;
 use super::id_summary::IdSummary;
-use super::message::{Mismatch, ScanOutcome, ScanPage, ScanRequest, ScanScope};
+use super::message::{ScanOutcome, ScanPage, ScanRequest, ScanScope, SketchMismatch};
 use super::server::close_ballot;
 use crate::ring_walk::get_inclusive_range;
 
@@ -103,7 +103,7 @@ async fn run_scan(
     reads: &Reads,
     request: ScanRequest,
     selector: CandidateSelector,
-) -> Result<Result<(StoreScan, Option<IdSummary>), Mismatch>, StoreError> {
+) -> Result<Result<(StoreScan, Option<IdSummary>), SketchMismatch>, StoreError> {
     let started_at = Instant::now();
     let start_scan = move || StoreScan::start(request, selector);
     let mut scan = match run_index_job(reads, start_scan).await {
@@ -199,7 +199,7 @@ struct StoreScan {
 }
 
 impl StoreScan {
-    fn start(request: ScanRequest, selector: CandidateSelector) -> Result<Self, Mismatch> {
+    fn start(request: ScanRequest, selector: CandidateSelector) -> Result<Self, SketchMismatch> {
         let scope = request.scope;
         let index = selector
             .store
@@ -218,7 +218,7 @@ impl StoreScan {
         let is_finished =
             (is_probe && known_ids.is_some()) || (known_ids.is_none() && candidate_count == 0);
         if known_ids.is_none() && !is_finished {
-            return Err(Mismatch {
+            return Err(SketchMismatch {
                 last_id,
                 candidate_count,
             });

@@ -8,7 +8,8 @@ use lumen_quorum::{Ballot, KnownHistories};
 
 use super::id_summary::{IdSummary, MAX_LISTED_ID_COUNT};
 use super::message::{
-    LARGE_TARGET_BYTES, Mismatch, Request, ScanOutcome, ScanRequest, ScanResponse, ScanScope,
+    LARGE_TARGET_BYTES, ReadRequest, ScanOutcome, ScanRequest, ScanResponse, ScanScope,
+    SketchMismatch,
 };
 use super::request_group::RequestGroup;
 use super::scan::scan_local_records;
@@ -65,12 +66,12 @@ pub(super) struct SourcePage {
 
 /// A store that a listing scans.
 #[derive(Clone, Copy)]
-pub(super) enum Source<'a> {
+pub(super) enum ScanSource<'a> {
     OwnStore,
     Holder(&'a PeerRecord),
 }
 
-impl<'a> Source<'a> {
+impl<'a> ScanSource<'a> {
     pub fn from_peer(reads: &Reads, peer: &'a PeerRecord) -> Self {
         match peer.peer_id() == reads.identity.peer_key.peer_id() {
             true => Self::OwnStore,
@@ -97,7 +98,7 @@ impl<'a> Source<'a> {
         self,
         group: &RequestGroup<'_>,
         mut query: StepQuery<'_>,
-        mut mismatch: Mismatch,
+        mut mismatch: SketchMismatch,
     ) -> Option<SourcePage> {
         let mut failed_cell_count = 0;
         loop {
@@ -128,7 +129,7 @@ impl<'a> Source<'a> {
         group: &RequestGroup<'_>,
         query: StepQuery<'_>,
         summary: IdSummary,
-    ) -> Option<Result<SourcePage, Mismatch>> {
+    ) -> Option<Result<SourcePage, SketchMismatch>> {
         let reads = group.reads;
         let mut request = ScanRequest {
             scope: query.scope,
@@ -193,7 +194,7 @@ impl<'a> Source<'a> {
         };
         let is_probe = request.is_probe();
         let response: ScanResponse = group
-            .send_request(holder, Request::Scan(request.into()))
+            .send_request(holder, ReadRequest::Scan(request.into()))
             .await?;
         if is_probe {
             group.progress.add_bytes(PROBE_RESPONSE_BYTES);

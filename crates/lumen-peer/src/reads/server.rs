@@ -8,7 +8,7 @@ use tokio::time::timeout;
 
 use super::Reads;
 use super::message::{
-    GetResponse, LARGE_TARGET_BYTES, MAX_REQUEST_BYTES, REQUEST_TIMEOUT, Request, ScanOutcome,
+    GetResponse, LARGE_TARGET_BYTES, MAX_REQUEST_BYTES, REQUEST_TIMEOUT, ReadRequest, ScanOutcome,
     ScanResponse,
 };
 use super::scan::scan_local_records;
@@ -21,7 +21,7 @@ const MAX_RETRACTION_COUNT: usize = 256;
 pub(crate) async fn handle_stream(reads: &Reads, mut stream: Stream) -> Result<(), NetError> {
     let progress = TransferProgress::default();
     stream.set_progress(&progress);
-    let receiving = stream.receive_request::<Request>(MAX_REQUEST_BYTES);
+    let receiving = stream.receive_request::<ReadRequest>(MAX_REQUEST_BYTES);
     let request = progress
         .run_until_stall(REQUEST_TIMEOUT, receiving)
         .await??;
@@ -33,7 +33,7 @@ pub(crate) async fn handle_stream(reads: &Reads, mut stream: Stream) -> Result<(
         return Ok(());
     };
     match request {
-        Request::Get(id, known) => {
+        ReadRequest::Get(id, known) => {
             match timeout(REQUEST_TIMEOUT, read_local_record(reads, id, &known)).await? {
                 Ok(record) => {
                     let response = GetResponse::Found(record.bytes().clone());
@@ -49,11 +49,11 @@ pub(crate) async fn handle_stream(reads: &Reads, mut stream: Stream) -> Result<(
                 }
             }
         }
-        Request::ReportedSlice => {
+        ReadRequest::ReportedSlice => {
             let slice = reads.slice.watch_reported_slice().borrow().clone();
             stream.sender.send_message(&slice).await
         }
-        Request::Scan(request) => {
+        ReadRequest::Scan(request) => {
             let small_target = (request.target_bytes).filter(|bytes| *bytes < LARGE_TARGET_BYTES);
             let exceeds_target = |records: &[Record]| {
                 let page_bytes: usize = records.iter().map(|record| record.bytes().len()).sum();

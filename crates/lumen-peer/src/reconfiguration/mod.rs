@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use self::planning::Planner;
 pub use self::recovery::RecoveryError;
 use self::recovery::RecoveryPlan;
-use self::recovery_requests::RecoveryProgress;
+use self::recovery_requests::RecoveryStepResponse;
 pub(crate) use self::server::handle_stream;
 use crate::holder_selection::get_saturation_margin;
 use crate::replication::Replication;
@@ -55,7 +55,7 @@ pub(crate) struct Reconfiguration {
     reachability_changed: Notify,
     /// Wakes the pings.
     plan_finished: Notify,
-    recovery_steps: Mutex<BTreeMap<RecoveryStep, RecoveryProgress>>,
+    recovery_steps: Mutex<BTreeMap<RecoveryStep, RecoveryStepResponse>>,
     /// The proposals of the recoveries that have failed.
     unfinished_recoveries: Mutex<BTreeMap<AddressRange, RecoveryPlan>>,
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use lumen_core::ranges::{iter_complete_ranges, split_at_boundaries, subtract_ranges};
 use lumen_core::{Address, AddressRange, ChunkState, PeerId, RingMap, Slice, Timestamp};
 use lumen_quorum::{
-    Candidate, Configuration, Fitness, History, HistoryMap, Ledger, MAX_VOTER_COUNT, Voter,
+    Candidate, Configuration, Fitness, HistoryMap, Ledger, MAX_VOTER_COUNT, Voter, VoterHistory,
     choose_voters,
 };
 use rand::RngExt;
@@ -52,7 +52,7 @@ type Situation = Arc<[(PeerId, Fitness, Timestamp)]>;
 /// A range's need for a change, which lasts until its history changes.
 #[derive(Clone, PartialEq, Eq)]
 struct Need {
-    history: History,
+    history: VoterHistory,
     needed_at: Instant,
     situation: Situation,
     /// The first and the latest try in this situation.
@@ -60,9 +60,9 @@ struct Need {
 }
 
 /// The next voters of a range with one history.
-pub(super) struct Change {
+pub(super) struct VoterChange {
     pub range: AddressRange,
-    pub history: History,
+    pub history: VoterHistory,
     /// The peers and their machines, by peer ID.
     pub voters: Vec<(PeerId, Arc<str>)>,
     /// Whether the greatest proposal of `history` already names these voters, so that no other is needed.
@@ -77,9 +77,9 @@ pub(super) struct Change {
 }
 
 #[derive(Default)]
-pub(super) struct Plan {
+pub(super) struct ReconfigurationPlan {
     /// What this peer should propose now.
-    pub changes: Vec<Change>,
+    pub changes: Vec<VoterChange>,
     /// When the plan changes even if nothing else does.
     pub replan_at: Option<Instant>,
 }
@@ -99,7 +99,7 @@ pub(super) struct Planner {
 }
 
 /// The configuration that the next one continues.
-pub(super) fn find_current_configuration(history: &History) -> Option<&Arc<Configuration>> {
+pub(super) fn find_current_configuration(history: &VoterHistory) -> Option<&Arc<Configuration>> {
     history.iter_configurations().max()
 }
 
@@ -141,7 +141,7 @@ impl Planner {
         slice: &Slice,
         margin: Duration,
         lacks_room: bool,
-    ) -> Plan {
+    ) -> ReconfigurationPlan {
         let now = Instant::now();
         let mut replan_times = self.update_timers(view, ledger);
         let mut ranges = Vec::from_iter(iter_complete_ranges(slice.chunks()));
@@ -201,7 +201,7 @@ impl Planner {
                 need.try_times = Some((need.try_times.map_or(now, |times| times.0), now));
             });
         }
-        Plan {
+        ReconfigurationPlan {
             changes,
             replan_at: replan_times.into_iter().filter(|time| *time > now).min(),
         }
@@ -248,7 +248,7 @@ impl Planner {
     }
 
     /// The need of `change`, with the times of the previous plan as far as they still apply.
-    fn continue_need(&self, change: &Change) -> Need {
+    fn continue_need(&self, change: &VoterChange) -> Need {
         let earlier = self.needs.iter_range(change.range).map(|it| it.1);
         let earlier = earlier.filter(|need| need.history == change.history);
         let earlier = earlier.min_by_key(|need| need.needed_at);
@@ -306,7 +306,7 @@ impl Planner {
         view: &VoterView,
         ledger: &Ledger,
         ranges: &[AddressRange],
-    ) -> Vec<Change> {
+    ) -> Vec<VoterChange> {
         let mut changes = Vec::new();
         let records = Vec::from_iter(view.records.values().map(|it| (it, it.position())));
         let own_holder = (
@@ -362,7 +362,7 @@ impl Planner {
                     true => 0,
                     false => compute_rank(own_holder, &preferred_voters, holders, address),
                 };
-                changes.push(Change {
+                changes.push(VoterChange {
                     range: part,
                     history: history.clone(),
                     is_proposed: !has_lost_vote
@@ -429,7 +429,7 @@ impl Planner {
     }
 
     /// Whether several voters of a configuration of `history` are offline or silent.
-    fn is_endangered(&self, view: &VoterView, history: &History) -> bool {
+    fn is_endangered(&self, view: &VoterView, history: &VoterHistory) -> bool {
         let has_failed = |it: &&Voter| self.has_failed(view, it.peer_id);
         !view.is_saturated
             && (history.iter_configurations())
@@ -495,7 +495,7 @@ impl Planner {
 }
 
 /// Whether a configuration of `history` has no quorum without the voters that are stopping.
-pub(super) fn is_quorum_at_risk(view: &VoterView, history: &History) -> bool {
+pub(super) fn is_quorum_at_risk(view: &VoterView, history: &VoterHistory) -> bool {
     let find_incarnation = |voter: &Voter| {
         let record = view.records.get(&voter.peer_id);
         record
@@ -561,7 +561,7 @@ fn has_same_peers(current: &Configuration, voters: &[(PeerId, Arc<str>)]) -> boo
 /// How long the first proposer waits before it replaces `current` by `voters`; `None` if it need not.
 fn find_delay(
     view: &VoterView,
-    history: &History,
+    history: &VoterHistory,
     current: &Configuration,
     candidates: &[Candidate],
     voters: &[(PeerId, Arc<str>)],
@@ -640,11 +640,11 @@ fn compute_rank<'a>(
 
 /// Selects the due changes, and those that can share their attempt. Adjacent ranges with the same next
 /// voters get one epoch, also if they need no change, or the histories would fragment without bound.
-fn select_maximal_runs(changes: &[Change], due_indices: &[usize]) -> Vec<bool> {
+fn select_maximal_runs(changes: &[VoterChange], due_indices: &[usize]) -> Vec<bool> {
     let Some(max_rank) = due_indices.iter().map(|index| changes[*index].rank).max() else {
         return Vec::new();
     };
-    let is_joined = |left: &Change, right: &Change| {
+    let is_joined = |left: &VoterChange, right: &VoterChange| {
         left.range.end() == right.range.start()
             && left.voters == right.voters
             && left.rank.max(right.rank) <= max_rank

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Reconfiguration;
-use super::planning::{Change, find_current_configuration};
+use super::planning::{VoterChange, find_current_configuration};
 use crate::holder_selection::get_saturation_margin;
 use crate::membership::{Freshness, PeerRecord};
 use crate::placement::{align_outward, compute_chunk_length};
@@ -34,7 +34,7 @@ const MAX_REFUSAL_COUNT: usize = 1;
 
 /// The work of a phase.
 #[derive(Clone, Copy)]
-pub(super) enum Phase {
+pub(super) enum ProposalPhase {
     Collect,
     Spread,
 }
@@ -42,11 +42,11 @@ pub(super) enum Phase {
 impl Reconfiguration {
     /// Finishes the proposals of `changes`, or else proposes their voters. After a failure, it also proposes
     /// where the unfinished proposal has other voters. Returns whether the next plan may start without a backoff.
-    pub(super) async fn change_voters(&self, changes: &[Change], failure_count: u32) -> bool {
+    pub(super) async fn change_voters(&self, changes: &[VoterChange], failure_count: u32) -> bool {
         let unfinished =
             (changes.iter()).filter(|it| it.history.find_greatest_proposal().is_some());
         let mut ranges = RangeSet::from_iter(unfinished.map(|it| it.range)).list_ranges();
-        let is_outdated = |it: &Change| !it.is_proposed && it.delay.is_some();
+        let is_outdated = |it: &VoterChange| !it.is_proposed && it.delay.is_some();
         if ranges.is_empty() || failure_count % 2 == 1 && changes.iter().any(is_outdated) {
             let Some(proposals) = self.create_proposals(changes).await else {
                 tracing::debug!("a probe for new voters failed");
@@ -57,14 +57,15 @@ impl Reconfiguration {
         }
         let voting = &self.services.voting;
         let mut attempt = voting.read_state(|state| Attempt::start_collect(state, &ranges));
-        self.run_phase(&mut attempt.tally, Phase::Collect).await;
+        self.run_phase(&mut attempt.tally, ProposalPhase::Collect)
+            .await;
         attempt.start_spread();
         let installed = self.spread_and_install(attempt).await;
         tracing::debug!(?ranges, installed = ?installed.list_ranges(), "a change of voters ended");
         installed.list_ranges() == ranges
     }
 
-    fn has_history_changed(&self, changes: &[Change]) -> bool {
+    fn has_history_changed(&self, changes: &[VoterChange]) -> bool {
         let ledger = self.services.voting.get_ledger();
         changes.iter().any(|change| {
             (ledger.histories().iter_parts(change.range)).any(|it| *it.1 != change.history)
@@ -72,7 +73,7 @@ impl Reconfiguration {
     }
 
     /// The histories of `changes` with their proposals. `None` if the probe has failed or shown newer ones.
-    async fn create_proposals(&self, changes: &[Change]) -> Option<HistoryMap> {
+    async fn create_proposals(&self, changes: &[VoterChange]) -> Option<HistoryMap> {
         let ranges = RangeSet::from_iter(changes.iter().map(|it| it.range)).list_ranges();
         let mut epoch = self.find_unused_epoch(&ranges).await?;
         for _ in 0..MAX_PROBE_COUNT {
@@ -89,7 +90,7 @@ impl Reconfiguration {
             }
             // It is the same in all ranges, and differs after a return on a disk image.
             let lineage_id = self.services.membership.get_own_record().incarnation.max(1);
-            let add_proposal = |change: &Change| {
+            let add_proposal = |change: &VoterChange| {
                 let configuration = create_configuration(&probe, change)?;
                 Some((
                     change.range,
@@ -113,7 +114,7 @@ impl Reconfiguration {
     /// Reserves `epoch` at the present and the next voters. Also returns where the present ones have a quorum.
     async fn probe_for_changes(
         &self,
-        changes: &[Change],
+        changes: &[VoterChange],
         ranges: &[AddressRange],
         epoch: Epoch,
     ) -> (Probe, Vec<AddressRange>) {
@@ -148,7 +149,7 @@ impl Reconfiguration {
         let mut probe = Probe::new(epoch);
         loop {
             let has_configuration =
-                |change: &Change| create_configuration(&probe, change).is_some();
+                |change: &VoterChange| create_configuration(&probe, change).is_some();
             let may_end = tally.is_decided()
                 && (probe.find_retry_epoch().is_some()
                     || changes.iter().all(has_configuration)
@@ -204,7 +205,8 @@ impl Reconfiguration {
     pub(super) async fn spread_and_install(&self, mut attempt: Attempt) -> HistoryMap {
         let voting = self.services.voting.clone();
         let former_voters = attempt.tally.list_voters();
-        self.run_phase(&mut attempt.tally, Phase::Spread).await;
+        self.run_phase(&mut attempt.tally, ProposalPhase::Spread)
+            .await;
         let decided_ranges = attempt.tally.list_decided_ranges();
         let gaps = subtract_ranges(vec![AddressRange::FULL], decided_ranges);
         let refusals = Vec::from_iter(gaps.iter().filter(|gap| gap.length() == 1));
@@ -263,7 +265,7 @@ impl Reconfiguration {
         installed
     }
 
-    async fn run_phase(&self, tally: &mut Tally, phase: Phase) {
+    async fn run_phase(&self, tally: &mut Tally, phase: ProposalPhase) {
         let ask = |peer: Arc<PeerRecord>, ranges: Vec<AddressRange>, known| async move {
             self.run_round(&peer, &ranges, known, phase).await
         };
@@ -276,7 +278,7 @@ impl Reconfiguration {
         peer: &PeerRecord,
         ranges: &[AddressRange],
         known: KnownHistories,
-        phase: Phase,
+        phase: ProposalPhase,
     ) -> Option<Ballot> {
         let (voting, own_id) = (
             &self.services.voting,
@@ -291,10 +293,10 @@ impl Reconfiguration {
         // A record that the collect finds among the own pending writes must be in the spread.
         voting.raise_timestamp_bound(self.services.membership.get_timestamp_limit());
         let result = match phase {
-            Phase::Collect => {
+            ProposalPhase::Collect => {
                 Box::pin(run_collect_round(&self.replication, peer, range, known)).await
             }
-            Phase::Spread => {
+            ProposalPhase::Spread => {
                 Box::pin(run_spread_round(&self.replication, peer, range, known)).await
             }
         };
@@ -304,7 +306,7 @@ impl Reconfiguration {
 
 /// The configuration of the voters of `change`. A present voter without a reply stays as it is named,
 /// and another peer without one is left out.
-fn create_configuration(probe: &Probe, change: &Change) -> Option<Arc<Configuration>> {
+fn create_configuration(probe: &Probe, change: &VoterChange) -> Option<Arc<Configuration>> {
     let current = find_current_configuration(&change.history)?;
     let voters = Vec::from_iter(change.voters.iter().filter_map(|(peer_id, machine_id)| {
         let find_named = || current.voters().iter().find(|it| it.peer_id == *peer_id);

@@ -18,11 +18,11 @@ use tokio::time::{Instant, timeout};
 
 use super::Reconfiguration;
 use super::planning::{is_leaving, is_unfit};
-use super::proposal::Phase;
+use super::proposal::ProposalPhase;
 use crate::membership::{Freshness, PeerRecord};
 use crate::services::REQUEST_TIMEOUT;
 use crate::voting::MissingQuorum;
-use crate::voting::protocol::Request;
+use crate::voting::protocol::VotingRequest;
 
 pub(super) const MAX_RECOVERY_COUNT: usize = 64;
 /// How long a recovery waits for single records that a holder does not send. By then, the holder has taken
@@ -355,7 +355,7 @@ impl Reconfiguration {
             true => voting.accept_recovery(proposals).await,
             false => {
                 voting
-                    .send_request(holder, &Request::AcceptRecovery(proposals.clone()))
+                    .send_request(holder, &VotingRequest::AcceptRecovery(proposals.clone()))
                     .await?
             }
         };
@@ -376,7 +376,7 @@ impl Reconfiguration {
             holder,
             &shared_ranges,
             KnownHistories::default(),
-            Phase::Collect,
+            ProposalPhase::Collect,
         );
         // A holder whose disk has failed sends its records, but an empty ballot.
         let gaps = round.await.map(|ballot| match ballot == Ballot::default() {

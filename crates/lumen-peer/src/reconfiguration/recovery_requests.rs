@@ -19,7 +19,7 @@ use super::recovery::{MAX_RECOVERY_COUNT, RecoveryError, RecoveryScope};
 use super::redelivery::COPY_COUNT;
 use crate::membership::{Freshness, PeerRecord};
 use crate::services::REQUEST_TIMEOUT;
-use crate::voting::protocol::{RecoveryStep, Request};
+use crate::voting::protocol::{RecoveryStep, VotingRequest};
 
 /// No further try starts after this time, in which membership drops a holder that has died.
 const RETRY_DURATION: Duration = Duration::from_secs(60);
@@ -36,8 +36,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A request is answered after this time even if its step is still running.
 const MAX_RESPONSE_DELAY: Duration = Duration::from_secs(1);
 
-/// The response to [`Request::Recover`]; `None` while the step is running.
-pub(super) type RecoveryProgress = Option<Result<(), RecoveryError>>;
+/// The response to [`VotingRequest::Recover`]; `None` while the step is running.
+pub(super) type RecoveryStepResponse = Option<Result<(), RecoveryError>>;
 
 impl Reconfiguration {
     /// Has the nearest peer of each part of `range` run the step that `create_step` returns for it.
@@ -104,7 +104,7 @@ impl Reconfiguration {
         runner: &PeerRecord,
         step: RecoveryStep,
     ) -> Result<(), RecoveryError> {
-        let request = Request::Recover(step.clone());
+        let request = VotingRequest::Recover(step.clone());
         loop {
             let progress = match runner.peer_id() == self.services.identity.peer_key.peer_id() {
                 true => self.poll_step(step.clone()).await,
@@ -118,7 +118,7 @@ impl Reconfiguration {
     }
 
     /// Starts `step` unless it is running, and returns its result once.
-    pub(super) async fn poll_step(self: &Arc<Self>, step: RecoveryStep) -> RecoveryProgress {
+    pub(super) async fn poll_step(self: &Arc<Self>, step: RecoveryStep) -> RecoveryStepResponse {
         {
             let mut steps = self.recovery_steps.lock();
             if steps.len() < MAX_RECOVERY_COUNT && !steps.contains_key(&step) {

@@ -7,7 +7,7 @@ use tokio::time::timeout;
 
 use super::Reconfiguration;
 use crate::services::REQUEST_TIMEOUT;
-use crate::voting::protocol::{MAX_REQUEST_BYTES, Request};
+use crate::voting::protocol::{MAX_REQUEST_BYTES, VotingRequest};
 
 /// Serves one request.
 pub(crate) async fn handle_stream(
@@ -17,7 +17,7 @@ pub(crate) async fn handle_stream(
     let request = timeout(REQUEST_TIMEOUT, stream.receive_request(MAX_REQUEST_BYTES)).await??;
     let (voting, sender) = (&reconfiguration.services.voting, &mut stream.sender);
     match request {
-        Request::Probe {
+        VotingRequest::Probe {
             ranges,
             epoch,
             known,
@@ -25,19 +25,19 @@ pub(crate) async fn handle_stream(
             let reply = voting.answer_probe(&ranges, epoch, &known).await;
             sender.send_message(&reply).await
         }
-        Request::Merge(histories) => {
+        VotingRequest::Merge(histories) => {
             let is_stored = voting.answer_merge(&histories).await;
             sender.send_message(&is_stored).await
         }
-        Request::AcceptRecovery(proposals) => {
+        VotingRequest::AcceptRecovery(proposals) => {
             let is_accepted = voting.accept_recovery(&proposals).await;
             sender.send_message(&is_accepted).await
         }
-        Request::Recover(step) => {
+        VotingRequest::Recover(step) => {
             let progress = reconfiguration.poll_step(step).await;
             sender.send_message(&progress).await
         }
-        Request::LastHolders(range) => {
+        VotingRequest::LastHolders(range) => {
             let last_holders = reconfiguration.list_last_holders(range);
             sender.send_message(&last_holders).await
         }

@@ -15,7 +15,7 @@ use super::planning::create_suffix;
 use super::recovery::RecoveryScope;
 use crate::membership::Freshness;
 use crate::slice::LastHolders;
-use crate::voting::protocol::Request;
+use crate::voting::protocol::VotingRequest;
 
 /// The interval of the tries grows with the time since the start, between these limits.
 const MIN_INTERVAL: Duration = Duration::from_millis(500);
@@ -108,7 +108,7 @@ impl Reconfiguration {
         let mut peer_ids = Vec::from_iter(holders.iter().map(|holder| holder.peer_id()));
         let request_sets = |peer_id: PeerId| async move {
             let peer = voting.find_voter(peer_id, range.start()).await?;
-            let request = Request::LastHolders(range);
+            let request = VotingRequest::LastHolders(range);
             voting
                 .send_request::<HolderSets>(&peer, &request)
                 .await

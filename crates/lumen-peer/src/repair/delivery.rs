@@ -15,7 +15,7 @@ use tokio::time::{Instant, timeout};
 
 use super::Repair;
 use super::confirmations::{Confirmations, EpochTime};
-use super::queue::{Job, Progress, Task};
+use super::queue::{JobProgress, RepairJob, RepairTask};
 use crate::holder_selection::rank_holders;
 use crate::membership::{Freshness, Holders, PeerRecord};
 use crate::placement::HANDOFF_MACHINE_COUNT;
@@ -29,8 +29,8 @@ const HEDGE_DELAY: Duration = Duration::from_secs(15);
 /// Each further running round multiplies the delay by this, because the own uplink may be the slow part.
 const HEDGE_DELAY_FACTOR: u32 = 4;
 
-pub(super) async fn run_delivery_job(repair: &Repair, job: Job) -> Progress {
-    let mut progress = Progress::default();
+pub(super) async fn run_delivery_job(repair: &Repair, job: RepairJob) -> JobProgress {
+    let mut progress = JobProgress::default();
     let version = repair.slice.get_version();
     if (repair.slice.get_sized_range()).is_none_or(|range| range.overlaps(job.range)) {
         // The slice or the epoch has changed, which the queue is about to learn.
@@ -41,7 +41,7 @@ pub(super) async fn run_delivery_job(repair: &Repair, job: Job) -> Progress {
     let Some(first_address) = entries.first().map(|entry| entry.id.address()) else {
         return progress;
     };
-    let freshness = if job.task == Task::Handoff || job.is_retry() {
+    let freshness = if job.task == RepairTask::Handoff || job.is_retry() {
         Freshness::Fresh
     } else {
         Freshness::Cached
@@ -67,7 +67,7 @@ pub(super) async fn run_delivery_job(repair: &Repair, job: Job) -> Progress {
     };
     let range = AddressRange::new(first_address, u64::from(last_address - first_address) + 1);
     let mut lineages = RingMap::default();
-    if job.task == Task::Audit {
+    if job.task == RepairTask::Audit {
         lineages = fetch_lineages(repair, range).await;
         if is_audited(repair, range, &lineages) {
             progress.offered_count = 1;
@@ -75,7 +75,7 @@ pub(super) async fn run_delivery_job(repair: &Repair, job: Job) -> Progress {
         }
     }
     let (min_state, required_count) = match job.task {
-        Task::Handoff => (ChunkState::Complete, HANDOFF_MACHINE_COUNT),
+        RepairTask::Handoff => (ChunkState::Complete, HANDOFF_MACHINE_COUNT),
         // Gossip spreads a record from one holder.
         _ => (ChunkState::Partial, 1),
     };
@@ -87,7 +87,7 @@ pub(super) async fn run_delivery_job(repair: &Repair, job: Job) -> Progress {
     if confirmations.has_expired(get_epoch_time(&repair.slice)) {
         // The holders have the records by now, so the retry is short.
         progress.has_failed = true;
-    } else if job.task == Task::Handoff {
+    } else if job.task == RepairTask::Handoff {
         progress.has_repaired |= finish_handoff(repair, &confirmations, version).await;
     } else if !progress.has_failed
         && !confirmations.has_incomplete_holder
@@ -126,14 +126,14 @@ fn get_epoch_time(slice: &SliceManager) -> EpochTime {
 }
 
 /// The first records of `job`, in ID order, and whether its range may have more.
-async fn list_entries(repair: &Repair, job: Job) -> (Vec<IndexEntry>, bool) {
-    let max_count = if job.task == Task::Handoff && !job.is_retry() {
+async fn list_entries(repair: &Repair, job: RepairJob) -> (Vec<IndexEntry>, bool) {
+    let max_count = if job.task == RepairTask::Handoff && !job.is_retry() {
         MAX_HANDOFF_RECORD_COUNT
     } else {
         MAX_PROBE_RECORD_COUNT
     };
     let mut entries = match job.task {
-        Task::Handoff => list_handoff_entries(repair, job.range, max_count).await,
+        RepairTask::Handoff => list_handoff_entries(repair, job.range, max_count).await,
         _ => list_save_entries(repair, job, max_count).await,
     };
     let has_more = entries.len() == max_count;
@@ -175,7 +175,7 @@ async fn list_handoff_entries(
 }
 
 /// The saves that `job` covers, without those that the store has lost.
-async fn list_save_entries(repair: &Repair, job: Job, max_count: usize) -> Vec<IndexEntry> {
+async fn list_save_entries(repair: &Repair, job: RepairJob, max_count: usize) -> Vec<IndexEntry> {
     let index = repair.store.get_index();
     let list_entries = move |store: &Store| {
         let first_id = u128::from(job.range.start()) << 96;
@@ -208,7 +208,7 @@ async fn offer_records(
     range: AddressRange,
     peers: Vec<Arc<PeerRecord>>,
     confirmations: &mut Confirmations,
-    progress: &mut Progress,
+    progress: &mut JobProgress,
 ) {
     let run_offer = async |peer: Arc<PeerRecord>, offered: Vec<IndexEntry>| {
         let mut snapshot = RegionIndex::default();

@@ -8,13 +8,13 @@ use lumen_core::AddressRange;
 use lumen_net::Task as Spawned;
 use tokio::time::{Instant, sleep_until};
 
-use super::queue::{Job, MAX_INTERVAL, Task};
-use super::{RETRACTION_SPREAD_TIME, Repair, State, delivery, gossip};
+use super::queue::{MAX_INTERVAL, RepairJob, RepairTask};
+use super::{RETRACTION_SPREAD_TIME, Repair, RepairState, delivery, gossip};
 
 /// All own saves are offered again after this time, which finds the retractions that other peers have published.
 const FULL_AUDIT_INTERVAL: Duration = Duration::from_hours(24);
 
-struct Driver {
+struct RepairDriver {
     repair: Arc<Repair>,
     /// Dropping a value cancels its job.
     jobs: BTreeMap<u64, Spawned<()>>,
@@ -27,7 +27,7 @@ pub(super) async fn run_driver(repair: Arc<Repair>) {
     let mut slice_changes = repair.slice.watch_slice();
     let mut duty_changes = repair.slice.watch_duties();
     let mut quorum_changes = repair.voting.watch_missing_quorums();
-    let mut driver = Driver {
+    let mut driver = RepairDriver {
         repair: repair.clone(),
         jobs: BTreeMap::new(),
         epoch: None,
@@ -44,23 +44,23 @@ pub(super) async fn run_driver(repair: Arc<Repair>) {
             _ = duty_changes.changed() => {}
             // The pending writes of a partition's smaller side are at no voter, so no catch-up fetches them.
             Ok(()) = quorum_changes.changed() => if quorum_changes.borrow().is_empty() && !repair.network.is_saturated() {
-                repair.request_task(Task::Gossip);
+                repair.request_task(RepairTask::Gossip);
             },
             // Other holders may lack the same record.
             () = repair.replication.wait_for_gossip_repair() => if !repair.network.is_saturated() {
-                repair.request_task(Task::Gossip);
+                repair.request_task(RepairTask::Gossip);
             },
             () = sleep_until(wake_time.unwrap_or(Instant::now() + MAX_INTERVAL)) => {}
         }
     }
 }
 
-impl Driver {
+impl RepairDriver {
     /// Applies the slice and the epoch, and starts the due jobs. Returns when the next is due.
     fn update_jobs(&mut self, slice_range: AddressRange) -> Option<Instant> {
         let repair = &self.repair;
         let (now, epoch) = (Instant::now(), repair.membership.get_neighborhood().epoch);
-        let State {
+        let RepairState {
             queue,
             audited_lineages,
             provisional_audit_end,
@@ -84,13 +84,13 @@ impl Driver {
     }
 }
 
-async fn run_job(repair: Arc<Repair>, job: Job) {
+async fn run_job(repair: Arc<Repair>, job: RepairJob) {
     let mut progress = match job.task {
-        Task::Gossip => Box::pin(gossip::run_gossip_job(&repair)).await,
+        RepairTask::Gossip => Box::pin(gossip::run_gossip_job(&repair)).await,
         _ => Box::pin(delivery::run_delivery_job(&repair, job)).await,
     };
     // Under saturation, records are more often late than lost. Handoff frees space, so it goes on.
-    progress.has_repaired &= job.task == Task::Handoff || !repair.network.is_saturated();
+    progress.has_repaired &= job.task == RepairTask::Handoff || !repair.network.is_saturated();
     (repair.state.lock().queue).handle_progress(Instant::now(), job.id, progress);
     repair.state_changed.notify_one();
 }

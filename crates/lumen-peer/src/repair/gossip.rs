@@ -8,7 +8,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::Repair;
-use super::queue::Progress;
+use super::queue::JobProgress;
 use crate::membership::PeerRecord;
 use crate::replication::{BackgroundRoundResult, RoundKind, run_background_round};
 
@@ -18,8 +18,8 @@ const MAX_ROUNDS_PER_JOB: usize = 16;
 const UNRESTRICTED_CHOICE_PROBABILITY: f64 = 0.125;
 
 /// Runs one round at a time, and turns to another holder after a failure.
-pub(super) async fn run_gossip_job(repair: &Repair) -> Progress {
-    let mut progress = Progress::default();
+pub(super) async fn run_gossip_job(repair: &Repair) -> JobProgress {
+    let mut progress = JobProgress::default();
     let mut compared_ranges = Vec::new();
     let mut failed_peers = Vec::new();
     for _ in 0..MAX_ROUNDS_PER_JOB {

@@ -11,7 +11,7 @@ use tokio::sync::RwLockReadGuard;
 use tokio::time::{Instant, sleep};
 
 use super::Repair;
-use super::queue::{MIN_INTERVAL, Task};
+use super::queue::{MIN_INTERVAL, RepairTask};
 use crate::slice::SliceManager;
 
 /// What remains before a peer can leave. It equals the default once the peer has left.
@@ -131,7 +131,7 @@ impl Repair {
             state.departure = Arc::downgrade(&departure);
             departure
         };
-        self.request_task(Task::Handoff);
+        self.request_task(RepairTask::Handoff);
         departure
     }
 

@@ -23,7 +23,7 @@ use tokio::sync::{Notify, RwLock};
 use tokio::time::Instant;
 
 use self::leave::Departure;
-use self::queue::{RepairQueue, Task};
+use self::queue::{RepairQueue, RepairTask};
 use crate::placement::HANDOFF_MACHINE_COUNT;
 use crate::replication::Replication;
 use crate::services::{Services, deref_to_services};
@@ -60,7 +60,7 @@ pub(crate) struct Repair {
     services: Arc<Services>,
     slice: Arc<SliceManager>,
     pub replication: Arc<Replication>,
-    state: Mutex<State>,
+    state: Mutex<RepairState>,
     /// Wakes the driver after a change of `state`.
     state_changed: Notify,
     /// Whether a departure has finished. Each append of own records holds the read lock.
@@ -69,7 +69,7 @@ pub(crate) struct Repair {
 
 deref_to_services!(Repair);
 
-struct State {
+struct RepairState {
     queue: RepairQueue,
     /// The lineages under which the holders have confirmed the own saves in this membership epoch.
     audited_lineages: RingMap<Vec<Lineage>>,
@@ -87,7 +87,7 @@ impl Repair {
         replication: Arc<Replication>,
     ) -> Arc<Self> {
         let random_offset = services.environment.with_rng(|rng| rng.random());
-        let state = State {
+        let state = RepairState {
             queue: RepairQueue::new(Instant::now(), random_offset),
             audited_lineages: RingMap::default(),
             provisional_audit_end: Instant::now(),
@@ -110,7 +110,7 @@ impl Repair {
         RepairStatus {
             running_job_count: queue.get_running_job_count() as u64,
             is_auditing: queue.is_auditing(Instant::now()),
-            is_handoff_stalled: queue.is_stalled(Task::Handoff),
+            is_handoff_stalled: queue.is_stalled(RepairTask::Handoff),
         }
     }
 
@@ -123,7 +123,7 @@ impl Repair {
             .for_each(|range| state.audited_lineages.remove(range));
     }
 
-    fn request_task(&self, task: Task) {
+    fn request_task(&self, task: RepairTask) {
         self.state.lock().queue.handle_request(Instant::now(), task);
         self.state_changed.notify_one();
     }

@@ -7,15 +7,15 @@ use lumen_core::{AddressRange, Chunk, IdPrefix, Timestamp};
 use lumen_quorum::{Ballot, KnownHistories};
 use serde::{Deserialize, Serialize};
 
-/// The size limit of a [`Request`].
+/// The size limit of a [`SessionRequest`].
 pub const MAX_REQUEST_BYTES: usize = 32 << 10;
 
-/// The fewest bytes that a [`Frame::Progress`] stands for.
+/// The fewest bytes that a [`SyncFrame::Progress`] stands for.
 pub const MIN_PROGRESS_BYTES: u64 = 1000;
 
 /// The initiator's first frame.
 #[derive(Serialize, Deserialize)]
-pub struct Request {
+pub struct SessionRequest {
     /// Determines what is left out and whether IDs are offered.
     pub purpose: Purpose,
     /// Whether this round repeats one whose final digests differed.
@@ -56,7 +56,7 @@ pub enum Purpose {
     Gossip,
     /// Offers records without reconciliation.
     Handoff,
-    /// A probe whose message is a [`FetchRequest`], and whose response has an optional [`Batch`].
+    /// A probe whose message is a [`FetchRequest`], and whose response has an optional [`CompressedBatch`].
     Fetch,
 }
 
@@ -91,7 +91,7 @@ pub struct FetchRequest {
     pub timestamp_limit: Timestamp,
 }
 
-impl Request {
+impl SessionRequest {
     /// Whether both sides offer IDs and send only the records that are then requested.
     pub fn uses_offers(&self) -> bool {
         self.is_low_on_space || !self.is_fallback && self.purpose != Purpose::CatchUp
@@ -99,20 +99,20 @@ impl Request {
 }
 
 /// The responder's first frame.
-pub type Response = Result<Acceptance, Refusal>;
+pub type SessionResponse = Result<Acceptance, Refusal>;
 
 /// The responder takes part in the round.
 #[derive(Serialize, Deserialize)]
 pub struct Acceptance {
     /// The responder's states in the range, from before its snapshot until now.
     pub chunks: Vec<Chunk>,
-    /// The reply to [`Request::message`]. In a handoff it is empty, or the [`Selection`] of a probe.
+    /// The reply to [`SessionRequest::message`]. In a handoff it is empty, or the [`OfferSelection`] of a probe.
     pub message: Bytes,
-    /// Replaces [`Request::is_low_on_space`] for the rest of the round.
+    /// Replaces [`SessionRequest::is_low_on_space`] for the rest of the round.
     pub is_low_on_space: bool,
     /// The machine that confirms the records of a handoff. Only in a handoff.
     pub machine_id: Option<Arc<str>>,
-    /// Answers [`Request::ballot_request`], for the responder's snapshot.
+    /// Answers [`SessionRequest::ballot_request`], for the responder's snapshot.
     pub ballot: Option<Ballot>,
 }
 
@@ -129,19 +129,19 @@ pub enum Refusal {
 
 /// Every later frame, in both directions.
 #[derive(Serialize, Deserialize)]
-pub enum Frame {
+pub enum SyncFrame {
     /// A message of `lumen_sync::Round`.
     Reconciliation(Bytes),
     /// Records that the sender can send.
     Offer(Offer),
     /// The answer to the oldest unanswered offer.
-    Selection(Selection),
+    Selection(OfferSelection),
     /// Records that the receiver lacks.
-    Batch(Batch),
+    Batch(CompressedBatch),
     /// No reconciliation message, offer or batch follows.
     EndOfRecords,
     /// The sender's result.
-    Summary(Summary),
+    Summary(SessionSummary),
     /// The sender has read at least [`MIN_PROGRESS_BYTES`] since its previous such frame. Buffers
     /// hide this from the other side.
     Progress,
@@ -153,7 +153,7 @@ pub type Offer = Vec<(IdPrefix, u32)>;
 /// The answer to an [`Offer`]. The receiver has the other records, or
 /// outside a handoff is about to get them in another round.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Selection {
+pub struct OfferSelection {
     /// The records to send.
     pub requested: Bitmap,
     /// The records that the receiver lacks, but has no room for or no longer covers.
@@ -185,7 +185,7 @@ impl Bitmap {
 
 /// Compressed records.
 #[derive(Serialize, Deserialize)]
-pub struct Batch {
+pub struct CompressedBatch {
     /// The number of records.
     pub record_count: u32,
     /// The total size of the records, for which the receiver reserves memory before decoding.
@@ -198,7 +198,7 @@ pub struct Batch {
 
 /// Sent once everything before the other side's `EndOfRecords` is durable.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Summary {
+pub struct SessionSummary {
     /// The final digest; `None` in a handoff.
     pub digest: Option<[u8; 16]>,
     /// Where a record was not transferred although the digests are equal. Only in a round with a ballot.

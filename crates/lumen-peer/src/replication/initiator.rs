@@ -13,13 +13,14 @@ use lumen_sync::{IndexEntry, RegionIndex, Round, RoundInput, RoundOptions};
 use rand::RngExt;
 
 use super::frame::{
-    Acceptance, BallotRequest, Frame, Purpose, Request, Response, Selection, Summary,
+    Acceptance, BallotRequest, OfferSelection, Purpose, SessionRequest, SessionResponse,
+    SessionSummary, SyncFrame,
 };
 use super::monitor::RoundMonitor;
 use super::session::{
-    Entries, Role, Session, SessionEnd, create_offer, create_round_input, is_low_on_space,
+    Entries, Session, SessionEnd, SessionRole, create_offer, create_round_input, is_low_on_space,
 };
-use super::timing::Activity;
+use super::timing::CatchUpActivity;
 use super::{RoundOutcome, SyncError, SyncReport};
 use crate::membership::PeerRecord;
 use crate::replication::Replication;
@@ -37,7 +38,7 @@ const EXPECTED_BALLOT_RESPONSE_BYTES: usize = 1800;
 pub(crate) const MAX_PROBE_RECORD_COUNT: usize = 768;
 
 /// What a probe has shown.
-pub(super) enum Comparison {
+pub(super) enum ProbeOutcome {
     Equal(Box<RoundOutcome>),
     Different { count_difference: usize },
 }
@@ -71,11 +72,11 @@ impl Initiator<'_> {
         let meter = TrafficMeter::for_datagrams();
         let rounds = async {
             let count_difference = match self.send_datagram_probe(&meter).await? {
-                Comparison::Equal(outcome) => {
+                ProbeOutcome::Equal(outcome) => {
                     let report = self.create_report(&meter, 1);
                     return Ok(RoundOutcome { report, ..*outcome });
                 }
-                Comparison::Different { count_difference } => count_difference,
+                ProbeOutcome::Different { count_difference } => count_difference,
             };
             let probe_traffic = meter.get_traffic();
             let outcome = if count_difference <= MAX_SHORT_ROUND_COUNT_DIFFERENCE
@@ -124,14 +125,14 @@ impl Initiator<'_> {
     }
 
     /// Compares the root digests in one short request.
-    pub async fn probe_agreement(&self) -> Result<Comparison, SyncError> {
+    pub async fn probe_agreement(&self) -> Result<ProbeOutcome, SyncError> {
         let probe = async {
             let (round, request) = self.create_probe().await;
             let response = self.send_short_request(&request).await?;
             self.evaluate_probe(round, &request, response).await
         };
         match Box::pin(probe).await {
-            result @ Ok(Comparison::Different { .. }) => result,
+            result @ Ok(ProbeOutcome::Different { .. }) => result,
             result => self.record_result(result),
         }
     }
@@ -142,12 +143,12 @@ impl Initiator<'_> {
         entries: &[IndexEntry],
     ) -> Result<Option<RoundOutcome>, SyncError> {
         let probe = async {
-            let request = Request {
+            let request = SessionRequest {
                 is_probe: true,
                 ..self.create_request(false, encode_message(&create_offer(entries))?.into())
             };
             let acceptance = self.send_short_request(&request).await??;
-            let selection: Selection = decode_message(&acceptance.message)?;
+            let selection: OfferSelection = decode_message(&acceptance.message)?;
             let declined_entries = selection.declined.select_items(entries);
             let is_final = selection.requested.select_items(entries).next().is_none();
             Ok(is_final.then(|| RoundOutcome {
@@ -159,16 +160,16 @@ impl Initiator<'_> {
         result.map(|result| self.record_result(result)).transpose()
     }
 
-    async fn create_probe(&self) -> (Round, Request) {
+    async fn create_probe(&self) -> (Round, SessionRequest) {
         let (round, message) = self.initiate_round(Round::initiate_probe).await;
-        let request = Request {
+        let request = SessionRequest {
             is_probe: true,
             ..self.create_request(false, message)
         };
         (round, request)
     }
 
-    async fn send_datagram_probe(&self, meter: &TrafficMeter) -> Result<Comparison, SyncError> {
+    async fn send_datagram_probe(&self, meter: &TrafficMeter) -> Result<ProbeOutcome, SyncError> {
         let (round, request) = self.create_probe().await;
         self.monitor.start_waiting();
         let response = (self.replication.network)
@@ -185,7 +186,7 @@ impl Initiator<'_> {
         self.monitor.stop_waiting();
         match response {
             // The responder has stopped repeating its response.
-            Err(NetError::Unreachable(_)) => Ok(Comparison::Different {
+            Err(NetError::Unreachable(_)) => Ok(ProbeOutcome::Different {
                 count_difference: 0,
             }),
             response => self.evaluate_probe(round, &request, response?).await,
@@ -193,7 +194,10 @@ impl Initiator<'_> {
     }
 
     /// Sends `request` in datagrams if it fits there. The offers of concurrent jobs can fill a slow uplink.
-    pub async fn send_short_request(&self, request: &Request) -> Result<Response, NetError> {
+    pub async fn send_short_request(
+        &self,
+        request: &SessionRequest,
+    ) -> Result<SessionResponse, NetError> {
         let (network, address) = (&self.replication.network, &self.peer.address);
         let progress = self.monitor.create_request_progress();
         let exchange = async {
@@ -231,18 +235,18 @@ impl Initiator<'_> {
     async fn evaluate_probe(
         &self,
         round: Round,
-        request: &Request,
-        response: Response,
-    ) -> Result<Comparison, SyncError> {
+        request: &SessionRequest,
+        response: SessionResponse,
+    ) -> Result<ProbeOutcome, SyncError> {
         let acceptance = response?;
         let session = self.create_session(request, Some(round));
         session.handle_message(acceptance.message.clone()).await?;
         let compare_sets = |round: &Round| match round.is_agreed() {
-            true => Comparison::Equal(
+            true => ProbeOutcome::Equal(
                 self.create_outcome(acceptance, round.covered_ranges())
                     .into(),
             ),
-            false => Comparison::Different {
+            false => ProbeOutcome::Different {
                 count_difference: round.count_difference(),
             },
         };
@@ -305,7 +309,7 @@ impl Initiator<'_> {
     ) -> Result<RoundOutcome, SyncError> {
         let mut stream = self.open_stream(datagram_meter).await?;
         let _discovery = (self.purpose == Purpose::CatchUp)
-            .then(|| (self.replication.activity_times).start_activity(Activity::Discovery));
+            .then(|| (self.replication.activity_times).start_activity(CatchUpActivity::Discovery));
         let meter = stream.meter.clone();
         let mut round_trips = 0;
         let mut result = match handoff_snapshot {
@@ -377,9 +381,9 @@ impl Initiator<'_> {
         (round, message.into())
     }
 
-    pub fn create_request(&self, is_fallback: bool, message: Bytes) -> Request {
+    pub fn create_request(&self, is_fallback: bool, message: Bytes) -> SessionRequest {
         self.replication.status.lock().discovery_bytes += message.len() as u64;
-        Request {
+        SessionRequest {
             purpose: self.purpose,
             is_fallback,
             is_probe: false,
@@ -391,11 +395,11 @@ impl Initiator<'_> {
     }
 
     /// `round` is `None` in a handoff, in which this side accepts no records.
-    fn create_session(&self, request: &Request, round: Option<Round>) -> Arc<Session> {
+    fn create_session(&self, request: &SessionRequest, round: Option<Round>) -> Arc<Session> {
         let accepted_ranges = Vec::from_iter(round.is_some().then_some(self.range));
         Session::new(
             self.replication,
-            Role::Initiator,
+            SessionRole::Initiator,
             request,
             accepted_ranges,
             round,
@@ -408,11 +412,11 @@ impl Initiator<'_> {
         stream: &mut Stream,
         is_fallback: bool,
         message: Bytes,
-    ) -> Result<(Request, Acceptance), SyncError> {
+    ) -> Result<(SessionRequest, Acceptance), SyncError> {
         let mut request = self.create_request(is_fallback, message);
         self.monitor.start_waiting();
         stream.sender.send_message(&request).await?;
-        let response: Response = stream.receiver.receive_message(MAX_FRAME_BYTES).await?;
+        let response: SessionResponse = stream.receiver.receive_message(MAX_FRAME_BYTES).await?;
         self.monitor.stop_waiting();
         let acceptance = response?;
         request.is_low_on_space = acceptance.is_low_on_space;
@@ -443,7 +447,7 @@ impl Initiator<'_> {
             .await?;
         if is_agreed {
             if let Some(message) = step.message.take() {
-                let frame = Frame::Reconciliation(message.into());
+                let frame = SyncFrame::Reconciliation(message.into());
                 stream.sender.send_message(&frame).await?;
             }
             return Ok(self.create_outcome(acceptance, &covered_ranges));
@@ -454,7 +458,7 @@ impl Initiator<'_> {
             remote_summary,
             round_trips: later_round_trips,
         } = session
-            .exchange_frames(stream, &mut std::iter::empty(), Summary::default)
+            .exchange_frames(stream, &mut std::iter::empty(), SessionSummary::default)
             .await?;
         *round_trips += later_round_trips;
         if let Some(error) = own.decline_cause.filter(|_| self.ballot_request.is_none()) {
@@ -492,7 +496,7 @@ impl Initiator<'_> {
             .exchange_frames(
                 stream,
                 &mut *iter_ranges(snapshot, &ranges),
-                Summary::default,
+                SessionSummary::default,
             )
             .await?;
         *round_trips += 1 + end.round_trips;

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedRwLockReadGuard, RwLock};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::frame::{Batch, MIN_PROGRESS_BYTES};
+use super::frame::{CompressedBatch, MIN_PROGRESS_BYTES};
 
 /// The deadline lies at most this far ahead, so a round fails after this long without progress.
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(45);
@@ -41,7 +41,7 @@ const MAX_SURPLUS_ID_COUNT: usize = 1 << 12;
 /// Shared by a round and its scheduler.
 pub(super) struct RoundMonitor {
     started_at: Instant,
-    state: Mutex<State>,
+    state: Mutex<MonitorState>,
     /// The parent of `upload` and `download`.
     transfers: TransferProgress,
     upload: TransferProgress,
@@ -51,7 +51,7 @@ pub(super) struct RoundMonitor {
 }
 
 #[derive(Default)]
-struct State {
+struct MonitorState {
     deadline_extension: Duration,
     /// The wait for the own rate limit that `deadline_extension` includes.
     credited_throttled_duration: Duration,
@@ -204,7 +204,7 @@ impl RoundMonitor {
         self.state.lock().min_missing_count = Some(record_count);
     }
 
-    pub fn add_received_batch(&self, wait: Duration, batch: &Batch) {
+    pub fn add_received_batch(&self, wait: Duration, batch: &CompressedBatch) {
         let (mut state, record_count) = (self.state.lock(), batch.record_count);
         state.batch_bytes += batch.encoded_records.len() as u64;
         // The wait for the first batch measures latency instead of throughput.

@@ -12,12 +12,12 @@ use tokio::time::timeout;
 
 use super::SyncError;
 use super::frame::{
-    Acceptance, BallotRequest, MAX_REQUEST_BYTES, Purpose, Refusal, Request, Response,
-    SketchRequest, Summary,
+    Acceptance, BallotRequest, MAX_REQUEST_BYTES, Purpose, Refusal, SessionRequest,
+    SessionResponse, SessionSummary, SketchRequest,
 };
 use super::monitor::RoundMonitor;
 use super::running_rounds::RoundRegistration;
-use super::session::{Role, Session, answer_probe, create_round_input, is_low_on_space};
+use super::session::{Session, SessionRole, answer_probe, create_round_input, is_low_on_space};
 use super::sketch_probe::{answer_fetch_request, answer_sketch_request};
 use crate::replication::Replication;
 use crate::services::REQUEST_TIMEOUT;
@@ -38,7 +38,7 @@ pub(crate) async fn handle_stream(
     let progress = TransferProgress::default();
     stream.receiver.set_progress(&progress);
     let request = stream.receive_request(MAX_REQUEST_BYTES);
-    let request: Request = progress.run_until_stall(REQUEST_TIMEOUT, request).await??;
+    let request: SessionRequest = progress.run_until_stall(REQUEST_TIMEOUT, request).await??;
     let permit = check_request(replication, stream.remote_id, &request).and_then(|()| {
         replication
             .served_rounds
@@ -47,7 +47,12 @@ pub(crate) async fn handle_stream(
     });
     let _permit = match permit {
         Ok(permit) => permit,
-        Err(refusal) => return stream.sender.send_message(&Response::Err(refusal)).await,
+        Err(refusal) => {
+            return stream
+                .sender
+                .send_message(&SessionResponse::Err(refusal))
+                .await;
+        }
     };
     let monitor = RoundMonitor::new();
     monitor.attach_stream(&mut stream);
@@ -74,7 +79,7 @@ pub(crate) async fn handle_stream(
 fn check_request(
     replication: &Replication,
     remote_id: PeerId,
-    request: &Request,
+    request: &SessionRequest,
 ) -> Result<(), Refusal> {
     if request.purpose == Purpose::Gossip
         && !request.is_probe
@@ -100,7 +105,7 @@ fn check_request(
 async fn serve_round(
     replication: &Arc<Replication>,
     stream: &mut Stream,
-    mut request: Request,
+    mut request: SessionRequest,
     monitor: &Arc<RoundMonitor>,
 ) -> Result<(), SyncError> {
     let sketch_request = (request.purpose == Purpose::Collect && request.is_probe)
@@ -143,7 +148,7 @@ async fn serve_round(
     let get_chunks = || clip_chunks(&replication.slice.get_chunks_since(version), &ranges);
     let session = Session::new(
         replication,
-        Role::Responder,
+        SessionRole::Responder,
         &request,
         ranges.clone(),
         round,
@@ -174,15 +179,15 @@ async fn serve_round(
     };
     stream
         .sender
-        .send_message(&Response::Ok(acceptance))
+        .send_message(&SessionResponse::Ok(acceptance))
         .await?;
     if request.is_probe || session.is_agreed().await {
         return Ok(());
     }
-    let start_summary = || Summary {
+    let start_summary = || SessionSummary {
         chunks: get_chunks(),
         ballot: spread_ballot.map(close_ballot),
-        ..Summary::default()
+        ..SessionSummary::default()
     };
     let result = session
         .exchange_frames(stream, &mut std::iter::empty(), start_summary)

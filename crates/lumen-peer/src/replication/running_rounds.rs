@@ -19,13 +19,13 @@ const MIN_DOWNLOAD_BYTES: u64 = 8 << 10;
 /// At this interval a new round may replace the oldest download, because all sources may be slow.
 const REPLACEMENT_INTERVAL: Duration = Duration::from_secs(90);
 
-struct Entry {
+struct RunningRoundEntry {
     peer_id: PeerId,
     range: AddressRange,
     monitor: Arc<RoundMonitor>,
 }
 
-impl Entry {
+impl RunningRoundEntry {
     fn is_long_download(&self) -> bool {
         self.monitor.get_duration() >= MIN_DOWNLOAD_DURATION
             && self.monitor.get_received_bytes() >= MIN_DOWNLOAD_BYTES
@@ -34,7 +34,7 @@ impl Entry {
 
 /// The rounds that reconcile in both directions, oldest first.
 #[derive(Default)]
-pub(super) struct RunningRounds(Mutex<Vec<Entry>>);
+pub(super) struct RunningRounds(Mutex<Vec<RunningRoundEntry>>);
 
 /// Lists a round until it is dropped.
 pub(super) struct RoundRegistration<'a> {
@@ -49,7 +49,7 @@ impl RunningRounds {
         range: AddressRange,
         monitor: &'a Arc<RoundMonitor>,
     ) -> RoundRegistration<'a> {
-        self.0.lock().push(Entry {
+        self.0.lock().push(RunningRoundEntry {
             peer_id,
             range,
             monitor: monitor.clone(),

@@ -17,10 +17,12 @@ use rand::RngExt;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::frame::{Batch, FetchRequest, Purpose, Request, SketchRequest, SketchResponse};
+use super::frame::{
+    CompressedBatch, FetchRequest, Purpose, SessionRequest, SketchRequest, SketchResponse,
+};
 use super::initiator::Initiator;
 use super::monitor::RoundMonitor;
-use super::session::{Role, Session, create_round_input, is_low_on_space};
+use super::session::{Session, SessionRole, create_round_input, is_low_on_space};
 use super::{Replication, SyncError};
 use crate::holder_selection::get_saturation_margin;
 
@@ -64,7 +66,7 @@ impl VoterSketch {
 }
 
 #[derive(PartialEq)]
-pub(super) enum Verdict {
+pub(super) enum ProbeVerdict {
     /// The store durably has every record of the voter's snapshot.
     Contained,
     /// The sketch is too small for the difference.
@@ -129,12 +131,12 @@ impl SharedFetches {
 }
 
 /// Lets other voters fetch the unfinished `tags` when it is dropped.
-struct Claim<'a> {
+struct TagClaim<'a> {
     fetches: &'a Fetches,
     tags: Vec<u32>,
 }
 
-impl Claim<'_> {
+impl TagClaim<'_> {
     fn set_states(&self, get_state: impl Fn(u32) -> Option<FetchState>) {
         self.fetches.send_modify(|states| {
             for &tag in &self.tags {
@@ -147,7 +149,7 @@ impl Claim<'_> {
     }
 }
 
-impl Drop for Claim<'_> {
+impl Drop for TagClaim<'_> {
     fn drop(&mut self) {
         self.set_states(|_| None);
     }
@@ -168,7 +170,7 @@ impl Initiator<'_> {
                 record_count,
                 omits_histories,
             })?;
-            let request = Request {
+            let request = SessionRequest {
                 is_probe: true,
                 ..self.create_request(false, message.into())
             };
@@ -212,9 +214,9 @@ impl Initiator<'_> {
         &self,
         voter: &VoterSketch,
         omitted_ids: Vec<IdPrefix>,
-    ) -> Result<Verdict, SyncError> {
+    ) -> Result<ProbeVerdict, SyncError> {
         if voter.was_equal {
-            return Ok(Verdict::Contained);
+            return Ok(ProbeVerdict::Contained);
         }
         let replication = self.replication;
         let fetches = replication.fetches.get_fetches();
@@ -224,13 +226,13 @@ impl Initiator<'_> {
         let (sketch, index) = (voter.sketch.clone(), replication.store.get_index());
         let compare = move || sketch.compare(index, &omitted_ids);
         let Some(mut containment) = replication.executor().run_compute_job(compare).await else {
-            return Ok(Verdict::Overflow);
+            return Ok(ProbeVerdict::Overflow);
         };
         identify_own_records(replication, &fetches, &mut containment).await;
         tracing::trace!(peer_id = ?self.peer.peer_id(), missing = containment.tags.len(), "compared a sketch");
         if !containment.tags.is_empty() {
             if is_low_on_space(replication) {
-                return Ok(Verdict::Unproven);
+                return Ok(ProbeVerdict::Unproven);
             }
             claim_delay.await;
             if voter.waits_for_pushes {
@@ -244,8 +246,8 @@ impl Initiator<'_> {
         let is_stored = |id| replication.store.contains_record(id);
         let is_proven = fetched_ids.iter().all(is_stored) && containment.is_proven_by(&fetched_ids);
         Ok(match is_proven {
-            true => Verdict::Contained,
-            false => Verdict::Unproven,
+            true => ProbeVerdict::Contained,
+            false => ProbeVerdict::Unproven,
         })
     }
 
@@ -297,7 +299,7 @@ impl Initiator<'_> {
             }
             if !claimed_tags.is_empty() {
                 let tags = claimed_tags;
-                Box::pin(self.fetch_claimed_records(Claim { fetches, tags })).await?;
+                Box::pin(self.fetch_claimed_records(TagClaim { fetches, tags })).await?;
             } else if let Some(hedge_time) = hedge_times.into_iter().min() {
                 drop(timeout_at(hedge_time, changes.changed()).await);
             } else {
@@ -306,12 +308,12 @@ impl Initiator<'_> {
         }
     }
 
-    async fn fetch_claimed_records(&self, mut claim: Claim<'_>) -> Result<(), SyncError> {
+    async fn fetch_claimed_records(&self, mut claim: TagClaim<'_>) -> Result<(), SyncError> {
         let message = encode_message(&FetchRequest {
             tags: claim.tags.clone(),
             timestamp_limit: self.replication.membership.get_timestamp_limit(),
         })?;
-        let request = Request {
+        let request = SessionRequest {
             purpose: Purpose::Fetch,
             is_probe: true,
             ballot_request: None,
@@ -321,8 +323,8 @@ impl Initiator<'_> {
         let acceptance = response.or_else(|error| self.record_result(Err(error.into())))??;
         tracing::trace!(peer_id = ?self.peer.peer_id(), count = claim.tags.len(), "fetched records by tag");
         claim.set_states(|_| Some(FetchState::Storing));
-        let session = create_fetch_session(self.replication, Role::Initiator, &request);
-        let ids = match decode_message::<Option<Batch>>(&acceptance.message)? {
+        let session = create_fetch_session(self.replication, SessionRole::Initiator, &request);
+        let ids = match decode_message::<Option<CompressedBatch>>(&acceptance.message)? {
             // A round reports the cause of a failure.
             Some(batch) => session.ingest_batch(batch).await.unwrap_or_default(),
             None => Vec::new(),
@@ -375,8 +377,8 @@ async fn identify_own_records(
 
 fn create_fetch_session(
     replication: &Arc<Replication>,
-    role: Role,
-    request: &Request,
+    role: SessionRole,
+    request: &SessionRequest,
 ) -> Arc<Session> {
     let (ranges, monitor) = (vec![request.range], RoundMonitor::new());
     Session::new(replication, role, request, ranges, None, &monitor)
@@ -385,7 +387,7 @@ fn create_fetch_session(
 /// Takes the snapshot at once, and returns the computation of the response's message.
 pub(super) fn answer_sketch_request(
     replication: &Replication,
-    request: &Request,
+    request: &SessionRequest,
     remote: SketchRequest,
 ) -> impl Future<Output = Result<Vec<u8>, NetError>> + use<> {
     let range = request.range;
@@ -416,7 +418,7 @@ pub(super) fn answer_sketch_request(
 /// The message of the response: a batch, or none if the records are too large or unreadable.
 pub(super) async fn answer_fetch_request(
     replication: &Arc<Replication>,
-    request: &Request,
+    request: &SessionRequest,
 ) -> Result<Vec<u8>, SyncError> {
     let mut fetch: FetchRequest = decode_message(&request.message)?;
     fetch.tags.truncate(MAX_FETCH_TAG_COUNT);
@@ -435,7 +437,7 @@ pub(super) async fn answer_fetch_request(
         entries = replication.executor().run_compute_job(find_entries).await;
     }
     entries.retain(|entry| fetch.timestamp_limit >= { entry.timestamp });
-    let session = create_fetch_session(replication, Role::Responder, request);
+    let session = create_fetch_session(replication, SessionRole::Responder, request);
     let batch = match entries.iter().map(Store::get_size_bound).sum() {
         1..=MAX_FETCH_BYTES => session.encode_batch(entries).await.ok(),
         _ => None,

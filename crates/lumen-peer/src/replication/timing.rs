@@ -1,6 +1,6 @@
 //! Logs where the time of each catch-up went.
 //!
-//! Rounds overlap, so each instant counts once: for the last variant of [`Activity`] that any task is
+//! Rounds overlap, so each instant counts once: for the last variant of [`CatchUpActivity`] that any task is
 //! in. The parts then add up to the duration.
 
 use std::sync::Arc;
@@ -26,7 +26,7 @@ const ACTIVITY_NAMES: [&str; 8] = [
 ];
 
 #[derive(Clone, Copy)]
-pub(super) enum Activity {
+pub(super) enum CatchUpActivity {
     /// No round can run: holders are missing or backing off, or a withdrawal is due.
     WaitingForHolders,
     /// The neighborhood is not known yet.
@@ -44,27 +44,27 @@ pub(super) enum Activity {
 }
 
 #[derive(Clone)]
-pub(super) struct ActivityTimes(Arc<Mutex<State>>);
+pub(super) struct ActivityTimes(Arc<Mutex<TimingState>>);
 
-struct State {
+struct TimingState {
     /// By activity.
     task_counts: [usize; ACTIVITY_NAMES.len()],
     durations: [Duration; ACTIVITY_NAMES.len()],
     updated_at: Instant,
 }
 
-impl State {
+impl TimingState {
     fn update_durations(&mut self) {
         let index = self.task_counts.iter().rposition(|count| *count > 0);
         let previous_time = std::mem::replace(&mut self.updated_at, Instant::now());
-        self.durations[index.unwrap_or(Activity::WaitingForHolders as usize)] +=
+        self.durations[index.unwrap_or(CatchUpActivity::WaitingForHolders as usize)] +=
             self.updated_at - previous_time;
     }
 }
 
 impl Default for ActivityTimes {
     fn default() -> Self {
-        Self(Arc::new(Mutex::new(State {
+        Self(Arc::new(Mutex::new(TimingState {
             task_counts: Default::default(),
             durations: Default::default(),
             updated_at: Instant::now(),
@@ -73,7 +73,7 @@ impl Default for ActivityTimes {
 }
 
 /// Ends its activity when it is dropped.
-pub(super) struct ActivityGuard(ActivityTimes, Activity);
+pub(super) struct ActivityGuard(ActivityTimes, CatchUpActivity);
 
 impl Drop for ActivityGuard {
     fn drop(&mut self) {
@@ -82,17 +82,21 @@ impl Drop for ActivityGuard {
 }
 
 impl ActivityTimes {
-    pub fn start_activity(&self, activity: Activity) -> ActivityGuard {
+    pub fn start_activity(&self, activity: CatchUpActivity) -> ActivityGuard {
         self.change_task_count(activity, 1);
         ActivityGuard(self.clone(), activity)
     }
 
-    pub async fn run_activity<T>(&self, activity: Activity, task: impl Future<Output = T>) -> T {
+    pub async fn run_activity<T>(
+        &self,
+        activity: CatchUpActivity,
+        task: impl Future<Output = T>,
+    ) -> T {
         let _guard = self.start_activity(activity);
         task.await
     }
 
-    fn change_task_count(&self, activity: Activity, change: isize) {
+    fn change_task_count(&self, activity: CatchUpActivity, change: isize) {
         let mut state = self.0.lock();
         state.update_durations();
         let count = &mut state.task_counts[activity as usize];
@@ -140,7 +144,7 @@ pub(super) async fn log_catch_ups(replication: Arc<Replication>) {
         };
         let mut completion = std::pin::pin!(async {
             let joining = neighborhood_changes.wait_for(|neighborhood| neighborhood.is_known);
-            drop(times.run_activity(Activity::Joining, joining).await);
+            drop(times.run_activity(CatchUpActivity::Joining, joining).await);
             drop(slice_changes.wait_for(is_complete).await);
         });
         let get_delay = || started_at.elapsed().max(FIRST_REPORT_DELAY);
@@ -168,9 +172,14 @@ async fn overlapping_activities_count_once() {
     let sleep_ms = |duration_ms| tokio::time::sleep(Duration::from_millis(duration_ms));
     let ingest = async {
         sleep_ms(10).await;
-        times.run_activity(Activity::Fsync, sleep_ms(88)).await;
+        times
+            .run_activity(CatchUpActivity::Fsync, sleep_ms(88))
+            .await;
     };
-    tokio::join!(times.run_activity(Activity::Transfer, sleep_ms(50)), ingest);
+    tokio::join!(
+        times.run_activity(CatchUpActivity::Transfer, sleep_ms(50)),
+        ingest
+    );
     sleep_ms(5).await;
     assert_eq!(
         times.format_durations(),

@@ -12,10 +12,10 @@ use lumen_net::{NetError, Priority};
 use lumen_quorum::{Ballot, KnownHistories};
 
 use super::frame::{BallotRequest, Purpose};
-use super::initiator::{Comparison, Initiator, MAX_SHORT_ROUND_COUNT_DIFFERENCE};
+use super::initiator::{Initiator, MAX_SHORT_ROUND_COUNT_DIFFERENCE, ProbeOutcome};
 use super::monitor::RoundMonitor;
 use super::rounds::compute_silence_timeout;
-use super::sketch_probe::{Fetches, Verdict, VoterSketch};
+use super::sketch_probe::{Fetches, ProbeVerdict, VoterSketch};
 use super::{Replication, RoundOutcome, SyncError};
 use crate::membership::PeerRecord;
 
@@ -179,9 +179,9 @@ impl<'a> VotingRound<'a> {
                 };
                 let is_outdated = sketch.received_at.elapsed() > MAX_SKETCH_AGE;
                 match (initiator.compare_sketch(&sketch, self.omitted_ids.clone())).await? {
-                    Verdict::Contained => return initiator.record_result(Ok(sketch.ballot)),
-                    Verdict::Overflow if is_outdated => continue,
-                    Verdict::Overflow | Verdict::Unproven => {}
+                    ProbeVerdict::Contained => return initiator.record_result(Ok(sketch.ballot)),
+                    ProbeVerdict::Overflow if is_outdated => continue,
+                    ProbeVerdict::Overflow | ProbeVerdict::Unproven => {}
                 }
                 let own_count = self.replication.store.get_index().count_range(self.range);
                 let remote_count = sketch.record_count();
@@ -191,8 +191,8 @@ impl<'a> VotingRound<'a> {
                 )
             } else {
                 match initiator.probe_agreement().await? {
-                    Comparison::Equal(outcome) => return take_ballot(*outcome),
-                    Comparison::Different { count_difference } => (count_difference, 0),
+                    ProbeOutcome::Equal(outcome) => return take_ballot(*outcome),
+                    ProbeOutcome::Different { count_difference } => (count_difference, 0),
                 }
             };
             if let Some(priority) = self.priority.filter(|_| load_permit.is_none()) {

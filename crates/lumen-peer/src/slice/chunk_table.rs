@@ -9,7 +9,7 @@ use lumen_core::{AddressRange, Chunk, ChunkState, RingMap, Slice};
 pub(crate) struct SliceVersion(u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Entry {
+struct ChunkEntry {
     state: ChunkState,
     state_since: SliceVersion,
     covered_since: SliceVersion,
@@ -20,7 +20,7 @@ struct Entry {
     is_quorum_missing: bool,
 }
 
-impl Entry {
+impl ChunkEntry {
     fn get_advertised_state(&self) -> ChunkState {
         match self.is_quorum_missing {
             true => self.state.min(ChunkState::Partial),
@@ -39,7 +39,7 @@ impl Entry {
 /// A catch-up can finish for any part of a chunk, so states are kept for arbitrary ranges.
 pub(super) struct ChunkTable {
     range: AddressRange,
-    entries: RingMap<Entry>,
+    entries: RingMap<ChunkEntry>,
     version: SliceVersion,
     grown_at: SliceVersion,
 }
@@ -75,7 +75,7 @@ impl ChunkTable {
         self.entries.remove(range.complement());
         for added in range.subtract(std::mem::replace(&mut self.range, range)) {
             self.grown_at = version;
-            let entry = Entry {
+            let entry = ChunkEntry {
                 state: ChunkState::Syncing,
                 state_since: version,
                 covered_since: version,
@@ -157,12 +157,12 @@ impl ChunkTable {
     /// The slice that other peers see. A lagging range with a quorum is `Complete` in it: otherwise no peer of
     /// a full network could confirm a handoff, which is what makes room.
     pub fn build_slice(&self) -> Slice {
-        Slice::from_chunks(self.iter_chunks(Entry::get_advertised_state))
+        Slice::from_chunks(self.iter_chunks(ChunkEntry::get_advertised_state))
     }
 
     /// The slice that users see, in which a lagging range is at most `Partial`.
     pub fn build_reported_slice(&self) -> Slice {
-        Slice::from_chunks(self.iter_chunks(Entry::get_reported_state))
+        Slice::from_chunks(self.iter_chunks(ChunkEntry::get_reported_state))
     }
 
     /// The chunks covered without interruption since `version`, each with a state that it has had since.
@@ -182,7 +182,7 @@ impl ChunkTable {
 
     /// The ranges whose reported state is `state`.
     pub fn list_ranges(&self, state: ChunkState) -> Vec<AddressRange> {
-        let chunks = self.iter_chunks(Entry::get_reported_state);
+        let chunks = self.iter_chunks(ChunkEntry::get_reported_state);
         merge_ranges(chunks.filter_map(|chunk| (chunk.state == state).then_some(chunk.range)))
     }
 
@@ -196,7 +196,7 @@ impl ChunkTable {
 
     /// The ranges that need a catch-up, unless one has been tried and the quorum is still missing.
     pub fn list_due_ranges(&self) -> Vec<AddressRange> {
-        let is_due = |entry: &Entry| match entry.get_reported_state() {
+        let is_due = |entry: &ChunkEntry| match entry.get_reported_state() {
             ChunkState::Syncing => true,
             ChunkState::Partial => !entry.is_quorum_missing,
             ChunkState::Complete => false,
@@ -221,7 +221,7 @@ impl ChunkTable {
         (self.entries.iter_range(self.range)).any(|(_, entry)| entry.is_quorum_missing)
     }
 
-    fn iter_chunks(&self, get_state: fn(&Entry) -> ChunkState) -> impl Iterator<Item = Chunk> {
+    fn iter_chunks(&self, get_state: fn(&ChunkEntry) -> ChunkState) -> impl Iterator<Item = Chunk> {
         (self.entries.iter_range(self.range)).map(move |(range, entry)| Chunk {
             range,
             state: get_state(entry),

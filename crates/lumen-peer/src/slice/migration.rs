@@ -14,27 +14,27 @@ use crate::placement::{Sizer, measure_length_through};
 type EarlierSizing = (u64, f64, Sizer);
 /// The peer, its machine and its addresses.
 type Holder = (PeerId, String, AddressRange);
-type Period = (Timestamp, Timestamp);
+type LegacyPeriod = (Timestamp, Timestamp);
 /// The time and the holders.
 type HolderSetV2 = (Timestamp, Vec<Holder>);
-type HolderSetV4 = (HolderSetV2, Option<Timestamp>, Option<Period>);
+type HolderSetV4 = (HolderSetV2, Option<Timestamp>, Option<LegacyPeriod>);
 /// When the store was last complete, the outages, the last holders and the departed ones.
-type ClaimStart<HolderSet> = (Timestamp, Vec<Period>, HolderSet, Vec<PeerId>);
+type ClaimStart<HolderSet> = (Timestamp, Vec<LegacyPeriod>, HolderSet, Vec<PeerId>);
 type ClaimV4 = (
     ClaimStart<HolderSetV4>,
     bool,
     // The open claims.
-    Vec<(Vec<Period>, HolderSetV4)>,
+    Vec<(Vec<LegacyPeriod>, HolderSetV4)>,
     Vec<(Holder, Timestamp)>,
     // The second field has the `partial` holders that saved records during an outage.
-    (Vec<Period>, Vec<HolderSetV4>, Option<HolderSetV4>),
+    (Vec<LegacyPeriod>, Vec<HolderSetV4>, Option<HolderSetV4>),
     [Option<Timestamp>; 2],
     Vec<Holder>,
     Vec<(PeerId, Timestamp)>,
 );
 
 /// What every earlier version stores about a range.
-struct Claim {
+struct LegacyClaim {
     /// [`Timestamp::MIN`] if the store has never been complete.
     stored_through: Timestamp,
     holder_set: HolderSetV2,
@@ -48,7 +48,7 @@ pub(super) fn read_earlier_version(
     version: u16,
     own_id: PeerId,
 ) -> Result<Option<PersistedState>, StoreError> {
-    let create_claim = |stored_through, holder_set, is_open| Claim {
+    let create_claim = |stored_through, holder_set, is_open| LegacyClaim {
         stored_through,
         holder_set,
         is_open,
@@ -74,7 +74,7 @@ fn read_claims<StoredClaim: DeserializeOwned + Clone + Eq>(
     files: &StateFiles,
     version: u16,
     own_id: PeerId,
-    convert_claim: impl Fn(StoredClaim) -> Claim,
+    convert_claim: impl Fn(StoredClaim) -> LegacyClaim,
 ) -> Result<Option<PersistedState>, StoreError> {
     let stored: Option<(EarlierSizing, RingMap<StoredClaim>)> =
         files.read_value(STATE_FILE, version)?;
@@ -87,7 +87,7 @@ fn read_claims<StoredClaim: DeserializeOwned + Clone + Eq>(
 
 fn convert_state(
     (length, bytes_per_address, sizer): EarlierSizing,
-    claims: impl Iterator<Item = (AddressRange, Claim)>,
+    claims: impl Iterator<Item = (AddressRange, LegacyClaim)>,
     own_id: PeerId,
 ) -> PersistedState {
     let (mut last_holders, mut all_ids, mut stored_length) =

@@ -11,7 +11,7 @@ use crate::services::REQUEST_TIMEOUT;
 const MAX_REQUEST_BYTES: usize = 1024;
 
 #[derive(Serialize, Deserialize)]
-enum Request {
+enum SliceRequest {
     /// Answered with the disk bytes per address, as an `f64`.
     Density,
 }
@@ -23,7 +23,7 @@ pub(super) async fn request_density(
     let request = slice.network.send_short_request(
         &peer.address,
         Service::Slice,
-        &Request::Density,
+        &SliceRequest::Density,
         size_of::<f64>(),
         REQUEST_TIMEOUT,
     );
@@ -41,7 +41,7 @@ pub(crate) async fn handle_stream(
     mut stream: Stream,
 ) -> Result<(), NetError> {
     let request = stream.receive_request(MAX_REQUEST_BYTES);
-    let Request::Density = tokio::time::timeout(REQUEST_TIMEOUT, request).await??;
+    let SliceRequest::Density = tokio::time::timeout(REQUEST_TIMEOUT, request).await??;
     let density = estimate_density(slice, &slice.lock_state());
     stream.sender.send_message(&density).await
 }

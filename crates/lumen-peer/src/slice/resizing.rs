@@ -15,7 +15,7 @@ use super::manager::SliceState;
 use super::protocol::request_density;
 use crate::membership::{Neighborhood, PeerRecord};
 use crate::placement::{
-    Snapshot, compute_covering_length, compute_max_slice_length, round_outward,
+    NeighborhoodSnapshot, compute_covering_length, compute_max_slice_length, round_outward,
 };
 
 /// Coalesces bursts of changes, and repeats the sizing while the slice has yet to reach its length.
@@ -239,7 +239,7 @@ fn update_max_slice_length(slice: &SliceManager) {
 fn list_ranges_beyond_room(
     slice: &SliceManager,
     state: &SliceState,
-    snapshot: &Snapshot,
+    snapshot: &NeighborhoodSnapshot,
 ) -> Vec<AddressRange> {
     let (range, position) = (state.table.range(), snapshot.position);
     let unfetched_ranges = state.table.list_unfetched_ranges();
@@ -269,7 +269,11 @@ fn list_ranges_beyond_room(
 
 /// If no holder has the room to catch up, none can confirm a handoff, which is what makes room. After
 /// [`DEADLOCK_TIMEOUT`], this peer is lagging where it was complete before its restart, as it would be without one.
-fn end_catch_up_deadlock(slice: &SliceManager, state: &mut SliceState, snapshot: &Snapshot) {
+fn end_catch_up_deadlock(
+    slice: &SliceManager,
+    state: &mut SliceState,
+    snapshot: &NeighborhoodSnapshot,
+) {
     let is_blocked = slice.store.get_bulk_room_bytes() < MAX_RECORD_BYTES as u64
         && (state.room_shortage_at).is_some_and(|time| time.elapsed() < ROOM_SHORTAGE_DURATION)
         && !state.table.list_unfetched_ranges().is_empty()
@@ -294,7 +298,7 @@ fn resize_slice(slice: &SliceManager, neighborhood: &Neighborhood, elapsed: Dura
         return false;
     }
     let sizing = &mut state.persisted.sizing;
-    let snapshot = Snapshot {
+    let snapshot = NeighborhoodSnapshot {
         position: slice.get_position(),
         machine_id: &slice.config.machine_id,
         replication: slice.membership.replication(),
@@ -314,7 +318,7 @@ fn resize_slice(slice: &SliceManager, neighborhood: &Neighborhood, elapsed: Dura
         snapshot.position,
         target.essential_length.max(relief_length),
     );
-    let snapshot = Snapshot {
+    let snapshot = NeighborhoodSnapshot {
         max_slice_length: snapshot.max_slice_length.max(relief_length),
         ..snapshot
     };
@@ -350,7 +354,7 @@ fn resize_slice(slice: &SliceManager, neighborhood: &Neighborhood, elapsed: Dura
 fn plan_range(
     slice: &SliceManager,
     state: &SliceState,
-    snapshot: &Snapshot,
+    snapshot: &NeighborhoodSnapshot,
     target_length: u64,
 ) -> (u64, AddressRange, AddressRange) {
     let mut source_ranges = Vec::new();

@@ -26,7 +26,7 @@ const FALLBACK_DELAY: Duration = Duration::from_secs(1);
 /// A voter that the look-up of the holders lacks is usually offline, and the others usually suffice.
 const VOTER_SEARCH_DELAY: Duration = Duration::from_millis(300);
 
-enum Event {
+enum CollectionEvent {
     /// The number of the request and its result, which is `None` if the voter is offline or has failed.
     Voted(PeerId, u32, Option<Ballot>),
     /// The holders to ask for their histories, and whether those are all holders.
@@ -61,7 +61,7 @@ impl Voting {
         start: impl Future<Output = ()>,
         report_progress: impl Fn(&Tally),
     ) -> bool {
-        let mut running = FuturesUnordered::<BoxFuture<Event>>::new();
+        let mut running = FuturesUnordered::<BoxFuture<CollectionEvent>>::new();
         let mut running_ids = BTreeSet::new();
         // The voters whose early stamps have arrived since their latest request.
         let mut stamped_ids = BTreeSet::new();
@@ -76,7 +76,11 @@ impl Voting {
         let (mut early_stamps, mut start) = (pin!(early_stamps.fuse()), pin!(start.fuse()));
         if tally.lacks_voters() {
             let search = self.find_history_sources(tally.list_undecided_ranges());
-            running.push(search.map(|it| Event::HoldersFound(it, false)).boxed());
+            running.push(
+                search
+                    .map(|it| CollectionEvent::HoldersFound(it, false))
+                    .boxed(),
+            );
         }
         while !tally.is_decided() {
             // Listing the voters of a slice takes a millisecond, so ballots that arrive together share that.
@@ -104,7 +108,10 @@ impl Voting {
                     let work = self.ask_voter(tally, peer_id, ranges, delay, &ask);
                     *request_count += 1;
                     let count = *request_count;
-                    running.push(work.map(move |it| Event::Voted(peer_id, count, it)).boxed());
+                    running.push(
+                        work.map(move |it| CollectionEvent::Voted(peer_id, count, it))
+                            .boxed(),
+                    );
                     stamped_ids.remove(&peer_id);
                     running_ids.insert(peer_id);
                 }
@@ -119,7 +126,7 @@ impl Voting {
                 Some((peer_id, mut ballot)) = early_stamps.next() => {
                     ballot.withhold_votes([AddressRange::FULL]);
                     stamped_ids.insert(peer_id);
-                    Some(Event::StampsReceived(peer_id, Some(ballot)))
+                    Some(CollectionEvent::StampsReceived(peer_id, Some(ballot)))
                 }
                 event = running.next() => event,
                 () = &mut fallback_timer, if !has_fallback_started && start.is_terminated() => None,
@@ -133,11 +140,11 @@ impl Voting {
                     let search = async move {
                         let holders = self.list_holders(&ranges, Freshness::Fresh).await;
                         let is_whole = holders.is_ok();
-                        Event::HoldersFound(holders.unwrap_or_default(), is_whole)
+                        CollectionEvent::HoldersFound(holders.unwrap_or_default(), is_whole)
                     };
                     running.push(search.boxed());
                 }
-                Some(Event::HoldersFound(holders, is_whole)) => {
+                Some(CollectionEvent::HoldersFound(holders, is_whole)) => {
                     if is_whole {
                         all_holder_ids = Some(holders.iter().map(|it| it.peer_id()).collect());
                     }
@@ -146,26 +153,26 @@ impl Voting {
                         // A voter's ballot covers only the ranges in which it was taken for a voter.
                         if stamp_source_ids.insert(peer_id) {
                             let stamps = self.request_stamps(holder, tally);
-                            let to_event = move |it| Event::StampsReceived(peer_id, it);
+                            let to_event = move |it| CollectionEvent::StampsReceived(peer_id, it);
                             running.push(stamps.map(to_event).boxed());
                         }
                     }
                 }
-                Some(Event::Voted(peer_id, _, None)) => {
+                Some(CollectionEvent::Voted(peer_id, _, None)) => {
                     request_counts.insert(peer_id, MAX_REQUEST_COUNT);
                 }
-                Some(Event::Voted(peer_id, count, Some(ballot))) => {
+                Some(CollectionEvent::Voted(peer_id, count, Some(ballot))) => {
                     if count == request_counts[&peer_id] {
                         running_ids.remove(&peer_id);
                     }
                     tally.add_ballot(peer_id, &ballot);
                     self.learn_histories(tally);
                 }
-                Some(Event::StampsReceived(peer_id, Some(ballot))) => {
+                Some(CollectionEvent::StampsReceived(peer_id, Some(ballot))) => {
                     tally.add_ballot(peer_id, &ballot);
                     self.learn_histories(tally);
                 }
-                Some(Event::StampsReceived(_, None)) => {}
+                Some(CollectionEvent::StampsReceived(_, None)) => {}
             }
             if (all_holder_ids.take_if(|ids| ids.iter().all(|id| tally.has_ballot(*id)))).is_some()
             {

@@ -32,7 +32,7 @@ use crate::membership::Membership;
 /// The cache of histories outside the slice is emptied beyond this many ranges, about 1 MB.
 const MAX_CACHED_RANGE_COUNT: usize = 1024;
 
-struct State {
+struct VotingState {
     voter: VoterState,
     /// The damage that the slice has yet to take.
     damaged_ranges: RangeSet,
@@ -49,7 +49,7 @@ pub(crate) struct Voting {
     network: Arc<Network>,
     membership: Arc<Membership>,
     store: Arc<Store>,
-    state: Mutex<State>,
+    state: Mutex<VotingState>,
     /// What the latest operations have learned. These are only hints.
     cached_histories: Mutex<HistoryMap>,
     changes: watch::Sender<()>,
@@ -71,7 +71,7 @@ impl Voting {
     }
 
     /// Locks the state, and first records the store's damage, so that no vote overlooks it.
-    fn lock_state(&self) -> MutexGuard<'_, State> {
+    fn lock_state(&self) -> MutexGuard<'_, VotingState> {
         let mut state = self.state.lock();
         // A record that is lost again after this is among the damage below, or that of the next call.
         let lost_ids = state.voter.ledger().iter_lost_ids();

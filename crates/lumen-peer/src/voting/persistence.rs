@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use lumen_core::AddressRange;
 use lumen_net::Network;
-use lumen_quorum::{Configuration, History, HistoryMap, Ledger, Lineage, Voter, VoterState};
+use lumen_quorum::{Configuration, HistoryMap, Ledger, Lineage, Voter, VoterHistory, VoterState};
 use lumen_store::{StateFiles, Store, StoreError};
 use parking_lot::Mutex;
 use rand::RngExt;
 use tokio::time::{sleep, timeout};
 
-use super::{State, Voting};
+use super::{Voting, VotingState};
 use crate::Environment;
 use crate::membership::Membership;
 
@@ -51,7 +51,7 @@ impl Voting {
         let own_id = own_record.peer_id();
         let ledger = (stored_ledger.filter(|ledger| ledger.peer_id() == own_id))
             .unwrap_or_else(|| Ledger::new(own_id, environment.with_rng(|rng| rng.random())));
-        let state = State {
+        let state = VotingState {
             voter: VoterState::new(ledger, own_record.incarnation),
             damaged_ranges: Default::default(),
             damage_count: 0,
@@ -83,7 +83,7 @@ impl Voting {
             incarnation: state.incarnation(),
         });
         let configuration = Configuration::new(1, vec![founder]);
-        let history = History::from_installed(Lineage::FOUNDING, configuration);
+        let history = VoterHistory::from_installed(Lineage::FOUNDING, configuration);
         self.merge_histories(&HistoryMap::from_iter([(AddressRange::FULL, history)]));
         self.persist_state().await
     }

@@ -16,13 +16,13 @@ use crate::services::REQUEST_TIMEOUT;
 
 /// Enough for the histories of about 10,000 ranges.
 pub const MAX_REQUEST_BYTES: usize = 1 << 20;
-/// The most ranges of a [`Request::Probe`].
+/// The most ranges of a [`VotingRequest::Probe`].
 pub const MAX_PROBE_RANGE_COUNT: usize = 256;
 const EXPECTED_RESPONSE_BYTES: usize = 1200;
 
 /// A request of the `Voting` service. The receiver stores any change of its ledger before it responds.
 #[derive(Serialize, Deserialize)]
-pub enum Request {
+pub enum VotingRequest {
     /// Asks for the stamps, and reserves `epoch`. Answered with an `Option<ProbeReply>`, which is
     /// `None` if the ledger cannot be stored.
     Probe {
@@ -59,7 +59,7 @@ impl Voting {
     pub(crate) async fn send_request<Response: DeserializeOwned>(
         &self,
         peer: &PeerRecord,
-        request: &Request,
+        request: &VotingRequest,
     ) -> Result<Response, NetError> {
         let timeout = REQUEST_TIMEOUT + compute_saturation_margin(&self.network);
         let (address, bytes) = (&peer.address, EXPECTED_RESPONSE_BYTES);
@@ -71,7 +71,7 @@ impl Voting {
         })
     }
 
-    /// Sends a [`Request::Probe`] to `peer`, which may be this peer.
+    /// Sends a [`VotingRequest::Probe`] to `peer`, which may be this peer.
     pub(crate) async fn probe_peer(
         self: &Arc<Self>,
         peer: &PeerRecord,
@@ -83,7 +83,7 @@ impl Voting {
             return self.answer_probe(&ranges, epoch, &known).await;
         }
         ranges.truncate(MAX_PROBE_RANGE_COUNT);
-        let request = Request::Probe {
+        let request = VotingRequest::Probe {
             ranges,
             epoch,
             known,
@@ -91,7 +91,7 @@ impl Voting {
         self.send_request(peer, &request).await.ok()?
     }
 
-    /// Sends a [`Request::Merge`] with the parts of `histories` that concern `peer`, which may be this peer.
+    /// Sends a [`VotingRequest::Merge`] with the parts of `histories` that concern `peer`, which may be this peer.
     pub(crate) async fn send_history_map(
         self: &Arc<Self>,
         peer: &PeerRecord,
@@ -105,7 +105,10 @@ impl Voting {
         let relevant = relevant.map(|(range, it)| (range, it.clone())).collect();
         let is_stored = match peer_id == self.own_id {
             true => self.answer_merge(histories).await,
-            false => self.send_request(peer, &Request::Merge(relevant)).await?,
+            false => {
+                self.send_request(peer, &VotingRequest::Merge(relevant))
+                    .await?
+            }
         };
         is_stored.then_some(()).ok_or(NetError::Closed)
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::PeerId;
-use lumen_quorum::{Branch, History, Voter};
+use lumen_quorum::{Branch, Voter, VoterHistory};
 use tokio::time::Instant;
 
 use super::Voting;
@@ -58,7 +58,7 @@ impl VoterView {
 
     /// Whether so many voters of `history` are offline, or among `silent_ids`, that no request can find a
     /// quorum. Voters beyond the known range count as online.
-    pub fn excludes_quorum(&self, history: &History, silent_ids: &BTreeSet<PeerId>) -> bool {
+    pub fn excludes_quorum(&self, history: &VoterHistory, silent_ids: &BTreeSet<PeerId>) -> bool {
         let find_incarnation = |voter: &Voter| match self.records.get(&voter.peer_id) {
             Some(record) => (!silent_ids.contains(&voter.peer_id)).then_some(record.incarnation),
             None => (!self.is_offline(voter.peer_id)).then_some(voter.incarnation),
@@ -77,7 +77,7 @@ impl VoterView {
     }
 
     /// Like [`Self::suggests_branch_quorum`], for all lineages.
-    pub fn suggests_quorum(&self, history: &History) -> bool {
+    pub fn suggests_quorum(&self, history: &VoterHistory) -> bool {
         !history.is_empty()
             && (history.branches().values()).all(|it| self.suggests_branch_quorum(it))
     }

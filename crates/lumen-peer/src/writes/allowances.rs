@@ -11,7 +11,7 @@ use crate::ingest::IngestSource;
 const ALLOWANCE_DIVISOR: u64 = 8;
 
 /// Records with their indices in a request.
-type Part = Vec<(usize, VerifiedRecord)>;
+type RequestPart = Vec<(usize, VerifiedRecord)>;
 
 /// The bytes of the headroom that each author has taken since it came into use.
 #[derive(Default)]
@@ -24,7 +24,7 @@ impl Allowances {
         &mut self,
         store: &Store,
         records: impl Iterator<Item = (usize, VerifiedRecord)>,
-    ) -> [(Part, IngestSource); 3] {
+    ) -> [(RequestPart, IngestSource); 3] {
         if get_allowance_bytes(store).is_none() {
             self.0.clear();
         }

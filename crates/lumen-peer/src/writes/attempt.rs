@@ -13,8 +13,8 @@ use rand::RngExt;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::fan_out::Delivery;
-use super::message::Batch;
+use super::fan_out::DeliveryState;
+use super::message::WriteBatch;
 use super::replica::{acknowledge_work, verify_copies};
 use super::sender::BatchSender;
 use super::tally::Receipt;
@@ -29,7 +29,7 @@ const MAX_DIRECT_ATTEMPT_COUNT: usize = 3;
 const MIN_SPARSE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A running attempt. Dropping it ends its streams.
-pub(super) struct Attempt {
+pub(super) struct WriteAttempt {
     sender: Arc<BatchSender>,
     /// Changes with the tally, and becomes true when the last request has ended.
     has_ended: watch::Receiver<bool>,
@@ -38,13 +38,13 @@ pub(super) struct Attempt {
     task: Task<()>,
 }
 
-impl Attempt {
+impl WriteAttempt {
     /// Starts sending `batch` to `holders`. If they are too few, it goes to `temporary_holders` too.
     pub fn start(
         writes: &Arc<Writes>,
         holders: &Holders,
         temporary_holders: Vec<Arc<PeerRecord>>,
-        batch: Batch,
+        batch: WriteBatch,
     ) -> Self {
         let mut sender = BatchSender::new(
             writes,
@@ -116,7 +116,7 @@ impl Attempt {
 
 /// Whether a busy author is as good a coordinator as any: it is a public holder of the records. Other
 /// holders coordinate too rarely to batch their pushes.
-fn can_coordinate(writes: &Writes, batch: &Batch) -> bool {
+fn can_coordinate(writes: &Writes, batch: &WriteBatch) -> bool {
     let range = writes.slice.get_slice().range();
     batch.is_short()
         && writes.is_busy()
@@ -143,10 +143,10 @@ impl BatchSender {
             {
                 Box::pin(self.send_through_coordinators(new_indices)).await;
             } else {
-                self.send_directly(&new_indices, Delivery::First).await;
+                self.send_directly(&new_indices, DeliveryState::First).await;
             }
         };
-        let resending = self.send_directly(&resent_indices, Delivery::Repeated);
+        let resending = self.send_directly(&resent_indices, DeliveryState::Repeated);
         let mut sending = pin!(join(sending, resending));
         while timeout(HEDGE_DELAY, &mut sending).await.is_err() {
             if let Either::Left(_) = select(&mut sending, pin!(self.add_own_vote())).await {

@@ -3,7 +3,10 @@
 use lumen_net::{Delivery, NetError, Service, Stream};
 use lumen_quorum::KnownHistories;
 
-use super::message::{Body, Content, MAX_RESPONSE_COUNT, Nonce, RequestHeader, Response, Role};
+use super::message::{
+    AttemptNonce, EncodedBatch, MAX_RESPONSE_COUNT, ReceiverResponse, ReceiverRole, RequestHeader,
+    WriteContent,
+};
 use super::timing::SHORT_REQUEST_TIMEOUT;
 use crate::membership::PeerRecord;
 use crate::services::Services;
@@ -19,18 +22,18 @@ pub(super) fn is_avoided(services: &Services, peer: &PeerRecord) -> bool {
 }
 
 /// A request without its content.
-pub(super) struct Request<'a> {
+pub(super) struct WriteRequestHead<'a> {
     pub services: &'a Services,
     pub peer: &'a PeerRecord,
-    pub nonce: Nonce,
+    pub nonce: AttemptNonce,
     pub known: KnownHistories,
-    pub role: Role,
+    pub role: ReceiverRole,
     /// Whether the other voters, or the author's hedge, make up for a lost datagram.
     pub is_redundant: bool,
 }
 
-impl Request<'_> {
-    fn create_header(&self, content: Content) -> RequestHeader {
+impl WriteRequestHead<'_> {
+    fn create_header(&self, content: WriteContent) -> RequestHeader {
         RequestHeader {
             nonce: self.nonce,
             known: self.known.clone(),
@@ -45,10 +48,10 @@ impl Request<'_> {
     }
 
     /// Sends `content` in a single frame, and returns the only response.
-    pub async fn send_content(&self, content: Content) -> Result<Response, NetError> {
+    pub async fn send_content(&self, content: WriteContent) -> Result<ReceiverResponse, NetError> {
         self.wait_for_backoff().await;
         let header = self.create_header(content);
-        let size_factor = 1 + usize::from(matches!(self.role, Role::Coordinator { .. }));
+        let size_factor = 1 + usize::from(matches!(self.role, ReceiverRole::Coordinator { .. }));
         let (network, address) = (&self.services.network, &self.peer.address);
         let (bytes, timeout) = (size_factor * EXPECTED_RESPONSE_BYTES, SHORT_REQUEST_TIMEOUT);
         let delivery = match self.is_redundant {
@@ -63,16 +66,18 @@ impl Request<'_> {
     /// retransmission. The caller applies the timeout of a body that is not short.
     pub async fn send_body(
         &self,
-        body: Body,
-        mut handle_response: impl FnMut(Response),
+        body: EncodedBatch,
+        mut handle_response: impl FnMut(ReceiverResponse),
     ) -> Result<(), NetError> {
         let network = &self.services.network;
         let needs_dial = !network.is_connected(&self.peer.peer_id());
-        if matches!(self.role, Role::Push) && (body.is_short() || needs_dial && !body.is_large()) {
-            let header = self.create_header(Content::Inline(body));
+        if matches!(self.role, ReceiverRole::Push)
+            && (body.is_short() || needs_dial && !body.is_large())
+        {
+            let header = self.create_header(WriteContent::Inline(body));
             (network.send_notification(&self.peer.address, Service::Write, &header)).await
         } else if body.is_short() {
-            handle_response(self.send_content(Content::Inline(body)).await?);
+            handle_response(self.send_content(WriteContent::Inline(body)).await?);
             Ok(())
         } else {
             Box::pin(self.send_on_stream(body, handle_response)).await
@@ -81,8 +86,8 @@ impl Request<'_> {
 
     async fn send_on_stream(
         &self,
-        body: Body,
-        mut handle_response: impl FnMut(Response),
+        body: EncodedBatch,
+        mut handle_response: impl FnMut(ReceiverResponse),
     ) -> Result<(), NetError> {
         self.wait_for_backoff().await;
         let (network, content_bytes) = (&self.services.network, body.content_bytes);
@@ -91,9 +96,9 @@ impl Request<'_> {
             mut receiver,
             ..
         } = (network.open_stream(&self.peer.address, Service::Write)).await?;
-        let header = self.create_header(Content::NextFrame { content_bytes });
+        let header = self.create_header(WriteContent::NextFrame { content_bytes });
         sender.send_message(&header).await?;
-        if body.is_large() && matches!(self.role, Role::Coordinator { .. }) {
+        if body.is_large() && matches!(self.role, ReceiverRole::Coordinator { .. }) {
             handle_response(receiver.receive_message(MAX_RESPONSE_BYTES).await?);
         }
         let sending = async move { sender.send_frame(&body.frame).await };
@@ -101,7 +106,7 @@ impl Request<'_> {
             for _ in 0..MAX_RESPONSE_COUNT {
                 match receiver.receive_message(MAX_RESPONSE_BYTES).await {
                     Err(NetError::Closed) => break,
-                    Ok(Response::Backoff(notice)) => {
+                    Ok(ReceiverResponse::Backoff(notice)) => {
                         (network.write_backoffs()).add_notice(self.peer.peer_id(), notice)
                     }
                     response => handle_response(response?),

@@ -14,9 +14,9 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::client::is_avoided;
 use super::eligibility::can_store;
-use super::fan_out::Delivery;
+use super::fan_out::DeliveryState;
 use super::late_holders::Timeliness;
-use super::message::{Response, Role};
+use super::message::{ReceiverResponse, ReceiverRole};
 use super::sender::BatchSender;
 use super::timing::{ATTEMPT_TIMEOUT, HEDGE_DELAY, ROUND_TRIP_TIME, SLOW_SAVE_LATENCY};
 use crate::holder_selection::{get_hedge_delay, get_saturation_margin, report_failure};
@@ -103,8 +103,8 @@ impl BatchSender {
         }
         let is_repeated = |&index: &usize| self.writes.lacks_only_quorum(&self.batch.ids[index]);
         let delivery = match !coordinators.is_empty() && indices.iter().any(is_repeated) {
-            true => Delivery::Repeated,
-            false => Delivery::First,
+            true => DeliveryState::Repeated,
+            false => DeliveryState::First,
         };
         requests.push(async move { self.send_directly(&indices, delivery).await }.boxed());
         join_all(requests).map(drop).boxed()
@@ -141,11 +141,11 @@ impl BatchSender {
         let request = async move {
             let started_at = Instant::now();
             let author_machine_id = writes.config.machine_id.clone();
-            let role = Role::Coordinator { author_machine_id };
+            let role = ReceiverRole::Coordinator { author_machine_id };
             let request = self.create_request(&coordinators[0], role);
             let result = request.send_body(body, |response| {
                 accepted_sender.send_replace(true);
-                if matches!(response, Response::Acknowledged(_)) {
+                if matches!(response, ReceiverResponse::Acknowledged(_)) {
                     has_acknowledgement.store(true, Ordering::Relaxed);
                     self.count_response(response, indices);
                     if is_short {

@@ -11,8 +11,8 @@ use rand::seq::SliceRandom;
 use tokio::time::{Instant, timeout_at};
 
 use super::Writes;
-use super::fan_out::Delivery;
-use super::message::{Acknowledgement, Batch, Content, RequestHeader, Response};
+use super::fan_out::DeliveryState;
+use super::message::{Acknowledgement, ReceiverResponse, RequestHeader, WriteBatch, WriteContent};
 use super::sender::BatchSender;
 use super::timing::SHORT_REQUEST_TIMEOUT;
 
@@ -21,7 +21,7 @@ pub(super) async fn coordinate_write(
     writes: &Arc<Writes>,
     (author_id, author_machine_id): (PeerId, Arc<str>),
     header: &RequestHeader,
-    batch: Batch,
+    batch: WriteBatch,
     storing: impl Future<Output = Acknowledgement> + Send,
     frame_sender: FrameSender,
 ) {
@@ -35,7 +35,7 @@ pub(super) async fn coordinate_write(
     let (relay, acknowledgements) = mpsc::unbounded();
     let mut sender = BatchSender::new(writes, author_machine_id, header.nonce, holders, batch);
     sender.relay = Some(relay.clone());
-    sender.is_exchange_coordinator = matches!(header.content, Content::Inline(_));
+    sender.is_exchange_coordinator = matches!(header.content, WriteContent::Inline(_));
     sender.starts_minimal = sender.is_exchange_coordinator && writes.is_busy();
     let (sender, indices) = (&sender, &indices);
 
@@ -44,7 +44,7 @@ pub(super) async fn coordinate_write(
     let storing = storing.shared();
     let sending = async {
         let own_work = Some(storing.clone().boxed());
-        (sender.run_fan_out(indices, Delivery::First, own_work)).await;
+        (sender.run_fan_out(indices, DeliveryState::First, own_work)).await;
         relay.close_channel();
     };
     let relaying = relay_acknowledgements(sender, header, acknowledgements, frame_sender);
@@ -63,7 +63,7 @@ async fn relay_acknowledgements(
     let mut create_response = |mut list: Vec<Acknowledgement>| {
         let votes = &sender.tally.lock().votes;
         (list.iter_mut()).for_each(|it| votes.attach_histories(&mut it.ballot, &mut known));
-        Response::Acknowledged(list)
+        ReceiverResponse::Acknowledged(list)
     };
     if !sender.is_exchange_coordinator {
         while let Some(acknowledgement) = acknowledgements.next().await

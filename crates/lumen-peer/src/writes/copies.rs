@@ -21,7 +21,7 @@ const MAX_POLL_PAUSE: Duration = Duration::from_secs(5);
 /// The least time between two offers of a record to full holders, which may have got it in a round.
 const FULL_HOLDERS_RETRY_INTERVAL: Duration = Duration::from_mins(3);
 
-struct Entry {
+struct CopyEntry {
     replicas: Arc<[Replica]>,
     created_at: Instant,
     parked_at: Option<Instant>,
@@ -33,7 +33,7 @@ struct Entry {
 }
 
 #[derive(Default)]
-pub(super) struct Copies(BTreeMap<IdPrefix, Entry>);
+pub(super) struct Copies(BTreeMap<IdPrefix, CopyEntry>);
 
 impl Copies {
     /// Adds what an attempt has found so far. It replaces earlier replicas only if there are too many.
@@ -41,7 +41,7 @@ impl Copies {
         let mut merged: Arc<[Replica]> = replicas.as_slice().into();
         let mut previous: Arc<[Replica]> = Arc::default();
         for id in ids.iter().filter(|_| !replicas.is_empty()) {
-            let entry = self.0.entry(*id).or_insert_with(|| Entry {
+            let entry = self.0.entry(*id).or_insert_with(|| CopyEntry {
                 replicas: Arc::default(),
                 created_at: Instant::now(),
                 parked_at: None,
@@ -158,7 +158,7 @@ impl Copies {
             .any(|entry| entry.parking_count > 0 && entry.created_at.elapsed() > ATTEMPT_TIMEOUT)
     }
 
-    fn iter_replicated_entries(&self) -> impl Iterator<Item = &Entry> {
+    fn iter_replicated_entries(&self) -> impl Iterator<Item = &CopyEntry> {
         (self.0.values()).filter(|entry| entry.replicas.len() == REPLICA_COUNT)
     }
 }

@@ -11,10 +11,10 @@ use lumen_store::{Store, StoreError};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
-use super::attempt::Attempt;
+use super::attempt::WriteAttempt;
 use super::eligibility::{can_replicate, find_obstacle, list_temporary_holders};
 use super::grouping::{
-    Group, MAX_GROUP_BYTES, OutgoingRecord, choose_batch_size, group_by_holders, read_batch,
+    HolderGroup, MAX_GROUP_BYTES, OutgoingRecord, choose_batch_size, group_by_holders, read_batch,
 };
 use super::message::MAX_SHORT_BATCH_BYTES;
 use super::obstacles::Obstacle;
@@ -90,10 +90,10 @@ async fn save_page(writes: &Arc<Writes>, mut unsaved: Vec<OutgoingRecord>) {
 /// Returns the records that remain in flight: those that are neither saved nor parked.
 async fn save_group(
     writes: &Arc<Writes>,
-    group: Group,
+    group: HolderGroup,
     freshness: Freshness,
 ) -> Vec<OutgoingRecord> {
-    let Group {
+    let HolderGroup {
         holders,
         mut records,
         started_at,
@@ -184,8 +184,8 @@ async fn try_run_attempt(
     let _permit = writes.attempt_permits.acquire().await;
     let batch = read_batch(writes, ids).await?;
     let record_count = batch.ids.len();
-    let mut attempt = Attempt::start(writes, holders, temporary_holders, batch);
-    let publish_replicas = |attempt: &Attempt| {
+    let mut attempt = WriteAttempt::start(writes, holders, temporary_holders, batch);
+    let publish_replicas = |attempt: &WriteAttempt| {
         let unsaved = attempt.list_unsaved_records();
         let copies = &mut writes.queue.lock().copies;
         unsaved.iter().for_each(|it| copies.add_replicas(it));

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::client::is_avoided;
 use super::eligibility::can_store;
-use super::fan_out_requests::{Event, Recipient};
+use super::fan_out_requests::{FanOutEvent, Recipient};
 use super::late_holders::Timeliness;
 use super::sender::BatchSender;
 use super::timing::{HEDGE_DELAY, ROUND_TRIP_TIME, SLOW_SAVE_LATENCY};
@@ -37,7 +37,7 @@ const MAX_SELECTION_COUNT: usize = 16;
 
 /// What the holders may have of the records.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Delivery {
+pub(super) enum DeliveryState {
     /// Nothing, or what a coordinator of this attempt has sent them.
     First,
     /// What an earlier attempt has sent them.
@@ -49,7 +49,7 @@ impl BatchSender {
     pub(super) fn send_directly<'a>(
         &'a self,
         indices: &'a [usize],
-        delivery: Delivery,
+        delivery: DeliveryState,
     ) -> BoxFuture<'a, ()> {
         match indices.iter().all(|&it| self.tally.lock().is_saved(it)) {
             true => std::future::ready(()).boxed(),
@@ -61,29 +61,29 @@ impl BatchSender {
     pub(super) async fn run_fan_out(
         &self,
         indices: &[usize],
-        delivery: Delivery,
+        delivery: DeliveryState,
         own_work: Option<BoxFuture<'_, ()>>,
     ) {
         let writes = &*self.writes;
         tracing::trace!(is_coordinator = self.is_coordinator(), queuing_delay = ?writes.network.get_queuing_delay(), "fan-out started");
-        let needs_offer = delivery == Delivery::Repeated || self.uploads_in_turns();
+        let needs_offer = delivery == DeliveryState::Repeated || self.uploads_in_turns();
         let mut unasked = self.rank_recipients(indices, needs_offer);
         let mut unasked_temporary = self.temporary_holders.clone();
         // A coordinator that has responded has pushed the records, and the uplink is not congested.
         // The own acknowledgement of a coordinator with a fast disk can precede its fan-out.
         let has_response = !self.is_coordinator() && self.tally.lock().has_acknowledgement();
         let mut needs_push = self.is_push_enabled() && !needs_offer && !has_response;
-        let mut requests = FuturesUnordered::<BoxFuture<Event>>::new();
+        let mut requests = FuturesUnordered::<BoxFuture<FanOutEvent>>::new();
         // The asked peers that have not finished and are not late, and those of them that are silent.
         let (mut awaited, mut silent_ids) = (Vec::<Arc<PeerRecord>>::new(), BTreeSet::new());
         let mut revote_counts = BTreeMap::<PeerId, usize>::new();
-        let mut needs_search = delivery == Delivery::Repeated;
+        let mut needs_search = delivery == DeliveryState::Repeated;
         let (mut asked_at, mut first_ask_times) = (Instant::now(), BTreeMap::new());
         let mut first_latency = has_response.then_some(ROUND_TRIP_TIME);
         let (mut selection_count, mut extra_selection_count) = (1, 0);
         if let Some(own_work) = own_work {
             let own_record = writes.membership.get_own_record();
-            let event = Event::Finished(own_record.peer_id(), Ok(()));
+            let event = FanOutEvent::Finished(own_record.peer_id(), Ok(()));
             requests.push(own_work.map(|()| event).boxed());
             silent_ids.insert(own_record.peer_id());
             awaited.push(own_record);
@@ -129,7 +129,7 @@ impl BatchSender {
                 let revote_count = revote_counts.entry(peer_id).or_default();
                 if voter.is_none() && needs_search && awaited.is_empty() {
                     let search = writes.membership.find_peer(peer_id);
-                    requests.push(search.map(Event::VoterFound).boxed());
+                    requests.push(search.map(FanOutEvent::VoterFound).boxed());
                 } else if let Some(voter) = voter
                     && !stored_indices.is_empty()
                     && !silent_ids.contains(&peer_id)
@@ -166,7 +166,7 @@ impl BatchSender {
                 HEDGE_DELAY + HEDGE_LATENCY_FACTOR * latency
             }) + get_saturation_margin(writes);
             let is_silent = |peer: &Arc<PeerRecord>| silent_ids.contains(&peer.peer_id());
-            let can_park = delivery == Delivery::First
+            let can_park = delivery == DeliveryState::First
                 && !self.is_coordinator()
                 && awaited.is_empty()
                 // Such a holder is late because it has asked for a delay.
@@ -206,7 +206,7 @@ impl BatchSender {
             match event {
                 None if minimal_until.take().is_some() => {}
                 None => return,
-                Some(Event::OfferAnswered(recipient)) => {
+                Some(FanOutEvent::OfferAnswered(recipient)) => {
                     first_latency = first_latency.or(get_latency(recipient.peer.peer_id()));
                     // An upload on a stream may wait for others, so it is never late.
                     if self.batch.is_short() {
@@ -216,7 +216,7 @@ impl BatchSender {
                     }
                     requests.push(self.upload_or_push_records(recipient, indices).boxed());
                 }
-                Some(Event::Finished(peer_id, result)) => {
+                Some(FanOutEvent::Finished(peer_id, result)) => {
                     awaited.retain(|peer| peer.peer_id() != peer_id);
                     silent_ids.remove(&peer_id);
                     match result {
@@ -224,7 +224,7 @@ impl BatchSender {
                         Err(error) => report_failure(writes, peer_id, &error),
                     }
                 }
-                Some(Event::VoterFound(voter)) => {
+                Some(FanOutEvent::VoterFound(voter)) => {
                     self.holders.lock().extend(voter.clone());
                     unasked.extend(voter);
                 }

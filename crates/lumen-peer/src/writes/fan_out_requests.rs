@@ -9,7 +9,7 @@ use tokio::time::{Instant, timeout};
 
 use super::client::is_avoided;
 use super::eligibility::{can_store, has_room};
-use super::message::{Content, Role};
+use super::message::{ReceiverRole, WriteContent};
 use super::pushes::{enqueue_push, start_push};
 use super::sender::BatchSender;
 use super::timing::{ATTEMPT_TIMEOUT, SLOW_SAVE_LATENCY, TARGET_SAVE_LATENCY};
@@ -27,7 +27,7 @@ pub(super) struct Recipient {
     pub has_answered_offer: bool,
 }
 
-pub(super) enum Event {
+pub(super) enum FanOutEvent {
     /// The peer has acknowledged the records that it had, and can be sent the others.
     OfferAnswered(Recipient),
     Finished(PeerId, Result<(), NetError>),
@@ -61,7 +61,7 @@ impl BatchSender {
         &self,
         recipient: Recipient,
         indices: &[usize],
-    ) -> Event {
+    ) -> FanOutEvent {
         let event = self.upload_records(recipient.clone(), indices).await;
         if self.batch.is_small() && self.is_push_enabled() && !self.writes.network.is_saturated() {
             let (holder, needed_indices) = (
@@ -79,27 +79,37 @@ impl BatchSender {
         event
     }
 
-    pub(super) async fn offer_records(&self, recipient: Recipient, indices: &[usize]) -> Event {
+    pub(super) async fn offer_records(
+        &self,
+        recipient: Recipient,
+        indices: &[usize],
+    ) -> FanOutEvent {
         let indices = self.list_needed_indices(&recipient, indices);
         match self.send_ids(&recipient.peer, &indices).await {
-            Ok(()) if has_room(&self.writes, &recipient.peer) => Event::OfferAnswered(Recipient {
-                has_answered_offer: true,
-                ..recipient
-            }),
-            result => Event::Finished(recipient.peer.peer_id(), result),
+            Ok(()) if has_room(&self.writes, &recipient.peer) => {
+                FanOutEvent::OfferAnswered(Recipient {
+                    has_answered_offer: true,
+                    ..recipient
+                })
+            }
+            result => FanOutEvent::Finished(recipient.peer.peer_id(), result),
         }
     }
 
     /// Asks `peer` to verify and acknowledge the copies that it has.
     async fn send_ids(&self, peer: &PeerRecord, indices: &[usize]) -> Result<(), NetError> {
         let ids = indices.iter().map(|&index| self.batch.ids[index]).collect();
-        let request = self.create_request(peer, Role::Holder);
-        self.count_response(request.send_content(Content::Ids(ids)).await?, indices);
+        let request = self.create_request(peer, ReceiverRole::Holder);
+        self.count_response(request.send_content(WriteContent::Ids(ids)).await?, indices);
         Ok(())
     }
 
     /// Brings the history of `voter` up to date, and asks it to vote for its copies again.
-    pub(super) async fn repeat_vote(&self, voter: Arc<PeerRecord>, indices: Vec<usize>) -> Event {
+    pub(super) async fn repeat_vote(
+        &self,
+        voter: Arc<PeerRecord>,
+        indices: Vec<usize>,
+    ) -> FanOutEvent {
         let histories = {
             let votes = &self.tally.lock().votes;
             (votes.is_stamp_behind(voter.peer_id())).then(|| votes.histories().clone())
@@ -110,7 +120,7 @@ impl BatchSender {
             }
             self.send_ids(&voter, &indices).await
         };
-        Event::Finished(voter.peer_id(), request.await)
+        FanOutEvent::Finished(voter.peer_id(), request.await)
     }
 
     /// Sends the records that `recipient` lacks, each once.
@@ -118,7 +128,7 @@ impl BatchSender {
         &self,
         recipient: Recipient,
         mut indices: &[usize],
-    ) -> Event {
+    ) -> FanOutEvent {
         let peer_id = recipient.peer.peer_id();
         let uploading = async {
             if !self.uploads_in_turns() {
@@ -145,7 +155,7 @@ impl BatchSender {
             }
             Ok(())
         };
-        Event::Finished(peer_id, uploading.await)
+        FanOutEvent::Finished(peer_id, uploading.await)
     }
 
     /// Returns the last index that it has sent. Uploads take turns, because on a slow uplink none of
@@ -205,8 +215,8 @@ impl BatchSender {
             return Ok(());
         }
         let role = match recipient.is_temporary {
-            true => Role::TemporaryHolder,
-            false => Role::Holder,
+            true => ReceiverRole::TemporaryHolder,
+            false => ReceiverRole::Holder,
         };
         // An author's send window bounds its memory. A running request keeps the whole batch.
         let (budget, peer_id) = (&self.writes.forwarding_budget, recipient.peer.peer_id());

@@ -9,7 +9,7 @@ use lumen_net::{LoadPermit, Priority};
 use lumen_store::StoreError;
 use tokio::time::Instant;
 
-use super::message::{Batch, MAX_REQUEST_RECORD_COUNT, MAX_SHORT_BATCH_BYTES};
+use super::message::{MAX_REQUEST_RECORD_COUNT, MAX_SHORT_BATCH_BYTES, WriteBatch};
 use crate::membership::{Freshness, Holders};
 use crate::services::Services;
 
@@ -30,7 +30,7 @@ pub(super) struct OutgoingRecord {
 }
 
 #[derive(Clone)]
-pub(super) struct Group {
+pub(super) struct HolderGroup {
     /// `None` if the look-up failed.
     pub holders: Option<Arc<Holders>>,
     /// In ID order.
@@ -49,7 +49,7 @@ pub(super) fn group_by_holders(
     records: Vec<OutgoingRecord>,
     (freshness, priority): (Freshness, Priority),
     max_group_bytes: usize,
-) -> impl Stream<Item = Group> + Send {
+) -> impl Stream<Item = HolderGroup> + Send {
     let find_holders = move |run: Vec<OutgoingRecord>| async move {
         let permit = services.network.load().acquire_permit(priority).await;
         let started_at = Instant::now();
@@ -59,7 +59,7 @@ pub(super) fn group_by_holders(
             .find_holders(address, freshness)
             .await
             .ok();
-        let empty_group = Group {
+        let empty_group = HolderGroup {
             holders: holders.filter(|holders| holders.range.contains(address)),
             records: Vec::new(),
             started_at,
@@ -91,7 +91,7 @@ pub(super) fn group_by_holders(
             runs.push(run);
             let groups = split_by_size(resolved, max_group_bytes)
                 .into_iter()
-                .map(|records| Group {
+                .map(|records| HolderGroup {
                     records,
                     ..empty_group.clone()
                 });
@@ -139,8 +139,12 @@ pub(super) fn split_by_size(
 pub(super) async fn read_batch(
     services: &Services,
     ids: Vec<IdPrefix>,
-) -> Result<Batch, StoreError> {
+) -> Result<WriteBatch, StoreError> {
     services
-        .run_store_job(move |store| store.read_available_records(ids).map(Batch::from_records))
+        .run_store_job(move |store| {
+            store
+                .read_available_records(ids)
+                .map(WriteBatch::from_records)
+        })
         .await
 }

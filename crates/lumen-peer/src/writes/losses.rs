@@ -9,18 +9,19 @@ use lumen_core::{Problem, RecordError, RecordId};
 use lumen_store::{StoreError, WriteState};
 
 use super::timing::SLOW_SAVE_LATENCY;
-use super::{WriteError, WriteResult, WriteStatus, Writes, write_records};
+use super::{PeerWriteResult, PeerWriteStatus, WriteError, Writes, write_records};
 use crate::PeerStatus;
 use crate::reads::{ReadError, Reads, read_record};
 
-pub(super) const WITHDRAWN_STATUS: WriteStatus = WriteStatus::Refused(RecordError::Withdrawn);
+pub(super) const WITHDRAWN_STATUS: PeerWriteStatus =
+    PeerWriteStatus::Refused(RecordError::Withdrawn);
 
 /// The current result of an earlier write; `None` if this peer never took the record.
 pub(crate) async fn get_write_result(
     writes: &Arc<Writes>,
     reads: &Reads,
     id: RecordId,
-) -> Result<Option<WriteResult>, WriteError> {
+) -> Result<Option<PeerWriteResult>, WriteError> {
     // The store is keyed by ID prefix; reading the record compares the whole ID, and finds damage.
     let reading = writes.run_store_job(move |store| {
         let record = store.read_record(&id)?;
@@ -36,7 +37,7 @@ pub(crate) async fn get_write_result(
     });
     let disk = &writes.ingest.disk;
     let stored: Result<_, StoreError> = disk.limit_stall(SLOW_SAVE_LATENCY, reading).await;
-    let mut result = WriteResult::new(id, WriteStatus::Pending);
+    let mut result = PeerWriteResult::new(id, PeerWriteStatus::Pending);
     match stored? {
         (Some(WriteState::Pending), _) => writes.add_pending_replicas([&mut result]),
         (Some(WriteState::Saved { replicas, .. }), _) => result.set_saved(replicas),
@@ -54,7 +55,7 @@ async fn recover_write(
     reads: &Reads,
     id: RecordId,
     is_lost: bool,
-) -> Result<WriteResult, WriteError> {
+) -> Result<PeerWriteResult, WriteError> {
     let author = writes.identity.author_key.public_key();
     match read_record(reads, id).await {
         Ok(record) if is_lost || record.author() == author => {
@@ -62,17 +63,17 @@ async fn recover_write(
             let result =
                 (write_records(writes, records, SLOW_SAVE_LATENCY.into()).await?).remove(0);
             match result.status {
-                WriteStatus::Refused(_) => Err(WriteError::StatusUnavailable),
+                PeerWriteStatus::Refused(_) => Err(WriteError::StatusUnavailable),
                 _ => Ok(result),
             }
         }
         Err(ReadError::Withdrawn(retractions))
             if retractions.iter().any(|it| it.author() == author) =>
         {
-            Ok(WriteResult::new(id, WITHDRAWN_STATUS))
+            Ok(PeerWriteResult::new(id, WITHDRAWN_STATUS))
         }
         Err(ReadError::NotFound | ReadError::Withdrawn(_)) if is_lost => {
-            Ok(WriteResult::new(id, WriteStatus::Lost))
+            Ok(PeerWriteResult::new(id, PeerWriteStatus::Lost))
         }
         Err(ReadError::Unavailable | ReadError::Overloaded) => Err(WriteError::StatusUnavailable),
         Ok(_) | Err(ReadError::NotFound | ReadError::Withdrawn(_)) => {

@@ -27,24 +27,24 @@ pub(super) const MAX_SHORT_BATCH_BYTES: usize = 2400;
 const ACKNOWLEDGEMENT_CONTEXT: &[u8] = b"lumen-acknowledgement-v2";
 
 /// Random, and new for each attempt, so that an old acknowledgement cannot be replayed.
-pub type Nonce = [u8; 16];
+pub type AttemptNonce = [u8; 16];
 
 /// The first frame of a request.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RequestHeader {
     /// The acknowledgements sign it.
-    pub nonce: Nonce,
+    pub nonce: AttemptNonce,
     /// The voter histories that the author has.
     pub known: KnownHistories,
     /// What the receiver does with the records.
-    pub role: Role,
+    pub role: ReceiverRole,
     /// The records.
-    pub content: Content,
+    pub content: WriteContent,
 }
 
 /// What the receiver of a request does.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Role {
+pub enum ReceiverRole {
     /// It stores the records, sends them to every holder except the sender, and relays the
     /// acknowledgements.
     Coordinator {
@@ -61,9 +61,9 @@ pub enum Role {
 
 /// How a request carries its records. Only `NextFrame` needs a stream, and has more than one response.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Content {
+pub enum WriteContent {
     /// A short record batch.
-    Inline(Body),
+    Inline(EncodedBatch),
     /// The record batch is the second frame.
     NextFrame {
         /// The size of its records, before compression.
@@ -75,7 +75,7 @@ pub enum Content {
 
 /// A frame that the receiver of a request sends.
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Response {
+pub enum ReceiverResponse {
     /// The coordinator has capacity for the request. Without capacity it ends the stream instead.
     Accepted,
     /// What peers have stored of the request.
@@ -84,7 +84,7 @@ pub enum Response {
     Backoff(BackoffNotice),
 }
 
-impl Response {
+impl ReceiverResponse {
     pub(super) fn into_acknowledgements(self) -> Vec<Acknowledgement> {
         let Self::Acknowledged(mut acknowledgements) = self else {
             return Vec::new();
@@ -115,7 +115,7 @@ impl Acknowledgement {
         key: &SecretKey,
         machine_id: Arc<str>,
         ballot: Ballot,
-        nonce: &Nonce,
+        nonce: &AttemptNonce,
         ids: &[IdPrefix],
         indices: &[usize],
     ) -> Self {
@@ -133,7 +133,7 @@ impl Acknowledgement {
     }
 
     /// Whether the replica signed exactly the `ids` at `indices`, with its ballot and `nonce`.
-    pub fn verify(&self, nonce: &Nonce, ids: &[IdPrefix], indices: &[usize]) -> bool {
+    pub fn verify(&self, nonce: &AttemptNonce, ids: &[IdPrefix], indices: &[usize]) -> bool {
         let digest = compute_digest(&self.replica.machine_id, &self.ballot, nonce, ids, indices);
         let key = self.replica.peer_id.public_key();
         key.verify_message(ACKNOWLEDGEMENT_CONTEXT, digest.as_bytes(), self.signature)
@@ -173,7 +173,7 @@ fn encode_bitmap(indices: &[usize]) -> Vec<u8> {
 fn compute_digest(
     machine_id: &str,
     ballot: &Ballot,
-    nonce: &Nonce,
+    nonce: &AttemptNonce,
     ids: &[IdPrefix],
     indices: &[usize],
 ) -> blake3::Hash {
@@ -204,21 +204,21 @@ pub(super) fn list_ballot_ranges(ids: &[IdPrefix]) -> Vec<AddressRange> {
 }
 
 /// The records of a request.
-pub(super) struct Batch {
+pub(super) struct WriteBatch {
     pub ids: Vec<IdPrefix>,
     pub records: Vec<Record>,
 }
 
 /// An encoded record batch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Body {
+pub struct EncodedBatch {
     /// The size of the records, before compression.
     pub content_bytes: usize,
     /// The batch.
     pub frame: Bytes,
 }
 
-impl Body {
+impl EncodedBatch {
     pub(super) fn from_records(records: &[Record]) -> Self {
         Self {
             content_bytes: count_record_bytes(records),
@@ -238,7 +238,7 @@ impl Body {
     }
 }
 
-impl Batch {
+impl WriteBatch {
     pub fn from_records(records: Vec<Record>) -> Self {
         Self {
             ids: records.iter().map(|record| record.id().prefix()).collect(),
@@ -264,12 +264,12 @@ impl Batch {
     }
 
     /// Encodes the records at `indices`.
-    pub async fn encode_body(&self, services: &Services, indices: &[usize]) -> Body {
+    pub async fn encode_body(&self, services: &Services, indices: &[usize]) -> EncodedBatch {
         let records = self.select_records(indices);
         if count_record_bytes(&records) <= MAX_INLINE_BODY_BYTES {
-            return Body::from_records(&records);
+            return EncodedBatch::from_records(&records);
         }
-        let encode = move || Body::from_records(&records);
+        let encode = move || EncodedBatch::from_records(&records);
         services.executor().run_compute_job(encode).await
     }
 }
@@ -282,7 +282,7 @@ pub(super) fn count_record_bytes(records: &[Record]) -> usize {
 mod tests {
     use super::*;
 
-    const NONCE: Nonce = [7; 16];
+    const NONCE: AttemptNonce = [7; 16];
 
     fn create_ids(numbers: impl IntoIterator<Item = usize>) -> Vec<IdPrefix> {
         numbers

@@ -49,7 +49,7 @@ use self::late_holders::LateHolders;
 pub(crate) use self::losses::{describe_lost_writes, get_write_result};
 use self::obstacles::{Obstacles, describe_missing_quorum};
 use self::pushes::{PushBuffer, PushQueues};
-use self::queue::SendQueue;
+use self::queue::WriteQueue;
 pub(crate) use self::refetch::run_refetch_loop;
 pub(crate) use self::replica::handle_stream;
 use self::signing_clock::SigningClock;
@@ -69,7 +69,7 @@ const MAX_ATTEMPT_COUNT: usize = 512;
 
 /// The state of one write.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum WriteStatus {
+pub enum PeerWriteStatus {
     /// On disk here, at a quorum of its voters, and at holders on 3 other machines.
     Saved,
     /// On disk here, and retried until saved.
@@ -82,18 +82,18 @@ pub enum WriteStatus {
 
 /// The result of writing one record.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct WriteResult {
+pub struct PeerWriteResult {
     /// The hash of the submitted bytes, also for a refused record.
     pub id: RecordId,
     /// Whether the record is saved.
-    pub status: WriteStatus,
+    pub status: PeerWriteStatus,
     /// Peers on other, distinct machines that have acknowledged the record: 3 if it is saved, and up
     /// to 3 if it is pending. A pending record with 3 lacks only its quorum.
     pub replicas: Vec<Replica>,
 }
 
-impl WriteResult {
-    fn new(id: RecordId, status: WriteStatus) -> Self {
+impl PeerWriteResult {
+    fn new(id: RecordId, status: PeerWriteStatus) -> Self {
         Self {
             id,
             status,
@@ -102,7 +102,7 @@ impl WriteResult {
     }
 
     fn set_saved(&mut self, replicas: Vec<Replica>) {
-        self.status = WriteStatus::Saved;
+        self.status = PeerWriteStatus::Saved;
         self.replicas = replicas;
     }
 }
@@ -161,7 +161,7 @@ pub(crate) struct Writes {
     late_holders: Mutex<LateHolders>,
     obstacles: Mutex<Obstacles>,
     signing_clock: Mutex<SigningClock>,
-    queue: Mutex<SendQueue>,
+    queue: Mutex<WriteQueue>,
     queue_changed: Notify,
     /// Signals that the outbox may hold records that are neither queued nor in flight.
     retry_needed: Notify,
@@ -233,10 +233,10 @@ impl Writes {
     }
 
     /// Lists the known replicas in those of `results` that are pending.
-    fn add_pending_replicas<'a>(&self, results: impl IntoIterator<Item = &'a mut WriteResult>) {
+    fn add_pending_replicas<'a>(&self, results: impl IntoIterator<Item = &'a mut PeerWriteResult>) {
         let copies = &self.queue.lock().copies;
         for result in results {
-            if result.status == WriteStatus::Pending {
+            if result.status == PeerWriteStatus::Pending {
                 result.replicas = copies.get_replicas(&result.id.prefix()).to_vec();
             }
         }
@@ -262,13 +262,13 @@ impl Writes {
         clock.allocate_timestamp(self.membership.get_network_time())
     }
 
-    fn update_queue(&self, update: impl FnOnce(&mut SendQueue)) {
+    fn update_queue(&self, update: impl FnOnce(&mut WriteQueue)) {
         update(&mut self.queue.lock());
         self.queue_changed.notify_waiters();
     }
 
     /// Calls `poll` now and after each change of the queue, until it returns a value.
-    async fn wait_for_queue<T>(&self, mut poll: impl FnMut(&mut SendQueue) -> Option<T>) -> T {
+    async fn wait_for_queue<T>(&self, mut poll: impl FnMut(&mut WriteQueue) -> Option<T>) -> T {
         loop {
             let changed = self.queue_changed.notified();
             if let Some(value) = poll(&mut self.queue.lock()) {

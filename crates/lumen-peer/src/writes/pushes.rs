@@ -14,8 +14,8 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Writes;
-use super::client::{Request, is_avoided};
-use super::message::{Body, MAX_SHORT_BATCH_BYTES, Role, count_record_bytes};
+use super::client::{WriteRequestHead, is_avoided};
+use super::message::{EncodedBatch, MAX_SHORT_BATCH_BYTES, ReceiverRole, count_record_bytes};
 use super::timing::{ATTEMPT_TIMEOUT, ROUND_TRIP_TIME};
 use crate::arrivals::Arrivals;
 use crate::holder_selection::report_failure;
@@ -55,7 +55,7 @@ pub(super) fn enqueue_push(writes: &Arc<Writes>, holder: &Arc<PeerRecord>, recor
         start_push(
             writes,
             holder,
-            Body::from_records(&std::mem::take(&mut queue.records)),
+            EncodedBatch::from_records(&std::mem::take(&mut queue.records)),
         );
         queue.created_at = Instant::now();
     }
@@ -73,26 +73,30 @@ pub(super) async fn run_push_sending_loop(writes: Arc<Writes>) {
             for (_, queue) in
                 (queues.lock()).extract_if(.., |_, it| it.created_at.elapsed() >= delay)
             {
-                start_push(&writes, &queue.holder, Body::from_records(&queue.records));
+                start_push(
+                    &writes,
+                    &queue.holder,
+                    EncodedBatch::from_records(&queue.records),
+                );
             }
         }
     }
 }
 
 /// Sends `body` at once. A holder that is avoided, or has too many running requests, gets it by gossip.
-pub(super) fn start_push(writes: &Arc<Writes>, holder: &Arc<PeerRecord>, body: Body) {
+pub(super) fn start_push(writes: &Arc<Writes>, holder: &Arc<PeerRecord>, body: EncodedBatch) {
     let reservation = (writes.forwarding_budget).try_reserve(holder.peer_id(), body.frame.len());
     if reservation.is_none() || is_avoided(writes, holder) {
         return;
     }
     let (task_writes, holder) = (writes.clone(), holder.clone());
     writes.executor().spawn_detached(async move {
-        let request = Request {
+        let request = WriteRequestHead {
             services: &task_writes,
             peer: &holder,
             nonce: Default::default(),
             known: Default::default(),
-            role: Role::Push,
+            role: ReceiverRole::Push,
             is_redundant: false,
         };
         if let Ok(Err(error)) = timeout(ATTEMPT_TIMEOUT, request.send_body(body, drop)).await {

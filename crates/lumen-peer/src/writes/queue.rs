@@ -32,7 +32,7 @@ const MAX_RETRY_BUDGET: usize = 1 << 14;
 /// A record and a number that is unique to one waiter.
 pub(super) type WaiterKey = (IdPrefix, u64);
 
-pub(super) struct SendQueue {
+pub(super) struct WriteQueue {
     /// Sizes by ID.
     queued: BTreeMap<IdPrefix, usize>,
     queued_bytes: usize,
@@ -54,7 +54,7 @@ pub(super) struct SendQueue {
     pub copies: Copies,
 }
 
-impl Default for SendQueue {
+impl Default for WriteQueue {
     fn default() -> Self {
         Self {
             queued: BTreeMap::new(),
@@ -77,7 +77,7 @@ fn get_waiter_keys(id: IdPrefix) -> RangeInclusive<WaiterKey> {
     (id, 0)..=(id, u64::MAX)
 }
 
-impl SendQueue {
+impl WriteQueue {
     pub fn is_overloaded(&self) -> bool {
         self.queued_bytes > self.max_queued_bytes
     }
@@ -239,7 +239,7 @@ impl SendQueue {
 mod tests {
     use super::*;
 
-    fn enqueue_records(queue: &mut SendQueue, numbers: impl IntoIterator<Item = u8>) {
+    fn enqueue_records(queue: &mut WriteQueue, numbers: impl IntoIterator<Item = u8>) {
         for number in numbers {
             queue.enqueue_record(OutgoingRecord {
                 id: IdPrefix([number; 16]),
@@ -248,7 +248,7 @@ mod tests {
         }
     }
 
-    fn take_numbers(queue: &mut SendQueue) -> Vec<u8> {
+    fn take_numbers(queue: &mut WriteQueue) -> Vec<u8> {
         queue
             .take_page()
             .iter()
@@ -258,7 +258,7 @@ mod tests {
 
     #[test]
     fn pages_proceed_around_the_ring_within_the_window() {
-        let mut queue = SendQueue::default();
+        let mut queue = WriteQueue::default();
         enqueue_records(&mut queue, 3..8);
         assert_eq!(take_numbers(&mut queue), [3, 4]);
         enqueue_records(&mut queue, 1..6);
@@ -271,8 +271,8 @@ mod tests {
 
     #[test]
     fn retry_budget_shrinks_after_failures_and_grows_with_saves() {
-        let mut queue = SendQueue::default();
-        let count_admitted_retries = |queue: &mut SendQueue| {
+        let mut queue = WriteQueue::default();
+        let count_admitted_retries = |queue: &mut WriteQueue| {
             for id in (0..100).map(|number| IdPrefix([number; 16])) {
                 queue.enqueue_retry(OutgoingRecord { id, byte_count: 1 });
             }
@@ -290,7 +290,7 @@ mod tests {
 
     #[test]
     fn slow_saves_lower_the_overload_threshold() {
-        let mut queue = SendQueue::default();
+        let mut queue = WriteQueue::default();
         enqueue_records(&mut queue, 0..20);
         assert!(!queue.is_overloaded());
         queue.adjust_window(INITIAL_WINDOW_BYTES, 3 * TARGET_SAVE_LATENCY, true);

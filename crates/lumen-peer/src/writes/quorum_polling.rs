@@ -9,12 +9,12 @@ use std::time::Duration;
 use futures::StreamExt;
 use lumen_core::{Address, AddressRange, ChunkState, IdPrefix, RING_LENGTH};
 use lumen_net::Priority;
-use lumen_quorum::{History, Rule, Voter};
+use lumen_quorum::{Rule, Voter, VoterHistory};
 use lumen_store::Store;
 use tokio::time::{sleep, timeout};
 
 use super::Writes;
-use super::grouping::{Group, OutgoingRecord, group_by_holders};
+use super::grouping::{HolderGroup, OutgoingRecord, group_by_holders};
 use super::message::list_ballot_ranges;
 use super::timing::{HEDGE_DELAY, SHORT_REQUEST_TIMEOUT, SLOW_SAVE_LATENCY, TARGET_SAVE_LATENCY};
 use crate::holder_selection::get_saturation_margin;
@@ -99,7 +99,7 @@ async fn poll_voters(
 
 async fn select_ids_with_quorum(
     writes: &Writes,
-    group: Group,
+    group: HolderGroup,
     poll_timeout: Duration,
 ) -> Vec<IdPrefix> {
     let mut ids = Vec::from_iter(group.records.iter().map(|record| record.id));
@@ -132,7 +132,7 @@ async fn select_ids_with_quorum(
 
 /// Whether the online `holders` include a quorum of `history`. That may be outdated, so a `complete`
 /// holder suffices too: one without a quorum becomes `partial`.
-fn suggests_quorum(holders: &Holders, history: &History, address: Address) -> bool {
+fn suggests_quorum(holders: &Holders, history: &VoterHistory, address: Address) -> bool {
     let find_incarnation = |voter: &Voter| {
         let peer = holders
             .peers

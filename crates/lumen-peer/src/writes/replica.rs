@@ -11,8 +11,9 @@ use tokio::time::{Instant, timeout};
 
 use super::coordinator::coordinate_write;
 use super::message::{
-    Acknowledgement, Batch, Content, MAX_HEADER_BYTES, MAX_INLINE_BODY_BYTES,
-    MAX_REQUEST_RECORD_COUNT, Nonce, RequestHeader, Response, Role, list_ballot_ranges,
+    Acknowledgement, AttemptNonce, MAX_HEADER_BYTES, MAX_INLINE_BODY_BYTES,
+    MAX_REQUEST_RECORD_COUNT, ReceiverResponse, ReceiverRole, RequestHeader, WriteBatch,
+    WriteContent, list_ballot_ranges,
 };
 use super::timing::ATTEMPT_TIMEOUT;
 use super::{Writes, get_allowance_bytes};
@@ -38,9 +39,9 @@ async fn serve_request(writes: &Arc<Writes>, mut stream: Stream) -> Result<(), N
     } = stream;
     let context = (&header.nonce, &header.known);
     let content_bytes = match &header.content {
-        Content::Inline(body) => body.content_bytes,
-        Content::NextFrame { content_bytes } => *content_bytes,
-        Content::Ids(ids) => ids.len() * OFFERED_RECORD_BYTES,
+        WriteContent::Inline(body) => body.content_bytes,
+        WriteContent::NextFrame { content_bytes } => *content_bytes,
+        WriteContent::Ids(ids) => ids.len() * OFFERED_RECORD_BYTES,
     };
     check_limit("content_bytes", content_bytes, MAX_BATCH_BYTES)?;
     let budget = &writes.incoming_budget;
@@ -55,20 +56,24 @@ async fn serve_request(writes: &Arc<Writes>, mut stream: Stream) -> Result<(), N
     // Incompressible records grow by their length fields and the compression headers.
     let max_frame_bytes = content_bytes * 9 / 8 + 1024;
     let frame = match &header.content {
-        Content::Ids(ids) => {
+        WriteContent::Ids(ids) => {
             let acknowledgement =
                 acknowledge_work(writes, context, ids, verify_copies(writes, ids));
-            let response = Response::Acknowledged(vec![acknowledgement.await]);
+            let response = ReceiverResponse::Acknowledged(vec![acknowledgement.await]);
             return sender.send_message(&response).await;
         }
-        Content::Inline(body) => body.frame.clone(),
-        Content::NextFrame { .. } => {
-            if matches!(header.role, Role::Coordinator { .. }) {
-                sender.send_message(&Response::Accepted).await?;
+        WriteContent::Inline(body) => body.frame.clone(),
+        WriteContent::NextFrame { .. } => {
+            if matches!(header.role, ReceiverRole::Coordinator { .. }) {
+                sender.send_message(&ReceiverResponse::Accepted).await?;
             }
             if let Some(notice) = writes.network.count_incoming_write(content_bytes) {
                 // The body is of use also if its sender has stopped reading.
-                drop(sender.send_message(&Response::Backoff(notice)).await);
+                drop(
+                    sender
+                        .send_message(&ReceiverResponse::Backoff(notice))
+                        .await,
+                );
             }
             receiver.receive_frame(max_frame_bytes).await?
         }
@@ -79,9 +84,10 @@ async fn serve_request(writes: &Arc<Writes>, mut stream: Stream) -> Result<(), N
     if encoded.is_empty() {
         return Ok(());
     }
-    if matches!(&header.content, Content::Inline(body) if body.is_short()) {
+    if matches!(&header.content, WriteContent::Inline(body) if body.is_short()) {
         writes.ingest.arrivals.count_short_write();
-        if matches!(header.role, Role::Push) && writes.push_buffer.try_add_records(&encoded) {
+        if matches!(header.role, ReceiverRole::Push) && writes.push_buffer.try_add_records(&encoded)
+        {
             return Ok(());
         }
     }
@@ -89,7 +95,7 @@ async fn serve_request(writes: &Arc<Writes>, mut stream: Stream) -> Result<(), N
     let work = async {
         let stored_indices = match header.role {
             // A peer that has left hands nothing off.
-            Role::TemporaryHolder => match writes.repair.acquire_append_guard().await {
+            ReceiverRole::TemporaryHolder => match writes.repair.acquire_append_guard().await {
                 Some(_guard) => store_records(writes, records, AddressRange::FULL).await,
                 None => Vec::new(),
             },
@@ -100,8 +106,8 @@ async fn serve_request(writes: &Arc<Writes>, mut stream: Stream) -> Result<(), N
         stored_indices
     };
     match &header.role {
-        Role::Push => drop(work.await),
-        Role::Coordinator { author_machine_id } => {
+        ReceiverRole::Push => drop(work.await),
+        ReceiverRole::Coordinator { author_machine_id } => {
             let (author, ids) = ((remote_id, author_machine_id.clone()), batch.ids.clone());
             let storing = acknowledge_work(writes, context, &ids, work);
             Box::pin(coordinate_write(
@@ -109,10 +115,11 @@ async fn serve_request(writes: &Arc<Writes>, mut stream: Stream) -> Result<(), N
             ))
             .await;
         }
-        Role::Holder | Role::TemporaryHolder => {
+        ReceiverRole::Holder | ReceiverRole::TemporaryHolder => {
             let acknowledgement = acknowledge_work(writes, context, &batch.ids, work).await;
             if !acknowledgement.is_empty() {
-                (sender.send_message(&Response::Acknowledged(vec![acknowledgement]))).await?;
+                (sender.send_message(&ReceiverResponse::Acknowledged(vec![acknowledgement])))
+                    .await?;
             }
         }
     }
@@ -122,7 +129,7 @@ async fn serve_request(writes: &Arc<Writes>, mut stream: Stream) -> Result<(), N
 /// Runs `work`, which returns the indices of the `ids` that are durable, inside a ballot.
 pub(super) async fn acknowledge_work(
     writes: &Writes,
-    (nonce, known): (&Nonce, &KnownHistories),
+    (nonce, known): (&AttemptNonce, &KnownHistories),
     ids: &[IdPrefix],
     work: impl Future<Output = Vec<usize>>,
 ) -> Acknowledgement {
@@ -189,10 +196,11 @@ async fn decode_records(
 async fn verify_all_records(
     writes: &Writes,
     encoded: Vec<Bytes>,
-) -> Result<(Batch, Vec<VerifiedRecord>), NetError> {
+) -> Result<(WriteBatch, Vec<VerifiedRecord>), NetError> {
     let records: Result<Vec<_>, _> = verify_records(writes, encoded).await.into_iter().collect();
     let records = records.map_err(|error| NetError::Protocol(error.to_string()))?;
-    let batch = Batch::from_records(records.iter().map(|record| Record::clone(record)).collect());
+    let batch =
+        WriteBatch::from_records(records.iter().map(|record| Record::clone(record)).collect());
     Ok((batch, records))
 }
 

@@ -12,8 +12,11 @@ use tokio::sync::{OnceCell, watch};
 use tokio::time::Instant;
 
 use super::Writes;
-use super::client::Request;
-use super::message::{Acknowledgement, Batch, Body, Nonce, Response, Role, list_ballot_ranges};
+use super::client::WriteRequestHead;
+use super::message::{
+    Acknowledgement, AttemptNonce, EncodedBatch, ReceiverResponse, ReceiverRole, WriteBatch,
+    list_ballot_ranges,
+};
 use super::tally::BatchTally;
 use super::timing::{ATTEMPT_TIMEOUT, LONG_ATTEMPT_TIMEOUT};
 use crate::membership::PeerRecord;
@@ -23,7 +26,7 @@ pub(super) struct BatchSender {
     /// What this peer's own look-ups have returned.
     pub holders: Mutex<Vec<Arc<PeerRecord>>>,
     pub temporary_holders: Vec<Arc<PeerRecord>>,
-    pub batch: Batch,
+    pub batch: WriteBatch,
     /// At a coordinator, it gets the counted acknowledgements.
     pub relay: Option<mpsc::UnboundedSender<Acknowledgement>>,
     /// Whether this peer coordinates an exchange, whose author waits only briefly for the one response.
@@ -33,12 +36,12 @@ pub(super) struct BatchSender {
     /// Whether the fan-out starts with only a quorum and one spare.
     pub starts_minimal: bool,
     ballot_ranges: Vec<AddressRange>,
-    pub nonce: Nonce,
+    pub nonce: AttemptNonce,
     pub epoch: u64,
     pub deadline: Instant,
     pub tally: Mutex<BatchTally>,
     /// By the indices of their records. Most holders cover the same ones.
-    bodies: Mutex<BTreeMap<Vec<usize>, Arc<OnceCell<Body>>>>,
+    bodies: Mutex<BTreeMap<Vec<usize>, Arc<OnceCell<EncodedBatch>>>>,
     /// Held during an author's upload on a stream. It has the latency of the latest one.
     pub uplink: tokio::sync::Mutex<Option<Duration>>,
     /// Changes with the tally, and becomes true when the author's last request has ended.
@@ -49,9 +52,9 @@ impl BatchSender {
     pub fn new(
         writes: &Arc<Writes>,
         author_machine_id: Arc<str>,
-        nonce: Nonce,
+        nonce: AttemptNonce,
         holders: Vec<Arc<PeerRecord>>,
-        batch: Batch,
+        batch: WriteBatch,
     ) -> Self {
         let ballot_ranges = list_ballot_ranges(&batch.ids);
         // The tally extends beyond the batch, so that the cached histories serve writes to nearby addresses.
@@ -89,8 +92,12 @@ impl BatchSender {
         self.relay.is_some()
     }
 
-    pub fn create_request<'a>(&'a self, peer: &'a PeerRecord, role: Role) -> Request<'a> {
-        Request {
+    pub fn create_request<'a>(
+        &'a self,
+        peer: &'a PeerRecord,
+        role: ReceiverRole,
+    ) -> WriteRequestHead<'a> {
+        WriteRequestHead {
             services: &self.writes,
             peer,
             nonce: self.nonce,
@@ -101,7 +108,7 @@ impl BatchSender {
     }
 
     /// Encodes the records at `indices`.
-    pub async fn encode_body(&self, indices: &[usize]) -> Body {
+    pub async fn encode_body(&self, indices: &[usize]) -> EncodedBatch {
         let cell = (self.bodies.lock().entry(indices.to_vec()).or_default()).clone();
         let encode = || self.batch.encode_body(&self.writes, indices);
         cell.get_or_init(encode).await.clone()
@@ -109,7 +116,7 @@ impl BatchSender {
 
     /// Counts the response to a request for the records at `request_indices`. Only peers from the
     /// own look-ups count, so a coordinator cannot invent replicas. Only the author verifies signatures.
-    pub fn count_response(&self, response: Response, request_indices: &[usize]) {
+    pub fn count_response(&self, response: ReceiverResponse, request_indices: &[usize]) {
         for acknowledgement in response.into_acknowledgements() {
             let replica = &acknowledgement.replica;
             let is_known =

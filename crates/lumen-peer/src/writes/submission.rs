@@ -13,9 +13,11 @@ use tokio::time::{Instant, timeout_at};
 
 use super::grouping::OutgoingRecord;
 use super::losses::WITHDRAWN_STATUS;
-use super::queue::{SendQueue, WaiterKey};
+use super::queue::{WaiterKey, WriteQueue};
 use super::timing::{ROUND_TRIP_TIME, SLOW_SAVE_LATENCY, TARGET_SAVE_LATENCY};
-use super::{MAX_SUBMITTED_BYTES, WriteError, WriteResult, WriteStatus, WriteTimeout, Writes};
+use super::{
+    MAX_SUBMITTED_BYTES, PeerWriteResult, PeerWriteStatus, WriteError, WriteTimeout, Writes,
+};
 use crate::ingest::{IngestSource, verify_records};
 
 /// Charged against [`MAX_SUBMITTED_BYTES`] for each request and each record, besides their bytes.
@@ -31,7 +33,7 @@ pub(crate) async fn write_payload(
     payload: Bytes,
     timestamp: Option<Timestamp>,
     timeout: Duration,
-) -> Result<WriteResult, WriteError> {
+) -> Result<PeerWriteResult, WriteError> {
     writes.wait_for_first_neighborhood().await;
     writes.membership.wait_for_network_time().await;
     let timestamp = timestamp.unwrap_or_else(|| writes.allocate_timestamp());
@@ -41,9 +43,9 @@ pub(crate) async fn write_payload(
                 .await?
                 .remove(0),
         ),
-        Err(error) => Ok(WriteResult::new(
+        Err(error) => Ok(PeerWriteResult::new(
             RecordId::from_record_bytes(&payload),
-            WriteStatus::Refused(error),
+            PeerWriteStatus::Refused(error),
         )),
     }
 }
@@ -54,7 +56,7 @@ pub(crate) async fn write_records(
     writes: &Arc<Writes>,
     records: Vec<Bytes>,
     timeout: WriteTimeout,
-) -> Result<Vec<WriteResult>, WriteError> {
+) -> Result<Vec<PeerWriteResult>, WriteError> {
     let saving = Box::pin(save_records(writes, records, timeout));
     writes.ingest.disk.limit_stall(timeout.total, saving).await
 }
@@ -63,7 +65,7 @@ async fn save_records(
     writes: &Arc<Writes>,
     records: Vec<Bytes>,
     timeout: WriteTimeout,
-) -> Result<Vec<WriteResult>, WriteError> {
+) -> Result<Vec<PeerWriteResult>, WriteError> {
     let started_at = Instant::now();
     let record_bytes: usize = records
         .iter()
@@ -103,14 +105,14 @@ async fn save_records(
     drop(append_guard);
     waiters.remove_if(|waiter| ingested[waiter.result_index].is_err());
     (writes.copy_deadlines).add_request(started_at, waiters.list_records());
-    let mut results: Vec<WriteResult> = ingested
+    let mut results: Vec<PeerWriteResult> = ingested
         .into_iter()
         .zip(records)
         .map(|(result, bytes)| match result {
-            Ok(ingested) => WriteResult::new(ingested.record.id(), WriteStatus::Pending),
-            Err(error) => WriteResult::new(
+            Ok(ingested) => PeerWriteResult::new(ingested.record.id(), PeerWriteStatus::Pending),
+            Err(error) => PeerWriteResult::new(
                 RecordId::from_record_bytes(&bytes),
-                WriteStatus::Refused(error),
+                PeerWriteStatus::Refused(error),
             ),
         })
         .collect();
@@ -123,12 +125,13 @@ async fn save_records(
             results[waiter.result_index].set_saved(replicas);
         }
     }
-    for result in (results.iter_mut()).filter(|result| result.status == WriteStatus::Pending) {
+    for result in (results.iter_mut()).filter(|result| result.status == PeerWriteStatus::Pending) {
         if writes.store.is_write_withdrawn(&result.id.prefix()) {
             result.status = WITHDRAWN_STATUS;
         }
     }
-    let pending_results = (results.iter()).filter(|result| result.status == WriteStatus::Pending);
+    let pending_results =
+        (results.iter()).filter(|result| result.status == PeerWriteStatus::Pending);
     let pending_ids = Vec::from_iter(pending_results.map(|result| result.id.prefix()));
     revoke_old_receipts(writes, pending_ids).await?;
     writes.add_pending_replicas(&mut results);
@@ -217,12 +220,12 @@ impl<'a> Waiters<'a> {
     /// While a client waits, its records are retried sooner than the rest of the outbox.
     async fn wait_until_saved(
         &mut self,
-        results: &mut [WriteResult],
+        results: &mut [PeerWriteResult],
         mut load_permit: Option<LoadPermit>,
         is_quorum_overdue: impl Fn() -> bool,
     ) {
         let mut interval = ROUND_TRIP_TIME;
-        let mut enqueue_record: fn(&mut SendQueue, OutgoingRecord) = SendQueue::enqueue_record;
+        let mut enqueue_record: fn(&mut WriteQueue, OutgoingRecord) = WriteQueue::enqueue_record;
         while !self.remaining.is_empty() {
             if self.lack_only_quorum() {
                 if is_quorum_overdue() {
@@ -238,7 +241,7 @@ impl<'a> Waiters<'a> {
                     }
                 }
             });
-            enqueue_record = SendQueue::enqueue_retry;
+            enqueue_record = WriteQueue::enqueue_retry;
             let retry_at = Instant::now() + interval;
             interval = (2 * interval).min(SLOW_SAVE_LATENCY);
             while let Some(waiter) = self.remaining.front_mut()

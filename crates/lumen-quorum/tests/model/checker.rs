@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use lumen_core::{Address, AddressRange};
 use lumen_quorum::{
-    Configuration, History, HistoryMap, KnownHistories, Lineage, Rule, StoreId, Tally,
+    Configuration, HistoryMap, KnownHistories, Lineage, Rule, StoreId, Tally, VoterHistory,
 };
 
 use crate::process::{
@@ -32,7 +32,7 @@ pub struct Checker {
     pub abandoned_records: RecordSet,
 
     /// Every history that a process has had, and that a delayed message can thus contain.
-    pub histories: BTreeSet<(Address, History)>,
+    pub histories: BTreeSet<(Address, VoterHistory)>,
     pub configurations: BTreeMap<Arc<Configuration>, ConfigurationFaults>,
     /// The number of wipes, reverts, clones and losses of unknown records.
     pub fault_count: usize,
@@ -104,7 +104,12 @@ impl Checker {
     }
 
     /// Whether an operation under `history` must find a record that was saved under `lineages`.
-    fn is_required(&self, record: usize, lineages: &BTreeSet<Lineage>, history: &History) -> bool {
+    fn is_required(
+        &self,
+        record: usize,
+        lineages: &BTreeSet<Lineage>,
+        history: &VoterHistory,
+    ) -> bool {
         // A founder's old image can begin a second lineage. By itself, it confirms no absence.
         let has_founder_fault =
             (self.founder_store_id).is_some_and(|it| self.latest_faults.contains_key(&it));
@@ -173,7 +178,7 @@ impl Checker {
     }
 }
 
-fn run_stale_read(processes: &[&Process], address: Address, history: &History) -> Tally {
+fn run_stale_read(processes: &[&Process], address: Address, history: &VoterHistory) -> Tally {
     let ranges = [AddressRange::new(address, 1)];
     let histories = HistoryMap::from_iter([(ranges[0], history.clone())]);
     let mut tally = Tally::from_histories(Rule::Read, histories.clone());
@@ -193,7 +198,7 @@ fn run_stale_read(processes: &[&Process], address: Address, history: &History) -
 }
 
 /// For example `L1(2:[0, 1, 2] 3:[1, 2, 4]?)`: lineage, epochs, peer indices, and `?` for a proposal.
-pub fn format_history(history: &History) -> String {
+pub fn format_history(history: &VoterHistory) -> String {
     let branches = history.branches().iter().map(|(lineage, branch)| {
         let configurations = branch.iter_configurations().map(|it| {
             let peer_indices = Vec::from_iter(it.voters().iter().map(|voter| voter.peer_id.0[0]));

@@ -1,7 +1,7 @@
 //! Liveness: once the faults stop, one process installs new voters, and writes and reads succeed.
 
 use lumen_core::Address;
-use lumen_quorum::{Configuration, History, Incarnation, MAX_VOTER_COUNT, Tally};
+use lumen_quorum::{Configuration, Incarnation, MAX_VOTER_COUNT, Tally, VoterHistory};
 
 use crate::checker::{Verdict, format_history};
 use crate::operation::{OperationKind, Phase};
@@ -65,11 +65,11 @@ impl World {
     fn may_lack_quorum(&self, address: Address) -> bool {
         let ledgers = self.processes.iter().map(|it| it.state.ledger());
         let known = ledgers.flat_map(|it| [it.histories(), it.dormant_histories()]);
-        let known = known.fold(History::default(), |all, it| {
+        let known = known.fold(VoterHistory::default(), |all, it| {
             all.merge_with(it.get(address))
         });
         let all = self.checker.histories.iter().filter(|it| it.0 == address);
-        let all = all.fold(History::default(), |all, it| all.merge_with(&it.1));
+        let all = all.fold(VoterHistory::default(), |all, it| all.merge_with(&it.1));
         !all.iter_installed().eq(known.iter_installed())
             || known.branches().values().any(|it| it.installed.is_none())
             || (known.iter_configurations())

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use lumen_core::AddressRange;
-use lumen_quorum::{Configuration, History, HistoryMap, Ledger, Lineage, Voter};
+use lumen_quorum::{Configuration, HistoryMap, Ledger, Lineage, Voter, VoterHistory};
 
 use crate::checker::{Checker, Verdict};
 use crate::operation::{Operation, OperationKind};
@@ -106,7 +106,7 @@ impl World {
         } else {
             checker.founder_store_id = Some(0);
         }
-        let history = History::from_installed(lineage, configuration);
+        let history = VoterHistory::from_installed(lineage, configuration);
         let histories = HistoryMap::from_iter([(WHOLE_RANGE, history)]);
         let start_process = |index: usize| {
             let disk = Disk::new(Ledger::new(get_peer_id(index), index as u64));

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use lumen_core::{AddressRange, PeerId};
 use lumen_quorum::{
-    Ballot, Configuration, Epoch, History, HistoryMap, KnownHistories, Ledger, Lineage, Voter,
+    Ballot, Configuration, Epoch, HistoryMap, KnownHistories, Ledger, Lineage, Voter, VoterHistory,
     VoterState,
 };
 
@@ -30,21 +30,21 @@ fn create_configuration(epoch: Epoch, indices: impl IntoIterator<Item = u8>) -> 
     Configuration::new(epoch, indices.into_iter().map(create_voter).collect())
 }
 
-fn create_history(epoch: Epoch, indices: impl IntoIterator<Item = u8>) -> History {
-    History::from_installed(LINEAGE, create_configuration(epoch, indices))
+fn create_history(epoch: Epoch, indices: impl IntoIterator<Item = u8>) -> VoterHistory {
+    VoterHistory::from_installed(LINEAGE, create_configuration(epoch, indices))
 }
 
 /// The first history of a recovery that replaces [`LINEAGE`].
-fn create_recovery(configuration: &Arc<Configuration>, id: u64) -> History {
-    History::from_recovery(Lineage { id, ..LINEAGE }, configuration)
+fn create_recovery(configuration: &Arc<Configuration>, id: u64) -> VoterHistory {
+    VoterHistory::from_recovery(Lineage { id, ..LINEAGE }, configuration)
 }
 
-fn create_map(history: &History) -> HistoryMap {
+fn create_map(history: &VoterHistory) -> HistoryMap {
     HistoryMap::from_iter([(RANGE, history.clone())])
 }
 
 /// The voter with `index`, which holds [`RANGE`] and has stored `history` for it.
-fn create_state(index: u8, history: &History) -> VoterState {
+fn create_state(index: u8, history: &VoterHistory) -> VoterState {
     let voter = create_voter(index);
     let mut state = VoterState::new(
         Ledger::new(voter.peer_id, voter.store_id),

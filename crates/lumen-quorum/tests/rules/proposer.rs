@@ -1,6 +1,6 @@
 //! The rules that keep proposals from blocking a range.
 
-use lumen_quorum::{History, KnownHistories, Probe};
+use lumen_quorum::{KnownHistories, Probe, VoterHistory};
 
 use crate::encoding::decode_copy;
 use crate::{RANGE, create_configuration, create_history, create_map, create_state, create_voter};
@@ -62,7 +62,7 @@ fn failed_recoveries_leave_a_ledger_that_can_be_decoded() {
 
 #[test]
 fn failed_attempts_leave_a_history_that_can_be_decoded() {
-    let add_proposal = |history: History, epoch: u64| {
+    let add_proposal = |history: VoterHistory, epoch: u64| {
         history.add_proposal(&create_configuration(epoch, [0, 1, 3 + epoch as u8 % 2]), 0)
     };
     let histories = create_map(&(2..400).fold(create_history(1, 0..3), add_proposal));

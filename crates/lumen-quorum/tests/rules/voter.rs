@@ -1,13 +1,13 @@
 //! The rules of a voter that affect only the time to progress, or the size of its ledger.
 
 use lumen_core::{AddressRange, IdPrefix};
-use lumen_quorum::{History, Lineage, Rule, Tally};
+use lumen_quorum::{Lineage, Rule, Tally, VoterHistory};
 
 use crate::{LINEAGE, RANGE, create_configuration, create_history, create_map, create_state};
 
 #[test]
 fn a_peer_follows_a_history_that_names_it_outside_its_held_range() {
-    let mut state = create_state(0, &History::default());
+    let mut state = create_state(0, &VoterHistory::default());
     assert!(state.try_set_held_range(AddressRange::EMPTY));
     assert!(!state.merge_histories(&create_map(&create_history(1, 1..4))));
     state.merge_histories(&create_map(&create_history(2, 0..3)));
@@ -80,7 +80,8 @@ fn a_dormant_proposal_is_sent_only_to_holders_that_have_its_lineage() {
     let blocked = history.add_proposal(&create_configuration(2, 4..7), 0);
     let mut state = create_state(0, &blocked.merge_with(&recovery));
     state.set_dormant(RANGE, LINEAGE, true);
-    let list_updates = |stamp: &History| state.ledger().list_updates(&[RANGE], &create_map(stamp));
+    let list_updates =
+        |stamp: &VoterHistory| state.ledger().list_updates(&[RANGE], &create_map(stamp));
     assert_eq!(
         list_updates(&history.merge_with(&recovery)),
         create_map(&blocked.merge_with(&recovery))
@@ -94,11 +95,14 @@ fn an_upgrade_supersedes_a_failed_try_but_no_other_origin() {
         id,
         origin_id: id + 1,
     });
-    let live = History::from_installed(own, create_configuration(1, [0]));
+    let live = VoterHistory::from_installed(own, create_configuration(1, [0]));
     let configuration = create_configuration(2, 1..4);
     for (history, is_superseded) in [
-        (History::from_recovery(other, &configuration), true),
-        (History::from_installed(other, configuration.clone()), false),
+        (VoterHistory::from_recovery(other, &configuration), true),
+        (
+            VoterHistory::from_installed(other, configuration.clone()),
+            false,
+        ),
     ] {
         let mut state = create_state(0, &live.merge_with(&history));
         let mut probe = Tally::new(Rule::Probe, &[RANGE], Default::default());

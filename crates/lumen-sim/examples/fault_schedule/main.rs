@@ -10,7 +10,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use lumen_core::{ChunkState, RecordId};
 use lumen_peer::reads::ReadError;
-use lumen_peer::writes::WriteStatus;
+use lumen_peer::writes::PeerWriteStatus;
 use lumen_sim::{
     Direction, HostKind, LinkProfile, SimulatedPeer, Simulation, TRAFFIC_CLASS_NAMES,
     WRITE_TIMEOUT, run_simulation,
@@ -178,7 +178,9 @@ impl Run {
         let records = vec![self.simulation.create_records(1, 300)[0].bytes().clone()];
         let write = peer.call_peer(async |peer| peer.write_records(records, WRITE_TIMEOUT).await);
         let results = write.await.and_then(Result::ok).unwrap_or_default();
-        let saved = results.iter().find(|it| it.status == WriteStatus::Saved);
+        let saved = results
+            .iter()
+            .find(|it| it.status == PeerWriteStatus::Saved);
         self.write_counts.borrow_mut()[usize::from(saved.is_none())] += 1;
         self.saved_ids.borrow_mut().extend(saved.map(|it| it.id));
     }

@@ -15,7 +15,7 @@ const MAX_VOTER_MACHINE_COUNT: usize = 9;
 
 /// What the miss of a record means.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Verdict {
+pub(super) enum AbsenceVerdict {
     /// The record was not saved before the request started.
     Correct,
     /// The test has left the fault model at the record's address.
@@ -29,20 +29,20 @@ pub(super) fn judge_miss(
     id: &RecordId,
     interval: Interval,
     report: &mut Report,
-) -> Verdict {
+) -> AbsenceVerdict {
     let is_saved = |record: &&RecordTimeline| {
         (record.save.as_ref()).is_some_and(|it| it.time < interval.start)
     };
     match timeline.records.get(id).filter(is_saved) {
-        None => Verdict::Correct,
+        None => AbsenceVerdict::Correct,
         Some(record)
             if is_abandoned(timeline, id, record, interval.end)
                 || is_revert_bound_exceeded(timeline, id.address(), interval.end) =>
         {
             report.unjudged_miss_count += 1;
-            Verdict::OutsideFaultModel
+            AbsenceVerdict::OutsideFaultModel
         }
-        Some(_) => Verdict::Wrong,
+        Some(_) => AbsenceVerdict::Wrong,
     }
 }
 
@@ -52,13 +52,15 @@ pub(super) fn judge_misses<'a>(
     ids: impl Iterator<Item = &'a RecordId>,
     interval: Interval,
     report: &mut Report,
-) -> Option<(Verdict, &'a RecordId)> {
+) -> Option<(AbsenceVerdict, &'a RecordId)> {
     let mut unjudged_miss = None;
     for id in ids {
         match judge_miss(timeline, id, interval, report) {
-            Verdict::Correct => {}
-            Verdict::OutsideFaultModel => unjudged_miss = Some((Verdict::OutsideFaultModel, id)),
-            Verdict::Wrong => return Some((Verdict::Wrong, id)),
+            AbsenceVerdict::Correct => {}
+            AbsenceVerdict::OutsideFaultModel => {
+                unjudged_miss = Some((AbsenceVerdict::OutsideFaultModel, id))
+            }
+            AbsenceVerdict::Wrong => return Some((AbsenceVerdict::Wrong, id)),
         }
     }
     unjudged_miss

@@ -2,7 +2,7 @@
 
 use lumen_core::Timestamp;
 
-use super::absence::{Verdict, judge_misses};
+use super::absence::{AbsenceVerdict, judge_misses};
 use super::timeline::{INDEX_SAMPLING_INTERVAL, Interval, Timeline, iter_items_in_range};
 use super::{Observation, Property, Report};
 
@@ -24,9 +24,9 @@ pub(super) fn check_catch_ups(timeline: &Timeline, report: &mut Report) {
             .filter(|id| !stored_ids.contains(&id.prefix()));
         let interval = Interval::new(*started_at, event.time);
         let miss = judge_misses(timeline, missing_ids, interval, report);
-        let is_judged = !matches!(miss, Some((Verdict::OutsideFaultModel, _)));
+        let is_judged = !matches!(miss, Some((AbsenceVerdict::OutsideFaultModel, _)));
         report.add_case(Property::CatchUp, *peer_id, is_judged);
-        if let Some((Verdict::Wrong, id)) = miss {
+        if let Some((AbsenceVerdict::Wrong, id)) = miss {
             let message = format!("peer {peer_id:?} completed {range:?} without record {id:?}");
             report.add_violation(Property::CatchUp, event.time, message);
         }

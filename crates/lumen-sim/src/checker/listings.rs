@@ -4,7 +4,7 @@
 
 use lumen_core::RecordId;
 
-use super::absence::{Verdict, judge_misses};
+use super::absence::{AbsenceVerdict, judge_misses};
 use super::retractions::read_target;
 use super::timeline::{Interval, RecordTimeline, Timeline};
 use super::{ListingScope, Observation, Property, Report};
@@ -33,11 +33,11 @@ pub(super) fn check_listings(timeline: &Timeline, report: &mut Report) {
             .map(|(id, ..)| id);
         let interval = Interval::new(*started_at, event.time);
         let miss = judge_misses(timeline, omitted_ids, interval, report);
-        let is_judged =
-            uncovered_ranges.is_empty() && !matches!(miss, Some((Verdict::OutsideFaultModel, _)));
+        let is_judged = uncovered_ranges.is_empty()
+            && !matches!(miss, Some((AbsenceVerdict::OutsideFaultModel, _)));
         report.add_case(Property::Listing, *peer_id, is_judged);
         let description = describe_invalid_ids(timeline, scope, ids).or(match miss {
-            Some((Verdict::Wrong, id)) => Some(format!("omits saved record {id:?}")),
+            Some((AbsenceVerdict::Wrong, id)) => Some(format!("omits saved record {id:?}")),
             _ => None,
         });
         if let Some(description) = description {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use lumen_core::{RecordId, VerifiedRecord};
 
-use super::absence::{Verdict, judge_miss};
+use super::absence::{AbsenceVerdict, judge_miss};
 use super::timeline::{Interval, Timeline};
 use super::{Observation, Property, ReadOutcome, Report};
 
@@ -35,9 +35,9 @@ pub(super) fn check_reads(timeline: &Timeline, report: &mut Report) {
                 report.not_found_read_count += 1;
                 let interval = Interval::new(*started_at, event.time);
                 match judge_miss(timeline, id, interval, report) {
-                    Verdict::Correct => {}
-                    Verdict::OutsideFaultModel => is_judged = false,
-                    Verdict::Wrong => {
+                    AbsenceVerdict::Correct => {}
+                    AbsenceVerdict::OutsideFaultModel => is_judged = false,
+                    AbsenceVerdict::Wrong => {
                         let message =
                             format!("peer {peer_id:?} reported not_found for saved record {id:?}");
                         report.add_violation(Property::Integrity, event.time, message);

@@ -46,7 +46,7 @@ impl std::iter::Sum for FailureRate {
 }
 
 /// A request under churn alone, after the deadline of the last fault.
-struct Request {
+struct RecoveryRequestSample {
     peer_id: PeerId,
     interval: Interval,
     /// Where it was not saved, `unavailable` or uncovered.
@@ -81,7 +81,7 @@ pub(super) fn check_misses(timeline: &Timeline, report: &mut Report) {
         if timeline.find_recovery_deadline(interval).is_some()
             && timeline.get_peer(peer_id).is_online_throughout(interval)
         {
-            requests.push(Request {
+            requests.push(RecoveryRequestSample {
                 peer_id: *peer_id,
                 interval,
                 failed_ranges,
@@ -97,7 +97,7 @@ pub(super) fn check_writes(timeline: &Timeline, report: &mut Report) {
     let writes = get_admissible_writes(timeline)
         .filter(|write| timeline.find_recovery_deadline(write.interval).is_some())
         .filter(|write| is_author_usable(timeline, write))
-        .map(|write| Request {
+        .map(|write| RecoveryRequestSample {
             peer_id: write.author_id,
             interval: write.interval,
             failed_ranges: match write.outcome {
@@ -113,7 +113,7 @@ pub(super) fn check_writes(timeline: &Timeline, report: &mut Report) {
 fn check_requests(
     timeline: &Timeline,
     description: &str,
-    requests: &[Request],
+    requests: &[RecoveryRequestSample],
     report: &mut Report,
 ) -> FailureRate {
     let failures = Vec::from_iter(

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lumen_core::{IdPrefix, PeerId, RecordId, Timestamp, VerifiedRecord};
 
-use super::absence::{Verdict, judge_misses};
+use super::absence::{AbsenceVerdict, judge_misses};
 use super::timeline::{Interval, Timeline};
 use super::{
     CONVERGENCE_DEADLINE, Event, Observation, Property, ReadOutcome, Report, WriteOutcome,
@@ -284,7 +284,7 @@ fn describe_wrong_read(
         interval,
         report,
     ) {
-        Some((Verdict::Wrong, missed_id)) => Some(format!(
+        Some((AbsenceVerdict::Wrong, missed_id)) => Some(format!(
             "missed saved record {missed_id:?} in a read of {id:?}"
         )),
         _ => None,

@@ -243,13 +243,13 @@ pub(super) fn iter_items_in_range<T>(
     })
 }
 
-pub(super) struct Partition<'a> {
+pub(super) struct PartitionInterval<'a> {
     /// From the start until the heal.
     pub interval: Interval,
     machines: &'a BTreeSet<MachineName>,
 }
 
-impl Partition<'_> {
+impl PartitionInterval<'_> {
     pub fn separates(&self, first: &PeerTimeline, second: &PeerTimeline) -> bool {
         self.machines.contains(first.machine) != self.machines.contains(second.machine)
     }
@@ -301,7 +301,7 @@ pub(super) struct Timeline<'a> {
     indexed_copies: BTreeMap<IdPrefix, Vec<(PeerId, Interval)>>,
     /// Whether each machine is behind NAT.
     nat_states: BTreeMap<&'a str, Series<bool>>,
-    partitions: Vec<Partition<'a>>,
+    partitions: Vec<PartitionInterval<'a>>,
     unknown_peer: PeerTimeline<'a>,
     /// The peers whose slice ever overlapped each address bucket.
     holders_by_bucket: BTreeMap<Address, Vec<PeerId>>,
@@ -465,7 +465,10 @@ impl<'a> Timeline<'a> {
         count_distinct_machines(peers.map(|(_, peer)| peer))
     }
 
-    pub fn get_partitions(&self, interval: Interval) -> impl Iterator<Item = &Partition<'a>> {
+    pub fn get_partitions(
+        &self,
+        interval: Interval,
+    ) -> impl Iterator<Item = &PartitionInterval<'a>> {
         self.partitions
             .iter()
             .filter(move |partition| partition.interval.overlaps(interval))
@@ -562,12 +565,12 @@ impl<'a> Timeline<'a> {
                 .get_peer_mut(peer_id)
                 .inventories
                 .push((time, inventory)),
-            Observation::Partitioned { machines } => self.partitions.push(Partition {
+            Observation::Partitioned { machines } => self.partitions.push(PartitionInterval {
                 interval: Interval::from_start(time),
                 machines,
             }),
             Observation::Healed => {
-                for Partition { interval, .. } in &mut self.partitions {
+                for PartitionInterval { interval, .. } in &mut self.partitions {
                     interval.end = interval.end.min(time);
                 }
             }

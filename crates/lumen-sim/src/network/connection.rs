@@ -7,18 +7,18 @@ use async_trait::async_trait;
 use lumen_core::PeerId;
 use lumen_net::{ByteStream, Connection, NetError, Traffic};
 
-use super::link::{Link, Side};
+use super::link::{LinkSide, SimulatedLink};
 use super::stream::{StreamId, create_stream_halves};
 
 /// The connection closes when this handle and all of its streams are dropped.
 pub(super) struct SimulatedConnection {
-    pub link: Arc<Link>,
-    pub side: Side,
+    pub link: Arc<SimulatedLink>,
+    pub side: LinkSide,
     this: Weak<Self>,
 }
 
 impl SimulatedConnection {
-    pub fn create(link: Arc<Link>, side: Side) -> Arc<dyn Connection> {
+    pub fn create(link: Arc<SimulatedLink>, side: LinkSide) -> Arc<dyn Connection> {
         Arc::<Self>::new_cyclic(|this| Self {
             link,
             side,
@@ -26,7 +26,7 @@ impl SimulatedConnection {
         })
     }
 
-    fn create_stream(&self, opener: Side, index: u64) -> ByteStream {
+    fn create_stream(&self, opener: LinkSide, index: u64) -> ByteStream {
         let connection = self.this.upgrade().expect("the caller holds a reference");
         create_stream_halves(connection, StreamId { opener, index })
     }

@@ -14,17 +14,17 @@ use rand::RngExt;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
-use super::link::{Link, Side};
+use super::link::{LinkSide, SimulatedLink};
 use super::nat::Nat;
 use super::processor::Processor;
-use super::shard::Shard;
+use super::shard::NetworkShard;
 use super::tcp::TcpConnection;
 use super::{LOOPBACK_LATENCY, MachineIndex, SimulatedNetwork};
 use crate::executor::RunState;
 
 pub(crate) struct Endpoint {
     pub(super) network: Arc<SimulatedNetwork>,
-    pub(super) shard: Arc<Shard>,
+    pub(super) shard: Arc<NetworkShard>,
     pub(super) machine: MachineIndex,
     pub(super) peer_id: PeerId,
     pub(super) state: Mutex<EndpointState>,
@@ -48,7 +48,7 @@ pub(super) struct EndpointState {
     pub run_state: RunState,
     /// The router of a paused peer runs no timers, and neither sends nor receives.
     pub is_paused: bool,
-    pub incoming_links: VecDeque<Arc<Link>>,
+    pub incoming_links: VecDeque<Arc<SimulatedLink>>,
     pub incoming_datagrams: VecDeque<Datagram>,
     /// The IDs and traffic classes of the latest exchanges, newest first.
     pub recent_exchanges: VecDeque<([u8; 8], usize)>,
@@ -56,7 +56,7 @@ pub(super) struct EndpointState {
     pub upload_free_at: Instant,
     pub download_free_at: Instant,
     /// The links whose side at this endpoint is open, by link ID.
-    links: BTreeMap<u64, (Weak<Link>, Side)>,
+    links: BTreeMap<u64, (Weak<SimulatedLink>, LinkSide)>,
 }
 
 impl EndpointState {
@@ -64,11 +64,11 @@ impl EndpointState {
         self.run_state == RunState::Running && !self.is_paused
     }
 
-    pub fn insert_link(&mut self, link: &Arc<Link>, side: Side) {
+    pub fn insert_link(&mut self, link: &Arc<SimulatedLink>, side: LinkSide) {
         self.links.insert(link.id, (Arc::downgrade(link), side));
     }
 
-    pub fn remove_link(&mut self, link: &Link) {
+    pub fn remove_link(&mut self, link: &SimulatedLink) {
         self.links.remove(&link.id);
     }
 }
@@ -177,7 +177,7 @@ impl Endpoint {
         self.state.lock().run_state == RunState::Running
     }
 
-    pub(super) fn find_link(&self, link_id: u64) -> Option<(Arc<Link>, Side)> {
+    pub(super) fn find_link(&self, link_id: u64) -> Option<(Arc<SimulatedLink>, LinkSide)> {
         let (link, side) = self.state.lock().links.get(&link_id)?.clone();
         Some((link.upgrade()?, side))
     }
@@ -192,7 +192,7 @@ impl Endpoint {
             .sum()
     }
 
-    pub(super) fn get_links(&self) -> Vec<(Arc<Link>, Side)> {
+    pub(super) fn get_links(&self) -> Vec<(Arc<SimulatedLink>, LinkSide)> {
         let state = self.state.lock();
         state
             .links

@@ -16,9 +16,9 @@ use super::stream::{StreamFrame, StreamId, StreamState};
 use super::{IDLE_TIMEOUT, PACKET_BYTES, SimulatedNetwork};
 
 /// [`CLIENT`] or [`SERVER`]. The other side is `1 - side`.
-pub(super) type Side = usize;
-pub(super) const CLIENT: Side = 0;
-pub(super) const SERVER: Side = 1;
+pub(super) type LinkSide = usize;
+pub(super) const CLIENT: LinkSide = 0;
+pub(super) const SERVER: LinkSide = 1;
 
 /// Half of the 5 kB that a dial and its first request cost on real sockets. The first packet is real.
 const HANDSHAKE_BYTES_PER_SIDE: u64 = 2_500;
@@ -29,7 +29,7 @@ const ACK_PACKET_BYTES: u64 = 35;
 /// fair scheduling between streams.
 const MAX_UNQUEUED_FRAME_BYTES: u64 = 4 * PACKET_BYTES;
 
-pub(super) enum Frame {
+pub(super) enum LinkFrame {
     HandshakeDone,
     Stream(StreamId, StreamFrame),
     Close,
@@ -37,44 +37,44 @@ pub(super) enum Frame {
 
 pub(super) enum LinkEvent {
     Arrival {
-        receiver: Side,
+        receiver: LinkSide,
         departed_at: Instant,
         /// The datagrams that the receiving machine has yet to enqueue; `None` after its queue.
         datagram_count: Option<u64>,
-        frame: Frame,
+        frame: LinkFrame,
     },
     Retransmission {
-        receiver: Side,
+        receiver: LinkSide,
     },
     KeepAlive {
-        side: Side,
+        side: LinkSide,
     },
     Probe {
-        side: Side,
+        side: LinkSide,
         interval: Duration,
     },
     IdleTimeout {
-        side: Side,
+        side: LinkSide,
     },
 }
 
-pub(super) struct Link {
+pub(super) struct SimulatedLink {
     pub id: u64,
     pub endpoints: [Arc<Endpoint>; 2],
-    pub state: Mutex<LinkState>,
+    pub state: Mutex<SimulatedLinkState>,
     pub accept_notifies: [Notify; 2],
 }
 
 #[derive(Default)]
-pub(super) struct LinkState {
+pub(super) struct SimulatedLinkState {
     pub sides: [SideState; 2],
     pub streams: BTreeMap<StreamId, Box<StreamState>>,
     pub has_carried_stream: bool,
 }
 
-impl LinkState {
+impl SimulatedLinkState {
     /// A connection's traffic counts both hops of a forwarded packet.
-    fn count_connection_bytes(&mut self, sender: Side, byte_count: u64) {
+    fn count_connection_bytes(&mut self, sender: LinkSide, byte_count: u64) {
         let receiver = &mut self.sides[1 - sender];
         let byte_count = byte_count * (1 + u64::from(receiver.forwarder.is_some()));
         if !receiver.is_blocked {
@@ -107,7 +107,7 @@ pub(super) struct SideState {
     /// Since when this side receives no keep-alives.
     silent_since: Option<Instant>,
     /// Frames that wait for a retransmission toward this side.
-    lost_frames: Vec<Frame>,
+    lost_frames: Vec<LinkFrame>,
     /// When the latest packet leaves the machine's queue. Until then, further frames can share it.
     last_sent_at: Option<Instant>,
     last_packet_bytes: u64,
@@ -127,7 +127,7 @@ impl SideState {
     }
 }
 
-impl Link {
+impl SimulatedLink {
     /// Creates the link at the moment when the client completes the handshake.
     pub fn establish(endpoints: [Arc<Endpoint>; 2]) -> Arc<Self> {
         let network = endpoints[CLIENT].network.clone();
@@ -151,7 +151,7 @@ impl Link {
                 link.count_bytes(state, side, HANDSHAKE_BYTES_PER_SIDE - PACKET_BYTES);
                 state.count_connection_bytes(side, PACKET_BYTES);
             }
-            link.send_frame(state, CLIENT, Frame::HandshakeDone, None);
+            link.send_frame(state, CLIENT, LinkFrame::HandshakeDone, None);
         }
         // Another thread may have killed the server since the handshake.
         link.refresh_reachability();
@@ -161,9 +161,9 @@ impl Link {
     /// Schedules the arrival of `frame`, not before `earliest_arrival`, and returns its time.
     pub fn send_frame(
         self: &Arc<Self>,
-        state: &mut LinkState,
-        sender: Side,
-        frame: Frame,
+        state: &mut SimulatedLinkState,
+        sender: LinkSide,
+        frame: LinkFrame,
         earliest_arrival: Option<Instant>,
     ) -> Instant {
         let (now, receiver) = (Instant::now(), 1 - sender);
@@ -174,7 +174,7 @@ impl Link {
         self.refresh_side(state, receiver);
         self.send_active_ping(state, sender);
         let payload_bytes = match &frame {
-            Frame::Stream(stream_id, StreamFrame::Data(data)) => {
+            LinkFrame::Stream(stream_id, StreamFrame::Data(data)) => {
                 self.trace_payload(*stream_id, data.len() as u64);
                 data.len() as u64
             }
@@ -219,7 +219,7 @@ impl Link {
     }
 
     /// A frame arrives as a whole, so on a slow link it must be small: real packets leave no pause.
-    pub fn get_max_frame_bytes(&self, sender: Side) -> usize {
+    pub fn get_max_frame_bytes(&self, sender: LinkSide) -> usize {
         let [uplink, downlink] = [sender, 1 - sender].map(|side| {
             let endpoint = &self.endpoints[side];
             endpoint.network.get_link_profile(endpoint.machine)
@@ -262,7 +262,7 @@ impl Link {
         match event {
             LinkEvent::Arrival {
                 receiver,
-                frame: Frame::Close,
+                frame: LinkFrame::Close,
                 ..
             } => {
                 if !state.sides[receiver].is_blocked {
@@ -310,15 +310,15 @@ impl Link {
     }
 
     /// Closes `side` and sends one close frame, which is not retransmitted.
-    pub fn close(self: &Arc<Self>, side: Side) {
+    pub fn close(self: &Arc<Self>, side: LinkSide) {
         let state = &mut *self.state.lock();
         if state.sides[side].closed_at.is_none() {
-            self.send_frame(state, side, Frame::Close, None);
+            self.send_frame(state, side, LinkFrame::Close, None);
             self.close_side(state, side);
         }
     }
 
-    pub fn close_silently(self: &Arc<Self>, side: Side) {
+    pub fn close_silently(self: &Arc<Self>, side: LinkSide) {
         self.close_side(&mut self.state.lock(), side);
     }
 
@@ -359,7 +359,7 @@ impl Link {
         }
     }
 
-    fn count_bytes(&self, state: &mut LinkState, sender: Side, byte_count: u64) {
+    fn count_bytes(&self, state: &mut SimulatedLinkState, sender: LinkSide, byte_count: u64) {
         state.count_connection_bytes(sender, byte_count);
         self.endpoints[sender].state.lock().traffic.bytes_sent += byte_count;
         if !state.sides[1 - sender].is_blocked {
@@ -371,18 +371,23 @@ impl Link {
         }
     }
 
-    fn deliver_frame(self: &Arc<Self>, state: &mut LinkState, receiver: Side, frame: Frame) {
+    fn deliver_frame(
+        self: &Arc<Self>,
+        state: &mut SimulatedLinkState,
+        receiver: LinkSide,
+        frame: LinkFrame,
+    ) {
         let side = &mut state.sides[receiver];
         if side.closed_at.is_some() {
             return;
         }
         match frame {
-            Frame::HandshakeDone => {
+            LinkFrame::HandshakeDone => {
                 let endpoint = &self.endpoints[receiver];
                 endpoint.state.lock().incoming_links.push_back(self.clone());
                 endpoint.accept_notify.notify_waiters();
             }
-            Frame::Stream(stream_id, frame) => {
+            LinkFrame::Stream(stream_id, frame) => {
                 if stream_id.opener != receiver && stream_id.index >= side.announced_stream_count {
                     side.announced_stream_count = stream_id.index + 1;
                     self.accept_notifies[receiver].notify_waiters();
@@ -391,11 +396,11 @@ impl Link {
                     stream.handle_frame(receiver, frame);
                 }
             }
-            Frame::Close => self.close_side(state, receiver),
+            LinkFrame::Close => self.close_side(state, receiver),
         }
     }
 
-    fn close_side(self: &Arc<Self>, state: &mut LinkState, side: Side) {
+    fn close_side(self: &Arc<Self>, state: &mut SimulatedLinkState, side: LinkSide) {
         if state.sides[side].closed_at.is_some() {
             return;
         }
@@ -410,7 +415,7 @@ impl Link {
     }
 
     /// Looks up the path toward `receiver`, and starts or cancels its idle timer.
-    pub fn refresh_side(self: &Arc<Self>, state: &mut LinkState, receiver: Side) {
+    pub fn refresh_side(self: &Arc<Self>, state: &mut SimulatedLinkState, receiver: LinkSide) {
         if state.sides[receiver].closed_at.is_some() {
             return;
         }

@@ -1,24 +1,24 @@
 //! The datagrams that the frames of a link cost.
 
-use super::link::{Frame, Link, LinkState, Side};
+use super::link::{LinkFrame, LinkSide, SimulatedLink, SimulatedLinkState};
 use super::processor::TRANSPORT_CLASS;
 use super::stream::StreamFrame;
 
 /// The datagrams of a handshake, besides the one in each direction that the routers carry.
 const HANDSHAKE_COMPLETION_DATAGRAM_COUNT: u64 = 4;
 
-impl Link {
+impl SimulatedLink {
     /// Counts and returns the datagrams of `frame` in both directions.
     pub fn count_datagrams(
         &self,
-        state: &mut LinkState,
-        sender: Side,
-        frame: &Frame,
+        state: &mut SimulatedLinkState,
+        sender: LinkSide,
+        frame: &LinkFrame,
         packet_count: u64,
     ) -> u64 {
         let counts = &mut self.endpoints[sender].shard.message_counts.lock();
         let mut class = TRANSPORT_CLASS;
-        if let Frame::Stream(stream_id, frame) = frame
+        if let LinkFrame::Stream(stream_id, frame) = frame
             && let Some(stream) = state.streams.get_mut(stream_id)
         {
             if let (None, StreamFrame::Data(header)) = (stream.traffic_class, frame) {
@@ -31,7 +31,7 @@ impl Link {
                 u64::from(!std::mem::replace(&mut state.has_carried_stream, true));
         }
         let transport_count = match frame {
-            Frame::HandshakeDone => HANDSHAKE_COMPLETION_DATAGRAM_COUNT,
+            LinkFrame::HandshakeDone => HANDSHAKE_COMPLETION_DATAGRAM_COUNT,
             _ => 0,
         };
         let datagram_count = packet_count + packet_count.div_ceil(2);

@@ -38,7 +38,7 @@ use parking_lot::Mutex;
 use processor::Processor;
 pub use processor::{MessageCounts, TRAFFIC_CLASS_NAMES};
 use rand::RngExt;
-use shard::Shard;
+use shard::NetworkShard;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 pub(crate) use transport::SimulatedTransport;
@@ -108,8 +108,8 @@ pub enum Direction {
 /// The machines, paths and frames in flight of one simulation.
 pub struct SimulatedNetwork {
     /// Every frame reads it, from any thread.
-    state: ShardedLock<NetworkState>,
-    shards: Vec<Arc<Shard>>,
+    state: ShardedLock<SimulatedNetworkState>,
+    shards: Vec<Arc<NetworkShard>>,
     handshake_count: AtomicU64,
     /// Set by the first call of [`Self::take_packet_kinds`].
     packet_kinds: OnceLock<Mutex<PacketKinds>>,
@@ -119,7 +119,7 @@ pub struct SimulatedNetwork {
 type StreamBytes = BTreeMap<(u64, stream::StreamId), u64>;
 
 #[derive(Default)]
-struct NetworkState {
+struct SimulatedNetworkState {
     /// By public address.
     endpoints: BTreeMap<IpAddr, Weak<Endpoint>>,
     host_kinds: BTreeMap<MachineIndex, HostKind>,
@@ -143,7 +143,7 @@ impl SimulatedNetwork {
         Arc::new(Self {
             state: ShardedLock::default(),
             shards: Vec::from_iter(
-                shards.map(|(runtime, index)| Shard::start(runtime, seed ^ index)),
+                shards.map(|(runtime, index)| NetworkShard::start(runtime, seed ^ index)),
             ),
             handshake_count: AtomicU64::new(0),
             packet_kinds: OnceLock::new(),
@@ -160,15 +160,15 @@ impl SimulatedNetwork {
         self.shards.len() > 1
     }
 
-    fn get_shard(&self, machine: MachineIndex) -> &Arc<Shard> {
+    fn get_shard(&self, machine: MachineIndex) -> &Arc<NetworkShard> {
         &self.shards[machine % self.shards.len()]
     }
 
-    fn read_state(&self) -> ShardedLockReadGuard<'_, NetworkState> {
+    fn read_state(&self) -> ShardedLockReadGuard<'_, SimulatedNetworkState> {
         self.state.read().expect("no writer has panicked")
     }
 
-    fn write_state(&self) -> ShardedLockWriteGuard<'_, NetworkState> {
+    fn write_state(&self) -> ShardedLockWriteGuard<'_, SimulatedNetworkState> {
         self.state.write().expect("no writer has panicked")
     }
 

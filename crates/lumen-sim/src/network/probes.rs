@@ -7,21 +7,21 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::MAX_ACK_DELAY;
-use super::link::{Link, LinkEvent, LinkState, Side};
+use super::link::{LinkEvent, LinkSide, SimulatedLink, SimulatedLinkState};
 use super::routing::QuicPacket;
 
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
 /// While a side sends frames, one ping in this time stands for their packets.
 const ACTIVE_PING_INTERVAL: Duration = Duration::from_secs(1);
 
-impl Link {
-    pub fn schedule_keep_alive(self: &Arc<Self>, side: Side, idle_since: Instant) {
+impl SimulatedLink {
+    pub fn schedule_keep_alive(self: &Arc<Self>, side: LinkSide, idle_since: Instant) {
         // The server's timer is later, so that the client's ping renews it.
         let due_at = idle_since + KEEP_ALIVE_INTERVAL + ACTIVE_PING_INTERVAL * side as u32;
         self.schedule_event(due_at, LinkEvent::KeepAlive { side });
     }
 
-    pub fn handle_keep_alive(self: &Arc<Self>, state: &mut LinkState, side: Side) {
+    pub fn handle_keep_alive(self: &Arc<Self>, state: &mut SimulatedLinkState, side: LinkSide) {
         if state.sides[side].closed_at.is_none() {
             self.refresh_side(state, side);
             self.send_ping_after(state, side, KEEP_ALIVE_INTERVAL);
@@ -33,12 +33,12 @@ impl Link {
     }
 
     /// Accompanies a frame from `sender`.
-    pub fn send_active_ping(self: &Arc<Self>, state: &mut LinkState, sender: Side) {
+    pub fn send_active_ping(self: &Arc<Self>, state: &mut SimulatedLinkState, sender: LinkSide) {
         self.send_ping_after(state, sender, ACTIVE_PING_INTERVAL);
     }
 
     /// Starts pinging with exponential backoff, until the frames that `sender` lost are delivered.
-    pub fn start_probes(self: &Arc<Self>, state: &mut LinkState, sender: Side) {
+    pub fn start_probes(self: &Arc<Self>, state: &mut SimulatedLinkState, sender: LinkSide) {
         if !std::mem::replace(&mut state.sides[sender].is_probing, true) {
             let interval = state.sides[sender].latency + MAX_ACK_DELAY;
             self.schedule_event(
@@ -53,8 +53,8 @@ impl Link {
 
     pub fn handle_probe_timeout(
         self: &Arc<Self>,
-        state: &mut LinkState,
-        side: Side,
+        state: &mut SimulatedLinkState,
+        side: LinkSide,
         interval: Duration,
     ) {
         self.refresh_side(state, 1 - side);
@@ -74,7 +74,7 @@ impl Link {
     }
 
     /// Handles a ping or an acknowledgement at `side`.
-    pub fn handle_probe(self: &Arc<Self>, side: Side, is_ping: bool) {
+    pub fn handle_probe(self: &Arc<Self>, side: LinkSide, is_ping: bool) {
         let state = &mut *self.state.lock();
         self.refresh_side(state, side);
         self.refresh_side(state, 1 - side);
@@ -84,7 +84,7 @@ impl Link {
     }
 
     /// Sends a ping unless `side` has sent a packet within `interval`.
-    fn send_ping_after(&self, state: &mut LinkState, side: Side, interval: Duration) {
+    fn send_ping_after(&self, state: &mut SimulatedLinkState, side: LinkSide, interval: Duration) {
         if state.sides[side]
             .pinged_at
             .is_none_or(|time| time.elapsed() >= interval)
@@ -93,7 +93,7 @@ impl Link {
         }
     }
 
-    fn send_probe(&self, state: &mut LinkState, side: Side, packet: QuicPacket) {
+    fn send_probe(&self, state: &mut SimulatedLinkState, side: LinkSide, packet: QuicPacket) {
         state.sides[side].pinged_at = Some(Instant::now());
         self.endpoints[side].send_quic_packet(self.endpoints[1 - side].peer_id, packet);
     }

@@ -15,9 +15,9 @@ use tokio::time::Instant;
 
 use super::{MessageCounts, TRAFFIC_CLASS_NAMES, wake_task};
 
-type Event = Box<dyn FnOnce() + Send>;
+type ShardEvent = Box<dyn FnOnce() + Send>;
 
-pub(super) struct Shard {
+pub(super) struct NetworkShard {
     pub runtime: Handle,
     pub rng: Mutex<Xoshiro256PlusPlus>,
     pub message_counts: Mutex<[MessageCounts; TRAFFIC_CLASS_NAMES.len()]>,
@@ -28,11 +28,11 @@ pub(super) struct Shard {
 #[derive(Default)]
 struct EventQueue {
     /// Events by their due time in milliseconds since `start`, the resolution of tokio's timers.
-    events: BTreeMap<u64, Vec<Event>>,
+    events: BTreeMap<u64, Vec<ShardEvent>>,
     driver_waker: Option<Waker>,
 }
 
-impl Shard {
+impl NetworkShard {
     pub fn start(runtime: Handle, seed: u64) -> Arc<Self> {
         let shard = Arc::new(Self {
             runtime,
@@ -63,7 +63,7 @@ impl Shard {
 }
 
 /// The task that runs due events.
-struct EventDriver(Arc<Shard>);
+struct EventDriver(Arc<NetworkShard>);
 
 impl EventDriver {
     async fn run_events(self) {

@@ -12,7 +12,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::Instant;
 
 use super::connection::SimulatedConnection;
-use super::link::{Frame, LinkState, Side};
+use super::link::{LinkFrame, LinkSide, SimulatedLinkState};
 use super::wake_task;
 
 /// The bytes that a writer may have sent beyond what the reader has consumed.
@@ -22,7 +22,7 @@ const MAX_DATA_FRAME_BYTES: usize = 32 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct StreamId {
-    pub opener: Side,
+    pub opener: LinkSide,
     pub index: u64,
 }
 
@@ -59,7 +59,7 @@ struct Pipe {
 }
 
 impl StreamState {
-    pub fn handle_frame(&mut self, receiver: Side, frame: StreamFrame) {
+    pub fn handle_frame(&mut self, receiver: LinkSide, frame: StreamFrame) {
         let [incoming, outgoing] = self
             .pipes
             .get_disjoint_mut([1 - receiver, receiver])
@@ -85,7 +85,7 @@ impl StreamState {
         wake_task(waker);
     }
 
-    pub fn wake_side(&mut self, side: Side) {
+    pub fn wake_side(&mut self, side: LinkSide) {
         wake_task(&mut self.pipes[side].writer_waker);
         wake_task(&mut self.pipes[1 - side].reader_waker);
     }
@@ -96,7 +96,10 @@ pub(super) fn create_stream_halves(
     id: StreamId,
 ) -> ByteStream {
     let half = StreamHalf { connection, id };
-    (Box::new(Writer(half.clone())), Box::new(Reader(half)))
+    (
+        Box::new(SimulatedWriter(half.clone())),
+        Box::new(Reader(half)),
+    )
 }
 
 #[derive(Clone)]
@@ -106,26 +109,26 @@ struct StreamHalf {
 }
 
 impl StreamHalf {
-    fn get_stream<'a>(&self, state: &'a mut LinkState) -> &'a mut StreamState {
+    fn get_stream<'a>(&self, state: &'a mut SimulatedLinkState) -> &'a mut StreamState {
         state
             .streams
             .get_mut(&self.id)
             .expect("a stream outlives its halves")
     }
 
-    fn get_outgoing_pipe<'a>(&self, state: &'a mut LinkState) -> &'a mut Pipe {
+    fn get_outgoing_pipe<'a>(&self, state: &'a mut SimulatedLinkState) -> &'a mut Pipe {
         &mut self.get_stream(state).pipes[self.connection.side]
     }
 
-    fn get_incoming_pipe<'a>(&self, state: &'a mut LinkState) -> &'a mut Pipe {
+    fn get_incoming_pipe<'a>(&self, state: &'a mut SimulatedLinkState) -> &'a mut Pipe {
         &mut self.get_stream(state).pipes[1 - self.connection.side]
     }
 
-    fn is_closed(&self, state: &LinkState) -> bool {
+    fn is_closed(&self, state: &SimulatedLinkState) -> bool {
         state.sides[self.connection.side].closed_at.is_some()
     }
 
-    fn send_frame(&self, state: &mut LinkState, frame: StreamFrame) {
+    fn send_frame(&self, state: &mut SimulatedLinkState, frame: StreamFrame) {
         if self.is_closed(state) {
             return;
         }
@@ -138,7 +141,7 @@ impl StreamHalf {
         let arrival = link.send_frame(
             state,
             *side,
-            Frame::Stream(self.id, frame),
+            LinkFrame::Stream(self.id, frame),
             earliest_arrival,
         );
         if is_ordered {
@@ -146,13 +149,13 @@ impl StreamHalf {
         }
     }
 
-    fn send_finish(&self, state: &mut LinkState) {
+    fn send_finish(&self, state: &mut SimulatedLinkState) {
         if !std::mem::replace(&mut self.get_outgoing_pipe(state).is_finish_sent, true) {
             self.send_frame(state, StreamFrame::Finish);
         }
     }
 
-    fn release_stream(&self, state: &mut LinkState) {
+    fn release_stream(&self, state: &mut SimulatedLinkState) {
         let stream = self.get_stream(state);
         stream.dropped_half_count += 1;
         if stream.dropped_half_count == 4 {
@@ -161,11 +164,11 @@ impl StreamHalf {
     }
 }
 
-struct Writer(StreamHalf);
+struct SimulatedWriter(StreamHalf);
 
-impl lumen_net::StreamWriter for Writer {}
+impl lumen_net::StreamWriter for SimulatedWriter {}
 
-impl AsyncWrite for Writer {
+impl AsyncWrite for SimulatedWriter {
     fn poll_write(
         self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -208,7 +211,7 @@ impl AsyncWrite for Writer {
     }
 }
 
-impl Drop for Writer {
+impl Drop for SimulatedWriter {
     fn drop(&mut self) {
         let state = &mut *self.0.connection.link.state.lock();
         self.0.send_finish(state);

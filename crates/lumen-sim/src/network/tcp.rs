@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use super::HostKind;
 use super::endpoint::Endpoint;
-use super::link::{CLIENT, SERVER, Side};
+use super::link::{CLIENT, LinkSide, SERVER};
 
 /// A dial or an unacknowledged packet fails after this long.
 const TCP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -36,7 +36,7 @@ struct TcpState {
 
 impl TcpConnection {
     /// The name of the connection at `side`.
-    fn get_hop(&self, side: Side) -> Hop {
+    fn get_hop(&self, side: LinkSide) -> Hop {
         match side {
             CLIENT => Hop::TcpOutgoing(self.addresses[SERVER]),
             _ => Hop::TcpIncoming(self.addresses[CLIENT]),
@@ -44,7 +44,7 @@ impl TcpConnection {
     }
 
     /// The endpoint that a packet from `sender` reaches now.
-    fn find_receiver(&self, sender: Side) -> Option<Arc<Endpoint>> {
+    fn find_receiver(&self, sender: LinkSide) -> Option<Arc<Endpoint>> {
         let [source, destination] = [sender, 1 - sender].map(|side| {
             let endpoint = self.endpoints[side].upgrade();
             endpoint.filter(|endpoint| endpoint.get_ip() == self.addresses[side].ip())
@@ -53,7 +53,7 @@ impl TcpConnection {
         (source.can_reach(&destination) && !self.state.lock().is_closed).then_some(destination)
     }
 
-    fn handle_arrival(self: Arc<Self>, sender: Side, packet: Vec<u8>) {
+    fn handle_arrival(self: Arc<Self>, sender: LinkSide, packet: Vec<u8>) {
         let Some(receiver) = self.find_receiver(sender) else {
             return self.handle_failure(sender);
         };
@@ -63,7 +63,7 @@ impl TcpConnection {
         receiver.receive_packet(hop, packet);
     }
 
-    fn handle_failure(self: Arc<Self>, sender: Side) {
+    fn handle_failure(self: Arc<Self>, sender: LinkSide) {
         let (Some(source), now) = (self.endpoints[sender].upgrade(), Instant::now()) else {
             return;
         };
@@ -97,7 +97,7 @@ impl TcpConnection {
     }
 }
 
-fn get_side(hop: Hop) -> Side {
+fn get_side(hop: Hop) -> LinkSide {
     match hop {
         Hop::TcpOutgoing(_) => CLIENT,
         _ => SERVER,

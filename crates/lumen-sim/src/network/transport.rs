@@ -15,7 +15,7 @@ use tokio::time::{Instant, timeout};
 
 use super::connection::SimulatedConnection;
 use super::endpoint::Endpoint;
-use super::link::{CLIENT, Link, SERVER};
+use super::link::{CLIENT, SERVER, SimulatedLink};
 use super::processor::TRANSPORT_CLASS;
 use super::routing::QuicPacket;
 use crate::executor::RunState;
@@ -90,7 +90,7 @@ impl Transport for SimulatedTransport {
                     .and_then(|server_address| client.network.find_endpoint(server_address))
                     .filter(|server| server.peer_id == address.peer_id)
                     .ok_or(NetError::Closed)?;
-                let link = Link::establish([client.clone(), server]);
+                let link = SimulatedLink::establish([client.clone(), server]);
                 return Ok(SimulatedConnection::create(link, CLIENT));
             }
         }

@@ -19,7 +19,7 @@ const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(600);
 const SINGLE_EVENT_COUNT: usize = 5;
 
 #[derive(clap::Args)]
-pub struct Options {
+pub struct MembershipRunOptions {
     /// The number of online peers.
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(100..))]
     peers: u32,
@@ -36,7 +36,7 @@ pub struct Options {
     seed: u64,
 }
 
-pub(super) fn run_experiment(options: &Options) {
+pub(super) fn run_experiment(options: &MembershipRunOptions) {
     run_simulation(options.seed, async |simulation| {
         let mut ring = MembershipRing::new(&simulation, NetworkChoice::DEFAULT_REPLICATION);
         ring.is_home_network = !options.all_public;

@@ -20,15 +20,15 @@ const HOURLY_CHURN: f64 = 0.2;
 #[derive(clap::Subcommand)]
 pub enum Experiment {
     /// Run the real membership code through a mass join, churn, look-ups and a partition.
-    Membership(membership_run::Options),
+    Membership(membership_run::MembershipRunOptions),
     /// Compare iterative and recursive look-ups in a model over the real routing table.
-    Routing(routing_model::Options),
+    Routing(routing_model::RoutingModelOptions),
     /// Compute how long stored contacts and tickets stay valid, in a model of churn.
-    Rejoin(rejoin_model::Options),
+    Rejoin(rejoin_model::RejoinModelOptions),
     /// Run the real membership code through returns to a home network of mostly new peers.
     Returns(ReturnOptions),
     /// Measure coverage and moved data in a model over the real sizing rules.
-    Slices(slice_model::Options),
+    Slices(slice_model::SliceModelOptions),
 }
 
 impl Experiment {

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lumen_core::{Address, AddressRange, PeerId, RING_LENGTH, Timestamp};
 use lumen_net::PeerAddress;
 use lumen_peer::membership::public_contacts::{FIRST_PUBLIC_SEEDS, PublicContact, PublicContacts};
-use lumen_peer::membership::routing::{Route, RoutingTable, get_ring_distance};
+use lumen_peer::membership::routing::{RoutingEntry, RoutingTable, get_ring_distance};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -33,7 +33,7 @@ const TICKET_CANDIDATE_COUNT: usize = 16;
 const ABSENCES: [(&str, f64); 3] = [("week", 168.0), ("month", 720.0), ("year", 8760.0)];
 
 #[derive(clap::Args)]
-pub struct Options {
+pub struct RejoinModelOptions {
     /// The number of online peers.
     #[arg(long, default_value_t = 40_000, value_parser = clap::value_parser!(u32).range(100..))]
     peers: u32,
@@ -46,7 +46,7 @@ pub struct Options {
 
 /// An online peer in the steady state of the churn model.
 #[derive(Clone, Copy)]
-struct ModelPeer {
+struct RejoinModelPeer {
     peer_id: PeerId,
     position: Address,
     session_hours: f64,
@@ -55,7 +55,7 @@ struct ModelPeer {
     has_static_address: bool,
 }
 
-impl ModelPeer {
+impl RejoinModelPeer {
     fn generate(rng: &mut Xoshiro256PlusPlus) -> Self {
         let peer_id = PeerId(rng.random());
         let session_hours = SCALE_HOURS * (rng.random::<f64>().powf(-1.0 / TAIL_INDEX) - 1.0);
@@ -97,7 +97,7 @@ impl ModelPeer {
 /// The contacts that a peer at `own_position` stores from its view and one filling of its routing
 /// table, and the sectors of that table.
 fn collect_contacts(
-    peers: &[ModelPeer],
+    peers: &[RejoinModelPeer],
     own_position: Address,
     rng: &mut Xoshiro256PlusPlus,
 ) -> (PublicContacts, Vec<AddressRange>) {
@@ -109,7 +109,7 @@ fn collect_contacts(
             neighbors.push(peer);
             continue;
         }
-        table.insert_route(Route {
+        table.insert_route(RoutingEntry {
             position: peer.position,
             seen_at_seconds: -rng.random_range(0..MAX_ROUTE_AGE_SECONDS),
             public_uptime_seconds: peer.get_uptime_seconds(),
@@ -134,9 +134,9 @@ fn collect_contacts(
 fn list_contacts_by_design(
     peer_count: usize,
     rng: &mut Xoshiro256PlusPlus,
-) -> Vec<(&'static str, Vec<ModelPeer>)> {
+) -> Vec<(&'static str, Vec<RejoinModelPeer>)> {
     let own_position: Address = rng.random();
-    let mut peers = Vec::from_iter((0..peer_count).map(|_| ModelPeer::generate(rng)));
+    let mut peers = Vec::from_iter((0..peer_count).map(|_| RejoinModelPeer::generate(rng)));
     peers.sort_by_key(|peer| get_ring_distance(own_position, peer.position));
     let peers_by_id = BTreeMap::from_iter(peers.iter().map(|peer| (peer.peer_id, *peer)));
     let (neighbors, distant) = peers.split_at(NEIGHBOR_COUNT);
@@ -193,20 +193,20 @@ fn list_contacts_by_design(
 }
 
 #[derive(Default)]
-struct Outcome {
+struct RejoinOutcome {
     design: &'static str,
     contact_count: f64,
     /// For each of [`ABSENCES`], the probability that no contact answers.
     failure_probabilities: [f64; 3],
 }
 
-fn evaluate_designs(options: &Options) -> Vec<Outcome> {
+fn evaluate_designs(options: &RejoinModelOptions) -> Vec<RejoinOutcome> {
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(options.seed);
-    let mut outcomes: Vec<Outcome> = Vec::new();
+    let mut outcomes: Vec<RejoinOutcome> = Vec::new();
     let weight = 1.0 / f64::from(options.returns);
     for _ in 0..options.returns {
         let designs = list_contacts_by_design(options.peers as usize, &mut rng);
-        outcomes.resize_with(designs.len(), Outcome::default);
+        outcomes.resize_with(designs.len(), RejoinOutcome::default);
         for (outcome, (design, contacts)) in outcomes.iter_mut().zip(designs) {
             outcome.design = design;
             outcome.contact_count += weight * contacts.len() as f64;
@@ -221,7 +221,7 @@ fn evaluate_designs(options: &Options) -> Vec<Outcome> {
     outcomes
 }
 
-pub(super) fn run_experiment(options: &Options) {
+pub(super) fn run_experiment(options: &RejoinModelOptions) {
     println!(
         "the probability that no contact answers after a {:?}",
         ABSENCES.map(|(name, _)| name)
@@ -241,7 +241,7 @@ mod tests {
     fn model_loses_four_fifths_of_the_online_peers_in_a_week() {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(1);
         let remaining_count: f64 = (0..20_000)
-            .map(|_| ModelPeer::generate(&mut rng).compute_online_probability(168.0))
+            .map(|_| RejoinModelPeer::generate(&mut rng).compute_online_probability(168.0))
             .sum();
         assert!(
             (3800.0..4200.0).contains(&remaining_count),
@@ -251,7 +251,7 @@ mod tests {
 
     #[test]
     fn stored_contacts_outlast_a_year_and_the_first_batch_a_month() {
-        let options = Options {
+        let options = RejoinModelOptions {
             peers: 40_000,
             returns: 4,
             seed: 1,

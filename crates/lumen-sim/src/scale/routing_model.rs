@@ -9,7 +9,7 @@ use std::collections::{BTreeSet, BinaryHeap};
 
 use lumen_core::{Address, AddressRange, RING_LENGTH};
 use lumen_peer::membership::routing::{
-    MAX_REFERRAL_CONTACTS, MAX_SAMPLE_CONTACTS, Route, RoutingTable, get_ring_distance,
+    MAX_REFERRAL_CONTACTS, MAX_SAMPLE_CONTACTS, RoutingEntry, RoutingTable, get_ring_distance,
     rank_candidate, select_nearest, select_spread,
 };
 use rand::rngs::Xoshiro256PlusPlus;
@@ -37,7 +37,7 @@ const LOOKUP_COUNT: usize = 100_000;
 const REFRESH_BATCH_SIZE: usize = 4096;
 
 #[derive(clap::Args)]
-pub struct Options {
+pub struct RoutingModelOptions {
     /// The number of online peers. Each takes about 20 kB of memory.
     #[arg(long, default_value_t = 40_000, value_parser = clap::value_parser!(u32).range(500..))]
     peers: u32,
@@ -49,7 +49,7 @@ pub struct Options {
 }
 
 #[derive(Default)]
-struct Cost {
+struct LookupCost {
     latency_ms: u32,
     request_count: u32,
     handshake_count: u32,
@@ -64,7 +64,7 @@ struct Model {
     rng: Xoshiro256PlusPlus,
 }
 
-pub(super) fn run_experiment(options: &Options) {
+pub(super) fn run_experiment(options: &RoutingModelOptions) {
     let rng = Xoshiro256PlusPlus::seed_from_u64(options.seed);
     let mut model = Model {
         positions: Vec::new(),
@@ -135,7 +135,7 @@ impl Model {
         )
     }
 
-    fn iter_routes(&self, index: usize) -> impl Iterator<Item = Route<()>> {
+    fn iter_routes(&self, index: usize) -> impl Iterator<Item = RoutingEntry<()>> {
         let known_range = self.get_known_range(index);
         let neighbors = (-KNOWN_RANK..=KNOWN_RANK)
             .map(move |rank| (self.get_neighbor(index, rank), self.now_seconds));
@@ -144,7 +144,7 @@ impl Model {
             .filter(move |route| !known_range.contains(route.position));
         neighbors
             .chain(distant.map(|route| (route.position, route.seen_at_seconds)))
-            .map(|(position, seen_at_seconds)| Route {
+            .map(|(position, seen_at_seconds)| RoutingEntry {
                 position,
                 seen_at_seconds,
                 public_uptime_seconds: None,
@@ -182,7 +182,7 @@ impl Model {
         for &index in &new_indexes {
             for _ in 0..STORED_CONTACT_COUNT {
                 let position = self.positions[self.rng.random_range(0..peer_count)];
-                self.tables[index].insert_route(Route {
+                self.tables[index].insert_route(RoutingEntry {
                     position,
                     seen_at_seconds: self.now_seconds,
                     public_uptime_seconds: None,
@@ -213,7 +213,7 @@ impl Model {
         }
     }
 
-    fn fetch_sample(&self, index: usize, turn: usize) -> Vec<Route<()>> {
+    fn fetch_sample(&self, index: usize, turn: usize) -> Vec<RoutingEntry<()>> {
         let sectors = self.tables[index].list_sectors();
         let sector = sectors[(turn + self.positions[index] as usize) % sectors.len()];
         let middle = sector.start().wrapping_add((sector.length() / 2) as u32);
@@ -226,7 +226,11 @@ impl Model {
         })
     }
 
-    fn measure_design(&mut self, name: &str, look_up: impl Fn(&mut Self, usize, Address) -> Cost) {
+    fn measure_design(
+        &mut self,
+        name: &str,
+        look_up: impl Fn(&mut Self, usize, Address) -> LookupCost,
+    ) {
         let run_lookup = |_| {
             let (origin, target) = (
                 self.rng.random_range(0..self.positions.len()),
@@ -239,7 +243,7 @@ impl Model {
             &format!("{name}: ms"),
             costs.iter().map(|cost| cost.latency_ms.into()),
         );
-        let compute_mean = |get_count: fn(&Cost) -> u32| {
+        let compute_mean = |get_count: fn(&LookupCost) -> u32| {
             f64::from(costs.iter().map(get_count).sum::<u32>()) / LOOKUP_COUNT as f64
         };
         let (requests, handshakes) = (
@@ -252,7 +256,12 @@ impl Model {
         );
     }
 
-    fn look_up_iteratively(&mut self, origin: usize, target: Address, arc_count: u32) -> Cost {
+    fn look_up_iteratively(
+        &mut self,
+        origin: usize,
+        target: Address,
+        arc_count: u32,
+    ) -> LookupCost {
         let mut connected = LINK_RANKS
             .map(|rank| self.get_neighbor(origin, rank))
             .to_vec();
@@ -261,7 +270,7 @@ impl Model {
             let address = arc_index * arc_length + self.rng.random_range(0..arc_length);
             connected.push(self.positions[self.find_successor(address)]);
         }
-        let (mut cost, mut responder) = (Cost::default(), origin);
+        let (mut cost, mut responder) = (LookupCost::default(), origin);
         let (mut candidates, mut seen) =
             (BinaryHeap::new(), BTreeSet::from([self.positions[origin]]));
         while !self.get_known_range(responder).contains(target) {
@@ -337,8 +346,8 @@ impl Model {
         connections: &[Vec<Address>],
         origin: usize,
         target: Address,
-    ) -> Cost {
-        let (mut cost, mut index) = (Cost::default(), origin);
+    ) -> LookupCost {
+        let (mut cost, mut index) = (LookupCost::default(), origin);
         while !self.get_known_range(index).contains(target) {
             let nearest = connections[index]
                 .iter()

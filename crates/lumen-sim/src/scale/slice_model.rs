@@ -26,7 +26,7 @@ const RESIZE_INTERVAL: Duration = Duration::from_secs(1);
 const PRINT_INTERVAL_HOURS: usize = 6;
 
 #[derive(clap::Args)]
-pub struct Options {
+pub struct SliceModelOptions {
     /// The mean number of online peers. As many again are offline.
     #[arg(long, default_value_t = 40_000, value_parser = clap::value_parser!(u32).range(100..))]
     peers: u32,
@@ -46,7 +46,7 @@ pub struct Options {
 }
 
 #[derive(Default)]
-struct ModelPeer {
+struct SliceModelPeer {
     position: Address,
     is_server: bool,
     is_online: bool,
@@ -54,7 +54,7 @@ struct ModelPeer {
     sizer: Sizer,
 }
 
-impl ModelPeer {
+impl SliceModelPeer {
     fn get_slice(&self) -> AddressRange {
         round_outward(self.position, self.length)
     }
@@ -108,7 +108,7 @@ struct HourResult {
     moved_bytes: f64,
 }
 
-pub(super) fn run_experiment(options: &Options) {
+pub(super) fn run_experiment(options: &SliceModelOptions) {
     let hours = simulate_hours(options);
     println!("hours\tonline peers\tmean coverage\tminimum coverage\tMB moved per peer-hour");
     for period_hours in [PRINT_INTERVAL_HOURS, 24, hours.len()] {
@@ -133,14 +133,14 @@ pub(super) fn run_experiment(options: &Options) {
     }
 }
 
-fn simulate_hours(options: &Options) -> Vec<HourResult> {
+fn simulate_hours(options: &SliceModelOptions) -> Vec<HourResult> {
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(options.seed);
     let server_count = options.peers / 100 * u32::from(options.server_percent);
-    let create_peer = |index| ModelPeer {
+    let create_peer = |index| SliceModelPeer {
         position: rng.random(),
         is_server: index < server_count,
         is_online: index < options.peers,
-        ..ModelPeer::default()
+        ..SliceModelPeer::default()
     };
     let mut peers: Vec<_> = (0..2 * options.peers).map(create_peer).collect();
     peers.sort_by_key(|peer| peer.position);
@@ -182,10 +182,10 @@ fn simulate_hours(options: &Options) -> Vec<HourResult> {
 }
 
 fn choose_laptop<'a>(
-    peers: &'a mut [ModelPeer],
+    peers: &'a mut [SliceModelPeer],
     is_online: bool,
     rng: &mut Xoshiro256PlusPlus,
-) -> &'a mut ModelPeer {
+) -> &'a mut SliceModelPeer {
     loop {
         let index = rng.random_range(0..peers.len());
         if !peers[index].is_server && peers[index].is_online == is_online {
@@ -195,14 +195,14 @@ fn choose_laptop<'a>(
 }
 
 /// Returns the total number of addresses that the online peers gained.
-fn resize_slices(peers: &mut [ModelPeer]) -> u64 {
+fn resize_slices(peers: &mut [SliceModelPeer]) -> u64 {
     let positions: Vec<_> = peers
         .iter()
         .filter(|peer| peer.is_online)
         .map(|peer| peer.position)
         .collect();
     let coverage = list_coverage(peers);
-    let resize_slice = |(index, peer): (usize, &mut ModelPeer)| {
+    let resize_slice = |(index, peer): (usize, &mut SliceModelPeer)| {
         let (position, slice) = (peer.position, peer.get_slice());
         let compute_length = |machine_count: u8| {
             let successors = (1..=usize::from(machine_count)).map(|rank| Successor {
@@ -256,7 +256,7 @@ fn count_holders(
 }
 
 /// The mean and the minimum number of online holders over all addresses.
-fn measure_coverage(peers: &[ModelPeer]) -> (f64, i32) {
+fn measure_coverage(peers: &[SliceModelPeer]) -> (f64, i32) {
     let online_peers = peers.iter().filter(|peer| peer.is_online);
     let total_length: u64 = online_peers.map(|peer| peer.get_slice().length()).sum();
     let counts = list_coverage(peers).into_iter().map(|(_, count)| count);
@@ -267,7 +267,7 @@ fn measure_coverage(peers: &[ModelPeer]) -> (f64, i32) {
 }
 
 /// Ascending addresses from 0, each with the number of online holders up to the next one.
-fn list_coverage(peers: &[ModelPeer]) -> Vec<(u64, i32)> {
+fn list_coverage(peers: &[SliceModelPeer]) -> Vec<(u64, i32)> {
     let mut events = vec![(0, 0)];
     for part in peers
         .iter()
@@ -296,7 +296,7 @@ mod tests {
 
     #[test]
     fn coverage_stays_within_its_bounds_for_three_days() {
-        let hours = simulate_hours(&Options {
+        let hours = simulate_hours(&SliceModelOptions {
             peers: 200,
             days: 3,
             swing_percent: 25,

@@ -22,7 +22,7 @@ use crate::checker::Observation;
 use crate::executor::DEFAULT_DISK_LATENCY;
 use crate::simulation::format_machine_name;
 use crate::{
-    Direction, DiskImage, HostKind, LinkProfile, MachineIndex, PacketFaults, SimulatedPeer,
+    Direction, DirectoryBackup, HostKind, LinkProfile, MachineIndex, PacketFaults, SimulatedPeer,
     Simulation, StartError,
 };
 
@@ -38,7 +38,7 @@ pub(super) struct Cluster<'a> {
     /// The machines whose peers stopped before the archive was written.
     pub stale_machines: RefCell<Vec<MachineIndex>>,
     /// The founder with its image from before its first neighbor.
-    pub founder_image: RefCell<Option<(SimulatedPeer, DiskImage)>>,
+    pub founder_image: RefCell<Option<(SimulatedPeer, DirectoryBackup)>>,
     /// The peer at which `lumen recover` runs. Churn does not stop it.
     pub recovering_peer_index: Cell<Option<usize>>,
     pub is_partitioned: Cell<bool>,
@@ -245,7 +245,7 @@ impl<'a> Cluster<'a> {
     }
 
     /// Restores `image` unless another fault has erased or destroyed the disk since it was taken.
-    pub fn restore_image(&self, peer: &SimulatedPeer, image: DiskImage) {
+    pub fn restore_image(&self, peer: &SimulatedPeer, image: DirectoryBackup) {
         if peer.peer_id() == image.peer_id && peer.has_joined() && !self.is_retired(peer) {
             peer.restore_image(image);
         }

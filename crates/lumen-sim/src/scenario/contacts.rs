@@ -26,12 +26,12 @@ use crate::{HostKind, MachineIndex, SimulatedPeer};
 /// The documented capacity of the contacts file.
 const STORED_NEIGHBOR_COUNT: usize = 64;
 
-type Contact = (SocketAddr, PeerId);
+type ContactAddress = (SocketAddr, PeerId);
 
 #[derive(Default)]
 pub(super) struct ContactGraph {
     /// For each peer, when each address was last in its ticket or its neighborhood.
-    seen_at: BTreeMap<PeerId, BTreeMap<Contact, Instant>>,
+    seen_at: BTreeMap<PeerId, BTreeMap<ContactAddress, Instant>>,
     stable_neighborhoods: BTreeMap<PeerId, StableNeighborhood>,
     /// The last [`Observation::ReachabilityChanged`].
     unreachable_ids: Vec<(BTreeSet<PeerId>, BTreeSet<PeerId>)>,
@@ -39,7 +39,7 @@ pub(super) struct ContactGraph {
 
 /// The last neighborhood that one process of a peer had for a whole [`SAMPLING_INTERVAL`].
 struct StableNeighborhood {
-    contacts: Vec<Contact>,
+    contacts: Vec<ContactAddress>,
     /// Also counts the neighbors that arrived within the interval.
     neighbor_count: usize,
 }
@@ -63,7 +63,7 @@ impl ContactGraph {
 
     /// Whether the file of `peer` must list one of `others`: they are over a quarter of its last
     /// neighbors, besides those for which the file has no room.
-    fn should_have_stored_any(&self, peer: &SimulatedPeer, others: &[Contact]) -> bool {
+    fn should_have_stored_any(&self, peer: &SimulatedPeer, others: &[ContactAddress]) -> bool {
         (self.stable_neighborhoods.get(&peer.peer_id())).is_some_and(|neighborhood| {
             let StableNeighborhood {
                 contacts,

@@ -49,12 +49,12 @@ pub(super) fn add_category(payload: &mut [u8]) {
 }
 
 /// A client's query. Its `known_ids` grow with each page, as the cursor of an incremental listing does.
-pub(super) struct Listing {
+pub(super) struct ListingQuery {
     query: ListQuery,
     payload_prefix: String,
 }
 
-impl Listing {
+impl ListingQuery {
     /// Adds an author and a filter to `query`, each with the given `probability`.
     fn draw(cluster: &Cluster<'_>, mut query: ListQuery, probability: f64) -> Self {
         query.author = cluster.draw_bool(probability).then(|| draw_author(cluster));
@@ -129,7 +129,7 @@ pub(super) async fn export_records(
     cluster: &Cluster<'_>,
     peer: &SimulatedPeer,
 ) -> Vec<AddressRange> {
-    let mut listing = Listing {
+    let mut listing = ListingQuery {
         query: EXPORT_QUERY,
         payload_prefix: String::new(),
     };
@@ -151,24 +151,24 @@ pub(super) async fn list_random_records(cluster: &Cluster<'_>, peer: &SimulatedP
         max_record_count: cluster.draw_number(10..200),
         ..UNFILTERED_QUERY
     };
-    let mut listing = Listing::draw(cluster, query, 0.3);
+    let mut listing = ListingQuery::draw(cluster, query, 0.3);
     listing.list_records(cluster, peer).await;
 }
 
 /// The incremental listings of two clients: of every record, and of a random selection.
-pub(super) fn create_copies(cluster: &Cluster<'_>) -> [Listing; 2] {
+pub(super) fn create_copies(cluster: &Cluster<'_>) -> [ListingQuery; 2] {
     let paged_query = ListQuery {
         max_record_count: cluster.draw_number(5..100),
         ..UNFILTERED_QUERY
     };
     [(EXPORT_QUERY, 0.0), (paged_query, 0.5)]
-        .map(|(query, probability)| Listing::draw(cluster, query, probability))
+        .map(|(query, probability)| ListingQuery::draw(cluster, query, probability))
 }
 
 /// Keeps running `copies` through random peers, several times per `duration`. Never returns.
 pub(super) async fn update_copies(
     cluster: &Cluster<'_>,
-    copies: &mut [Listing],
+    copies: &mut [ListingQuery],
     duration: Duration,
 ) {
     for index in (0..copies.len()).cycle() {

@@ -130,7 +130,7 @@ impl LoadTest {
 }
 
 #[derive(Clone, Copy, Debug)]
-enum Phase {
+enum LoadPhase {
     Load,
     /// A multiple of the normal write rate.
     Step(f64),
@@ -201,17 +201,17 @@ impl LoadRun<'_> {
             metrics,
         } = self;
         let machine_count = cluster.scenario.machine_count;
-        let mut phases = vec![(Phase::Load, options.load_seconds)];
+        let mut phases = vec![(LoadPhase::Load, options.load_seconds)];
         phases.extend(
             options
                 .steps
                 .iter()
-                .map(|&(seconds, factor)| (Phase::Step(factor), seconds)),
+                .map(|&(seconds, factor)| (LoadPhase::Step(factor), seconds)),
         );
         phases.extend([
-            (Phase::Failure, options.failure_seconds),
-            (Phase::Partition, options.partition_seconds),
-            (Phase::Healed, options.healed_seconds),
+            (LoadPhase::Failure, options.failure_seconds),
+            (LoadPhase::Partition, options.partition_seconds),
+            (LoadPhase::Healed, options.healed_seconds),
         ]);
         phases.retain(|(_, seconds)| *seconds > 0);
         let run_phase = async |index: usize| {
@@ -220,29 +220,29 @@ impl LoadRun<'_> {
             let (phase, duration) = (phases[index].0, Duration::from_secs(phases[index].1));
             let inject_fault = async {
                 match phase {
-                    Phase::Load => self.restart_peers(peers, duration).await,
+                    LoadPhase::Load => self.restart_peers(peers, duration).await,
                     // A2 does not hold beyond the network's capacity.
-                    Phase::Step(factor) if factor > 1.0 => {
+                    LoadPhase::Step(factor) if factor > 1.0 => {
                         (cluster.simulation).record_observation(Observation::FaultsResumed);
                     }
-                    Phase::Step(_) => cluster.record_end_of_faults(),
-                    Phase::Failure => (0..machine_count)
+                    LoadPhase::Step(_) => cluster.record_end_of_faults(),
+                    LoadPhase::Failure => (0..machine_count)
                         .rev()
                         .step_by(20)
                         .for_each(|machine| cluster.simulation.cut_power(machine)),
-                    Phase::Partition => {
+                    LoadPhase::Partition => {
                         (cluster.simulation).record_observation(Observation::FaultsResumed);
                         let machines = Vec::from_iter(0..machine_count / 2);
                         cluster.partition_machines(&machines, Direction::Both);
                     }
-                    Phase::Healed => cluster.heal_partitions(),
+                    LoadPhase::Healed => cluster.heal_partitions(),
                 }
             };
             let finish_phase = async {
                 sleep(duration).await;
                 metrics.finish_phase(&format!("{phase:?}").to_lowercase());
             };
-            let write_factor = if let Phase::Step(factor) = phase {
+            let write_factor = if let LoadPhase::Step(factor) = phase {
                 factor
             } else {
                 1.0

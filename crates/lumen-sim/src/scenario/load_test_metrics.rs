@@ -64,7 +64,7 @@ struct Requests {
 
 /// The counters at the start of a phase.
 #[derive(Default)]
-struct Baseline {
+struct PhaseBaseline {
     time: Duration,
     message_counts: [MessageCounts; TRAFFIC_CLASS_NAMES.len()],
     /// Datagrams sent plus received, by machine.
@@ -78,7 +78,7 @@ pub(super) struct Metrics<'a> {
     machine_count: usize,
     row_requests: RefCell<Requests>,
     phase_requests: RefCell<Requests>,
-    baseline: RefCell<Baseline>,
+    baseline: RefCell<PhaseBaseline>,
 }
 
 impl<'a> Metrics<'a> {
@@ -109,7 +109,7 @@ impl<'a> Metrics<'a> {
     /// Prints the measures since the previous call. Bytes of processes that ended are left out.
     pub fn finish_phase(&self, name: &str) {
         let peers = self.simulation.get_online_peers();
-        let current = Baseline {
+        let current = PhaseBaseline {
             time: self.simulation.get_elapsed_time(),
             message_counts: self.simulation.network().get_message_counts(),
             datagram_counts: self

@@ -204,7 +204,7 @@ impl Scenario {
         (cluster.run_observed(phases).await).expect("every request gets a response");
     }
 
-    async fn found_network(&self, cluster: &Cluster<'_>) -> Vec<retractions::Target> {
+    async fn found_network(&self, cluster: &Cluster<'_>) -> Vec<retractions::RetractionTarget> {
         for _ in 0..self.machine_count {
             cluster.create_machine();
         }

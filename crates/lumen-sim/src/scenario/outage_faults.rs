@@ -13,7 +13,7 @@ use super::cluster::Cluster;
 use super::listings::probe_records;
 use super::workload::{write_large_records, write_random_batch};
 use crate::checker::CONVERGENCE_DEADLINE;
-use crate::{DiskImage, MachineIndex, SimulatedPeer};
+use crate::{DirectoryBackup, MachineIndex, SimulatedPeer};
 
 /// The machines that keep running while others are absent: enough to save writes without 2 of them.
 const MIN_RUNNING_MACHINE_COUNT: usize = 6;
@@ -86,7 +86,7 @@ async fn run_return_stage(cluster: &Cluster<'_>, peers: &[SimulatedPeer], ids: &
 async fn run_staggered_outage(
     cluster: &Cluster<'_>,
     former_peers: &[SimulatedPeer],
-    images: Vec<(SimulatedPeer, DiskImage)>,
+    images: Vec<(SimulatedPeer, DirectoryBackup)>,
 ) {
     let divergence_time =
         (cluster.scenario.fault_duration).saturating_sub(MIN_OUTAGE_FAULT_DURATION);
@@ -140,7 +140,7 @@ pub(super) async fn restore_images_after_outage(cluster: &Cluster<'_>) {
     run_staggered_outage(cluster, &former_peers, images).await;
 }
 
-fn take_images(peers: &[SimulatedPeer]) -> Vec<(SimulatedPeer, DiskImage)> {
+fn take_images(peers: &[SimulatedPeer]) -> Vec<(SimulatedPeer, DirectoryBackup)> {
     Vec::from_iter(peers.iter().map(|peer| (peer.clone(), peer.take_image())))
 }
 

@@ -22,7 +22,7 @@ const SEARCH_INTERVAL: Duration = Duration::from_secs(30);
 const PATTERN_BYTES: usize = 24;
 
 /// A record to withdraw, and the peer that has taken it.
-pub(super) type Target = (Record, SimulatedPeer);
+pub(super) type RetractionTarget = (Record, SimulatedPeer);
 
 fn create_target(cluster: &Cluster<'_>) -> Record {
     let bytes = sign_payload(
@@ -34,7 +34,7 @@ fn create_target(cluster: &Cluster<'_>) -> Record {
 }
 
 /// Writes the targets that reach all their holders before the faults.
-pub(super) async fn write_archived_targets(cluster: &Cluster<'_>) -> Vec<Target> {
+pub(super) async fn write_archived_targets(cluster: &Cluster<'_>) -> Vec<RetractionTarget> {
     let write_target = async |_| {
         let (record, peer) = (create_target(cluster), cluster.choose_online_peer().await);
         write_records(cluster, &peer, vec![record.bytes().clone()]).await;
@@ -44,8 +44,12 @@ pub(super) async fn write_archived_targets(cluster: &Cluster<'_>) -> Vec<Target>
 }
 
 /// Withdraws `targets` and some new records at random times within `duration`.
-pub(super) async fn run_load(cluster: &Cluster<'_>, targets: Vec<Target>, duration: Duration) {
-    let withdraw_record = async |target: Option<Target>| {
+pub(super) async fn run_load(
+    cluster: &Cluster<'_>,
+    targets: Vec<RetractionTarget>,
+    duration: Duration,
+) {
+    let withdraw_record = async |target: Option<RetractionTarget>| {
         let delay = duration.mul_f64(cluster.draw_number(0.0..1.0));
         sleep(delay).await;
         let is_new = target.is_none();

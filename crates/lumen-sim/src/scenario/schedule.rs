@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use super::cluster::Cluster;
 use super::{Scenario, convergence, listings, recovery, workload};
 use crate::checker::{Observation, REQUIRED_MACHINE_COUNT, WriteOutcome, check_history};
-use crate::{Direction, DiskImage, LinkProfile, SimulatedPeer, run_simulation};
+use crate::{Direction, DirectoryBackup, LinkProfile, SimulatedPeer, run_simulation};
 
 const JOIN_INTERVAL: Duration = Duration::from_millis(200);
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -193,7 +193,11 @@ async fn run_steps(cluster: &Cluster<'_>, steps: &[Step]) {
     }
 }
 
-async fn run_step(cluster: &Cluster<'_>, step: Step, images: &mut BTreeMap<usize, DiskImage>) {
+async fn run_step(
+    cluster: &Cluster<'_>,
+    step: Step,
+    images: &mut BTreeMap<usize, DirectoryBackup>,
+) {
     let (simulation, network) = (cluster.simulation, cluster.simulation.network());
     let peers = simulation.get_peers();
     let change_links = |range: Peers, change: &dyn Fn(&mut LinkProfile)| {

@@ -11,7 +11,7 @@ use lumen_core::{
     Timestamp, VerifiedRecord,
 };
 use lumen_peer::reads::ReadError;
-use lumen_peer::writes::{WriteError, WriteResult, WriteStatus};
+use lumen_peer::writes::{PeerWriteResult, PeerWriteStatus, WriteError};
 use rand::{Rng, RngExt};
 use tokio::time::{Instant, sleep};
 
@@ -396,8 +396,8 @@ fn register_save(
     peers.iter().map(SimulatedPeer::machine).collect()
 }
 
-fn convert_write_result(result: Option<&WriteResult>) -> WriteOutcome {
-    let Some(WriteResult {
+fn convert_write_result(result: Option<&PeerWriteResult>) -> WriteOutcome {
+    let Some(PeerWriteResult {
         status, replicas, ..
     }) = result
     else {
@@ -405,10 +405,10 @@ fn convert_write_result(result: Option<&WriteResult>) -> WriteOutcome {
     };
     let replica_ids = replicas.iter().map(|replica| replica.peer_id).collect();
     match status {
-        WriteStatus::Saved => WriteOutcome::Saved(replica_ids),
-        WriteStatus::Pending => WriteOutcome::Pending(replica_ids),
-        WriteStatus::Lost => WriteOutcome::Failed,
-        WriteStatus::Refused(error) => WriteOutcome::Refused(error.code().into()),
+        PeerWriteStatus::Saved => WriteOutcome::Saved(replica_ids),
+        PeerWriteStatus::Pending => WriteOutcome::Pending(replica_ids),
+        PeerWriteStatus::Lost => WriteOutcome::Failed,
+        PeerWriteStatus::Refused(error) => WriteOutcome::Refused(error.code().into()),
     }
 }
 

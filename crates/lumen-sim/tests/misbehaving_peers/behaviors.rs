@@ -12,8 +12,8 @@ use lumen_net::{
     encode_batch,
 };
 use lumen_peer::reads::ScanRequest;
-use lumen_peer::replication::frame::{Batch, Frame, Purpose, Request};
-use lumen_peer::writes::message::Role;
+use lumen_peer::replication::frame::{CompressedBatch, Purpose, SessionRequest, SyncFrame};
+use lumen_peer::writes::message::ReceiverRole;
 use lumen_sim::mock_messages::{
     create_coordinator_role, create_scan_response, create_store_request,
 };
@@ -148,7 +148,7 @@ impl MockHolder {
 
     async fn send_response(&self, mut stream: Stream) -> Result<(), NetError> {
         let request = stream.receiver.receive_frame(MAX_FRAME_BYTES).await?;
-        let purpose = decode_message(&request).map(|request: Request| request.purpose);
+        let purpose = decode_message(&request).map(|request: SessionRequest| request.purpose);
         if (stream.service, purpose.ok()) == (Service::Sync, Some(Purpose::CatchUp)) {
             *self.catch_up_request_count.lock() += 1;
         }
@@ -176,7 +176,7 @@ impl MockHolder {
                     .await
             }
             (_, Service::Sync, _) => {
-                let request: Request = decode_message(&request)?;
+                let request: SessionRequest = decode_message(&request)?;
                 accept_round(sender, &request, self.round_input.clone()).await?;
                 self.continue_round(stream).await
             }
@@ -189,7 +189,7 @@ impl MockHolder {
     }
 
     async fn send_requests(self: Arc<Self>, address: PeerAddress) {
-        let roles = [create_coordinator_role(), Role::Holder]
+        let roles = [create_coordinator_role(), ReceiverRole::Holder]
             .into_iter()
             .cycle();
         let purposes = [Purpose::Gossip, Purpose::Full, Purpose::Handoff]
@@ -234,7 +234,7 @@ impl MockHolder {
                 Behavior::Garbage => sender.send_frame(&self.create_batch()).await?,
                 Behavior::EndlessOffers => {
                     sender
-                        .send_message(&Frame::Offer(
+                        .send_message(&SyncFrame::Offer(
                             create_random_ids(&self.simulation, 64)
                                 .into_iter()
                                 .map(|id| (id, 0))
@@ -244,13 +244,13 @@ impl MockHolder {
                 }
                 behavior => {
                     let record_count = u32::from(behavior != Behavior::EmptyBatches);
-                    let batch = Batch {
+                    let batch = CompressedBatch {
                         record_count,
                         record_bytes: record_count * self.invalid_record.bytes().len() as u32,
                         remaining_count: u32::MAX,
                         encoded_records: self.create_batch(),
                     };
-                    sender.send_message(&Frame::Batch(batch)).await?;
+                    sender.send_message(&SyncFrame::Batch(batch)).await?;
                 }
             }
             sleep(FRAME_INTERVAL).await;

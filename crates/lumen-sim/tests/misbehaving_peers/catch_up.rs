@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lumen_core::{AddressRange, ChunkState, IdPrefix, Timestamp, VerifiedRecord};
 use lumen_net::{MAX_FRAME_BYTES, NetError, Service, Stream, encode_batch};
-use lumen_peer::replication::frame::{Batch, Frame, Purpose, Request};
+use lumen_peer::replication::frame::{CompressedBatch, Purpose, SessionRequest, SyncFrame};
 use lumen_sim::{MockPeer, Simulation, run_simulation};
 use rand::RngExt;
 use tokio::time::sleep;
@@ -60,8 +60,8 @@ fn create_record_in_range(
         .unwrap()
 }
 
-fn create_batch(record: &VerifiedRecord) -> Frame {
-    Frame::Batch(Batch {
+fn create_batch(record: &VerifiedRecord) -> SyncFrame {
+    SyncFrame::Batch(CompressedBatch {
         record_count: 1,
         record_bytes: record.bytes().len() as u32,
         remaining_count: 0,
@@ -72,7 +72,7 @@ fn create_batch(record: &VerifiedRecord) -> Frame {
 async fn serve_round(
     simulation: &Simulation,
     behavior: Behavior,
-    request: Request,
+    request: SessionRequest,
     mut stream: Stream,
 ) -> Result<(), NetError> {
     let create_ids =
@@ -99,18 +99,18 @@ async fn serve_round(
         }
         let frame = match behavior {
             Behavior::Stall => continue,
-            Behavior::Split => &Frame::Reconciliation(Bytes::from_static(SPLIT_MESSAGE)),
-            Behavior::Offer => &Frame::Offer(create_ids(64).map(|id| (id, 0)).collect()),
+            Behavior::Split => &SyncFrame::Reconciliation(Bytes::from_static(SPLIT_MESSAGE)),
+            Behavior::Offer => &SyncFrame::Offer(create_ids(64).map(|id| (id, 0)).collect()),
             Behavior::Repeat => &repeated_batch,
             Behavior::Sign { payload_bytes } => &create_batch(&create_record(payload_bytes)),
             Behavior::OfferAndSign => {
                 let record = create_record(8000);
                 if request.uses_offers() {
-                    let offer = Frame::Offer(vec![(record.id().prefix(), 0)]);
+                    let offer = SyncFrame::Offer(vec![(record.id().prefix(), 0)]);
                     stream.sender.send_message(&offer).await?;
                     while !matches!(
                         stream.receiver.receive_message(MAX_FRAME_BYTES).await?,
-                        Frame::Selection(_)
+                        SyncFrame::Selection(_)
                     ) {}
                 }
                 &create_batch(&record)
@@ -138,7 +138,8 @@ fn check_catch_up(behavior: Behavior, mock_count: usize, max_duration_seconds: u
                 }
                 let (simulation, work_unit_count) = shared.clone();
                 tokio::spawn(async move {
-                    let request: Request = stream.receiver.receive_message(MAX_FRAME_BYTES).await?;
+                    let request: SessionRequest =
+                        stream.receiver.receive_message(MAX_FRAME_BYTES).await?;
                     work_unit_count.fetch_add(
                         (request.purpose == Purpose::CatchUp).into(),
                         Ordering::Relaxed,

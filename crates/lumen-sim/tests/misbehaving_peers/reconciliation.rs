@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lumen_core::{SecretKey, Timestamp, VerifiedRecord};
 use lumen_net::MAX_FRAME_BYTES;
-use lumen_peer::replication::frame::{Frame, Purpose};
+use lumen_peer::replication::frame::{Purpose, SyncFrame};
 use lumen_sim::{MockPeer, run_simulation};
 use lumen_store::Origin;
 use tokio::time::{Instant, sleep};
@@ -32,7 +32,7 @@ fn round_that_splits_without_end_is_closed() {
             .unwrap();
         let (started_at, mut split_count) = (Instant::now(), 0);
         while split_count < 1000 && stream.receiver.receive_frame(MAX_FRAME_BYTES).await.is_ok() {
-            let frame = Frame::Reconciliation(Bytes::from_static(SPLIT_MESSAGE));
+            let frame = SyncFrame::Reconciliation(Bytes::from_static(SPLIT_MESSAGE));
             stream.sender.send_message(&frame).await.unwrap();
             split_count += 1;
         }
@@ -57,7 +57,7 @@ fn record_that_one_peer_offers_and_withholds_arrives_from_another() {
             let mut stream = start_round(&mock, &address, Purpose::Gossip, input)
                 .await
                 .unwrap();
-            let offer = Frame::Offer(
+            let offer = SyncFrame::Offer(
                 withheld
                     .iter()
                     .map(|record| (record.id().prefix(), 0))

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use lumen_core::IdPrefix;
 use lumen_net::{MAX_BATCH_BYTES, NetError, PeerAddress, Service};
-use lumen_peer::replication::frame::{Frame, Purpose};
+use lumen_peer::replication::frame::{Purpose, SyncFrame};
 use lumen_sim::mock_messages::{create_coordinator_role, create_store_request};
 use lumen_sim::{MockPeer, run_simulation};
 use tokio::time::sleep;
@@ -25,7 +25,7 @@ async fn occupy_round(mock: &MockPeer, address: &PeerAddress) -> Result<(), NetE
             sleep(Duration::from_secs(1)).await;
             stream
                 .sender
-                .send_message(&Frame::Offer(vec![(IdPrefix([0; 16]), 0); 128]))
+                .send_message(&SyncFrame::Offer(vec![(IdPrefix([0; 16]), 0); 128]))
                 .await?;
         }
     };

@@ -4,7 +4,7 @@ use lumen_core::{AddressRange, ChunkState, IdPrefix, Slice, Timestamp};
 use lumen_net::{
     FrameReceiver, FrameSender, MAX_FRAME_BYTES, NetError, PeerAddress, Service, Stream,
 };
-use lumen_peer::replication::frame::{Acceptance, Purpose, Request, Response};
+use lumen_peer::replication::frame::{Acceptance, Purpose, SessionRequest, SessionResponse};
 use lumen_sim::{MockPeer, SimulatedPeer};
 use lumen_sync::{IndexEntry, RegionIndex, Round, RoundInput, RoundOptions};
 
@@ -22,7 +22,7 @@ pub const SPLIT_MESSAGE: &[u8] = &[0x80, 0x03, 0x10];
 /// Answers `request` as a complete holder of the records in `input`.
 pub async fn accept_round(
     sender: &mut FrameSender,
-    request: &Request,
+    request: &SessionRequest,
     input: RoundInput,
 ) -> Result<(), NetError> {
     let step = Round::respond(input).handle_message(&request.message);
@@ -33,7 +33,7 @@ pub async fn accept_round(
         chunks: create_complete_slice().chunks().to_vec(),
         message: step.unwrap_or_default().message.unwrap_or_default().into(),
     };
-    sender.send_message(&Response::Ok(acceptance)).await
+    sender.send_message(&SessionResponse::Ok(acceptance)).await
 }
 
 /// Sends the request of a round.
@@ -51,7 +51,7 @@ pub async fn start_round(
             excludes_recent_arrivals: false,
         },
     );
-    let request = Request {
+    let request = SessionRequest {
         purpose,
         is_fallback: false,
         is_probe: false,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lumen_core::VerifiedRecord;
 use lumen_peer::repair::LeaveProgress;
-use lumen_peer::writes::WriteStatus;
+use lumen_peer::writes::PeerWriteStatus;
 use lumen_sim::{CrashKind, SimulatedPeer, Simulation, WRITE_TIMEOUT, run_simulation};
 use tokio::time::sleep;
 
@@ -75,7 +75,7 @@ fn author_recovers_from_a_crash_in_a_write() {
         assert!(
             results
                 .iter()
-                .all(|result| result.status == WriteStatus::Saved)
+                .all(|result| result.status == PeerWriteStatus::Saved)
         );
         sleep(Duration::from_secs(3)).await;
         records

@@ -5,7 +5,7 @@ use std::time::Duration;
 use lumen_core::RecordId;
 use lumen_peer::NetworkChoice;
 use lumen_peer::reads::ReadError;
-use lumen_peer::writes::WriteStatus;
+use lumen_peer::writes::PeerWriteStatus;
 use lumen_sim::{Direction, SimulatedPeer, Simulation, WRITE_TIMEOUT, run_simulation};
 use tokio::time::sleep;
 
@@ -84,7 +84,7 @@ async fn assert_group_waits_for_ticket(
     let record = simulation.create_records(1, 100).remove(0);
     let author = group[1].peer();
     let results = author.write_records(vec![record.bytes().clone()], WRITE_TIMEOUT);
-    assert_eq!(results.await.unwrap()[0].status, WriteStatus::Pending);
+    assert_eq!(results.await.unwrap()[0].status, PeerWriteStatus::Pending);
     // The first peer keeps the ranges in which it is a voter.
     assert!(!group[1..].iter().any(has_slice));
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use lumen_core::{ChunkState, VerifiedRecord};
 use lumen_peer::reads::ReadError;
 use lumen_peer::repair::LeaveProgress;
-use lumen_peer::writes::{WriteError, WriteStatus};
+use lumen_peer::writes::{PeerWriteStatus, WriteError};
 use lumen_sim::{Direction, SimulatedPeer, Simulation, run_simulation};
 use tokio::time::sleep;
 
@@ -305,7 +305,7 @@ fn peer_without_records_stops_acknowledging_before_it_leaves() {
         let records = vec![simulation.create_records(1, 100)[0].bytes().clone()];
         let author = peers[0].peer();
         let results = author.write_records(records, Duration::from_secs(30)).await;
-        assert_eq!(results.unwrap()[0].status, WriteStatus::Pending);
+        assert_eq!(results.unwrap()[0].status, PeerWriteStatus::Pending);
     });
 }
 
@@ -353,7 +353,7 @@ fn every_write_that_a_leaving_peer_accepts_is_handed_off() {
             assert!(count_copies(&others, &records[0]) >= 4);
         };
         let (result, ()) = tokio::join!(biased; write_record(0), leave);
-        assert_eq!(result.unwrap()[0].status, WriteStatus::Pending);
+        assert_eq!(result.unwrap()[0].status, PeerWriteStatus::Pending);
         assert!(matches!(write_record(1).await, Err(WriteError::PeerLeft)));
         assert!(!author.has_record(records[1].id()));
     });

@@ -6,7 +6,7 @@ use lumen_core::{AddressRange, ChunkState, RecordId, Timestamp};
 use lumen_peer::NetworkChoice;
 use lumen_peer::reads::ReadError;
 use lumen_peer::repair::LeaveProgress;
-use lumen_peer::writes::WriteStatus;
+use lumen_peer::writes::PeerWriteStatus;
 use lumen_sim::checker::Observation;
 use lumen_sim::disk::CrashKind;
 use lumen_sim::{Direction, SimulatedPeer, Simulation, run_simulation};
@@ -97,7 +97,7 @@ fn write_after_a_suspend_has_the_current_time_before_the_link_is_up() {
         );
         let record = author.read_local_record(implicit.unwrap().id).await;
         assert!(record.unwrap().unwrap().timestamp() >= resumed_at);
-        assert_eq!(explicit.unwrap().status, WriteStatus::Pending);
+        assert_eq!(explicit.unwrap().status, PeerWriteStatus::Pending);
     });
 }
 

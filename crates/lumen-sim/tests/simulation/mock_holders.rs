@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lumen_core::{IdPrefix, Record, RecordId, SecretKey, Timestamp, VerifiedRecord};
 use lumen_net::{MAX_FRAME_BYTES, NetError, Network, Service, Stream, decode_batch, encode_batch};
-use lumen_peer::writes::message::{Acknowledgement, Content, RequestHeader, Response};
+use lumen_peer::writes::message::{Acknowledgement, ReceiverResponse, RequestHeader, WriteContent};
 use lumen_sim::mock_messages::{
     create_coordinator_role, create_direct_request, create_scan_response, create_store_request,
 };
@@ -64,9 +64,12 @@ async fn forge_acknowledgements(
         .receive_request::<RequestHeader>(MAX_FRAME_BYTES)
         .await?;
     let records = match &header.content {
-        Content::Inline(body) => decode_batch(&body.frame)?,
+        WriteContent::Inline(body) => decode_batch(&body.frame)?,
         _ => {
-            stream.sender.send_message(&Response::Accepted).await?;
+            stream
+                .sender
+                .send_message(&ReceiverResponse::Accepted)
+                .await?;
             decode_batch(&stream.receiver.receive_frame(MAX_FRAME_BYTES).await?)?
         }
     };
@@ -85,7 +88,7 @@ async fn forge_acknowledgements(
         let forgery = Acknowledgement::sign(key, machine_id.into(), ballot, nonce, &[id], &[0]);
         stream
             .sender
-            .send_message(&Response::Acknowledged(vec![forgery]))
+            .send_message(&ReceiverResponse::Acknowledged(vec![forgery]))
             .await?;
     }
     Ok(())
@@ -185,7 +188,7 @@ fn invalid_and_stalled_write_requests_store_nothing_and_block_nobody() {
             let mut response_count = 0;
             while let Ok(response) = stream.receiver.receive_message(MAX_FRAME_BYTES).await {
                 // A refusal carries a ballot, and acknowledges no record.
-                let is_refusal = matches!(&response, Response::Acknowledged(list)
+                let is_refusal = matches!(&response, ReceiverResponse::Acknowledged(list)
                     if list.iter().all(|it| it.select_indices(&[0]).is_empty()));
                 response_count += usize::from(!is_refusal);
             }

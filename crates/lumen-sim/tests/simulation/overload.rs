@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use lumen_peer::writes::{WriteError, WriteStatus};
+use lumen_peer::writes::{PeerWriteStatus, WriteError};
 use lumen_sim::{
     Direction, PacketFaults, SimulatedPeer, Simulation, WRITE_TIMEOUT, run_simulation,
 };
@@ -63,8 +63,8 @@ async fn offer_load(
             .as_ref()
             .map(|it| (&it[0].status, it[0].replicas.len()))
         {
-            Ok((WriteStatus::Saved, _)) => outcomes.saved_count += 1,
-            Ok((WriteStatus::Pending, replica_count)) => {
+            Ok((PeerWriteStatus::Saved, _)) => outcomes.saved_count += 1,
+            Ok((PeerWriteStatus::Pending, replica_count)) => {
                 outcomes.pending_count += 1;
                 outcomes.replicated_count += u64::from(replica_count == 3);
             }
@@ -143,7 +143,7 @@ fn jitter_does_not_refuse_a_client_that_sends_one_batch_at_a_time() {
             let records = simulation.create_records(record_count, 300);
             let results = write_records(&peers[0], encode_records(&records)).await;
             for result in results.unwrap() {
-                assert_eq!(result.status, WriteStatus::Saved);
+                assert_eq!(result.status, PeerWriteStatus::Saved);
             }
         }
     });
@@ -167,7 +167,7 @@ fn packet_loss_and_slow_disks_of_holders_refuse_no_write() {
             for author in authors.iter().cycle().take(24) {
                 let records = encode_records(&simulation.create_records(16, 300));
                 for result in write_records(author, records).await.unwrap() {
-                    assert_eq!(result.status, WriteStatus::Saved);
+                    assert_eq!(result.status, PeerWriteStatus::Saved);
                 }
             }
         };
@@ -236,7 +236,7 @@ async fn assert_batches_are_saved_after_stalls(
         sleep(step * Duration::from_millis(250)).await;
         let records = encode_records(&simulation.create_records(60, 100));
         for result in write_records(&author, records).await.unwrap() {
-            assert_eq!(result.status, WriteStatus::Saved);
+            assert_eq!(result.status, PeerWriteStatus::Saved);
         }
     }
 }

@@ -6,7 +6,7 @@ mod write_losses;
 use std::time::Duration;
 
 use lumen_core::{RecordId, VerifiedRecord};
-use lumen_peer::writes::WriteStatus;
+use lumen_peer::writes::PeerWriteStatus;
 use lumen_sim::{SimulatedPeer, Simulation, run_simulation};
 use lumen_store::Origin;
 use tokio::time::sleep;
@@ -58,7 +58,7 @@ fn count_copies(peers: &[SimulatedPeer], record: &VerifiedRecord) -> usize {
     (peers.iter().filter(|peer| peer.has_record(record.id()))).count()
 }
 
-pub async fn get_write_status(author: &SimulatedPeer, id: RecordId) -> Option<WriteStatus> {
+pub async fn get_write_status(author: &SimulatedPeer, id: RecordId) -> Option<PeerWriteStatus> {
     let result = author.peer().get_write_result(id).await.unwrap();
     result.map(|result| result.status)
 }
@@ -79,7 +79,7 @@ pub async fn write_pending_records(author: &SimulatedPeer, records: &[VerifiedRe
     assert!(
         results
             .iter()
-            .all(|result| result.status == WriteStatus::Pending)
+            .all(|result| result.status == PeerWriteStatus::Pending)
     );
 }
 
@@ -109,7 +109,7 @@ fn pending_resubmission_stays_pending_across_restarts_until_it_is_saved() {
             }
             author.start().await;
             let status = get_write_status(author, records[0].id()).await;
-            assert_eq!(status, Some(WriteStatus::Pending));
+            assert_eq!(status, Some(PeerWriteStatus::Pending));
         }
         author.peer().set_paused(false);
         let is_saved = || author.peer().get_status().pending_write_count == 0;
@@ -118,7 +118,7 @@ fn pending_resubmission_stays_pending_across_restarts_until_it_is_saved() {
             .await;
         author.start().await;
         let status = get_write_status(author, records[0].id()).await;
-        assert_eq!(status, Some(WriteStatus::Saved));
+        assert_eq!(status, Some(PeerWriteStatus::Saved));
     });
 }
 
@@ -230,7 +230,7 @@ fn destroyed_pending_writes_are_reported_until_they_are_dismissed() {
                     .any(|problem| problem.code == "lost_writes");
                 assert_eq!(has_problem, expected_count > 0);
                 let status = get_write_status(author, records[0].id()).await;
-                assert_eq!(status, Some(WriteStatus::Lost));
+                assert_eq!(status, Some(PeerWriteStatus::Lost));
             };
             check_after_restart(3).await;
             check_after_restart(3).await;
@@ -238,7 +238,7 @@ fn destroyed_pending_writes_are_reported_until_they_are_dismissed() {
             check_after_restart(0).await;
             author.save_records(&records).await;
             let status = get_write_status(author, records[0].id()).await;
-            assert_eq!(status, Some(WriteStatus::Saved));
+            assert_eq!(status, Some(PeerWriteStatus::Saved));
         });
     }
 }

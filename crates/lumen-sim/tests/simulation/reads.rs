@@ -9,7 +9,7 @@ use std::time::Duration;
 use lumen_core::{AddressRange, RING_LENGTH, RecordId, VerifiedRecord};
 use lumen_peer::NetworkChoice;
 use lumen_peer::reads::{ListQuery, ReadError};
-use lumen_peer::writes::WriteStatus;
+use lumen_peer::writes::PeerWriteStatus;
 use lumen_sim::{
     Direction, LinkProfile, SimulatedPeer, Simulation, UNFILTERED_QUERY, list_all_pages,
     run_simulation,
@@ -232,7 +232,7 @@ fn saved_record_of_the_other_side_is_never_not_found_during_or_after_a_partition
         for (index, record) in records.iter().enumerate() {
             let author = [&first_side[0], &second_side[0]][index / 20].peer();
             let result = author.get_write_result(record.id()).await.unwrap().unwrap();
-            saved_ids.extend((result.status == WriteStatus::Saved).then_some(record.id()));
+            saved_ids.extend((result.status == PeerWriteStatus::Saved).then_some(record.id()));
         }
         assert!((5..35).contains(&saved_ids.len()), "{saved_ids:?}");
         let get_id = |index: usize| records[(index + index / 40) % 40].id();
@@ -276,7 +276,7 @@ fn listing_in_a_partition_names_the_ranges_of_the_records_that_it_lacks() {
         sleep(Duration::from_secs(120)).await;
         let records = simulation.create_records(20, 100);
         let mut saved = write_to_four_machines(&peers[0], &records).await;
-        saved.retain(|result| result.status == WriteStatus::Saved);
+        saved.retain(|result| result.status == PeerWriteStatus::Saved);
         assert!(!saved.is_empty());
         sleep(Duration::from_secs(660)).await;
         // A peer that joins now has lost no neighbor.

@@ -9,7 +9,7 @@ use lumen_core::{
 };
 use lumen_peer::Identity;
 use lumen_peer::reads::{ListQuery, ReadError};
-use lumen_peer::writes::WriteStatus;
+use lumen_peer::writes::PeerWriteStatus;
 use lumen_sim::{Direction, LinkProfile, SimulatedPeer, Simulation, run_simulation};
 use lumen_store::StateFiles;
 use tokio::time::sleep;
@@ -18,7 +18,7 @@ use crate::catch_up::append_records;
 use crate::own_records::{get_write_status, start_ring, write_pending_records};
 
 const ERASURE_TIMEOUT: Duration = Duration::from_mins(10);
-const WITHDRAWN: WriteStatus = WriteStatus::Refused(RecordError::Withdrawn);
+const WITHDRAWN: PeerWriteStatus = PeerWriteStatus::Refused(RecordError::Withdrawn);
 
 /// Returns records, and their retractions.
 fn create_pairs(simulation: &Simulation, record_count: usize) -> [Vec<VerifiedRecord>; 2] {

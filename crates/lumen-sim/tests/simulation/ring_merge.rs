@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lumen_core::{ChunkState, RING_LENGTH, VerifiedRecord};
-use lumen_peer::writes::WriteStatus;
+use lumen_peer::writes::PeerWriteStatus;
 use lumen_sim::checker::RECOVERY_DEADLINE;
 use lumen_sim::scenario::Schedule;
 use lumen_sim::scenario::Step::*;
@@ -29,7 +29,7 @@ async fn replicate_records(author: &SimulatedPeer, records: &[VerifiedRecord]) {
 async fn assert_saved(author: &SimulatedPeer, records: &[VerifiedRecord]) {
     for record in records {
         let result = author.peer().get_write_result(record.id()).await;
-        assert_eq!(result.unwrap().unwrap().status, WriteStatus::Saved);
+        assert_eq!(result.unwrap().unwrap().status, PeerWriteStatus::Saved);
     }
 }
 

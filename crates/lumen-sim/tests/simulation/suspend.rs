@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use lumen_core::{ChunkState, Timestamp};
 use lumen_peer::Clock;
-use lumen_peer::writes::WriteStatus;
+use lumen_peer::writes::PeerWriteStatus;
 use lumen_sim::{Direction, SimulatedPeer, Simulation, run_simulation};
 use tokio::time::{Instant, sleep};
 
@@ -102,8 +102,8 @@ fn true_time_is_admitted_after_a_suspend_during_which_the_own_clock_was_set() {
                 ),
             );
             let (present, future) = (present.unwrap().status, future.unwrap().status);
-            assert_eq!(present, WriteStatus::Saved);
-            assert!(matches!(future, WriteStatus::Refused(_)), "{future:?}");
+            assert_eq!(present, PeerWriteStatus::Saved);
+            assert!(matches!(future, PeerWriteStatus::Refused(_)), "{future:?}");
         });
     }
 }
@@ -120,7 +120,7 @@ fn write_is_repeated_at_once_after_a_clock_step_voids_its_attempt() {
             (simulation.get_clock(peers[0].machine())).set_offset_us(-DAY_US);
         };
         let (result, ()) = tokio::join!(biased; write, step);
-        assert_eq!(result.unwrap().status, WriteStatus::Saved);
+        assert_eq!(result.unwrap().status, PeerWriteStatus::Saved);
     });
 }
 
@@ -145,7 +145,7 @@ fn pause_of_both_clocks_causes_no_refusal_and_starts_an_epoch() {
                 }
             }
         );
-        assert_eq!(result.unwrap().status, WriteStatus::Saved);
+        assert_eq!(result.unwrap().status, PeerWriteStatus::Saved);
     });
 }
 
@@ -158,7 +158,7 @@ fn joiner_is_not_complete_without_saved_records_beyond_its_timestamp_limit() {
         let author = peers[0].peer();
         let write = author.write_payload("ahead".into(), Some(timestamp), Duration::from_secs(30));
         let result = write.await.unwrap();
-        assert_eq!(result.status, WriteStatus::Saved);
+        assert_eq!(result.status, PeerWriteStatus::Saved);
         advance_wall_clocks(&simulation, -70_000_000);
         sleep(Duration::from_secs(15)).await;
 

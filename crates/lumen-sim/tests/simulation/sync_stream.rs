@@ -10,7 +10,8 @@ use lumen_net::{
     MAX_FRAME_BYTES, Network, NetworkOptions, PeerAddress, Service, Stream, encode_batch,
 };
 use lumen_peer::replication::frame::{
-    BallotRequest, Batch, Frame, Purpose, Refusal, Request, Response, Selection, Summary,
+    BallotRequest, CompressedBatch, OfferSelection, Purpose, Refusal, SessionRequest,
+    SessionResponse, SessionSummary, SyncFrame,
 };
 use lumen_quorum::KnownHistories;
 use lumen_sim::{SimulatedPeer, Simulation, run_simulation};
@@ -55,7 +56,7 @@ impl MockInitiator {
             .open_stream(&self.address, Service::Sync)
             .await
             .unwrap();
-        let request = Request {
+        let request = SessionRequest {
             purpose: Purpose::Handoff,
             is_fallback: false,
             is_probe: false,
@@ -65,7 +66,7 @@ impl MockInitiator {
             message: Bytes::new(),
         };
         stream.sender.send_message(&request).await.unwrap();
-        let response: Response = stream
+        let response: SessionResponse = stream
             .receiver
             .receive_message(MAX_FRAME_BYTES)
             .await
@@ -101,7 +102,7 @@ impl MockInitiator {
             excludes_recent_arrivals: false,
         };
         let (mut round, message) = Round::initiate(input, options);
-        let request = Request {
+        let request = SessionRequest {
             purpose,
             is_fallback: false,
             is_probe: false,
@@ -120,39 +121,40 @@ impl MockInitiator {
             ..
         } = stream.unwrap();
         sender.send_message(&request).await.unwrap();
-        let response: Response = receiver.receive_message(MAX_FRAME_BYTES).await.unwrap();
+        let response: SessionResponse = receiver.receive_message(MAX_FRAME_BYTES).await.unwrap();
         let acceptance = response.unwrap();
-        let (mut frame, mut received_count) = (Frame::Reconciliation(acceptance.message), 0);
-        let summary: Summary = loop {
+        let (mut frame, mut received_count) = (SyncFrame::Reconciliation(acceptance.message), 0);
+        let summary: SessionSummary = loop {
             let mut replies = Vec::new();
             match frame {
-                Frame::Reconciliation(message) => {
+                SyncFrame::Reconciliation(message) => {
                     let step = round.handle_message(&message).unwrap();
-                    replies.extend(step.message.map(|it| Frame::Reconciliation(it.into())));
+                    replies.extend(step.message.map(|it| SyncFrame::Reconciliation(it.into())));
                     if round.is_discovery_finished() {
                         let describe =
                             |it: &VerifiedRecord| (it.id().prefix(), it.bytes().len() as u32);
                         replies.push(match records {
-                            [] => Frame::EndOfRecords,
-                            _ => Frame::Offer(records.iter().map(describe).collect()),
+                            [] => SyncFrame::EndOfRecords,
+                            _ => SyncFrame::Offer(records.iter().map(describe).collect()),
                         });
                     }
                 }
-                Frame::Offer(offer) => {
-                    let mut selection = Selection::default();
+                SyncFrame::Offer(offer) => {
+                    let mut selection = OfferSelection::default();
                     (0..offer.len()).for_each(|index| selection.requested.insert(index));
-                    replies.push(Frame::Selection(selection));
+                    replies.push(SyncFrame::Selection(selection));
                 }
-                Frame::Selection(_) if self.withholds_batches => {}
-                Frame::Selection(selection) => {
+                SyncFrame::Selection(_) if self.withholds_batches => {}
+                SyncFrame::Selection(selection) => {
                     let indices = (0..records.len()).filter(|it| selection.requested.contains(*it));
-                    replies
-                        .extend(indices.map(|index| Frame::Batch(create_batch(&records[index]))));
-                    replies.push(Frame::EndOfRecords);
+                    replies.extend(
+                        indices.map(|index| SyncFrame::Batch(create_batch(&records[index]))),
+                    );
+                    replies.push(SyncFrame::EndOfRecords);
                 }
-                Frame::Batch(batch) => received_count += batch.record_count,
-                Frame::Summary(summary) => break summary,
-                Frame::EndOfRecords | Frame::Progress => {}
+                SyncFrame::Batch(batch) => received_count += batch.record_count,
+                SyncFrame::Summary(summary) => break summary,
+                SyncFrame::EndOfRecords | SyncFrame::Progress => {}
             }
             for reply in replies {
                 sender.send_message(&reply).await.unwrap();
@@ -172,13 +174,13 @@ impl MockInitiator {
     }
 
     /// Returns whether the responder confirmed `batch`.
-    async fn hand_off_batch(&self, range: AddressRange, batch: Batch) -> bool {
+    async fn hand_off_batch(&self, range: AddressRange, batch: CompressedBatch) -> bool {
         let mut stream = self.start_handoff(range).await.unwrap();
-        for frame in [Frame::Batch(batch), Frame::EndOfRecords] {
+        for frame in [SyncFrame::Batch(batch), SyncFrame::EndOfRecords] {
             stream.sender.send_message(&frame).await.unwrap();
         }
         while let Ok(frame) = stream.receiver.receive_message(MAX_FRAME_BYTES).await {
-            if matches!(frame, Frame::Summary(_)) {
+            if matches!(frame, SyncFrame::Summary(_)) {
                 return true;
             }
         }
@@ -186,8 +188,8 @@ impl MockInitiator {
     }
 }
 
-fn create_batch(record: &Record) -> Batch {
-    Batch {
+fn create_batch(record: &Record) -> CompressedBatch {
+    CompressedBatch {
         record_count: 1,
         record_bytes: record.bytes().len() as u32,
         remaining_count: 1000,
@@ -215,14 +217,14 @@ fn invalid_batch_is_neither_stored_nor_confirmed() {
             ),
             (
                 AddressRange::FULL,
-                Batch {
+                CompressedBatch {
                     record_bytes: 1,
                     ..create_batch(&valid)
                 },
             ),
             (
                 AddressRange::FULL,
-                Batch {
+                CompressedBatch {
                     record_bytes: u32::MAX,
                     ..create_batch(&valid)
                 },
@@ -262,7 +264,7 @@ fn stalled_rounds_are_limited_per_peer_and_expire() {
 fn round_that_only_promises_more_records_is_closed() {
     run_simulation(3, async |simulation| {
         let mock = MockInitiator::create(&simulation).await;
-        let frame = Frame::Batch(create_batch(&simulation.create_records(1, 4000)[0]));
+        let frame = SyncFrame::Batch(create_batch(&simulation.create_records(1, 4000)[0]));
         let mut stream = mock.start_handoff(AddressRange::FULL).await.unwrap();
         let started_at = Instant::now();
         while stream.sender.send_message(&frame).await.is_ok() {

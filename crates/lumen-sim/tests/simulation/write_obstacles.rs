@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use lumen_peer::writes::{WriteError, WriteResult, WriteStatus};
+use lumen_peer::writes::{PeerWriteResult, PeerWriteStatus, WriteError};
 use lumen_sim::{LinkProfile, SimulatedPeer, Simulation, run_simulation};
 use lumen_store::StoreError;
 use tokio::time::{Instant, sleep};
@@ -23,7 +23,7 @@ async fn write_payload(
     peer: &SimulatedPeer,
     payload: Vec<u8>,
     timeout: Duration,
-) -> Result<WriteResult, WriteError> {
+) -> Result<PeerWriteResult, WriteError> {
     let payload = Bytes::from(payload);
     let writing =
         peer.call_peer(async move |peer| peer.write_payload(payload, None, timeout).await);
@@ -95,7 +95,7 @@ fn write_outlasts_a_stall_that_is_shorter_than_its_timeout() {
         };
         let (results, ()) = tokio::join!(biased; futures::future::join_all(writes), recovery);
         for result in results {
-            assert_eq!(result.unwrap().status, WriteStatus::Saved);
+            assert_eq!(result.unwrap().status, PeerWriteStatus::Saved);
         }
         assert_eq!(list_problem_codes(author), [""; 0]);
     });
@@ -126,7 +126,7 @@ fn write_signed_offline_with_a_clock_ahead_is_reported_and_sent_only_when_it_is_
         let mut payload = vec![0; 60_000];
         simulation.with_rng(|rng| rand::RngExt::fill(rng, &mut payload[..]));
         let result = write_payload(author, payload, Duration::ZERO).await;
-        assert_eq!(result.unwrap().status, WriteStatus::Pending);
+        assert_eq!(result.unwrap().status, PeerWriteStatus::Pending);
         author.kill();
         clock.set_offset_us(0);
         others.iter().for_each(|peer| peer.peer().set_paused(false));
@@ -241,6 +241,6 @@ fn full_holders_save_a_resubmission_only_if_their_copies_are_intact() {
         let results = write_records(&author, encode_records(&records[1..]))
             .await
             .unwrap();
-        assert_eq!(results[0].status, WriteStatus::Pending);
+        assert_eq!(results[0].status, PeerWriteStatus::Pending);
     });
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lumen_core::{AddressRange, VerifiedRecord};
-use lumen_peer::writes::{WriteStatus, WriteTimeout};
+use lumen_peer::writes::{PeerWriteStatus, WriteTimeout};
 use lumen_sim::{
     Direction, LinkProfile, PacketFaults, SimulatedPeer, Simulation, WRITE_TIMEOUT, run_simulation,
 };
@@ -50,7 +50,11 @@ fn minority_keeps_its_writes_on_four_machines_cheaply_and_saves_them_after_the_h
             let records = simulation.create_records(record_count, 1000);
             let results =
                 write_replicated_records(&simulation, author, &records, WRITE_TIMEOUT).await;
-            assert!(results.iter().all(|it| it.status == WriteStatus::Pending));
+            assert!(
+                results
+                    .iter()
+                    .all(|it| it.status == PeerWriteStatus::Pending)
+            );
             let result = author.peer().get_write_result(results[0].id).await;
             assert_eq!(result.unwrap().as_ref(), Some(&results[0]));
             if is_restarted {
@@ -89,7 +93,7 @@ fn request_with_a_quorum_timeout_ends_once_its_records_are_on_four_machines() {
             total: 10 * MINUTE,
             without_quorum: Duration::ZERO,
         };
-        for expected in [WriteStatus::Saved, WriteStatus::Pending] {
+        for expected in [PeerWriteStatus::Saved, PeerWriteStatus::Pending] {
             let records = encode_records(&simulation.create_records(5000, 300));
             let started_at = Instant::now();
             for result in peer.write_records(records, timeout).await.unwrap() {
@@ -111,7 +115,7 @@ fn pending_write_gets_another_copy_after_a_replica_has_failed() {
         peers.drain(4..9).for_each(|peer| peer.kill());
         let (author, records) = (&peers[0], simulation.create_records(1, 100));
         let results = write_replicated_records(&simulation, author, &records, WRITE_TIMEOUT).await;
-        assert_eq!(results[0].status, WriteStatus::Pending);
+        assert_eq!(results[0].status, PeerWriteStatus::Pending);
         let failed_id = results[0].replicas[0].peer_id;
         simulation.find_peer(failed_id).unwrap().kill();
         sleep(6 * MINUTE).await;
@@ -134,7 +138,7 @@ fn write_without_a_reachable_holder_goes_to_other_peers_which_hand_it_off() {
         (simulation.network()).partition_machines(machines, Direction::Both);
         let (author, others) = others.split_first().unwrap();
         let results = write_replicated_records(&simulation, author, &records, WRITE_TIMEOUT).await;
-        assert_eq!(results[0].status, WriteStatus::Pending);
+        assert_eq!(results[0].status, PeerWriteStatus::Pending);
 
         author.kill();
         simulation.network().heal_partitions();

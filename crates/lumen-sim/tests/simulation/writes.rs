@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use lumen_core::{RecordError, VerifiedRecord};
-use lumen_peer::writes::{WriteError, WriteResult, WriteStatus};
+use lumen_peer::writes::{PeerWriteResult, PeerWriteStatus, WriteError};
 use lumen_sim::{
     Direction, LinkProfile, MessageCounts, SimulatedPeer, Simulation, TRAFFIC_CLASS_NAMES,
     WRITE_TIMEOUT, run_simulation,
@@ -27,7 +27,7 @@ pub fn encode_records(records: &[VerifiedRecord]) -> Vec<Bytes> {
 pub async fn write_records(
     peer: &SimulatedPeer,
     records: Vec<Bytes>,
-) -> Result<Vec<WriteResult>, WriteError> {
+) -> Result<Vec<PeerWriteResult>, WriteError> {
     let writing =
         peer.call_peer(async move |peer| peer.write_records(records, WRITE_TIMEOUT).await);
     writing.await.expect("the peer is running")
@@ -35,7 +35,7 @@ pub async fn write_records(
 
 pub async fn assert_writes_stay_pending(peer: &SimulatedPeer, records: &[VerifiedRecord]) {
     for result in write_records(peer, encode_records(records)).await.unwrap() {
-        assert_eq!(result.status, WriteStatus::Pending);
+        assert_eq!(result.status, PeerWriteStatus::Pending);
     }
 }
 
@@ -45,7 +45,7 @@ pub async fn write_replicated_records(
     author: &SimulatedPeer,
     records: &[VerifiedRecord],
     timeout: Duration,
-) -> Vec<WriteResult> {
+) -> Vec<PeerWriteResult> {
     let encoded = encode_records(records);
     let writing = author.call_peer(async move |peer| peer.write_records(encoded, timeout).await);
     let results = writing.await.expect("the peer is running").unwrap();
@@ -217,7 +217,7 @@ fn write_stays_pending_on_three_machines_and_is_saved_when_a_fourth_joins() {
                 .unwrap()
                 .status
         };
-        assert_eq!(get_status().await, WriteStatus::Pending);
+        assert_eq!(get_status().await, PeerWriteStatus::Pending);
 
         simulation.add_peer(3).await;
         simulation.wait_until_complete().await;
@@ -226,7 +226,7 @@ fn write_stays_pending_on_three_machines_and_is_saved_when_a_fourth_joins() {
                 is_outbox_empty(author)
             })
             .await;
-        assert_eq!(get_status().await, WriteStatus::Saved);
+        assert_eq!(get_status().await, PeerWriteStatus::Saved);
     });
 }
 
@@ -273,18 +273,18 @@ fn invalid_records_are_refused_and_resubmission_is_idempotent() {
             valid.clone(),
         ];
         let results = write_records(&peers[0], batch).await.unwrap();
-        assert_eq!(results[0].status, WriteStatus::Saved);
+        assert_eq!(results[0].status, PeerWriteStatus::Saved);
         assert!(matches!(
             results[1].status,
-            WriteStatus::Refused(RecordError::FutureTimestamp { .. })
+            PeerWriteStatus::Refused(RecordError::FutureTimestamp { .. })
         ));
         assert_eq!(
             results[2].status,
-            WriteStatus::Refused(RecordError::InvalidSignature)
+            PeerWriteStatus::Refused(RecordError::InvalidSignature)
         );
         assert_eq!(
             results[3].status,
-            WriteStatus::Refused(RecordError::Truncated(0))
+            PeerWriteStatus::Refused(RecordError::Truncated(0))
         );
         assert_eq!(results[4], results[0]);
         assert_eq!(peers[0].peer().get_status().record_count, 1);
@@ -304,7 +304,7 @@ fn invalid_records_are_refused_and_resubmission_is_idempotent() {
         let result = &write_records(&peers[0], vec![valid]).await.unwrap()[0];
         assert_eq!(
             (result.id, &result.status),
-            (results[0].id, &WriteStatus::Saved)
+            (results[0].id, &PeerWriteStatus::Saved)
         );
         assert_eq!(peers[0].peer().get_status().record_count, 1);
     });
@@ -356,7 +356,7 @@ fn restarted_peer_with_a_wrong_clock_signs_with_network_time() {
                 .write_payload(Bytes::new(), None, WRITE_TIMEOUT)
                 .await
                 .unwrap();
-            assert_eq!(result.status, WriteStatus::Saved);
+            assert_eq!(result.status, PeerWriteStatus::Saved);
             let timestamp = peer.read_record(result.id).await.unwrap().timestamp();
             assert!(timestamp.0.abs_diff(simulation.get_true_time().0) < 10_000_000);
         }
@@ -401,7 +401,7 @@ fn overload_is_refused_and_accepted_writes_are_saved() {
                 Ok(results) => assert!(
                     results
                         .iter()
-                        .all(|result| result.status == WriteStatus::Saved)
+                        .all(|result| result.status == PeerWriteStatus::Saved)
                 ),
                 Err(error) => {
                     assert!(matches!(error, WriteError::Overloaded { .. }));

@@ -6,7 +6,7 @@ use std::ops::Range;
 use lumen_core::{AddressRange, IdPrefix, MAX_PAYLOAD_BYTES, Timestamp, VerifiedRecord};
 use lumen_sim::disk::SimulatedDisk;
 use lumen_store::{
-    ControlEntry, Frame, LogEntry, LogItem, Origin, StateFiles, Store, StoreError, WriteState,
+    ControlEntry, LogEntry, LogFrame, LogItem, Origin, StateFiles, Store, StoreError, WriteState,
     parse_log_file,
 };
 
@@ -14,7 +14,7 @@ use crate::support::*;
 
 const LOG_FILE_BYTES: u64 = 700;
 
-fn parse_frames(disk: &SimulatedDisk, name: &str) -> Vec<Frame> {
+fn parse_frames(disk: &SimulatedDisk, name: &str) -> Vec<LogFrame> {
     let items = parse_log_file(name, disk.read_files()[name].to_vec().into());
     let frames = items.into_iter().flatten().map(|item| match item {
         LogItem::Frame(frame) => frame,
@@ -26,7 +26,7 @@ fn parse_frames(disk: &SimulatedDisk, name: &str) -> Vec<Frame> {
 /// The entries whose frames overlap `range` of the file `name`.
 fn find_entries(disk: &SimulatedDisk, name: &str, range: Range<u64>) -> Vec<LogEntry> {
     let overlaps =
-        |frame: &Frame| frame.offset < range.end && range.start < frame.offset + frame.length;
+        |frame: &LogFrame| frame.offset < range.end && range.start < frame.offset + frame.length;
     parse_frames(disk, name)
         .into_iter()
         .filter(overlaps)

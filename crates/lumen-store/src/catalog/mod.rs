@@ -15,7 +15,7 @@ pub(crate) use self::file_table::{FileState, FileTable};
 pub(crate) use self::unreadable::UnreadableGaps;
 use crate::Origin;
 use crate::author_tag::compute_author_tag;
-use crate::frame::{ControlEntry, Frame, LogEntry};
+use crate::frame::{ControlEntry, LogEntry, LogFrame};
 use crate::id_map::IdMap;
 use crate::location::Location;
 use crate::own_writes::{LostWrites, REVOCATION_TIME, Revocations};
@@ -108,7 +108,7 @@ impl Clone for Catalog {
 }
 
 /// `None` unless `frame` holds a record.
-pub(crate) fn create_index_entry(file_number: u32, frame: &Frame) -> Option<IndexEntry> {
+pub(crate) fn create_index_entry(file_number: u32, frame: &LogFrame) -> Option<IndexEntry> {
     let LogEntry::Record { id, origin, bytes } = &frame.entry else {
         return None;
     };
@@ -169,7 +169,7 @@ impl Catalog {
     }
 
     /// Applies one frame. Records take effect at the next [`Catalog::index_staged_records`].
-    pub fn apply_frame(&mut self, file_number: u32, frame: &Frame) {
+    pub fn apply_frame(&mut self, file_number: u32, frame: &LogFrame) {
         let LogEntry::Control(control) = &frame.entry else {
             let entry = create_index_entry(file_number, frame);
             return self.stage_records(entry.as_slice(), frame.length);

@@ -2,7 +2,7 @@
 
 use lumen_core::Address;
 
-use super::node::{Content, Node};
+use super::node::{Node, NodeContent};
 use super::{IndexEntry, RegionIndex};
 
 impl RegionIndex {
@@ -16,8 +16,8 @@ impl RegionIndex {
 
 fn collect_node_entries(node: &Node, mut addresses: &[Address], entries: &mut Vec<IndexEntry>) {
     let children = match &node.content {
-        Content::Branch(branch) => &branch.children,
-        Content::Leaf(leaf) => {
+        NodeContent::Branch(branch) => &branch.children,
+        NodeContent::Leaf(leaf) => {
             for &address in addresses {
                 let rest = &leaf[leaf.partition_point(|entry| entry.id.address() < address)..];
                 entries.extend(rest.iter().take_while(|it| it.id.address() == address));

@@ -17,7 +17,7 @@ use self::accumulator::{Accumulator, Fingerprints};
 use self::leaf::EstimatedPosition;
 pub(crate) use self::leaf::Leaf;
 pub(crate) use self::node::MAX_LEAF_ENTRIES;
-use self::node::{Content, Insertion, Node};
+use self::node::{Insertion, Node, NodeContent};
 use self::query::{LeafPart, Subtree};
 use crate::lthash::LtHash;
 
@@ -85,7 +85,7 @@ impl RegionIndex {
         let root = self.root.take();
         self.root = root
             .and_then(|root| root.remove_entries(&sorted, &mut removed, &mut removed_fingerprints));
-        while let Some(Content::Branch(branch)) = self.root.as_ref().map(|root| &root.content)
+        while let Some(NodeContent::Branch(branch)) = self.root.as_ref().map(|root| &root.content)
             && let [only_child] = &branch.children[..]
         {
             self.root = Some(only_child.clone());
@@ -119,13 +119,13 @@ impl RegionIndex {
         let mut next_id = None;
         loop {
             match &node.content {
-                Content::Branch(branch) => {
+                NodeContent::Branch(branch) => {
                     let index = branch.find_child(id);
                     let next_child = branch.children.get(index + 1);
                     next_id = next_child.map(|child| &child.first_id).or(next_id);
                     node = &branch.children[index];
                 }
-                Content::Leaf(leaf) => {
+                NodeContent::Leaf(leaf) => {
                     let end_id = next_id.unwrap_or_else(|| &leaf[leaf.len() - 1].id);
                     return Some(EstimatedPosition::new(leaf, &node.first_id..end_id, id));
                 }

@@ -21,17 +21,17 @@ pub(super) struct Node {
     pub first_id: IdPrefix,
     pub entry_count: usize,
     pub latest_timestamp: Timestamp,
-    pub content: Content,
+    pub content: NodeContent,
 }
 
 #[derive(Clone)]
-pub(super) enum Content {
+pub(super) enum NodeContent {
     Leaf(Leaf),
-    Branch(Arc<Branch>),
+    Branch(Arc<BranchNode>),
 }
 
 #[derive(Clone)]
-pub(super) struct Branch {
+pub(super) struct BranchNode {
     pub children: Vec<Node>,
     pub fingerprints: Fingerprints,
 }
@@ -60,26 +60,26 @@ impl Node {
             first_id: entries[0].id,
             entry_count: entries.len(),
             latest_timestamp: timestamps.fold(Timestamp::MIN, Ord::max),
-            content: Content::Leaf(entries),
+            content: NodeContent::Leaf(entries),
         }
     }
 
     /// `branch` must have a child.
-    pub fn from_branch(branch: Arc<Branch>) -> Self {
+    pub fn from_branch(branch: Arc<BranchNode>) -> Self {
         let timestamps = branch.children.iter().map(|child| child.latest_timestamp);
         Self {
             first_id: branch.children[0].first_id,
             entry_count: branch.children.iter().map(|child| child.entry_count).sum(),
             latest_timestamp: timestamps.fold(Timestamp::MIN, Ord::max),
-            content: Content::Branch(branch),
+            content: NodeContent::Branch(branch),
         }
     }
 
     /// The number of levels, which is 1 for a leaf.
     pub fn get_height(&self) -> usize {
         match &self.content {
-            Content::Leaf(_) => 1,
-            Content::Branch(branch) => 1 + branch.children[0].get_height(),
+            NodeContent::Leaf(_) => 1,
+            NodeContent::Branch(branch) => 1 + branch.children[0].get_height(),
         }
     }
 
@@ -87,7 +87,7 @@ impl Node {
     pub fn build_root(mut nodes: Vec<Self>) -> Option<Self> {
         while nodes.len() > 1 {
             nodes = split_evenly(&nodes, MAX_BRANCH_CHILDREN)
-                .map(|children| Self::from_branch(Branch::from_children(children)))
+                .map(|children| Self::from_branch(BranchNode::from_children(children)))
                 .collect();
         }
         nodes.pop()
@@ -106,7 +106,7 @@ impl Node {
         insertion: &mut Insertion,
     ) -> Vec<Self> {
         match &mut self.content {
-            Content::Leaf(existing) => {
+            NodeContent::Leaf(existing) => {
                 while let [entry, remaining @ ..] = entries
                     && existing.try_insert_entry(entry)
                 {
@@ -122,18 +122,18 @@ impl Node {
                 let mut leaves = insertion.merge_entries(existing, entries);
                 let first_leaf = leaves.next().expect("a merged leaf is not empty");
                 let siblings = leaves.collect();
-                if let Content::Leaf(previous) = std::mem::replace(self, first_leaf).content {
+                if let NodeContent::Leaf(previous) = std::mem::replace(self, first_leaf).content {
                     insertion.leaf_pool.release_leaf(previous);
                 }
                 siblings
             }
-            Content::Branch(shared) => {
+            NodeContent::Branch(shared) => {
                 let branch = Arc::make_mut(shared);
                 let mut branch_added = Fingerprints::EMPTY;
                 let mut remaining = entries;
                 while let Some((index, _)) =
                     branch.take_last_batch(&mut remaining, |entry| &entry.id)
-                    && let Content::Leaf(leaf) = &branch.children[index].content
+                    && let NodeContent::Leaf(leaf) = &branch.children[index].content
                 {
                     leaf.prefetch_entries();
                 }
@@ -173,7 +173,7 @@ impl Node {
         removed_fingerprints: &mut Fingerprints,
     ) -> Option<Self> {
         match self.content {
-            Content::Leaf(entries) => {
+            NodeContent::Leaf(entries) => {
                 let mut retained = entries.to_vec();
                 let start = removed.len();
                 removed
@@ -181,7 +181,7 @@ impl Node {
                 removed_fingerprints.apply_entries(Operation::Add, &removed[start..]);
                 (!retained.is_empty()).then(|| Self::from_entries(&retained))
             }
-            Content::Branch(mut shared) => {
+            NodeContent::Branch(mut shared) => {
                 let branch = Arc::make_mut(&mut shared);
                 let mut branch_removed = Fingerprints::EMPTY;
                 let mut remaining = ids;
@@ -204,15 +204,15 @@ impl Node {
     /// Joins the node with its right sibling if the result is at most three quarters full.
     fn merge_with(&self, right: &Self) -> Option<Self> {
         match (&self.content, &right.content) {
-            (Content::Leaf(left), Content::Leaf(right))
+            (NodeContent::Leaf(left), NodeContent::Leaf(right))
                 if left.len() + right.len() <= MAX_LEAF_ENTRIES * 3 / 4 =>
             {
                 Some(Self::from_entries(&[&left[..], &right[..]].concat()))
             }
-            (Content::Branch(left), Content::Branch(right))
+            (NodeContent::Branch(left), NodeContent::Branch(right))
                 if left.children.len() + right.children.len() <= MAX_BRANCH_CHILDREN * 3 / 4 =>
             {
-                let mut merged = Branch::clone(left);
+                let mut merged = BranchNode::clone(left);
                 merged.children.extend_from_slice(&right.children);
                 merged
                     .fingerprints
@@ -225,13 +225,13 @@ impl Node {
     }
 }
 
-impl Branch {
+impl BranchNode {
     pub fn from_children(children: &[Node]) -> Arc<Self> {
         let mut fingerprints = Fingerprints::EMPTY;
         for child in children {
             match &child.content {
-                Content::Leaf(entries) => fingerprints.apply_entries(Operation::Add, entries),
-                Content::Branch(branch) => {
+                NodeContent::Leaf(entries) => fingerprints.apply_entries(Operation::Add, entries),
+                NodeContent::Branch(branch) => {
                     fingerprints.apply_branch(Operation::Add, &branch.fingerprints)
                 }
             }

@@ -7,7 +7,7 @@ use lumen_core::{RING_LENGTH, Timestamp};
 use super::IndexEntry;
 use super::accumulator::{Accumulator, Operation};
 use super::leaf::Leaf;
-use super::node::{Branch, Content, Node};
+use super::node::{BranchNode, Node, NodeContent};
 
 /// A leaf with the indexes of its selected entries.
 pub(crate) type LeafPart<'a> = (&'a Leaf, Range<usize>);
@@ -41,8 +41,8 @@ impl<'a> Subtree<'a> {
 
     fn iter_children(self) -> impl DoubleEndedIterator<Item = Self> {
         let children = match &self.node.content {
-            Content::Leaf(_) => &[][..],
-            Content::Branch(branch) => &branch.children,
+            NodeContent::Leaf(_) => &[][..],
+            NodeContent::Branch(branch) => &branch.children,
         };
         children.iter().enumerate().map(move |(index, node)| {
             // Entries with one address can lie on both sides of a node boundary.
@@ -73,7 +73,7 @@ impl<'a> Subtree<'a> {
         std::iter::from_fn(move || {
             loop {
                 let subtree = stack.pop()?;
-                if let Content::Leaf(entries) = &subtree.node.content {
+                if let NodeContent::Leaf(entries) = &subtree.node.content {
                     return Some((entries, subtree.find_indexes(entries, &interval)));
                 }
                 stack.extend(subtree.iter_children().rev().filter(|child| {
@@ -93,13 +93,13 @@ impl<'a> Subtree<'a> {
             return self.node.entry_count;
         }
         match &self.node.content {
-            Content::Leaf(entries) => {
+            NodeContent::Leaf(entries) => {
                 let entries = entries[self.find_indexes(entries, interval)].iter();
                 entries
                     .filter(|entry| time_bound >= { entry.timestamp })
                     .count()
             }
-            Content::Branch(_) => self
+            NodeContent::Branch(_) => self
                 .iter_children()
                 .map(|child| child.count_entries(interval, time_bound))
                 .sum(),
@@ -134,7 +134,7 @@ impl<'a> Subtree<'a> {
             Operation::Add
         };
         match &self.node.content {
-            Content::Leaf(entries) => {
+            NodeContent::Leaf(entries) => {
                 let is_selected = |entry: &IndexEntry| {
                     interval.contains(&entry.id.address().into()) && { entry.timestamp }
                         <= time_bound
@@ -146,7 +146,7 @@ impl<'a> Subtree<'a> {
                     accumulator.apply_entries(correction, run);
                 }
             }
-            Content::Branch(branch) => {
+            NodeContent::Branch(branch) => {
                 let is_mostly_selected =
                     2 * self.count_entries(interval, Timestamp::MAX) > self.node.entry_count;
                 if is_mostly_selected != is_included {
@@ -171,7 +171,7 @@ impl<'a> Subtree<'a> {
         if !intervals.iter().any(|interval| self.overlaps(interval)) {
             return None;
         }
-        let is_leaf = |child: Self| matches!(child.node.content, Content::Leaf(_));
+        let is_leaf = |child: Self| matches!(child.node.content, NodeContent::Leaf(_));
         if self.iter_children().all(is_leaf)
             || intervals.iter().any(|interval| self.is_within(interval))
         {
@@ -181,6 +181,6 @@ impl<'a> Subtree<'a> {
             .iter_children()
             .filter_map(|child| child.prune_branches(intervals))
             .collect();
-        (!children.is_empty()).then(|| Node::from_branch(Branch::from_children(&children)))
+        (!children.is_empty()).then(|| Node::from_branch(BranchNode::from_children(&children)))
     }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use lumen_core::{IdPrefix, Timestamp};
 
 use super::accumulator::Fingerprints;
-use super::node::{Branch, Content, MAX_BRANCH_CHILDREN, MAX_LEAF_ENTRIES, Node};
+use super::node::{BranchNode, MAX_BRANCH_CHILDREN, MAX_LEAF_ENTRIES, Node, NodeContent};
 use super::{IndexEntry, RegionIndex};
 use crate::lthash::LtHash;
 
@@ -63,7 +63,7 @@ impl RegionIndex {
 
 fn write_node(node: Node, writer: &mut dyn Write) -> io::Result<()> {
     match node.content {
-        Content::Leaf(entries) => {
+        NodeContent::Leaf(entries) => {
             let mut buffer = [[0; ENTRY_BYTES]; MAX_LEAF_ENTRIES];
             for (bytes, entry) in buffer.iter_mut().zip(entries.iter()) {
                 bytes[..16].copy_from_slice(&entry.id.0);
@@ -74,7 +74,7 @@ fn write_node(node: Node, writer: &mut dyn Write) -> io::Result<()> {
             writer.write_all(&[entries.len() as u8])?;
             writer.write_all(buffer[..entries.len()].as_flattened())
         }
-        Content::Branch(branch) => {
+        NodeContent::Branch(branch) => {
             writer.write_all(&[branch.children.len() as u8])?;
             writer.write_all(&branch.fingerprints.hash.to_bytes())?;
             writer.write_all(
@@ -127,7 +127,7 @@ impl<'a, const LENGTH: usize> NodeReader<'a, LENGTH> {
         for _ in 0..child_count {
             children.push(self.read_node(height - 1)?);
         }
-        Ok(Node::from_branch(Arc::new(Branch {
+        Ok(Node::from_branch(Arc::new(BranchNode {
             children,
             fingerprints,
         })))

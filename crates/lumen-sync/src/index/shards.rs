@@ -3,7 +3,7 @@
 use lumen_core::IdPrefix;
 
 use super::RegionIndex;
-use super::node::{Branch, Content, Node};
+use super::node::{BranchNode, Node, NodeContent};
 
 /// A shard of this height holds about 27,000 entries, and at most 65,536.
 const MAX_SHARD_HEIGHT: usize = 3;
@@ -23,7 +23,7 @@ impl RegionIndex {
     pub fn into_shards(self) -> Vec<Self> {
         match self.root.as_ref().map(|root| &root.content) {
             None => Vec::new(),
-            Some(Content::Branch(branch)) if !self.is_single_shard() => {
+            Some(NodeContent::Branch(branch)) if !self.is_single_shard() => {
                 let roots = branch.children.iter().cloned().map(Some);
                 roots.flat_map(|root| Self { root }.into_shards()).collect()
             }
@@ -37,7 +37,7 @@ impl RegionIndex {
         let height = shards.iter().map(Self::get_height).max().unwrap_or(0);
         let add_levels = |root: Node| {
             (root.get_height()..height).fold(root, |child, _| {
-                Node::from_branch(Branch::from_children(&[child]))
+                Node::from_branch(BranchNode::from_children(&[child]))
             })
         };
         let roots = shards.into_iter().filter_map(|shard| shard.root);

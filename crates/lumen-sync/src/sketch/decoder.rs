@@ -1,6 +1,6 @@
 //! Recovers a set from its odd power sums: Berlekamp-Massey, then the Berlekamp trace algorithm.
 
-use super::field::{Field, FieldComputation, reduce_product};
+use super::field::{FieldComputation, FiniteField, reduce_product};
 
 /// Coefficients from the constant term up. The last is not zero.
 type Polynomial = Vec<u32>;
@@ -11,14 +11,14 @@ impl FieldComputation for Decoding<'_> {
     type Output = Option<Vec<u32>>;
 
     #[inline(always)]
-    fn run_with(self, field: impl Field) -> Self::Output {
+    fn run_with(self, field: impl FiniteField) -> Self::Output {
         find_roots(field, find_locator(field, self.0)?)
     }
 }
 
 /// The monic polynomial whose roots are the tags, if its degree is below the number of sums.
 #[inline(always)]
-fn find_locator(field: impl Field, odd_sums: &[u32]) -> Option<Polynomial> {
+fn find_locator(field: impl FiniteField, odd_sums: &[u32]) -> Option<Polynomial> {
     let mut sums = Vec::with_capacity(2 * odd_sums.len());
     for (index, sum) in odd_sums.iter().enumerate() {
         sums.push(*sum);
@@ -57,7 +57,7 @@ fn find_locator(field: impl Field, odd_sums: &[u32]) -> Option<Polynomial> {
 
 /// The roots of the monic `locator`, if it is a product of distinct linear factors.
 #[inline(always)]
-fn find_roots(field: impl Field, locator: Polynomial) -> Option<Vec<u32>> {
+fn find_roots(field: impl FiniteField, locator: Polynomial) -> Option<Vec<u32>> {
     let degree = locator.len() - 1;
     if degree <= 1 {
         return Some(locator[..degree].to_vec());
@@ -100,7 +100,7 @@ fn find_roots(field: impl Field, locator: Polynomial) -> Option<Vec<u32>> {
 /// The unreduced coefficients of the sum of (`multiplier` * x)^(2^index) modulo the locator.
 #[inline(always)]
 fn compute_trace(
-    field: impl Field,
+    field: impl FiniteField,
     powers: &[Polynomial],
     mut multiplier: u32,
     degree: usize,
@@ -116,7 +116,7 @@ fn compute_trace(
 /// Divides unreduced coefficients by the monic `divisor`. Returns the quotient and the remainder.
 #[inline(always)]
 fn divide_polynomial(
-    field: impl Field,
+    field: impl FiniteField,
     mut dividend: Vec<u64>,
     divisor: &[u32],
 ) -> (Polynomial, Polynomial) {
@@ -142,7 +142,7 @@ fn divide_polynomial(
 
 /// The monic greatest common divisor. `left` is not zero.
 #[inline(always)]
-fn compute_gcd(field: impl Field, mut left: Polynomial, mut right: Polynomial) -> Polynomial {
+fn compute_gcd(field: impl FiniteField, mut left: Polynomial, mut right: Polynomial) -> Polynomial {
     while let Some(&right_leading) = right.last() {
         while let Some(shift) = left.len().checked_sub(right.len()) {
             let left_leading = left[left.len() - 1];
@@ -161,21 +161,21 @@ fn compute_gcd(field: impl Field, mut left: Polynomial, mut right: Polynomial) -
 }
 
 #[inline(always)]
-fn add_multiple(field: impl Field, targets: &mut [u64], coefficients: &[u32], factor: u32) {
+fn add_multiple(field: impl FiniteField, targets: &mut [u64], coefficients: &[u32], factor: u32) {
     for (target, coefficient) in targets.iter_mut().zip(coefficients) {
         *target ^= field.multiply_unreduced(factor, *coefficient);
     }
 }
 
 #[inline(always)]
-fn scale_polynomial(field: impl Field, coefficients: &mut [u32], factor: u32) {
+fn scale_polynomial(field: impl FiniteField, coefficients: &mut [u32], factor: u32) {
     for coefficient in coefficients {
         *coefficient = field.multiply(*coefficient, factor);
     }
 }
 
 #[inline(always)]
-fn make_monic(field: impl Field, mut polynomial: Polynomial) -> Polynomial {
+fn make_monic(field: impl FiniteField, mut polynomial: Polynomial) -> Polynomial {
     if let Some(&leading @ 2..) = polynomial.last() {
         scale_polynomial(field, &mut polynomial, field.invert(leading));
     }

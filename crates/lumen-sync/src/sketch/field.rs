@@ -1,10 +1,10 @@
 //! Arithmetic in GF(2^32) modulo x^32 + x^7 + x^3 + x^2 + 1, and the choice of its instructions.
 //!
-//! Code that is generic over [`Field`] is `#[inline(always)]`, so that it is compiled into the one
+//! Code that is generic over [`FiniteField`] is `#[inline(always)]`, so that it is compiled into the one
 //! function per architecture that enables the carry-less multiply instruction.
 
 /// An implementation of the field.
-pub(super) trait Field: Copy {
+pub(super) trait FiniteField: Copy {
     /// The carry-less product, which [`reduce_product`] maps into the field. A sum of products needs
     /// only one reduction.
     fn multiply_unreduced(self, left: u32, right: u32) -> u64;
@@ -41,7 +41,7 @@ pub(super) fn reduce_product(product: u64) -> u32 {
 pub(super) trait FieldComputation {
     type Output;
 
-    fn run_with(self, field: impl Field) -> Self::Output;
+    fn run_with(self, field: impl FiniteField) -> Self::Output;
 }
 
 /// Runs `computation` with the CPU's carry-less multiply instruction, if it has one.
@@ -57,7 +57,7 @@ pub(super) fn run_computation<C: FieldComputation>(computation: C) -> C::Output 
 #[derive(Clone, Copy)]
 pub(super) struct PortableField;
 
-impl Field for PortableField {
+impl FiniteField for PortableField {
     /// Multiplies every fourth bit as integers. At most 8 terms meet in one position, so their
     /// carries stay within the three unused bits above it.
     #[inline(always)]
@@ -79,12 +79,12 @@ impl Field for PortableField {
 mod hardware {
     use std::arch::x86_64::{_mm_clmulepi64_si128, _mm_cvtsi32_si128, _mm_cvtsi128_si64};
 
-    use super::{Field, FieldComputation};
+    use super::{FieldComputation, FiniteField};
 
     #[derive(Clone, Copy)]
-    struct HardwareField;
+    struct PclmulField;
 
-    impl Field for HardwareField {
+    impl FiniteField for PclmulField {
         #[inline(always)]
         fn multiply_unreduced(self, left: u32, right: u32) -> u64 {
             // SAFETY: only `run_computation`, which requires PCLMULQDQ, creates this type.
@@ -104,18 +104,18 @@ mod hardware {
 
     #[target_feature(enable = "pclmulqdq")]
     pub fn run_computation<C: FieldComputation>(computation: C) -> C::Output {
-        computation.run_with(HardwareField)
+        computation.run_with(PclmulField)
     }
 }
 
 #[cfg(target_arch = "aarch64")]
 mod hardware {
-    use super::{Field, FieldComputation};
+    use super::{FieldComputation, FiniteField};
 
     #[derive(Clone, Copy)]
-    struct HardwareField;
+    struct PmullField;
 
-    impl Field for HardwareField {
+    impl FiniteField for PmullField {
         #[inline(always)]
         fn multiply_unreduced(self, left: u32, right: u32) -> u64 {
             // SAFETY: only `run_computation`, which requires PMULL, creates this type.
@@ -137,6 +137,6 @@ mod hardware {
 
     #[target_feature(enable = "aes")]
     pub fn run_computation<C: FieldComputation>(computation: C) -> C::Output {
-        computation.run_with(HardwareField)
+        computation.run_with(PmullField)
     }
 }

@@ -7,7 +7,7 @@ mod decoder;
 mod field;
 
 use self::decoder::Decoding;
-use self::field::{Field, FieldComputation, reduce_product, run_computation};
+use self::field::{FieldComputation, FiniteField, reduce_product, run_computation};
 
 /// The largest number of sums. Decoding time per tag grows linearly with it.
 pub(crate) const MAX_CAPACITY: usize = STRIDE * STRIDE;
@@ -46,7 +46,7 @@ impl FieldComputation for Toggling<'_> {
     type Output = ();
 
     #[inline(always)]
-    fn run_with(self, field: impl Field) {
+    fn run_with(self, field: impl FiniteField) {
         let row_count = self.sums.len().div_ceil(STRIDE);
         let mut products = [[0u64; STRIDE]; STRIDE];
         let mut odd_powers = [[0; STRIDE]; BLOCK_LENGTH];

@@ -8,7 +8,7 @@ use lumen_core::{AddressRange, IdPrefix, Timestamp};
 
 use crate::index::{Leaf, MAX_LEAF_ENTRIES, PREFETCHED_LEAF_COUNT};
 use crate::lthash::LtHash;
-use crate::region::{Members, Region, TimeSpan, to_quantum};
+use crate::region::{Region, RegionMembers, TimeSpan, to_quantum};
 use crate::sketch::{merge_sketch, toggle_tags};
 use crate::tag::{TagSet, compute_salted_tag, to_unsalted_tag};
 use crate::{IndexEntry, RegionIndex};
@@ -23,7 +23,7 @@ pub(crate) fn to_short_id(id: &IdPrefix) -> u64 {
     (id.to_u128() >> 64) as u64
 }
 
-pub(crate) struct Snapshot {
+pub(crate) struct IndexSnapshot {
     index: RegionIndex,
     pub ranges: Vec<AddressRange>,
     pub time_bound: Timestamp,
@@ -35,7 +35,7 @@ pub(crate) struct Snapshot {
     leaves: Vec<Leaf>,
 }
 
-impl Snapshot {
+impl IndexSnapshot {
     pub fn new(index: RegionIndex, range: AddressRange, time_bound: Timestamp) -> Self {
         Self {
             index,
@@ -110,7 +110,7 @@ impl Snapshot {
     pub fn create_root_region(&self) -> Region {
         let offsets = 0..self.ranges.iter().map(|range| range.length()).sum();
         Region {
-            members: Members::Indexed {
+            members: RegionMembers::Indexed {
                 time_span: TimeSpan {
                     bound: self.time_bound,
                     gap: None,
@@ -176,10 +176,10 @@ impl Snapshot {
         is_relevant: impl Fn(Range<u64>) -> bool + Copy,
     ) -> impl Iterator<Item = &'a IndexEntry> {
         let (offsets, time_span, handles) = match &region.members {
-            Members::Indexed { time_span, .. } => {
+            RegionMembers::Indexed { time_span, .. } => {
                 (region.offsets.clone(), Some(*time_span), &[][..])
             }
-            Members::Segment(handles) => (0..0, None, &handles[..]),
+            RegionMembers::Segment(handles) => (0..0, None, &handles[..]),
         };
         self.map_offsets(offsets)
             .flat_map(move |interval| {
@@ -220,7 +220,7 @@ impl Snapshot {
                 tags.clear();
             }
         };
-        if let Members::Indexed { excluded, .. } = &region.members
+        if let RegionMembers::Indexed { excluded, .. } = &region.members
             && !self.is_fallback
         {
             for interval in self.map_offsets(region.offsets.clone()) {

@@ -4,11 +4,12 @@ use std::ops::Range;
 
 use lumen_core::Timestamp;
 
-use super::{Snapshot, prefetch_leaves};
+use super::{IndexSnapshot, prefetch_leaves};
 use crate::IndexEntry;
 use crate::index::MAX_LEAF_ENTRIES;
 use crate::region::{
-    HASH_FANOUT, Members, Region, Split, TimeSpan, is_in_gap, list_time_boundaries, to_timestamp,
+    HASH_FANOUT, Region, RegionMembers, Split, TimeSpan, is_in_gap, list_time_boundaries,
+    to_timestamp,
 };
 use crate::tag::{TagSet, compute_salted_tag};
 
@@ -16,7 +17,7 @@ use crate::tag::{TagSet, compute_salted_tag};
 /// leave no child indexed.
 const MAX_INDEXED_SPLIT_DEPTH: usize = 3;
 
-impl Snapshot {
+impl IndexSnapshot {
     pub fn split_region(&mut self, region: Region, split: &Split) -> Vec<Region> {
         let members = match *split {
             Split::Address { fanout } => return self.split_by_address(&region, fanout),
@@ -56,7 +57,7 @@ impl Snapshot {
                 handles.push(handle);
             }
         });
-        region.members = Members::Segment(handles);
+        region.members = RegionMembers::Segment(handles);
         entries
     }
 
@@ -66,10 +67,10 @@ impl Snapshot {
         region: &'a Region,
         part_count: usize,
     ) -> impl Iterator<Item = (Range<u64>, usize, &'a [u32])> {
-        let (Members::Indexed {
+        let (RegionMembers::Indexed {
             excluded: handles, ..
         }
-        | Members::Segment(handles)) = &region.members;
+        | RegionMembers::Segment(handles)) = &region.members;
         let mut remaining = &handles[..];
         (0..part_count).map(move |index| {
             let offsets = region.get_part_offsets(index, part_count);
@@ -77,8 +78,8 @@ impl Snapshot {
             let part;
             (part, remaining) = remaining.split_at(remaining.partition_point(is_inside));
             let count = match region.members {
-                Members::Indexed { .. } => self.count_entries(&offsets) - part.len(),
-                Members::Segment(_) => part.len(),
+                RegionMembers::Indexed { .. } => self.count_entries(&offsets) - part.len(),
+                RegionMembers::Segment(_) => part.len(),
             };
             (offsets, count, part)
         })
@@ -87,19 +88,19 @@ impl Snapshot {
     fn split_by_address(&self, region: &Region, fanout: usize) -> Vec<Region> {
         let create_child = |(offsets, count, handles): (_, _, &[u32])| {
             let members = match region.members {
-                Members::Indexed { time_span, .. } => Members::Indexed {
+                RegionMembers::Indexed { time_span, .. } => RegionMembers::Indexed {
                     time_span,
                     count,
                     excluded: handles.to_vec(),
                 },
-                Members::Segment(_) => Members::Segment(handles.to_vec()),
+                RegionMembers::Segment(_) => RegionMembers::Segment(handles.to_vec()),
             };
             region.create_child(offsets, members)
         };
         self.iter_parts(region, fanout).map(create_child).collect()
     }
 
-    fn split_by_time(&mut self, region: &Region, boundaries: &[Timestamp]) -> Vec<Members> {
+    fn split_by_time(&mut self, region: &Region, boundaries: &[Timestamp]) -> Vec<RegionMembers> {
         // If the earliest child has most records, it needs no handles.
         let is_earliest_indexed = can_stay_indexed(region) && {
             let sample = self.iter_entries(region).take(super::MIN_TIME_SAMPLE_COUNT);
@@ -134,7 +135,7 @@ impl Snapshot {
         members
     }
 
-    fn split_at_gap(&mut self, region: &Region, gap: [Timestamp; 2]) -> [Members; 2] {
+    fn split_at_gap(&mut self, region: &Region, gap: [Timestamp; 2]) -> [RegionMembers; 2] {
         let is_outside_indexed = can_stay_indexed(region);
         let (mut outside, mut inside) = (Vec::new(), Vec::new());
         self.visit_handles(region, Timestamp::MIN, |handle, entry| {
@@ -152,7 +153,7 @@ impl Snapshot {
         [outside, create_segment(inside)]
     }
 
-    fn split_by_tags(&mut self, region: &Region, tags: &[u32]) -> [Members; 2] {
+    fn split_by_tags(&mut self, region: &Region, tags: &[u32]) -> [RegionMembers; 2] {
         let (tags, mut handles) = (TagSet::new(tags), Vec::with_capacity(region.count()));
         self.visit_handles(region, Timestamp::MIN, |handle, _| handles.push(handle));
         let is_selected =
@@ -161,7 +162,7 @@ impl Snapshot {
         [handles, selected].map(create_segment)
     }
 
-    fn split_by_hash(&mut self, region: &Region) -> Vec<Members> {
+    fn split_by_hash(&mut self, region: &Region) -> Vec<RegionMembers> {
         let (salt, mut parts) = (
             self.salt ^ region.depth as u64,
             vec![Vec::new(); HASH_FANOUT],
@@ -178,9 +179,9 @@ impl Snapshot {
         region: &Region,
         mut handles: Vec<u32>,
         narrow_span: impl FnOnce(&mut TimeSpan),
-    ) -> Members {
+    ) -> RegionMembers {
         let mut members = region.members.clone();
-        if let Members::Indexed {
+        if let RegionMembers::Indexed {
             time_span,
             count,
             excluded,
@@ -206,8 +207,8 @@ impl Snapshot {
         mut visit: impl FnMut(u32, &IndexEntry),
     ) {
         let time_span = match &region.members {
-            Members::Indexed { time_span, .. } => *time_span,
-            Members::Segment(handles) => {
+            RegionMembers::Indexed { time_span, .. } => *time_span,
+            RegionMembers::Segment(handles) => {
                 for &handle in handles {
                     let entry = self.get_entry(handle);
                     if { entry.timestamp } >= earliest {
@@ -236,10 +237,10 @@ impl Snapshot {
 
 fn can_stay_indexed(region: &Region) -> bool {
     region.depth <= MAX_INDEXED_SPLIT_DEPTH
-        && matches!(region.members, Members::Indexed { time_span, .. } if time_span.gap.is_none())
+        && matches!(region.members, RegionMembers::Indexed { time_span, .. } if time_span.gap.is_none())
 }
 
-fn create_segment(mut handles: Vec<u32>) -> Members {
+fn create_segment(mut handles: Vec<u32>) -> RegionMembers {
     handles.shrink_to_fit();
-    Members::Segment(handles)
+    RegionMembers::Segment(handles)
 }

@@ -103,7 +103,7 @@ impl<const MAX_BYTES: usize> BodyBudget<MAX_BYTES> {
         &self,
         byte_count: u64,
         may_exceed_budget: bool,
-    ) -> Result<Reservation, ApiError> {
+    ) -> Result<BodyReservation, ApiError> {
         let mut shares = self.0.lock();
         if !shares.free_capacity(byte_count, MAX_BYTES) && !may_exceed_budget {
             return Err(ApiError::Overloaded);
@@ -120,7 +120,7 @@ impl<const MAX_BYTES: usize> BodyBudget<MAX_BYTES> {
                 connection,
             },
         );
-        Ok(Reservation {
+        Ok(BodyReservation {
             shares: self.0.clone(),
             number,
         })
@@ -129,7 +129,7 @@ impl<const MAX_BYTES: usize> BodyBudget<MAX_BYTES> {
     /// Adds `byte_count` to `reservation`, and evicts stalled connections if needed.
     pub fn extend_reservation(
         &self,
-        reservation: &Reservation,
+        reservation: &BodyReservation,
         byte_count: u64,
     ) -> Result<(), ApiError> {
         let mut shares = self.0.lock();
@@ -170,12 +170,12 @@ pub(super) struct BodyBudgets {
 }
 
 /// Counts against its budget until it is dropped.
-pub(super) struct Reservation {
+pub(super) struct BodyReservation {
     shares: Arc<Mutex<Shares>>,
     number: u64,
 }
 
-impl Reservation {
+impl BodyReservation {
     /// Protects the connection from eviction: it now waits for the peer, and not the reverse.
     pub fn finish_transfer(&self) {
         if let Some(share) = self.shares.lock().by_number.get_mut(&self.number) {
@@ -184,7 +184,7 @@ impl Reservation {
     }
 }
 
-impl Drop for Reservation {
+impl Drop for BodyReservation {
     fn drop(&mut self) {
         self.shares.lock().remove_share(self.number);
     }
@@ -192,7 +192,7 @@ impl Drop for Reservation {
 
 struct ChargedBytes {
     bytes: Bytes,
-    _reservation: Reservation,
+    _reservation: BodyReservation,
 }
 
 impl AsRef<[u8]> for ChargedBytes {

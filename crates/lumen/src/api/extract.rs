@@ -12,7 +12,7 @@ use lumen_core::RecordId;
 use serde::de::DeserializeOwned;
 
 use super::ApiState;
-use super::body_budget::Reservation;
+use super::body_budget::BodyReservation;
 use super::error::ApiError;
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -59,7 +59,7 @@ pub(super) async fn read_body(
     state: &ApiState,
     mut body: Body,
     max_bytes: usize,
-) -> Result<(Bytes, Reservation), ApiError> {
+) -> Result<(Bytes, BodyReservation), ApiError> {
     let declared_bytes = body.size_hint().upper().unwrap_or(0);
     if declared_bytes > max_bytes as u64 {
         return Err(ApiError::BodyTooLarge { max_bytes });

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use lumen_core::ranges::RangeSet;
 use lumen_core::{AddressRange, IdPrefix, RecordId, VerifiedRecord};
 use lumen_peer::Peer;
-use lumen_peer::reads::{ListQuery, ReadError, RecordPage};
+use lumen_peer::reads::{ListQuery, ListingPage, ReadError};
 use lumen_store::RetractionSet;
 
 use crate::ring_walk::get_first_id;
@@ -21,7 +21,7 @@ const MAX_SEPARATE_LISTING_COUNT: usize = 16;
 pub(super) async fn remove_ineffective_retractions(
     peer: &Peer,
     query: &ListQuery,
-    page: &mut RecordPage,
+    page: &mut ListingPage,
 ) -> Result<(), ReadError> {
     let get_target = |record: &VerifiedRecord| record.retraction().expect("it is one").target;
     let targets = page

@@ -68,7 +68,7 @@ struct Upload {
     /// `None` after a withdrawal.
     file: Option<Arc<TemporaryPath>>,
     content_hash: blake3::Hash,
-    import: ImportState,
+    import: UploadState,
     options: Option<ImportOptions>,
     progress: ProgressBar,
     /// `None` during an import.
@@ -96,7 +96,7 @@ pub(super) struct UploadStatus {
     /// The BLAKE3 hash of the file, in hexadecimal.
     content_hash: String,
     #[serde(flatten)]
-    import: ImportState,
+    import: UploadState,
     /// The options of the latest import.
     #[schema(value_type = Option<Object>)]
     options: Option<ImportOptions>,
@@ -108,7 +108,7 @@ pub(super) struct UploadStatus {
 
 #[derive(Clone, Serialize, ToSchema)]
 #[serde(tag = "state", rename_all = "snake_case")]
-enum ImportState {
+enum UploadState {
     Uploaded,
     Running,
     Finished {
@@ -142,7 +142,7 @@ pub(super) async fn create_upload(
         file: Some(Arc::new(file)),
         content_hash,
         id: rand::random(),
-        import: ImportState::Uploaded,
+        import: UploadState::Uploaded,
         options: None,
         progress: ProgressBar::hidden(),
         expiry_timer: Some(start_expiry_timer(Arc::downgrade(&state))),
@@ -188,7 +188,7 @@ pub(super) async fn start_import(
     let guard = state.uploads.start_work()?;
     let mut upload = state.uploads.lock_upload(id)?;
     let file = upload.file.clone().ok_or_else(create_expiry_error)?;
-    upload.import = ImportState::Running;
+    upload.import = UploadState::Running;
     upload.options = Some(options.clone());
     upload.progress = ProgressBar::hidden();
     upload.expiry_timer = None;
@@ -253,9 +253,9 @@ async fn import_file(
     path: &Path,
     options: &ImportOptions,
     progress: &ProgressBar,
-) -> ImportState {
+) -> UploadState {
     match run_import(&state.data_directory, path, options, progress, &|_| true).await {
-        Ok(result) => ImportState::Finished {
+        Ok(result) => UploadState::Finished {
             summary: Box::new(result.summary),
             report: result.report,
             import_id: state
@@ -263,7 +263,7 @@ async fn import_file(
                 .find_latest_upload()
                 .filter(|_| !options.dry_run),
         },
-        Err(error) => ImportState::Failed(Question::from_error(&error)),
+        Err(error) => UploadState::Failed(Question::from_error(&error)),
     }
 }
 

@@ -131,12 +131,12 @@ pub(super) async fn write_batch(
     };
     let status = if results
         .iter()
-        .all(|result| result.status == writes::WriteStatus::Saved)
+        .all(|result| result.status == writes::PeerWriteStatus::Saved)
     {
         StatusCode::OK
     } else if results
         .iter()
-        .any(|result| result.status == writes::WriteStatus::Pending)
+        .any(|result| result.status == writes::PeerWriteStatus::Pending)
     {
         StatusCode::SERVICE_UNAVAILABLE
     } else {
@@ -154,7 +154,7 @@ async fn write_session_batch(
     session: u32,
     records: Vec<Bytes>,
     timeout: writes::WriteTimeout,
-) -> Result<Vec<writes::WriteResult>, ApiError> {
+) -> Result<Vec<writes::PeerWriteResult>, ApiError> {
     let (sender, receiver) = tokio::sync::oneshot::channel();
     // A disk job outlives a disconnect and a timeout, so a task holds the session lock.
     tokio::spawn(async move {
@@ -187,7 +187,7 @@ fn split_batch(stream: Bytes) -> Result<Vec<Bytes>, ApiError> {
     split_record_stream(stream).map_err(|error| ApiError::MalformedRecord(error.to_string()))
 }
 
-fn encode_results(results: Vec<writes::WriteResult>) -> Vec<u8> {
+fn encode_results(results: Vec<writes::PeerWriteResult>) -> Vec<u8> {
     let mut lines = Vec::new();
     for result in results {
         serde_json::to_writer(&mut lines, &WriteResult::from(result))

@@ -7,12 +7,12 @@ use clap::CommandFactory;
 use super::{CommandLine, Outcome};
 
 #[derive(clap::Args)]
-pub(super) struct Arguments {
+pub(super) struct CompletionsArguments {
     /// The shell that will load the script
     shell: clap_complete::Shell,
 }
 
-pub(super) fn run_command(arguments: Arguments) -> anyhow::Result<Outcome> {
+pub(super) fn run_command(arguments: CompletionsArguments) -> anyhow::Result<Outcome> {
     let mut script = Vec::new();
     clap_complete::generate(
         arguments.shell,

@@ -17,23 +17,23 @@ use crate::export::{
 };
 
 #[derive(Clone, Copy)]
-enum Author {
+enum AuthorOption {
     Own,
     Key(PublicKey),
 }
 
-fn parse_author(text: &str) -> Result<Author, String> {
+fn parse_author(text: &str) -> Result<AuthorOption, String> {
     match text {
-        OWN_AUTHOR => Ok(Author::Own),
+        OWN_AUTHOR => Ok(AuthorOption::Own),
         _ => text
             .parse()
-            .map(Author::Key)
+            .map(AuthorOption::Key)
             .map_err(|error| format!("{error}, or `{OWN_AUTHOR}`")),
     }
 }
 
 #[derive(clap::Args)]
-pub(super) struct Arguments {
+pub(super) struct ExportArguments {
     /// The earliest record timestamp, inclusive, as in 2024-05-17 (UTC) or 2024-05-17T06:30:00+02:00.
     /// That can be the time of publication; for the observation's date, use --range @date=MIN..MAX
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
@@ -43,7 +43,7 @@ pub(super) struct Arguments {
     until: Option<jiff::Timestamp>,
     /// The public key of the only author to export, or `me` for this peer's
     #[arg(long, value_name = "KEY", value_parser = parse_author)]
-    author: Option<Author>,
+    author: Option<AuthorOption>,
     /// A scientific name or genus, also when an authority follows it; repeat for several
     #[arg(long, value_name = "NAME")]
     species: Vec<String>,
@@ -78,7 +78,7 @@ pub(super) struct Arguments {
 
 pub(super) async fn run_command(
     context: &Context,
-    arguments: Arguments,
+    arguments: ExportArguments,
 ) -> anyhow::Result<Outcome> {
     let output = arguments.output.filter(|path| path != "-");
     let parse_extension = || {
@@ -127,8 +127,8 @@ pub(super) async fn run_command(
     );
     let client = context.create_client()?;
     query.selection.author = match arguments.author {
-        Some(Author::Own) => Some(client.get_status().await?.author),
-        Some(Author::Key(key)) => Some(key),
+        Some(AuthorOption::Own) => Some(client.get_status().await?.author),
+        Some(AuthorOption::Key(key)) => Some(key),
         None => None,
     };
     let report = match &output {

@@ -10,7 +10,7 @@ use crate::api::{DecodedRecord, DecodedRetraction};
 use crate::client::ClientError;
 
 #[derive(clap::Args)]
-pub(super) struct Arguments {
+pub(super) struct GetArguments {
     /// The record's ID: 64 hexadecimal digits
     id: RecordId,
     /// Print the whole signed record
@@ -20,7 +20,7 @@ pub(super) struct Arguments {
 
 pub(super) async fn run_command(
     context: &Context,
-    arguments: Arguments,
+    arguments: GetArguments,
 ) -> anyhow::Result<Outcome> {
     let result = context.create_client()?.read_record(arguments.id).await;
     if let (Err(ClientError::Withdrawn(retractions)), true) = (&result, context.json) {

@@ -10,7 +10,7 @@ use crate::import::{FileSummary, ImportFormat, ImportOptions, ImportResult, run_
 const MAX_PREVIEW_LINE_LENGTH: usize = 100;
 
 #[derive(clap::Args)]
-pub(super) struct Arguments {
+pub(super) struct ImportArguments {
     /// CSV, TSV, XLSX, JSON, JSON Lines, a Darwin Core Archive or exported records, also in gzip or ZIP; `-` is stdin
     file: PathBuf,
     #[command(flatten)]
@@ -22,7 +22,7 @@ pub(super) struct Arguments {
 
 pub(super) async fn run_command(
     context: &Context,
-    Arguments { file, options, yes }: Arguments,
+    ImportArguments { file, options, yes }: ImportArguments,
 ) -> anyhow::Result<Outcome> {
     let data_directory = context.get_data_directory()?;
     let progress = create_progress_bar(0);

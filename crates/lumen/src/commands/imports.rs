@@ -8,7 +8,7 @@ use crate::import::format_options;
 use crate::import_log::{ImportEntry, ImportList, ImportState};
 
 #[derive(clap::Args)]
-pub(super) struct Arguments {
+pub(super) struct ImportsArguments {
     /// Give up this unfinished import, so that it is no longer a problem
     #[arg(long, value_name = "ID")]
     dismiss: Option<u32>,
@@ -16,7 +16,7 @@ pub(super) struct Arguments {
 
 pub(super) async fn run_command(
     context: &Context,
-    arguments: Arguments,
+    arguments: ImportsArguments,
 ) -> anyhow::Result<Outcome> {
     let client = context.create_client()?;
     let list = match arguments.dismiss {

@@ -19,7 +19,7 @@ const TEXT_PREFIX: &str = "lumen-author-key-v1:";
 const MAX_KEY_FILE_BYTES: usize = 1024;
 
 #[derive(clap::Subcommand)]
-pub(super) enum Arguments {
+pub(super) enum KeyArguments {
     /// Write the secret author key to a new file that only you can read
     Export {
         /// `-` is stdout
@@ -34,10 +34,10 @@ pub(super) enum Arguments {
     },
 }
 
-pub(super) fn run_command(context: &Context, arguments: Arguments) -> anyhow::Result<Outcome> {
+pub(super) fn run_command(context: &Context, arguments: KeyArguments) -> anyhow::Result<Outcome> {
     match arguments {
-        Arguments::Export { file } => export_key(context, &file)?,
-        Arguments::Import { file } => import_key(context, &file)?,
+        KeyArguments::Export { file } => export_key(context, &file)?,
+        KeyArguments::Import { file } => import_key(context, &file)?,
     }
     Ok(Outcome::Success)
 }

@@ -10,7 +10,7 @@ use crate::data_directory::read_pid;
 const EXIT_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
-pub(super) struct Arguments {
+pub(super) struct LeaveArguments {
     /// How long to wait for the handoff
     #[arg(long, value_name = "N", default_value_t = 600_000)]
     timeout_ms: u32,
@@ -18,7 +18,7 @@ pub(super) struct Arguments {
 
 pub(super) async fn run_command(
     context: &Context,
-    arguments: Arguments,
+    arguments: LeaveArguments,
 ) -> anyhow::Result<Outcome> {
     let (client, directory) = (context.create_client()?, context.get_data_directory()?);
     let pid = read_pid(&directory)?;

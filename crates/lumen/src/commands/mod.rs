@@ -73,55 +73,55 @@ enum Command {
     Run(run::Arguments),
     /// Start the peer at each login
     #[command(subcommand)]
-    Service(service::Arguments),
+    Service(service::ServiceArguments),
     /// Serve as a relay for peers behind NAT
-    Relay(relay::Arguments),
+    Relay(relay::RelayArguments),
     /// Print a ticket with which another peer can join
     Invite,
     /// Sign and save one payload, and print the record's ID
-    Put(put::Arguments),
+    Put(put::PutArguments),
     /// Print the payload of a record
-    Get(get::Arguments),
+    Get(get::GetArguments),
     /// Save each row of a file as a record
-    Import(Box<import::Arguments>),
+    Import(Box<import::ImportArguments>),
     /// Withdraw your records, or a whole dataset, from the network
-    Withdraw(withdraw::Arguments),
+    Withdraw(withdraw::WithdrawArguments),
     /// List the recent and the unfinished imports
-    Imports(imports::Arguments),
+    Imports(imports::ImportsArguments),
     /// List the datasets, with the options that their next imports reuse
     Datasets,
     /// Write the network's records as a table, a standard format or a backup
-    Export(export::Arguments),
+    Export(export::ExportArguments),
     /// Show this peer's state and problems
-    Status(status::Arguments),
+    Status(status::StatusArguments),
     /// Open this peer's web page in a browser
-    Open(open::Arguments),
+    Open(open::OpenArguments),
     /// List this peer's online neighbors
     Peers,
     /// Count the replicas and check the quorums around the whole ring
     Coverage,
     /// Run a sync round now and show its cost
-    Sync(sync::Arguments),
+    Sync(sync::SyncArguments),
     /// Verify the store and fetch damaged records again
     Scrub,
     /// Restart every range whose voters are gone for good; records that only they have count as absent
-    Recover(recover::Arguments),
+    Recover(recover::RecoverArguments),
     /// Stop all network traffic
     Pause,
     /// Resume network traffic and catch up
     Resume,
     /// Hand off every record and exit
-    Leave(leave::Arguments),
+    Leave(leave::LeaveArguments),
     /// Back up or restore the author key
     #[command(subcommand)]
-    Key(key::Arguments),
+    Key(key::KeyArguments),
     /// Run a network of peer processes on this machine
     #[command(subcommand)]
-    Cluster(cluster::Arguments),
+    Cluster(cluster::ClusterArguments),
     /// Show a peer catching up after a week offline, on a temporary local cluster
-    Demo(demo::Arguments),
+    Demo(demo::DemoArguments),
     /// Print a shell completion script
-    Completions(completions::Arguments),
+    Completions(completions::CompletionsArguments),
 }
 
 impl Command {
@@ -135,7 +135,7 @@ impl Command {
                 | Self::Import(_)
                 | Self::Withdraw(_)
                 | Self::Open(_)
-                | Self::Key(key::Arguments::Import { .. })
+                | Self::Key(key::KeyArguments::Import { .. })
         )
     }
 

@@ -7,7 +7,7 @@ use super::{Context, Outcome};
 use crate::data_directory::write_redirect_file;
 
 #[derive(clap::Args)]
-pub(super) struct Arguments {
+pub(super) struct OpenArguments {
     /// Only print the URL, which works once, within 5 minutes
     #[arg(long)]
     print: bool,
@@ -20,7 +20,7 @@ struct PageLink {
 
 pub(super) async fn run_command(
     context: &Context,
-    arguments: Arguments,
+    arguments: OpenArguments,
 ) -> anyhow::Result<Outcome> {
     let client = context.create_client()?;
     // A browser sends the fragment in neither requests nor referrers.

@@ -19,7 +19,7 @@ const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
 const OVERLOAD_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
-pub(super) struct Arguments {
+pub(super) struct PutArguments {
     /// The payload, at most 65,536 bytes; `-` is stdin
     #[arg(default_value = "-")]
     file: PathBuf,
@@ -33,7 +33,7 @@ pub(super) struct Arguments {
 
 pub(super) async fn run_command(
     context: &Context,
-    arguments: Arguments,
+    arguments: PutArguments,
 ) -> anyhow::Result<Outcome> {
     let client = context.create_client()?;
     let payload = read_input(&arguments.file, MAX_PAYLOAD_BYTES)?;

@@ -18,7 +18,7 @@ use super::{Context, Outcome};
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
-pub(super) struct Arguments {
+pub(super) struct RecoverArguments {
     /// Change nothing; list the ranges without a quorum, and the machines that would be abandoned
     #[arg(long)]
     dry_run: bool,
@@ -29,7 +29,7 @@ pub(super) struct Arguments {
 
 pub(super) async fn run_command(
     context: &Context,
-    arguments: Arguments,
+    arguments: RecoverArguments,
 ) -> anyhow::Result<Outcome> {
     let client = context.create_client()?;
     let parameters = RecoveryParameters {
@@ -72,7 +72,7 @@ async fn show_progress(client: &Client, bar: ProgressBar) -> std::convert::Infal
     }
 }
 
-fn format_report(report: &RecoveryReport, arguments: &Arguments) -> String {
+fn format_report(report: &RecoveryReport, arguments: &RecoverArguments) -> String {
     let missing = &report.ranges_without_quorum;
     if missing.is_empty() {
         return "Every range has a quorum, so there is nothing to recover.".into();

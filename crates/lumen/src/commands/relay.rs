@@ -21,7 +21,7 @@ const MIN_PEER_LIMIT: ByteSize = ByteSize::kb(100);
 const MAX_PEER_LIMIT: ByteSize = ByteSize::gb(4);
 
 #[derive(Args)]
-pub(super) struct Arguments {
+pub(super) struct RelayArguments {
     /// The address to bind, for both TCP and UDP (port 0 picks one)
     #[arg(long, value_name = "IP:PORT", default_value = "0.0.0.0:7843")]
     listen: SocketAddr,
@@ -40,7 +40,7 @@ struct Output<'a> {
 
 pub(super) async fn run_command(
     context: &Context,
-    arguments: Arguments,
+    arguments: RelayArguments,
 ) -> anyhow::Result<Outcome> {
     ensure!(
         arguments.public_address.is_some() || !arguments.listen.ip().is_unspecified(),

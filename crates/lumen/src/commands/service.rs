@@ -11,7 +11,7 @@ use crate::data_directory::has_network;
 use crate::platform;
 
 #[derive(clap::Subcommand)]
-pub(super) enum Arguments {
+pub(super) enum ServiceArguments {
     /// Start the peer now and at each login of this user, with the options in its config.toml
     Install,
     /// Stop the peer and no longer start it at login; its data stays
@@ -27,11 +27,14 @@ struct ServiceState {
     data_directory: PathBuf,
 }
 
-pub(super) fn run_command(context: &Context, arguments: Arguments) -> anyhow::Result<Outcome> {
+pub(super) fn run_command(
+    context: &Context,
+    arguments: ServiceArguments,
+) -> anyhow::Result<Outcome> {
     let directory = std::path::absolute(context.get_data_directory()?)?;
     let binary = std::env::current_exe()?;
     match arguments {
-        Arguments::Install => {
+        ServiceArguments::Install => {
             ensure!(
                 has_network(&directory)?,
                 "{} holds no peer. Join once with `lumen run --join TICKET`, and stop it with Ctrl-C",
@@ -40,10 +43,10 @@ pub(super) fn run_command(context: &Context, arguments: Arguments) -> anyhow::Re
             platform::install_service(convert_to_text(&binary)?, convert_to_text(&directory)?)
                 .context("cannot install the service")?
         }
-        Arguments::Uninstall => {
+        ServiceArguments::Uninstall => {
             platform::uninstall_service(&directory).context("cannot uninstall the service")?
         }
-        Arguments::Launch => {
+        ServiceArguments::Launch => {
             let log_file = fs_err::File::create(directory.with_added_extension("log"))?;
             let mut command = Command::new(binary);
             command.args(["run", "--data-dir"]).arg(&directory);
@@ -53,7 +56,7 @@ pub(super) fn run_command(context: &Context, arguments: Arguments) -> anyhow::Re
         }
     }
     let state = ServiceState {
-        is_installed: matches!(arguments, Arguments::Install),
+        is_installed: matches!(arguments, ServiceArguments::Install),
         data_directory: directory,
     };
     context.print_result(&state, |state| match state.is_installed {

@@ -8,7 +8,7 @@ use super::format::{format_bytes, format_fields, format_peer_state, format_range
 use super::{Context, Outcome};
 
 #[derive(clap::Args)]
-pub(super) struct Arguments {
+pub(super) struct StatusArguments {
     /// Stop reporting the writes that damage has destroyed so far
     #[arg(long)]
     dismiss_lost_writes: bool,
@@ -16,7 +16,7 @@ pub(super) struct Arguments {
 
 pub(super) async fn run_command(
     context: &Context,
-    arguments: Arguments,
+    arguments: StatusArguments,
 ) -> anyhow::Result<Outcome> {
     let client = context.create_client()?;
     if arguments.dismiss_lost_writes {

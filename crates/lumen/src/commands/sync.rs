@@ -6,14 +6,14 @@ use super::format::{format_bytes, format_fields};
 use super::{Context, Outcome};
 
 #[derive(clap::Args)]
-pub(super) struct Arguments {
+pub(super) struct SyncArguments {
     /// A peer ID from `lumen peers` [default: a random neighbor]
     peer_id: Option<PeerId>,
 }
 
 pub(super) async fn run_command(
     context: &Context,
-    arguments: Arguments,
+    arguments: SyncArguments,
 ) -> anyhow::Result<Outcome> {
     let report = context
         .create_client()?

@@ -9,7 +9,7 @@ use super::{Context, Outcome};
 use crate::import::{WITHDRAWAL_LIMITS, WithdrawalRequest, withdraw_records};
 
 #[derive(clap::Args)]
-pub(super) struct Arguments {
+pub(super) struct WithdrawArguments {
     #[command(flatten)]
     request: WithdrawalRequest,
     /// Do not ask for confirmation in a terminal
@@ -19,7 +19,7 @@ pub(super) struct Arguments {
 
 pub(super) async fn run_command(
     context: &Context,
-    Arguments { request, yes }: Arguments,
+    WithdrawArguments { request, yes }: WithdrawArguments,
 ) -> anyhow::Result<Outcome> {
     let (data_directory, progress) = (context.get_data_directory()?, create_progress_bar(0));
     let confirm = |plan: &str| confirm_withdrawal(plan, yes, &progress);

@@ -6,12 +6,12 @@ use std::io::{BufRead, Write};
 use bytes::Bytes;
 
 use super::encoding::format_timestamp;
-use super::table::{JOB_BYTES, Table};
+use super::table::{ExportTable, JOB_BYTES};
 
 const FORMULA_PREFIXES: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
 
 pub(super) fn write_table(
-    table: &Table,
+    table: &ExportTable,
     records: impl BufRead,
     output: &mut impl Write,
 ) -> anyhow::Result<()> {
@@ -30,7 +30,7 @@ fn create_writer() -> csv::Writer<Vec<u8>> {
         .from_writer(Vec::with_capacity(JOB_BYTES))
 }
 
-fn encode_rows(table: &Table, entries: Vec<Bytes>) -> anyhow::Result<Vec<u8>> {
+fn encode_rows(table: &ExportTable, entries: Vec<Bytes>) -> anyhow::Result<Vec<u8>> {
     let mut writer = create_writer();
     for entry in entries {
         table.visit_row(entry, format_timestamp, |row| {

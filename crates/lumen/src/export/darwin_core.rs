@@ -6,13 +6,13 @@ use std::io::{BufRead, Write};
 
 use indexmap::IndexSet;
 use lumen_core::Record;
-use lumen_query::{DateSpan, Members, Observation, get_cell_text};
+use lumen_query::{DateSpan, Members, ObservationFields, get_cell_text};
 use zip::ZipWriter;
 use zip::write::SimpleFileOptions;
 
 use super::encoding::replace_separators;
 use super::geojson::{Properties, list_properties};
-use super::table::Table;
+use super::table::ExportTable;
 
 /// The terms after the `id` of every archive. They also get their values from other fields.
 const DERIVED_TERMS: &str =
@@ -50,7 +50,7 @@ const PROPERTIES_TERM: &str = "dynamicProperties";
 const SEPARATORS: &[u8; 3] = b"\t\r\n";
 
 pub(super) fn write_archive(
-    table: &Table,
+    table: &ExportTable,
     records: impl BufRead,
     output: &mut impl Write,
 ) -> anyhow::Result<()> {
@@ -115,7 +115,7 @@ fn format_descriptor(terms: &[&str]) -> String {
 
 /// `term_indexes` has the index of the term of each field of `table`.
 fn write_row(
-    table: &Table,
+    table: &ExportTable,
     term_indexes: &[Option<usize>],
     term_count: usize,
     record: &Record,
@@ -127,7 +127,7 @@ fn write_row(
     let members = members.unwrap_or(Members(Vec::new()));
     let mut cells: Vec<Option<Cow<str>>> = vec![None; term_count];
     let date = DateSpan::from_members(&members, record.timestamp().0).map(|days| days.to_string());
-    let position = Observation(&members).find_position();
+    let position = ObservationFields(&members).find_position();
     for (field_index, (name, value)) in members.0.iter().enumerate() {
         let text = get_cell_text(value);
         if text.is_empty() {
@@ -151,7 +151,7 @@ fn write_row(
     let format_degrees = |index: usize| Some(position?[index].to_string().into());
     let derived_cells = [
         Some(id.as_str().into()),
-        Observation(&members).find_species(),
+        ObservationFields(&members).find_species(),
         date.map(Cow::Owned),
         format_degrees(0),
         format_degrees(1),

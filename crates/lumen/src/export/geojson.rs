@@ -5,12 +5,12 @@ use std::io::{BufRead, Write};
 
 use indexmap::IndexMap;
 use lumen_core::Record;
-use lumen_query::{Members, Observation};
+use lumen_query::{Members, ObservationFields};
 use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
 
 use super::encoding::{encode_opaque_payload, format_timestamp, replace_separators};
-use super::table::{METADATA_COLUMNS, OPAQUE_COLUMNS, Table};
+use super::table::{ExportTable, METADATA_COLUMNS, OPAQUE_COLUMNS};
 
 /// JSON values with distinct names, in their order.
 #[derive(Default, Serialize)]
@@ -76,7 +76,7 @@ pub(super) fn list_properties(payload: &[u8]) -> Option<Members<'_>> {
 }
 
 pub(super) fn write_collection(
-    table: &Table,
+    table: &ExportTable,
     records: impl BufRead,
     output: &mut impl Write,
 ) -> anyhow::Result<()> {
@@ -99,10 +99,14 @@ pub(super) fn write_collection(
     Ok(output.write_all(b"\n]}\n")?)
 }
 
-fn write_feature(table: &Table, record: &Record, output: &mut Vec<u8>) -> serde_json::Result<()> {
+fn write_feature(
+    table: &ExportTable,
+    record: &Record,
+    output: &mut Vec<u8>,
+) -> serde_json::Result<()> {
     let payload = table.project_payload(record);
     let members = list_properties(&payload);
-    let find_position = |members: Option<&Members>| Observation(members?).find_position();
+    let find_position = |members: Option<&Members>| ObservationFields(members?).find_position();
     let position = match payload {
         Cow::Borrowed(_) => find_position(members.as_ref()),
         Cow::Owned(_) => find_position(list_properties(record.payload()).as_ref()),

@@ -35,7 +35,7 @@ use self::page_source::PageSource;
 use self::partial_file::PartialFile;
 pub use self::query::{ExportFormat, ExportQuery, ExportSelection};
 use self::resumed_output::{read_ids, read_records};
-use self::table::Table;
+use self::table::ExportTable;
 pub(crate) use self::table::encode_parquet_page;
 use self::withdrawals::Withdrawals;
 pub use self::withdrawals::get_withdrawal_path;
@@ -85,7 +85,7 @@ pub async fn export_to_stream(
     let mut manifest = NewManifest::start(query, &fetch_network_id(client).await?)?;
     let mut output = BufWriter::new(output);
     output.write_all(&query.format.encode_header())?;
-    let mut table = Table::new(query.format, columns.clone())
+    let mut table = ExportTable::new(query.format, columns.clone())
         .map(|table| create_temporary_file().map(|file| (table, file)))
         .transpose()?;
     let mut report = ExportReport::default();
@@ -135,7 +135,7 @@ pub async fn export_to_file(
         .map(|path| CursorFile::open(path, &query.selection))
         .transpose()?;
     let mut file = PartialFile::open(path, query, network_id)?;
-    let mut table = Table::new(query.format, columns.clone());
+    let mut table = ExportTable::new(query.format, columns.clone());
     let mut report = ExportReport::default();
     let mut source = PageSource::start(client, query, source_manifest.take()).await?;
     let resumed_ids = file.start_resumption(cursor_file.as_ref())?;
@@ -184,7 +184,7 @@ pub async fn export_to_file(
     Ok(report)
 }
 
-fn warn_of_blank_columns(table: &Table) {
+fn warn_of_blank_columns(table: &ExportTable) {
     for name in table.iter_blank_columns() {
         tracing::warn!("no exported record has a value for the column {name:?}");
     }

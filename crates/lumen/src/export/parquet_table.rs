@@ -15,7 +15,7 @@ use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedW
 use parquet::schema::types::{ColumnDescPtr, Type};
 use rayon::prelude::*;
 
-use super::table::{TIMESTAMP_COLUMN_INDEX, Table};
+use super::table::{ExportTable, TIMESTAMP_COLUMN_INDEX};
 use crate::client::types::DecodedRetraction;
 
 /// A row group has about 32 MiB of records.
@@ -92,7 +92,7 @@ pub(super) enum Destination<'a> {
 }
 
 pub(super) fn write_table(
-    table: &Table,
+    table: &ExportTable,
     mut records: impl BufRead,
     output: &mut (impl Write + Send),
     destination: Destination,
@@ -182,7 +182,7 @@ fn build_field(index: usize, name: &str, column_type: ColumnType) -> parquet::er
 }
 
 fn parse_rows(
-    table: &Table,
+    table: &ExportTable,
     types: &[ColumnType],
     copied_indexes: &[usize],
     entries: Vec<Bytes>,

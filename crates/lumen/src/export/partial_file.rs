@@ -16,7 +16,7 @@ use tempfile::TempPath;
 use super::cursor_file::{CursorFile, HashingWriter};
 use super::output_files::{replace_locked_file, sync_parent_directory, try_lock_at_path};
 use super::resumed_output::{ResumedOutput, read_ids};
-use super::table::Table;
+use super::table::ExportTable;
 use super::{ExportQuery, ExportReport, read_from_start, rename_without_replacing};
 
 const CHECKPOINT_VERSION: u32 = 2;
@@ -221,7 +221,7 @@ impl PartialFile {
     /// Creates the durable output file, as a `table` if one is given, and removes the other two.
     pub fn finish_output(
         mut self,
-        table: Option<&Table>,
+        table: Option<&ExportTable>,
         report: &ExportReport,
     ) -> anyhow::Result<()> {
         if let Some(table) = table {
@@ -346,7 +346,7 @@ mod tests {
             };
             let file = PartialFile::open(&path, &query, String::new())?;
             std::fs::write(&path, "notes")?;
-            let table = Table::new(format, None);
+            let table = ExportTable::new(format, None);
             assert!(
                 file.finish_output(table.as_ref(), &ExportReport::default())
                     .is_err()

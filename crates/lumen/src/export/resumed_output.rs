@@ -19,7 +19,7 @@ use crate::record_file::{read_entry, write_entry};
 use crate::ring_walk::{IdSource, get_first_id};
 
 /// A record or a retraction in the partial file.
-pub(super) struct Entry {
+pub(super) struct OutputEntry {
     pub id: RecordId,
     bytes: Vec<u8>,
     is_retraction: bool,
@@ -28,7 +28,7 @@ pub(super) struct Entry {
 /// The entries of a partial file that are not merged yet.
 pub(super) struct ResumedOutput {
     format: ExportFormat,
-    entries: Peekable<Box<dyn Iterator<Item = io::Result<Entry>> + Send>>,
+    entries: Peekable<Box<dyn Iterator<Item = io::Result<OutputEntry>> + Send>>,
     cursor_ids: Peekable<IdSource>,
     /// The targets of the latest page's retractions.
     pub withdrawn_ids: HashSet<RecordId>,
@@ -64,7 +64,7 @@ impl ResumedOutput {
     ) -> io::Result<u64> {
         let mut record_count = 0;
         for entry in read_entries(content, self.format) {
-            let Entry { id, bytes, .. } = entry?;
+            let OutputEntry { id, bytes, .. } = entry?;
             record_count += self.copy_entries(Some(id.prefix()), output)?;
             output.write_all(&bytes)?;
         }
@@ -80,7 +80,7 @@ impl ResumedOutput {
         output: &mut impl io::Write,
     ) -> io::Result<u64> {
         let is_beyond_end =
-            |entry: &Entry| end_id.is_some_and(|end_id| entry.id.prefix() >= end_id);
+            |entry: &OutputEntry| end_id.is_some_and(|end_id| entry.id.prefix() >= end_id);
         let mut record_count = 0;
         while let Some(entry) =
             (self.entries).next_if(|entry| !entry.as_ref().is_ok_and(is_beyond_end))
@@ -115,7 +115,7 @@ pub(super) fn read_ids(
 pub(super) fn read_records(
     reader: impl BufRead,
     format: ExportFormat,
-) -> impl Iterator<Item = io::Result<Entry>> {
+) -> impl Iterator<Item = io::Result<OutputEntry>> {
     read_entries(reader, format).filter(|entry| !entry.as_ref().is_ok_and(|it| it.is_retraction))
 }
 
@@ -123,7 +123,7 @@ pub(super) fn read_records(
 fn read_entries(
     mut reader: impl BufRead,
     format: ExportFormat,
-) -> impl Iterator<Item = io::Result<Entry>> {
+) -> impl Iterator<Item = io::Result<OutputEntry>> {
     let mut read_next = move || {
         if format == ExportFormat::Jsonl {
             let mut line = String::new();
@@ -131,7 +131,7 @@ fn read_entries(
                 return Ok(None);
             }
             let id = parse_line_id(&line).map_err(io::Error::other)?;
-            return Ok(Some(Entry {
+            return Ok(Some(OutputEntry {
                 id,
                 bytes: line.into_bytes(),
                 is_retraction: false,
@@ -141,7 +141,7 @@ fn read_entries(
             if BackupMarker::from_entry(&entry).is_none() {
                 let mut bytes = Vec::new();
                 write_entry(&mut bytes, &entry)?;
-                return Ok(Some(Entry {
+                return Ok(Some(OutputEntry {
                     id: RecordId::from_record_bytes(&entry),
                     bytes,
                     is_retraction: entry.first() == Some(&RETRACTION_VERSION),

@@ -31,17 +31,17 @@ const JOBS_PER_BATCH: usize = 16;
 const EMPTY_CELL_BYTES: usize = 3;
 
 #[derive(Default)]
-struct Column {
+struct TableColumn {
     declared_type: Option<ColumnType>,
     inference: TypeInference,
 }
 
 /// The columns of a format that has rows.
-pub(super) struct Table {
+pub(super) struct ExportTable {
     format: ExportFormat,
     choice: Option<Columns>,
     /// The chosen columns, or else the payload fields in the order of their first occurrence.
-    columns: IndexMap<String, Column, foldhash::fast::RandomState>,
+    columns: IndexMap<String, TableColumn, foldhash::fast::RandomState>,
     row_count: usize,
 }
 
@@ -51,7 +51,7 @@ pub(crate) fn encode_parquet_page(
     choice: Option<Columns>,
     copies_text: bool,
 ) -> Vec<u8> {
-    let mut table = Table::new(ExportFormat::Parquet, choice).expect("Parquet is a table");
+    let mut table = ExportTable::new(ExportFormat::Parquet, choice).expect("Parquet is a table");
     let (mut stream, mut content) = (Vec::new(), Vec::new());
     for record in &page.records {
         table.add_record(record);
@@ -71,14 +71,14 @@ pub(crate) fn encode_parquet_page(
 }
 
 /// The names and types of a table's columns.
-pub(super) struct Header {
+pub(super) struct TableHeader {
     pub columns: Vec<(String, ColumnType)>,
     /// SQL engines match the columns of a Parquet file in any case.
     ignores_case: bool,
     keys: HashSet<String>,
 }
 
-impl Header {
+impl TableHeader {
     /// Underscores are appended to a `name` that is taken, so that no payload can imitate the metadata.
     pub fn append_column(&mut self, mut name: String, column_type: ColumnType) {
         while !self.keys.insert(match self.ignores_case {
@@ -91,14 +91,14 @@ impl Header {
     }
 }
 
-impl Table {
+impl ExportTable {
     /// `None` if `format` is no table.
     pub fn new(format: ExportFormat, choice: Option<Columns>) -> Option<Self> {
         let declarations = choice.iter().flat_map(Columns::iter_declarations);
         let columns = declarations.map(|(name, declared_type)| {
-            let column = Column {
+            let column = TableColumn {
                 declared_type,
-                ..Column::default()
+                ..TableColumn::default()
             };
             (name.into(), column)
         });
@@ -141,7 +141,11 @@ impl Table {
             let has_capacity =
                 self.columns.len() < max_column_count && name.len() <= MAX_COLUMN_NAME_BYTES;
             let index = self.find_column(&name, index).or_else(|| {
-                has_capacity.then(|| self.columns.insert_full(name.into(), Column::default()).0)
+                has_capacity.then(|| {
+                    self.columns
+                        .insert_full(name.into(), TableColumn::default())
+                        .0
+                })
             });
             if let Some(index) = index.filter(|_| infers_types) {
                 self.columns[index].inference.add_value(value);
@@ -204,12 +208,12 @@ impl Table {
     }
 
     /// The name and type of each column, metadata included.
-    pub(super) fn build_header(&self, escape_name: impl Fn(Cow<str>) -> Cow<str>) -> Header {
+    pub(super) fn build_header(&self, escape_name: impl Fn(Cow<str>) -> Cow<str>) -> TableHeader {
         let metadata = METADATA_COLUMNS
             .iter()
             .chain(&OPAQUE_COLUMNS)
             .take(self.count_metadata_columns());
-        let mut header = Header {
+        let mut header = TableHeader {
             columns: Vec::new(),
             ignores_case: self.format == ExportFormat::Parquet,
             keys: HashSet::new(),
@@ -337,7 +341,7 @@ fn parquet_columns_are_distinct_in_any_case() {
         ),
         (ExportFormat::Csv, ["Date", "date", "DATE", "Record_ID"]),
     ] {
-        let mut table = Table::new(format, None).unwrap();
+        let mut table = ExportTable::new(format, None).unwrap();
         table.add_record(&record);
         let columns = table.build_header(|name| name).columns;
         assert!(

@@ -12,7 +12,7 @@ use super::cursor_file::CursorFile;
 
 const HEADER: &[u8] = b"record_id,successor_id,withdrawn_by\n";
 
-struct Withdrawal {
+struct ExportedWithdrawal {
     retraction_id: IdPrefix,
     target: RecordId,
     successor: Option<RecordId>,
@@ -21,7 +21,7 @@ struct Withdrawal {
 
 /// The retractions that one export has listed.
 #[derive(Default)]
-pub(super) struct Withdrawals(Vec<Withdrawal>);
+pub(super) struct Withdrawals(Vec<ExportedWithdrawal>);
 
 /// The list of withdrawals beside the output at `output_path`.
 pub fn get_withdrawal_path(output_path: &Path) -> PathBuf {
@@ -32,7 +32,7 @@ impl Withdrawals {
     pub fn add_retractions(&mut self, records: &[Record]) {
         self.0.extend(records.iter().filter_map(|record| {
             let retraction = record.retraction()?;
-            Some(Withdrawal {
+            Some(ExportedWithdrawal {
                 retraction_id: record.id().prefix(),
                 target: retraction.target,
                 successor: retraction.successor,

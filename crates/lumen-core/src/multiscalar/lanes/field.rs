@@ -13,7 +13,7 @@ pub(super) type LaneMask = u8;
 ///
 /// A sum need not be reduced. If the factors of a product are sums of m and n other results, then
 /// m n may be at most 12.
-pub(super) trait Field<const LANES: usize>: Copy {
+pub(super) trait LaneField<const LANES: usize>: Copy {
     const ALL_LANES: LaneMask = LaneMask::MAX >> (8 - LANES);
 
     /// One element in the form that is the cheapest to join.
@@ -120,10 +120,10 @@ fn to_canonical_limbs(limbs: Limbs) -> Limbs {
     })
 }
 
-/// Implements [`Field`] for a module's private `Elements` by its inherent methods, which need
+/// Implements [`LaneField`] for a module's private `$elements` by its inherent methods, which need
 /// `$feature`, and defines the only function through which other modules use that type.
 macro_rules! implement_field {
-    ($is_detected:ident, $($feature:tt),*) => {
+    ($elements:ident, $lane:ident, $is_detected:ident, $($feature:tt),*) => {
         pub(in super::super) fn is_supported() -> bool {
             $(std::arch::$is_detected!($feature))&&*
         }
@@ -134,15 +134,15 @@ macro_rules! implement_field {
             terms: &[super::Term],
             exponent: usize,
         ) -> Option<bool> {
-            super::is_identity_multiple::<LANE_COUNT, Elements>(terms, exponent)
+            super::is_identity_multiple::<LANE_COUNT, $elements>(terms, exponent)
         }
 
-        impl super::field::Field<LANE_COUNT> for Elements {
-            type Lane = Lane;
+        impl super::field::LaneField<LANE_COUNT> for $elements {
+            type Lane = $lane;
 
             implement_field! {
-                join_lanes(lanes: [&Lane; LANE_COUNT]) -> Self;
-                split_lanes(self: Self) -> [Lane; LANE_COUNT];
+                join_lanes(lanes: [&$lane; LANE_COUNT]) -> Self;
+                split_lanes(self: Self) -> [$lane; LANE_COUNT];
                 from_lanes(lanes: [&Limbs; LANE_COUNT]) -> Self;
                 to_lanes(self: Self) -> [Limbs; LANE_COUNT];
                 add(self: &Self, other: &Self) -> Self;
@@ -158,7 +158,7 @@ macro_rules! implement_field {
         #[allow(unused_unsafe, reason = "only intrinsics need the features")]
         fn $method($($argument: $argument_type),*) -> $output {
             // SAFETY: only `is_identity_multiple`, which requires the feature, uses this type.
-            unsafe { Elements::$method($($argument),*) }
+            unsafe { Self::$method($($argument),*) }
         }
     )*};
 }

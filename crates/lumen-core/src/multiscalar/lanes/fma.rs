@@ -12,17 +12,17 @@ const LIMB_OFFSETS: [u32; LIMB_COUNT + 1] = [0, 43, 85, 128, 170, 213, 255];
 /// A multiple of 2^255 times this is congruent to it.
 const WRAP_FACTOR: f64 = 19.0 / compute_power_of_two(255);
 
-type Lane = [f64; LIMB_COUNT];
+type FmaLane = [f64; LIMB_COUNT];
 
 /// An element is the sum of its signed limbs. In a reduced one, limb `i` exceeds
 /// 2^(`LIMB_OFFSETS[i + 1]` - 1) in magnitude by less than 1%. Sums are not reduced.
 #[derive(Clone, Copy)]
-struct Elements([Vector; LIMB_COUNT]);
+struct FmaElements([Vector; LIMB_COUNT]);
 
 #[cfg(target_arch = "x86_64")]
-implement_field!(is_x86_feature_detected, "avx2", "fma");
+implement_field!(FmaElements, FmaLane, is_x86_feature_detected, "avx2", "fma");
 #[cfg(target_arch = "aarch64")]
-implement_field!(is_aarch64_feature_detected, "neon");
+implement_field!(FmaElements, FmaLane, is_aarch64_feature_detected, "neon");
 
 /// Repeats `$body` for each limb index, so that it compiles without loops and branches.
 macro_rules! unroll {
@@ -50,15 +50,15 @@ fn get_rounding_bias(index: usize) -> Vector {
 ///
 /// The largest sum for two reduced elements is below 2^47.4 units of the next limb, in column 1. So
 /// the bias has room for 12 times that.
-struct WideProduct {
+struct FmaProduct {
     high: [Vector; LIMB_COUNT],
     low: [Vector; LIMB_COUNT],
 }
 
-impl WideProduct {
+impl FmaProduct {
     #[inline(always)]
     fn new() -> Self {
-        let (mut high, low) = (Elements::create_zero().0, Elements::create_zero().0);
+        let (mut high, low) = (FmaElements::create_zero().0, FmaElements::create_zero().0);
         unroll!(index, { high[index] = get_rounding_bias(index) });
         Self { high, low }
     }
@@ -78,15 +78,15 @@ impl WideProduct {
     }
 
     #[inline(always)]
-    fn reduce(mut self) -> Elements {
+    fn reduce(mut self) -> FmaElements {
         unroll!(index, {
             self.high[index] = self.high[index] - get_rounding_bias(index)
         });
-        Elements(self.low).add_carries(self.high).carry_limbs()
+        FmaElements(self.low).add_carries(self.high).carry_limbs()
     }
 }
 
-impl Elements {
+impl FmaElements {
     /// Unlike 0.0, -0.0 is the identity of addition, so the compiler omits it.
     #[inline(always)]
     fn create_zero() -> Self {
@@ -151,7 +151,7 @@ impl Elements {
     }
 
     #[inline(always)]
-    fn join_lanes([a, b, c, d]: [&Lane; LANE_COUNT]) -> Self {
+    fn join_lanes([a, b, c, d]: [&FmaLane; LANE_COUNT]) -> Self {
         let mut elements = Self::create_zero();
         unroll!(index, {
             elements.0[index] = Vector::from_array([a[index], b[index], c[index], d[index]]);
@@ -160,7 +160,7 @@ impl Elements {
     }
 
     #[inline(always)]
-    fn split_lanes(self) -> [Lane; LANE_COUNT] {
+    fn split_lanes(self) -> [FmaLane; LANE_COUNT] {
         std::array::from_fn(|lane| self.0.map(|limb| limb.to_array()[lane]))
     }
 
@@ -183,7 +183,7 @@ impl Elements {
     #[inline(never)]
     #[cfg_attr(target_arch = "x86_64", target_feature(enable = "avx2,fma"))]
     fn multiply(&self, other: &Self) -> Self {
-        let mut product = WideProduct::new();
+        let mut product = FmaProduct::new();
         unroll!(column, {
             unroll!(left, {
                 let right = (column + LIMB_COUNT - left) % LIMB_COUNT;
@@ -196,7 +196,7 @@ impl Elements {
     /// Like `multiply`, with each product of two different limbs computed once and doubled.
     #[inline(always)]
     fn square(&self) -> Self {
-        let (mut product, double) = (WideProduct::new(), self.add(self));
+        let (mut product, double) = (FmaProduct::new(), self.add(self));
         unroll!(left, {
             product.add_limb_product(2 * left, self.0[left], self.0[left]);
             unroll!(right, {
@@ -220,14 +220,14 @@ impl Elements {
 #[test]
 fn binomial_identity_holds_at_the_limb_bounds() {
     if is_supported() {
-        super::tests::check_extreme_limbs::<LANE_COUNT, Elements>();
+        super::tests::check_extreme_limbs::<LANE_COUNT, FmaElements>();
     }
 }
 
 /// Every combination of signs, with limbs near their bound and with random low bits.
 #[test]
 fn products_of_the_longest_sums_are_exact() {
-    use super::field::Field;
+    use super::field::LaneField;
     use rand::{RngExt, SeedableRng};
 
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(0);
@@ -241,16 +241,16 @@ fn products_of_the_longest_sums_are_exact() {
                     [unit, -unit][signs >> index & 1] * value
                 })
             });
-            Elements::join_lanes(lanes.each_ref())
+            FmaElements::join_lanes(lanes.each_ref())
         });
-        let reduce = |it: Elements| Elements::from_lanes(it.to_lanes().each_ref());
+        let reduce = |it: FmaElements| FmaElements::from_lanes(it.to_lanes().each_ref());
         for (actual, factor) in [
-            (Field::multiply(&left, &right), left),
+            (LaneField::multiply(&left, &right), left),
             (right.square(), right),
         ] {
-            let expected = Field::multiply(&reduce(factor), &reduce(right));
+            let expected = LaneField::multiply(&reduce(factor), &reduce(right));
             let zero_lanes = actual.subtract(&expected).find_zero_lanes();
-            assert_eq!(zero_lanes, Elements::ALL_LANES, "signs = {signs:b}");
+            assert_eq!(zero_lanes, FmaElements::ALL_LANES, "signs = {signs:b}");
         }
     }
 }

@@ -7,15 +7,20 @@ use super::field::{self, LIMB_BITS, LIMB_COUNT, LaneMask, Limbs, implement_field
 const LANE_COUNT: usize = 8;
 const LIMB_MASK: i64 = field::LIMB_MASK as i64;
 
-type Lane = Limbs;
+type IfmaLane = Limbs;
 
 /// Every operation takes and returns limbs within the bound of [`Limbs`], so they fit the 52-bit multiplier.
 #[derive(Clone, Copy)]
-struct Elements([__m512i; LIMB_COUNT]);
+struct IfmaElements([__m512i; LIMB_COUNT]);
 
-implement_field!(is_x86_feature_detected, "avx512ifma");
+implement_field!(
+    IfmaElements,
+    IfmaLane,
+    is_x86_feature_detected,
+    "avx512ifma"
+);
 
-impl Elements {
+impl IfmaElements {
     #[inline]
     #[target_feature(enable = "avx512ifma")]
     fn from_lanes(lanes: [&Limbs; LANE_COUNT]) -> Self {
@@ -35,13 +40,13 @@ impl Elements {
 
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    fn join_lanes(lanes: [&Lane; LANE_COUNT]) -> Self {
+    fn join_lanes(lanes: [&IfmaLane; LANE_COUNT]) -> Self {
         Self::from_lanes(lanes)
     }
 
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    fn split_lanes(self) -> [Lane; LANE_COUNT] {
+    fn split_lanes(self) -> [IfmaLane; LANE_COUNT] {
         self.to_lanes()
     }
 
@@ -88,7 +93,7 @@ impl Elements {
     #[inline]
     #[target_feature(enable = "avx512ifma")]
     fn multiply(&self, other: &Self) -> Self {
-        let mut product = WideProduct::new();
+        let mut product = IfmaProduct::new();
         for left in 0..LIMB_COUNT {
             for right in 0..LIMB_COUNT {
                 product.add_limb_product(left + right, self.0[left], other.0[right]);
@@ -100,7 +105,7 @@ impl Elements {
     #[inline]
     #[target_feature(enable = "avx512ifma")]
     fn square(&self) -> Self {
-        let mut product = WideProduct::new();
+        let mut product = IfmaProduct::new();
         for left in 0..LIMB_COUNT {
             for right in 0..LIMB_COUNT {
                 if left < right {
@@ -129,12 +134,12 @@ impl Elements {
 
 /// Column sums of the low and high 52 bits of limb products. A high half has twice the weight of
 /// its column, because the radix is 2^51.
-struct WideProduct {
+struct IfmaProduct {
     low: [__m512i; 2 * LIMB_COUNT],
     high: [__m512i; 2 * LIMB_COUNT],
 }
 
-impl WideProduct {
+impl IfmaProduct {
     #[inline]
     #[target_feature(enable = "avx512ifma")]
     fn new() -> Self {
@@ -162,7 +167,7 @@ impl WideProduct {
     /// Applies 2^255 = 19 = 16 + 2 + 1. The sums stay below 300 * 2^52.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    fn reduce(&self) -> Elements {
+    fn reduce(&self) -> IfmaElements {
         let mut limbs = [_mm512_setzero_si512(); LIMB_COUNT];
         for (index, limb) in limbs.iter_mut().enumerate() {
             let upper = self.sum_column(index + LIMB_COUNT);
@@ -171,13 +176,13 @@ impl WideProduct {
                 _mm512_add_epi64(_mm512_slli_epi64::<4>(upper), _mm512_slli_epi64::<1>(upper)),
             );
         }
-        Elements::carry_limbs(limbs)
+        IfmaElements::carry_limbs(limbs)
     }
 }
 
 #[test]
 fn binomial_identity_holds_at_the_limb_bounds() {
     if is_supported() {
-        super::tests::check_extreme_limbs::<LANE_COUNT, Elements>();
+        super::tests::check_extreme_limbs::<LANE_COUNT, IfmaElements>();
     }
 }

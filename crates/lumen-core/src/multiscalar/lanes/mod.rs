@@ -14,7 +14,7 @@ mod point;
 #[cfg(test)]
 mod tests;
 
-use self::field::Field;
+use self::field::LaneField;
 use self::point::{AffinePoint, Points, decompress_points};
 use super::Term;
 
@@ -29,7 +29,7 @@ type WordTerm<'a, const LANES: usize, Lane> = ([i16; LANES], &'a AffinePoint<Lan
 
 /// Whether 2^`exponent` times the sum of `terms` is the identity; `None` if a point is invalid.
 #[inline(always)]
-fn is_identity_multiple<const LANES: usize, F: Field<LANES>>(
+fn is_identity_multiple<const LANES: usize, F: LaneField<LANES>>(
     terms: &[Term],
     exponent: usize,
 ) -> Option<bool> {
@@ -69,7 +69,7 @@ fn to_digits(scalar_bytes: [u8; DIGIT_COUNT]) -> [i16; DIGIT_COUNT] {
 /// the lanes take equally many steps. `suffix_sums[n]` receives the sum for the magnitudes of at least
 /// `n`, and the sum of those over `n >= 1` is the result.
 #[inline(always)]
-fn sum_word_terms<const LANES: usize, F: Field<LANES>>(
+fn sum_word_terms<const LANES: usize, F: LaneField<LANES>>(
     terms: &[WordTerm<LANES, F::Lane>],
     suffix_sums: &mut [Points<LANES, F>],
 ) -> Points<LANES, F> {

@@ -1,7 +1,7 @@
 //! Several independent points of the curve -x^2 + y^2 = 1 + d x^2 y^2.
 
 use super::Term;
-use super::field::{Field, LaneMask, Limbs, to_lane_mask};
+use super::field::{LaneField, LaneMask, Limbs, to_lane_mask};
 
 /// d = -121665 / 121666.
 const CURVE_D: Limbs = [
@@ -35,7 +35,7 @@ pub(super) struct Points<const LANES: usize, F> {
 /// Decodes points under ZIP-215: y may exceed p, and x = 0 may have either sign. `None` if any y
 /// is not on the curve. The last point is repeated until all lanes are used.
 #[inline(always)]
-pub(super) fn decompress_points<const LANES: usize, F: Field<LANES>>(
+pub(super) fn decompress_points<const LANES: usize, F: LaneField<LANES>>(
     terms: &[Term],
 ) -> Option<Vec<AffinePoint<F::Lane>>> {
     let mut points = Vec::with_capacity(terms.len().next_multiple_of(2 * LANES));
@@ -62,7 +62,7 @@ struct Decompression<const LANES: usize, F> {
     base: F,
 }
 
-impl<const LANES: usize, F: Field<LANES>> Decompression<LANES, F> {
+impl<const LANES: usize, F: LaneField<LANES>> Decompression<LANES, F> {
     #[inline(always)]
     fn new(encodings: [[u8; 32]; LANES]) -> Self {
         let (one, y) = (F::from_integer(1), F::from_bytes(&encodings));
@@ -109,7 +109,7 @@ impl<const LANES: usize, F: Field<LANES>> Decompression<LANES, F> {
     }
 }
 
-impl<const LANES: usize, F: Field<LANES>> Points<LANES, F> {
+impl<const LANES: usize, F: LaneField<LANES>> Points<LANES, F> {
     #[inline(always)]
     pub fn create_identity() -> Self {
         let (zero, one) = (F::from_integer(0), F::from_integer(1));

@@ -86,7 +86,7 @@ fn non_canonical_small_order_and_invalid_encodings_match() {
     }
 }
 
-pub(super) fn check_extreme_limbs<const LANES: usize, F: Field<LANES>>() {
+pub(super) fn check_extreme_limbs<const LANES: usize, F: LaneField<LANES>>() {
     const LIMBS: [u64; 6] = [
         0,
         1,

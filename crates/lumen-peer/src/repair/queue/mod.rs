@@ -1,7 +1,7 @@
 //! The scheduler of all repair work. It performs no I/O and reads no clock.
 //!
-//! Each [`Task`] has a scope, which follows from the slice. Each address of the scope is in a running
-//! [`Job`] or waits until a due time.
+//! Each [`RepairTask`] has a scope, which follows from the slice. Each address of the scope is in a running
+//! [`RepairJob`] or waits until a due time.
 
 use std::time::Duration;
 
@@ -33,7 +33,7 @@ const MIN_AUDIT_SLOT_COUNT: usize = 3;
 
 /// A kind of repair, in order of priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Task {
+pub(super) enum RepairTask {
     /// Compares the slice with other holders.
     Gossip,
     /// Delivers and deletes the replicas outside the slice.
@@ -42,7 +42,7 @@ pub(super) enum Task {
     Audit,
 }
 
-impl Task {
+impl RepairTask {
     const ALL: [Self; 3] = [Self::Gossip, Self::Handoff, Self::Audit];
 
     /// Gossip spreads every record of the slice, own ones included.
@@ -66,7 +66,7 @@ impl Task {
     ///
     /// Readers ask only holders, so an author's only copy is missed until its audit. An audit therefore
     /// pauses only after a failure, in proportion to the part of the ring that failed.
-    fn compute_pause(self, progress: Progress, passed_length: u64) -> Duration {
+    fn compute_pause(self, progress: JobProgress, passed_length: u64) -> Duration {
         match self {
             Self::Audit if !progress.has_failed => Duration::ZERO,
             Self::Audit => (MAX_INTERVAL.mul_f64(passed_length as f64 / RING_LENGTH as f64))
@@ -79,7 +79,7 @@ impl Task {
     }
 
     /// Whether a job of this task may start beside `running_jobs`.
-    fn has_free_slot(self, running_jobs: &[Job], audit_slot_count: usize) -> bool {
+    fn has_free_slot(self, running_jobs: &[RepairJob], audit_slot_count: usize) -> bool {
         let slot_count = match self {
             Self::Gossip => 1,
             Self::Handoff => MAX_HANDOFF_JOB_COUNT,
@@ -91,7 +91,7 @@ impl Task {
 
 /// The state of a range between its jobs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Entry {
+struct RangeEntry {
     due_at: Instant,
     interval: Duration,
     has_failed: bool,
@@ -99,16 +99,16 @@ struct Entry {
 
 /// One step of a task.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Job {
+pub(super) struct RepairJob {
     pub id: u64,
-    pub task: Task,
+    pub task: RepairTask,
     /// The whole slice for gossip. Otherwise it does not cross address 0.
     pub range: AddressRange,
-    entry: Entry,
+    entry: RangeEntry,
     pub started_at: Instant,
 }
 
-impl Job {
+impl RepairJob {
     /// Whether the previous job on the range failed.
     pub fn is_retry(&self) -> bool {
         self.entry.has_failed
@@ -117,7 +117,7 @@ impl Job {
 
 /// What a job achieved.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Progress {
+pub(super) struct JobProgress {
     /// The number of addresses at the end of the job's range that it left to the next job.
     pub remaining_length: u64,
     /// Whether a record before them lacks a confirmation.
@@ -131,9 +131,9 @@ pub(super) struct Progress {
 pub(super) struct RepairQueue {
     slice_range: Option<AddressRange>,
     /// Indexed by task.
-    waiting_ranges: [RingMap<Entry>; Task::ALL.len()],
-    paused_until: [Instant; Task::ALL.len()],
-    running_jobs: Vec<Job>,
+    waiting_ranges: [RingMap<RangeEntry>; RepairTask::ALL.len()],
+    paused_until: [Instant; RepairTask::ALL.len()],
+    running_jobs: Vec<RepairJob>,
     /// Grows while audit jobs are fast, and returns to the minimum after a slow one.
     audit_slot_count: usize,
     next_id: u64,
@@ -148,7 +148,7 @@ impl RepairQueue {
         Self {
             slice_range: None,
             waiting_ranges: Default::default(),
-            paused_until: [now; Task::ALL.len()],
+            paused_until: [now; RepairTask::ALL.len()],
             running_jobs: Vec::new(),
             audit_slot_count: MIN_AUDIT_SLOT_COUNT,
             next_id: 0,
@@ -163,11 +163,12 @@ impl RepairQueue {
         if previous_range == Some(slice_range) {
             return;
         }
-        let is_dropped = |job: &mut Job| !job.task.get_scope(slice_range).contains_range(job.range);
+        let is_dropped =
+            |job: &mut RepairJob| !job.task.get_scope(slice_range).contains_range(job.range);
         for job in Vec::from_iter(self.running_jobs.extract_if(.., is_dropped)) {
             self.schedule_range(job.task, job.range, job.entry);
         }
-        for task in Task::ALL {
+        for task in RepairTask::ALL {
             let scope = task.get_scope(slice_range);
             self.waiting_ranges[task as usize].remove(scope.complement());
             let previous_scope = previous_range.map(|range| task.get_scope(range));
@@ -178,28 +179,28 @@ impl RepairQueue {
     }
 
     /// Makes the whole scope of `task` due soon, also what a job is working on.
-    pub fn handle_request(&mut self, now: Instant, task: Task) {
+    pub fn handle_request(&mut self, now: Instant, task: RepairTask) {
         self.request_range(now, task, AddressRange::FULL);
     }
 
     /// Requests every task, because other holders may have become reachable.
     pub fn handle_reconnection(&mut self, now: Instant) {
-        (Task::ALL.into_iter()).for_each(|task| self.handle_request(now, task));
+        (RepairTask::ALL.into_iter()).for_each(|task| self.handle_request(now, task));
     }
 
     /// Ignores the result of a canceled job.
-    pub fn handle_progress(&mut self, now: Instant, job_id: u64, progress: Progress) {
+    pub fn handle_progress(&mut self, now: Instant, job_id: u64, progress: JobProgress) {
         let Some(index) = self.running_jobs.iter().position(|job| job.id == job_id) else {
             return;
         };
-        let Job {
+        let RepairJob {
             task,
             range,
             entry,
             started_at,
             ..
         } = self.running_jobs.remove(index);
-        if task == Task::Audit && progress.offered_count > 0 {
+        if task == RepairTask::Audit && progress.offered_count > 0 {
             self.audit_slot_count = match now - started_at < MIN_INTERVAL / 2 {
                 true => (self.audit_slot_count + 1).min(MAX_HANDOFF_JOB_COUNT),
                 false => MIN_AUDIT_SLOT_COUNT,
@@ -212,7 +213,7 @@ impl RepairQueue {
         }
         let interval = if progress.has_repaired || progress.has_failed && !entry.has_failed {
             MIN_INTERVAL
-        } else if task == Task::Audit && !progress.has_failed {
+        } else if task == RepairTask::Audit && !progress.has_failed {
             AUDIT_INTERVAL
         } else {
             MAX_INTERVAL.min(BACKOFF_FACTOR * entry.interval)
@@ -228,20 +229,20 @@ impl RepairQueue {
 
     /// The next job to start, whose result goes to [`Self::handle_progress`].
     /// Call it after each `handle_*` method and at [`Self::poll_timeout`], until it returns `None`.
-    pub fn poll_job(&mut self, now: Instant) -> Option<Job> {
+    pub fn poll_job(&mut self, now: Instant) -> Option<RepairJob> {
         let (task, range, entry) = (self.iter_candidates())
             .find(|(task, _, entry)| self.get_start_time(*task, entry) <= now)?;
         let range = match task {
             // A round costs no more for a whole overlap than for a part of it.
-            Task::Gossip => self.slice_range?,
-            Task::Handoff | Task::Audit => {
+            RepairTask::Gossip => self.slice_range?,
+            RepairTask::Handoff | RepairTask::Audit => {
                 let max_length = RING_LENGTH / MAX_HANDOFF_JOB_COUNT as u64;
                 AddressRange::new(range.start(), range.length().min(max_length))
             }
         };
         self.waiting_ranges[task as usize].remove(range);
         self.next_id += 1;
-        let job = Job {
+        let job = RepairJob {
             id: self.next_id,
             task,
             range,
@@ -261,12 +262,12 @@ impl RepairQueue {
 
     /// Whether an address is in an audit, or waits for anything but its next periodic one.
     pub fn is_auditing(&self, now: Instant) -> bool {
-        (self.iter_entries(Task::Audit))
+        (self.iter_entries(RepairTask::Audit))
             .any(|entry| entry.interval < AUDIT_INTERVAL || entry.due_at <= now)
     }
 
     /// Whether `task` has failed on some address so often that its backoff is at the maximum.
-    pub fn is_stalled(&self, task: Task) -> bool {
+    pub fn is_stalled(&self, task: RepairTask) -> bool {
         (self.iter_entries(task)).any(|entry| entry.has_failed && entry.interval == MAX_INTERVAL)
     }
 
@@ -279,15 +280,15 @@ impl RepairQueue {
         self.running_jobs.len()
     }
 
-    fn iter_entries(&self, task: Task) -> impl Iterator<Item = &Entry> {
+    fn iter_entries(&self, task: RepairTask) -> impl Iterator<Item = &RangeEntry> {
         let waiting = self.waiting_ranges[task as usize].iter_range(AddressRange::FULL);
         let running = self.running_jobs.iter().filter(move |job| job.task == task);
         (waiting.map(|(_, entry)| entry)).chain(running.map(|job| &job.entry))
     }
 
     /// For each task with a free slot, its range that has been due longest, outside its running jobs.
-    fn iter_candidates(&self) -> impl Iterator<Item = (Task, AddressRange, Entry)> {
-        let tasks = Task::ALL.into_iter();
+    fn iter_candidates(&self) -> impl Iterator<Item = (RepairTask, AddressRange, RangeEntry)> {
+        let tasks = RepairTask::ALL.into_iter();
         (tasks.filter(|task| task.has_free_slot(&self.running_jobs, self.audit_slot_count)))
             .filter_map(|task| {
                 let start: Address = self.random_offset;
@@ -304,23 +305,23 @@ impl RepairQueue {
             })
     }
 
-    fn get_start_time(&self, task: Task, entry: &Entry) -> Instant {
+    fn get_start_time(&self, task: RepairTask, entry: &RangeEntry) -> Instant {
         entry.due_at.max(self.paused_until[task as usize])
     }
 
-    fn request_range(&mut self, now: Instant, task: Task, range: AddressRange) {
+    fn request_range(&mut self, now: Instant, task: RepairTask, range: AddressRange) {
         let entry = self.create_entry(now, task.get_first_interval(), false);
         self.schedule_range(task, range, entry);
     }
 
     /// An entry that is due after 0.5 to 1.5 times `interval`, at a multiple of it. Adjacent ranges
     /// with one interval thus merge again.
-    fn create_entry(&self, now: Instant, interval: Duration, has_failed: bool) -> Entry {
+    fn create_entry(&self, now: Instant, interval: Duration, has_failed: bool) -> RangeEntry {
         let phase = Duration::from_millis(self.random_offset.into());
         let earliest_time = now + interval / 2;
         let elapsed = earliest_time - self.started_at + phase;
         let remainder = Duration::from_nanos_u128(elapsed.as_nanos() % interval.as_nanos());
-        Entry {
+        RangeEntry {
             due_at: earliest_time + interval - remainder,
             interval,
             has_failed,
@@ -328,7 +329,7 @@ impl RepairQueue {
     }
 
     /// Schedules the part of `range` in the scope of `task`. It never postpones an address.
-    fn schedule_range(&mut self, task: Task, range: AddressRange, entry: Entry) {
+    fn schedule_range(&mut self, task: RepairTask, range: AddressRange, entry: RangeEntry) {
         let Some(slice_range) = self.slice_range else {
             return;
         };

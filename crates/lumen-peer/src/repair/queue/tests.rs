@@ -18,23 +18,23 @@ impl Harness {
     }
 
     /// Advances to the next job of `task`. The jobs of other tasks find nothing to do.
-    fn wait_for_job(&mut self, task: Task) -> Job {
+    fn wait_for_job(&mut self, task: RepairTask) -> RepairJob {
         loop {
             self.now = self.now.max(self.queue.poll_timeout().unwrap());
             let job = self.queue.poll_job(self.now).unwrap();
             if job.task == task {
                 return job;
             }
-            self.finish_job(job, Progress::default());
+            self.finish_job(job, JobProgress::default());
         }
     }
 
-    fn finish_job(&mut self, job: Job, progress: Progress) {
+    fn finish_job(&mut self, job: RepairJob, progress: JobProgress) {
         self.queue.handle_progress(self.now, job.id, progress);
     }
 
     /// Finishes the next job of `task` with `progress`, and returns the time until it started.
-    fn run_job(&mut self, task: Task, progress: Progress) -> Duration {
+    fn run_job(&mut self, task: RepairTask, progress: JobProgress) -> Duration {
         let started_at = self.now;
         let job = self.wait_for_job(task);
         self.finish_job(job, progress);
@@ -42,13 +42,13 @@ impl Harness {
     }
 }
 
-const IDLE: Progress = Progress {
+const IDLE: JobProgress = JobProgress {
     remaining_length: 0,
     has_failed: false,
     has_repaired: false,
     offered_count: 0,
 };
-const FAILED: Progress = Progress {
+const FAILED: JobProgress = JobProgress {
     has_failed: true,
     ..IDLE
 };
@@ -56,27 +56,27 @@ const FAILED: Progress = Progress {
 #[test]
 fn gossip_backs_off_until_it_repairs_something() {
     let mut harness = Harness::new(SLICE);
-    let delays = [(); 6].map(|()| harness.run_job(Task::Gossip, IDLE));
+    let delays = [(); 6].map(|()| harness.run_job(RepairTask::Gossip, IDLE));
     assert!(delays[0] <= MIN_INTERVAL * 3 / 2);
     assert_eq!(delays[5], MAX_INTERVAL);
-    let repaired = Progress {
+    let repaired = JobProgress {
         has_repaired: true,
         ..IDLE
     };
-    harness.run_job(Task::Gossip, repaired);
-    assert!(harness.run_job(Task::Gossip, IDLE) <= MIN_INTERVAL * 3 / 2);
+    harness.run_job(RepairTask::Gossip, repaired);
+    assert!(harness.run_job(RepairTask::Gossip, IDLE) <= MIN_INTERVAL * 3 / 2);
 }
 
 #[test]
 fn failing_range_backs_off_and_is_then_reported_as_stalled() {
     let mut harness = Harness::new(AddressRange::new(0, 100).complement());
     for _ in 0..4 {
-        assert!(!harness.queue.is_stalled(Task::Handoff));
-        harness.run_job(Task::Handoff, FAILED);
+        assert!(!harness.queue.is_stalled(RepairTask::Handoff));
+        harness.run_job(RepairTask::Handoff, FAILED);
     }
-    assert!(harness.queue.is_stalled(Task::Handoff));
-    assert!(harness.run_job(Task::Handoff, IDLE) >= MAX_INTERVAL / 2);
-    assert!(!harness.queue.is_stalled(Task::Handoff));
+    assert!(harness.queue.is_stalled(RepairTask::Handoff));
+    assert!(harness.run_job(RepairTask::Handoff, IDLE) >= MAX_INTERVAL / 2);
+    assert!(!harness.queue.is_stalled(RepairTask::Handoff));
 }
 
 #[test]
@@ -84,9 +84,9 @@ fn audit_passes_each_address_once_from_the_offset_and_repeats_only_failures() {
     let mut harness = Harness::new(SLICE);
     let mut ranges = Vec::new();
     while harness.queue.is_auditing(harness.now) {
-        let job = harness.wait_for_job(Task::Audit);
+        let job = harness.wait_for_job(RepairTask::Audit);
         let passed_length = job.range.length().min(1 << 30);
-        let progress = Progress {
+        let progress = JobProgress {
             remaining_length: job.range.length() - passed_length,
             has_failed: ranges.is_empty(),
             ..IDLE
@@ -105,14 +105,14 @@ fn audit_passes_each_address_once_from_the_offset_and_repeats_only_failures() {
 fn verification_is_paced_by_its_ids_and_repair_is_not() {
     for (has_repaired, expected_pause) in [(false, 3 * MIN_INTERVAL), (true, Duration::ZERO)] {
         let mut harness = Harness::new(SLICE);
-        let progress = Progress {
+        let progress = JobProgress {
             remaining_length: 1,
             has_repaired,
             offered_count: 2 * MAX_PROBE_RECORD_COUNT + 1,
             ..IDLE
         };
-        harness.run_job(Task::Handoff, progress);
-        assert_eq!(harness.run_job(Task::Handoff, IDLE), expected_pause);
+        harness.run_job(RepairTask::Handoff, progress);
+        assert_eq!(harness.run_job(RepairTask::Handoff, IDLE), expected_pause);
     }
 }
 
@@ -135,7 +135,7 @@ fn audit_visits_every_address_of_any_ring_every_nine_minutes() {
             harness.now = now + Duration::from_millis(320);
             for job in jobs {
                 let mut progress = IDLE;
-                if job.task == Task::Audit {
+                if job.task == RepairTask::Audit {
                     let length = job.range.length().min(RING_LENGTH / job_count);
                     let range = AddressRange::new(job.range.start(), length);
                     check_visit_times(&visit_times, range, harness.now);
@@ -155,9 +155,9 @@ fn jobs_start_by_priority_within_their_limits() {
     let mut harness = Harness::new(SLICE);
     let now = harness.now + MAX_INTERVAL;
     let jobs = Vec::from_iter(std::iter::from_fn(|| harness.queue.poll_job(now)));
-    let mut expected = vec![Task::Handoff; MAX_HANDOFF_JOB_COUNT];
-    expected.insert(0, Task::Gossip);
-    expected.extend([Task::Audit; MIN_AUDIT_SLOT_COUNT]);
+    let mut expected = vec![RepairTask::Handoff; MAX_HANDOFF_JOB_COUNT];
+    expected.insert(0, RepairTask::Gossip);
+    expected.extend([RepairTask::Audit; MIN_AUDIT_SLOT_COUNT]);
     assert_eq!(Vec::from_iter(jobs.iter().map(|job| job.task)), expected);
     assert_eq!(jobs[0].range, SLICE);
     assert_eq!(harness.queue.poll_timeout(), None);
@@ -166,18 +166,21 @@ fn jobs_start_by_priority_within_their_limits() {
 #[test]
 fn work_for_a_dropped_range_is_canceled() {
     let mut harness = Harness::new(SLICE);
-    let gossip_job = harness.wait_for_job(Task::Gossip);
+    let gossip_job = harness.wait_for_job(RepairTask::Gossip);
     let shorter_slice = AddressRange::new(SLICE.start(), 50);
     harness.queue.handle_slice(harness.now, shorter_slice);
     assert!(!harness.queue.is_running(gossip_job.id));
-    assert_eq!(harness.wait_for_job(Task::Gossip).range, shorter_slice);
+    assert_eq!(
+        harness.wait_for_job(RepairTask::Gossip).range,
+        shorter_slice
+    );
 
-    let handoff_job = harness.wait_for_job(Task::Handoff);
+    let handoff_job = harness.wait_for_job(RepairTask::Handoff);
     harness.queue.handle_slice(harness.now, AddressRange::FULL);
     harness.finish_job(handoff_job, FAILED);
     assert!(!harness.queue.is_running(handoff_job.id));
     assert!(
-        Task::ALL[1..]
+        RepairTask::ALL[1..]
             .iter()
             .all(|task| harness.queue.iter_entries(*task).next().is_none())
     );
@@ -186,9 +189,9 @@ fn work_for_a_dropped_range_is_canceled() {
 #[test]
 fn request_during_a_job_repeats_its_range() {
     let mut harness = Harness::new(AddressRange::new(0, 100).complement());
-    let job = harness.wait_for_job(Task::Audit);
+    let job = harness.wait_for_job(RepairTask::Audit);
     harness.queue.handle_reconnection(harness.now);
     harness.finish_job(job, IDLE);
     assert!(harness.queue.is_auditing(harness.now));
-    assert_eq!(harness.wait_for_job(Task::Audit).range, job.range);
+    assert_eq!(harness.wait_for_job(RepairTask::Audit).range, job.range);
 }

@@ -25,7 +25,7 @@ use super::transfer::FinishedUnit;
 use crate::membership::PeerRecord;
 use crate::replication::frame::Purpose;
 use crate::replication::sketch_probe::VoterSketch;
-use crate::replication::timing::Activity;
+use crate::replication::timing::CatchUpActivity;
 use crate::replication::voting_rounds::VotingRound;
 use crate::replication::{Replication, SyncError};
 use crate::slice::SliceVersion;
@@ -37,7 +37,7 @@ const HISTORY_TIMEOUT: Duration = Duration::from_secs(1);
 /// The order of two holders that started within this time does not predict which one is a voter.
 const MIN_SENIORITY_DIFFERENCE: Duration = Duration::from_mins(15);
 
-pub(super) struct Check {
+pub(super) struct QuorumCheck {
     pub replication: Arc<Replication>,
     /// Yields the units of the transfer when that has ended.
     pub transfer: Shared<oneshot::Receiver<Arc<[FinishedUnit]>>>,
@@ -54,13 +54,13 @@ struct SpeculativeSketch {
     response: Task<Result<VoterSketch, SyncError>>,
 }
 
-impl Check {
+impl QuorumCheck {
     /// Reports each range as `Complete` once it has a quorum, and the others as `Partial` in the end.
     pub async fn run_check(&self) {
         let measure_time = async {
             self.wait_for_transfer().await;
             let times = &self.replication.activity_times;
-            (times.run_activity(Activity::Checks, std::future::pending())).await
+            (times.run_activity(CatchUpActivity::Checks, std::future::pending())).await
         };
         tokio::select! {
             biased;

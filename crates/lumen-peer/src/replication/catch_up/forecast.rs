@@ -10,7 +10,7 @@ use lumen_core::{AddressRange, PeerId};
 use lumen_sync::MAX_OPENING_DIFFERENCE;
 use tokio::time::Instant;
 
-use super::sources::{Link, Source};
+use super::sources::{CatchUpSource, SourceConnection};
 use crate::replication::monitor::RoundProgress;
 
 /// An uplink's time for the initial congestion window, which doubles in each round trip.
@@ -169,22 +169,30 @@ pub(super) struct Forecast(BTreeMap<PeerId, SourceTimes>);
 
 impl Forecast {
     /// A dial older than `max_dial_age` is not awaited.
-    pub fn new(sources: &[Source], sample: &DifferenceSample, max_dial_age: Duration) -> Self {
+    pub fn new(
+        sources: &[CatchUpSource],
+        sample: &DifferenceSample,
+        max_dial_age: Duration,
+    ) -> Self {
         // A handshake through a forwarder doubles the measured time, also if hole punching succeeds.
-        let get_hop_time = |source: &Source| match source.link {
-            Link::Connected { round_trip_time } => Some(round_trip_time / source.hop_count),
-            Link::Dialing { .. } => None,
+        let get_hop_time = |source: &CatchUpSource| match source.link {
+            SourceConnection::Connected { round_trip_time } => {
+                Some(round_trip_time / source.hop_count)
+            }
+            SourceConnection::Dialing { .. } => None,
         };
         let hop_time = (sources.iter().filter_map(get_hop_time).min()).unwrap_or_default();
         let is_size_unknown = sample.address_count == 0;
-        let create_times = |source: &Source| {
+        let create_times = |source: &CatchUpSource| {
             let dial_time = match source.link {
-                Link::Connected { .. } => Duration::ZERO,
+                SourceConnection::Connected { .. } => Duration::ZERO,
                 // The first responses arrive before it connects, and may show that it is not needed.
-                Link::Dialing { .. } if is_size_unknown && !source.peer.address.is_public => {
+                SourceConnection::Dialing { .. }
+                    if is_size_unknown && !source.peer.address.is_public =>
+                {
                     return None;
                 }
-                Link::Dialing { started_at } => {
+                SourceConnection::Dialing { started_at } => {
                     let age = Some(started_at.elapsed()).filter(|age| *age < max_dial_age)?;
                     let hop_count = 2 - u32::from(source.peer.address.is_public);
                     // A dial that is late is expected to be as late again.

@@ -24,11 +24,11 @@ use lumen_net::Task;
 use lumen_store::StoreError;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use self::check::Check;
-use self::sources::{Backoff, Sources};
+use self::check::QuorumCheck;
+use self::sources::{SourceBackoff, Sources};
 use self::transfer::FinishedUnit;
 use crate::replication::Replication;
-use crate::replication::timing::Activity;
+use crate::replication::timing::CatchUpActivity;
 use crate::slice::SliceVersion;
 
 /// How often running rounds are checked for slow and stalled sources.
@@ -52,7 +52,7 @@ struct CatchUp {
     retry: Option<Retry>,
     /// The ranges whose `retry` has come. An attempt with any other range resets `backoff`.
     retried_ranges: Vec<AddressRange>,
-    backoff: Backoff,
+    backoff: SourceBackoff,
 }
 
 #[derive(Clone, Copy)]
@@ -75,9 +75,9 @@ pub(super) async fn run_catch_up_loop(replication: Arc<Replication>) {
         delayed_ranges: Vec::new(),
         retry: None,
         retried_ranges: Vec::new(),
-        backoff: Backoff::default(),
+        backoff: SourceBackoff::default(),
     };
-    let mut store_backoff = Backoff::default();
+    let mut store_backoff = SourceBackoff::default();
     loop {
         if let Err(error) = catch_up.start_attempt().await {
             tracing::warn!(%error, "catch-up cannot store records");
@@ -125,7 +125,7 @@ impl CatchUp {
             return Ok(());
         }
         if !subtract_ranges(ranges.clone(), std::mem::take(&mut self.retried_ranges)).is_empty() {
-            self.backoff = Backoff::default();
+            self.backoff = SourceBackoff::default();
         }
         // Every round would only find the same records that do not fit.
         if replication.store.get_bulk_room_bytes() < MAX_RECORD_BYTES as u64
@@ -139,7 +139,7 @@ impl CatchUp {
         let transfer = transfer::transfer_ranges(replication, &mut self.sources, &excluded_ranges);
         let result = (replication
             .activity_times
-            .run_activity(Activity::Dialing, transfer))
+            .run_activity(CatchUpActivity::Dialing, transfer))
         .await;
         replication.is_catching_up.store(false, Ordering::Relaxed);
         let units = result?;
@@ -167,7 +167,7 @@ impl CatchUp {
         oneshot::Sender<Arc<[FinishedUnit]>>,
     ) {
         let (unit_sender, transfer) = oneshot::channel();
-        let check = Check {
+        let check = QuorumCheck {
             replication: self.replication.clone(),
             transfer: transfer.shared(),
             version,

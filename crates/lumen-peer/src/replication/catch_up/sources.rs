@@ -45,9 +45,9 @@ pub(super) enum Demand {
 }
 
 /// A holder that advertises part of the needed ranges as complete.
-pub(super) struct Source {
+pub(super) struct CatchUpSource {
     pub peer: Arc<PeerRecord>,
-    pub link: Link,
+    pub link: SourceConnection,
     /// 2 if its packets are forwarded, or certainly will be; otherwise 1.
     pub hop_count: u32,
     /// Whether the delay after its latest failure is still running.
@@ -57,16 +57,16 @@ pub(super) struct Source {
 }
 
 #[derive(Clone, Copy)]
-pub(super) enum Link {
+pub(super) enum SourceConnection {
     Connected { round_trip_time: Duration },
     Dialing { started_at: Instant },
 }
 
 /// The median round-trip time of the connected sources; zero without any.
-pub(super) fn get_median_round_trip_time(sources: &[Source]) -> Duration {
-    let get_time = |source: &Source| match source.link {
-        Link::Connected { round_trip_time } => Some(round_trip_time),
-        Link::Dialing { .. } => None,
+pub(super) fn get_median_round_trip_time(sources: &[CatchUpSource]) -> Duration {
+    let get_time = |source: &CatchUpSource| match source.link {
+        SourceConnection::Connected { round_trip_time } => Some(round_trip_time),
+        SourceConnection::Dialing { .. } => None,
     };
     let mut times: Vec<Duration> = sources.iter().filter_map(get_time).collect();
     times.sort_unstable();
@@ -83,8 +83,8 @@ pub(super) fn is_major_source(peer: &PeerRecord, ranges: &[AddressRange]) -> boo
 }
 
 fn is_source_needed(
-    source: &Source,
-    usable: &[&Source],
+    source: &CatchUpSource,
+    usable: &[&CatchUpSource],
     ranges: &[AddressRange],
     demand: Demand,
 ) -> bool {
@@ -122,12 +122,12 @@ async fn connect_peer(network: &Network, peer: &PeerRecord) -> Result<(), NetErr
 
 /// A retry delay that doubles with each failure.
 #[derive(Default)]
-pub(super) struct Backoff {
+pub(super) struct SourceBackoff {
     pub failure_count: u32,
     pub retry_at: Option<Instant>,
 }
 
-impl Backoff {
+impl SourceBackoff {
     /// Returns the delay. Concurrent rounds that fail together count once.
     pub fn record_failure(&mut self) -> Duration {
         let factor = 1 << self.failure_count.min(MAX_DOUBLING_COUNT);
@@ -146,7 +146,7 @@ impl Backoff {
 
 #[derive(Default)]
 struct SourceState {
-    backoff: Backoff,
+    backoff: SourceBackoff,
     preemption_count: u32,
     dial_started_at: Option<Instant>,
 }
@@ -176,7 +176,7 @@ impl Sources {
 
     /// Lists the sources for `ranges`, and dials more if too few are usable. Work goes only to
     /// connected sources, so a dead neighbor costs no more than its dial.
-    pub fn find_sources(&mut self, ranges: &[AddressRange], demand: Demand) -> Vec<Source> {
+    pub fn find_sources(&mut self, ranges: &[AddressRange], demand: Demand) -> Vec<CatchUpSource> {
         let neighborhood = self.replication.membership.get_neighborhood();
         if std::mem::replace(&mut self.epoch, neighborhood.epoch) != neighborhood.epoch
             || ranges.is_empty()
@@ -206,10 +206,10 @@ impl Sources {
             let source_state = self.source_states.entry(peer_id).or_default();
             let is_backing_off = source_state.backoff.is_running();
             let is_forwarded = |link| match link {
-                Link::Connected { .. } => transport.is_forwarded(peer_id),
-                Link::Dialing { .. } => is_tcp_only && !peer.address.is_public,
+                SourceConnection::Connected { .. } => transport.is_forwarded(peer_id),
+                SourceConnection::Dialing { .. } => is_tcp_only && !peer.address.is_public,
             };
-            let create_source = |link| Source {
+            let create_source = |link| CatchUpSource {
                 peer: peer.clone(),
                 link,
                 hop_count: 1 + u32::from(is_forwarded(link)),
@@ -221,15 +221,17 @@ impl Sources {
                 source_state.dial_started_at,
             ) {
                 (Some(round_trip_time), _) => {
-                    sources.push(create_source(Link::Connected { round_trip_time }))
+                    sources.push(create_source(SourceConnection::Connected {
+                        round_trip_time,
+                    }))
                 }
                 (None, Some(started_at)) => {
-                    sources.push(create_source(Link::Dialing { started_at }))
+                    sources.push(create_source(SourceConnection::Dialing { started_at }))
                 }
                 (None, None) if !is_backing_off => {
                     // The join dials the public holders.
                     let started_at = now - network.get_dial_silence(&peer.address);
-                    undialed.push(create_source(Link::Dialing { started_at }))
+                    undialed.push(create_source(SourceConnection::Dialing { started_at }))
                 }
                 (None, None) => {}
             }
@@ -251,9 +253,9 @@ impl Sources {
             if is_overloaded && !self.dials.is_empty() {
                 break;
             }
-            let is_usable = |source: &&Source| {
+            let is_usable = |source: &&CatchUpSource| {
                 source.penalty == 0
-                    && !matches!(source.link, Link::Dialing { started_at } if now - started_at >= hedge_delay)
+                    && !matches!(source.link, SourceConnection::Dialing { started_at } if now - started_at >= hedge_delay)
             };
             let usable = Vec::from_iter(sources.iter().filter(is_usable));
             if sources.len() < MAX_SOURCE_COUNT

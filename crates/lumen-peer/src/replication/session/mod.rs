@@ -32,7 +32,9 @@ pub(super) use self::send_queue::create_offer;
 use self::send_queue::{MAX_UNANSWERED_OFFERS, SendQueue};
 use self::unconfirmed::UnconfirmedAddresses;
 use super::SyncError;
-use super::frame::{BallotRequest, MIN_PROGRESS_BYTES, Offer, Purpose, Request, Summary};
+use super::frame::{
+    BallotRequest, MIN_PROGRESS_BYTES, Offer, Purpose, SessionRequest, SessionSummary,
+};
 use super::monitor::RoundMonitor;
 use crate::ingest::{IngestSource, verify_records};
 use crate::replication::Replication;
@@ -112,7 +114,7 @@ pub(super) fn create_round_input(
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Role {
+pub(super) enum SessionRole {
     Initiator,
     Responder,
 }
@@ -143,23 +145,23 @@ pub(super) struct Session {
     send_queue_changed: Notify,
     /// Signals that this side's `EndOfRecords` is sent, so all of its offers are answered.
     records_ended: Notify,
-    reservation: Mutex<offers::Reservation>,
+    reservation: Mutex<offers::SessionReservation>,
     /// The first failure among the batches, which are ingested by separate tasks.
     ingest_error: Mutex<Option<SyncError>>,
-    /// For [`Summary::retractions`].
+    /// For [`SessionSummary::retractions`].
     retractions: Mutex<Vec<Bytes>>,
 }
 
 /// How the exchange of frames ended.
 pub(super) struct SessionEnd {
     pub own: OwnResult,
-    pub remote_summary: Summary,
+    pub remote_summary: SessionSummary,
     pub round_trips: u32,
 }
 
 /// What one side knows when it sends its summary.
 pub(super) struct OwnResult {
-    pub summary: Summary,
+    pub summary: SessionSummary,
     /// Why this side declined a record, which it therefore lacks.
     pub decline_cause: Option<SyncError>,
     /// The records that the other side declined. The digest leaves them out.
@@ -176,8 +178,8 @@ impl Session {
 
     pub fn new(
         replication: &Arc<Replication>,
-        role: Role,
-        request: &Request,
+        role: SessionRole,
+        request: &SessionRequest,
         ranges: Vec<AddressRange>,
         round: Option<Round>,
         monitor: &Arc<RoundMonitor>,
@@ -188,8 +190,8 @@ impl Session {
             unconfirmed: request.ballot_request.as_ref().map(|_| Mutex::default()),
             withheld: match (request.purpose, role) {
                 (Purpose::Gossip, _) if !request.is_fallback => Some(Withheld::PendingWrites),
-                (Purpose::Collect | Purpose::CatchUp, Role::Initiator)
-                | (Purpose::Spread, Role::Responder) => Some(Withheld::All),
+                (Purpose::Collect | Purpose::CatchUp, SessionRole::Initiator)
+                | (Purpose::Spread, SessionRole::Responder) => Some(Withheld::All),
                 _ => {
                     (request.ballot_request.as_ref()).map(|it| Withheld::After(it.timestamp_limit))
                 }
@@ -200,8 +202,10 @@ impl Session {
             monitor: monitor.clone(),
             send_queue_changed: Notify::new(),
             records_ended: Notify::new(),
-            reservation: offers::Reservation::new(replication.resources.reserved_bytes.clone())
-                .into(),
+            reservation: offers::SessionReservation::new(
+                replication.resources.reserved_bytes.clone(),
+            )
+            .into(),
             ingest_error: Mutex::default(),
             retractions: Mutex::default(),
         })
@@ -214,7 +218,7 @@ impl Session {
         self: &Arc<Self>,
         stream: &mut Stream,
         entries: &mut Entries<'_>,
-        start_summary: impl FnOnce() -> Summary,
+        start_summary: impl FnOnce() -> SessionSummary,
     ) -> Result<SessionEnd, SyncError> {
         let (offer_sender, offer_receiver) = mpsc::channel(MAX_UNANSWERED_OFFERS);
         let exchange = try_join3(
@@ -269,7 +273,7 @@ impl Session {
     async fn create_summary(
         &self,
         offers: mpsc::Receiver<Offer>,
-        start_summary: impl FnOnce() -> Summary,
+        start_summary: impl FnOnce() -> SessionSummary,
     ) -> Result<OwnResult, SyncError> {
         let decline_cause = tokio::select! {
             biased;
@@ -285,7 +289,7 @@ impl Session {
         if self.round.is_some() && !declined_ids.is_empty() {
             (self.withhold_records(declined_entries, Withheld::All)).await?;
         }
-        let summary = Summary {
+        let summary = SessionSummary {
             digest: self.with_round(Round::compute_final_digest).await.ok(),
             unconfirmed_ranges: (self.unconfirmed.as_ref())
                 .map_or_else(Vec::new, |it| it.lock().list_ranges()),

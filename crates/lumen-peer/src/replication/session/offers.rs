@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::Session;
 use super::send_queue::MAX_UNANSWERED_OFFERS;
 use crate::arrivals::MAX_ARRIVAL_AGE;
-use crate::replication::frame::{Bitmap, Offer, Purpose, Selection};
+use crate::replication::frame::{Bitmap, Offer, OfferSelection, Purpose};
 use crate::replication::{Replication, SyncError};
 
 /// Past this number, records are requested without a claim and can arrive twice.
@@ -86,13 +86,13 @@ impl Drop for ClaimOwner<'_> {
 }
 
 /// The room that the records of one session have reserved between their selection and their ingest.
-pub(super) struct Reservation {
+pub(super) struct SessionReservation {
     /// The sum over all sessions.
     total_bytes: Arc<AtomicU64>,
     own_bytes: u64,
 }
 
-impl Reservation {
+impl SessionReservation {
     pub fn new(total_bytes: Arc<AtomicU64>) -> Self {
         Self {
             total_bytes,
@@ -112,7 +112,7 @@ impl Reservation {
     }
 }
 
-impl Drop for Reservation {
+impl Drop for SessionReservation {
     fn drop(&mut self) {
         self.release_bytes(u64::MAX);
     }
@@ -177,12 +177,12 @@ fn create_selection(
     offer: &Offer,
     requested_ids: &BTreeSet<IdPrefix>,
     declined: Bitmap,
-) -> Selection {
+) -> OfferSelection {
     let mut requested = Bitmap::default();
     (0..offer.len())
         .filter(|&index| requested_ids.contains(&offer[index].0))
         .for_each(|index| requested.insert(index));
-    Selection {
+    OfferSelection {
         requested,
         declined,
     }
@@ -230,7 +230,7 @@ async fn receive_offers(
 pub(in crate::replication) async fn answer_probe(
     replication: &Replication,
     offer: &Offer,
-) -> Selection {
+) -> OfferSelection {
     let verification = timeout(
         PROBE_VERIFICATION_TIMEOUT,
         find_unverified_ids(replication, std::slice::from_ref(offer)),

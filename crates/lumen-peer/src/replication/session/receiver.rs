@@ -14,8 +14,8 @@ use super::offers::compute_cost;
 use super::send_queue::MAX_OFFER_ID_COUNT;
 use crate::ingest::IngestedRecord;
 use crate::replication::SyncError;
-use crate::replication::frame::{Batch, Frame, Offer, Purpose, Summary};
-use crate::replication::timing::Activity;
+use crate::replication::frame::{CompressedBatch, Offer, Purpose, SessionSummary, SyncFrame};
+use crate::replication::timing::CatchUpActivity;
 
 /// The least memory reserved for a batch, which bounds the number of ingest tasks.
 const MIN_RESERVED_BYTES: u32 = 16 << 10;
@@ -26,7 +26,7 @@ pub(super) async fn receive_frames(
     session: &Arc<Session>,
     receiver: &mut FrameReceiver,
     offer_sender: mpsc::Sender<Offer>,
-) -> Result<(Summary, u32), SyncError> {
+) -> Result<(SessionSummary, u32), SyncError> {
     let mut offer_sender = Some(offer_sender);
     let (mut remote_summary, mut transfer) = (None, None);
     let mut decoder = BatchDecoder::default();
@@ -53,14 +53,14 @@ pub(super) async fn receive_frames(
         let wait = session.monitor.stop_waiting();
         session.check_ingest()?;
         session.send_queue.lock().check_length()?;
-        has_offers |= matches!(frame, Frame::Offer(_) | Frame::Selection(_));
+        has_offers |= matches!(frame, SyncFrame::Offer(_) | SyncFrame::Selection(_));
         match (frame, &offer_sender) {
-            (Frame::Reconciliation(message), Some(_)) => {
+            (SyncFrame::Reconciliation(message), Some(_)) => {
                 message_count += 1;
                 let step = session.handle_message(message).await?;
                 session.queue_step(step).await?;
             }
-            (Frame::Offer(offer), Some(offer_sender)) => {
+            (SyncFrame::Offer(offer), Some(offer_sender)) => {
                 offer
                     .iter()
                     .try_for_each(|(id, _)| session.check_range(*id))?;
@@ -71,10 +71,10 @@ pub(super) async fn receive_frames(
                     return Err(SyncError::from_violation("too many offered IDs"));
                 }
             }
-            (Frame::Batch(batch), Some(_)) => {
+            (SyncFrame::Batch(batch), Some(_)) => {
                 if session.purpose == Purpose::CatchUp {
                     let times = &session.replication.activity_times;
-                    transfer.get_or_insert_with(|| times.start_activity(Activity::Transfer));
+                    transfer.get_or_insert_with(|| times.start_activity(CatchUpActivity::Transfer));
                 }
                 let record_count = batch.record_count as usize;
                 tracing::trace!(range = ?session.ranges[0], record_count, batch.remaining_count, "received a batch");
@@ -89,7 +89,7 @@ pub(super) async fn receive_frames(
                 session.monitor.add_received_batch(wait, &batch);
                 start_ingest(session, batch, &mut decoder).await?;
             }
-            (Frame::EndOfRecords, Some(_)) => {
+            (SyncFrame::EndOfRecords, Some(_)) => {
                 if let Ok(false) = session.with_round(Round::is_discovery_finished).await {
                     return Err(SyncError::from_violation(
                         "the records end before discovery",
@@ -97,11 +97,11 @@ pub(super) async fn receive_frames(
                 }
                 offer_sender = None;
             }
-            (Frame::Selection(selection), _) => {
+            (SyncFrame::Selection(selection), _) => {
                 session.update_send_queue(|queue| queue.handle_selection(&selection))?
             }
-            (Frame::Progress, _) if session.monitor.add_progress_frame() => {}
-            (Frame::Summary(summary), _) if remote_summary.is_none() => {
+            (SyncFrame::Progress, _) if session.monitor.add_progress_frame() => {}
+            (SyncFrame::Summary(summary), _) if remote_summary.is_none() => {
                 remote_summary = Some(summary)
             }
             _ => return Err(SyncError::from_violation("unexpected sync frame")),
@@ -111,7 +111,10 @@ pub(super) async fn receive_frames(
 
 impl Session {
     /// Ingests the only batch of a response, and returns the IDs of its records.
-    pub async fn ingest_batch(self: &Arc<Self>, batch: Batch) -> Result<Vec<IdPrefix>, SyncError> {
+    pub async fn ingest_batch(
+        self: &Arc<Self>,
+        batch: CompressedBatch,
+    ) -> Result<Vec<IdPrefix>, SyncError> {
         let (records, permit) = admit_batch(self, &batch, &mut BatchDecoder::default()).await?;
         ingest_batch(self, records, permit).await
     }
@@ -120,7 +123,7 @@ impl Session {
 /// Waits for the memory that the ingest of `batch` needs, and decodes it.
 async fn admit_batch(
     session: &Session,
-    batch: &Batch,
+    batch: &CompressedBatch,
     decoder: &mut BatchDecoder,
 ) -> Result<(Vec<Bytes>, OwnedSemaphorePermit), SyncError> {
     if batch.record_bytes as usize > MAX_BATCH_BYTES {
@@ -148,7 +151,7 @@ async fn admit_batch(
 /// Waits for memory, then ingests `batch` in a task that outlives a canceled round.
 async fn start_ingest(
     session: &Arc<Session>,
-    batch: Batch,
+    batch: CompressedBatch,
     decoder: &mut BatchDecoder,
 ) -> Result<(), SyncError> {
     let (records, permit) = admit_batch(session, &batch, decoder).await?;
@@ -176,14 +179,14 @@ async fn ingest_batch(
     let verification =
         (replication.executor()).run_compute_job(move || verify_records(&job_session, records));
     let verified = times
-        .run_activity(Activity::Verification, verification)
+        .run_activity(CatchUpActivity::Verification, verification)
         .await?;
     let ids = Vec::from_iter(verified.iter().flatten().map(|record| record.id().prefix()));
     let forgery = verified
         .iter()
         .find_map(|result| result.as_ref().err().cloned());
     let append = (replication.ingest).accept_records(verified, session.get_ingest_source());
-    let result = times.run_activity(Activity::Fsync, append).await;
+    let result = times.run_activity(CatchUpActivity::Fsync, append).await;
     session.resources().claims.release_ids(&ids);
     if session.purpose == Purpose::CatchUp {
         replication.fetches.add_received_batch(&ids);

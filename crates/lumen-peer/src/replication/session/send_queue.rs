@@ -8,7 +8,9 @@ use lumen_sync::{IndexEntry, RoundStep};
 use super::Entries;
 use super::offer_window::OfferWindow;
 use crate::replication::SyncError;
-use crate::replication::frame::{Frame, Offer, Purpose, Request, Selection, Summary};
+use crate::replication::frame::{
+    Offer, OfferSelection, Purpose, SessionRequest, SessionSummary, SyncFrame,
+};
 
 pub(super) const MAX_OFFER_ID_COUNT: usize = 2048;
 pub(super) const MAX_UNANSWERED_OFFERS: usize = 8;
@@ -32,7 +34,7 @@ pub(super) struct SendQueue {
     /// `None` if the receiver requests each record from every source, or itself replaces a slow one.
     offer_window: Option<OfferWindow>,
     /// Frames that overtake batches.
-    control_frames: VecDeque<Frame>,
+    control_frames: VecDeque<SyncFrame>,
     unoffered_entries: VecDeque<IndexEntry>,
     unanswered_offers: VecDeque<Vec<IndexEntry>>,
     unsent_entries: VecDeque<IndexEntry>,
@@ -48,7 +50,7 @@ pub(super) struct SendQueue {
 }
 
 impl SendQueue {
-    pub fn new(request: &Request, is_discovery_finished: bool) -> Self {
+    pub fn new(request: &SessionRequest, is_discovery_finished: bool) -> Self {
         Self {
             uses_offers: request.uses_offers(),
             offer_window: (!matches!(request.purpose, Purpose::CatchUp | Purpose::Handoff))
@@ -61,7 +63,7 @@ impl SendQueue {
     pub fn add_step(&mut self, step: RoundStep, is_last: bool) {
         self.control_frames.extend(
             step.message
-                .map(|message| Frame::Reconciliation(message.into())),
+                .map(|message| SyncFrame::Reconciliation(message.into())),
         );
         if self.uses_offers {
             self.unoffered_entries.extend(step.records_to_send);
@@ -73,9 +75,10 @@ impl SendQueue {
     }
 
     /// Queues the answer to `offer`.
-    pub fn add_selection(&mut self, offer: &Offer, selection: Selection) {
+    pub fn add_selection(&mut self, offer: &Offer, selection: OfferSelection) {
         self.requested_count += selection.requested.select_items(offer).count();
-        self.control_frames.push_back(Frame::Selection(selection));
+        self.control_frames
+            .push_back(SyncFrame::Selection(selection));
     }
 
     /// Fails if the remote side sends more records than were selected from its offers.
@@ -93,17 +96,17 @@ impl SendQueue {
 
     pub fn add_progress(&mut self) {
         if self.control_frames.is_empty() && !self.has_summary {
-            self.control_frames.push_back(Frame::Progress);
+            self.control_frames.push_back(SyncFrame::Progress);
         }
     }
 
-    pub fn add_summary(&mut self, summary: Summary) {
-        self.control_frames.push_back(Frame::Summary(summary));
+    pub fn add_summary(&mut self, summary: SessionSummary) {
+        self.control_frames.push_back(SyncFrame::Summary(summary));
         self.has_summary = true;
     }
 
     /// Queues the records that the remote side selected from the oldest unanswered offer.
-    pub fn handle_selection(&mut self, selection: &Selection) -> Result<(), SyncError> {
+    pub fn handle_selection(&mut self, selection: &OfferSelection) -> Result<(), SyncError> {
         let offer = (self.unanswered_offers.pop_front())
             .ok_or_else(|| SyncError::from_violation("a selection matches no offer"))?;
         let requested = Vec::from_iter(selection.requested.select_items(&offer));
@@ -130,7 +133,11 @@ impl SendQueue {
     }
 
     /// The next frame other than a batch. `is_encoding` tells whether a taken batch is still unsent.
-    pub fn take_frame(&mut self, entries: &mut Entries<'_>, is_encoding: bool) -> Option<Frame> {
+    pub fn take_frame(
+        &mut self,
+        entries: &mut Entries<'_>,
+        is_encoding: bool,
+    ) -> Option<SyncFrame> {
         if let Some(frame) = self
             .control_frames
             .pop_front()
@@ -144,10 +151,10 @@ impl SendQueue {
             return None;
         }
         self.has_ended_records = true;
-        Some(Frame::EndOfRecords)
+        Some(SyncFrame::EndOfRecords)
     }
 
-    fn take_offer(&mut self, entries: &mut Entries<'_>, is_encoding: bool) -> Option<Frame> {
+    fn take_offer(&mut self, entries: &mut Entries<'_>, is_encoding: bool) -> Option<SyncFrame> {
         if self.unanswered_offers.len() == MAX_UNANSWERED_OFFERS
             || self.unsent_entries.len() > MAX_OFFER_ID_COUNT
         {
@@ -172,7 +179,7 @@ impl SendQueue {
         if let Some(window) = &mut self.offer_window {
             window.add_offer(offered_bytes);
         }
-        let frame = Frame::Offer(create_offer(&offer));
+        let frame = SyncFrame::Offer(create_offer(&offer));
         self.unanswered_offers.push_back(offer);
         Some(frame)
     }

@@ -9,7 +9,7 @@ use lumen_sync::IndexEntry;
 
 use super::{Entries, Session, Withheld};
 use crate::replication::SyncError;
-use crate::replication::frame::{Batch, Frame};
+use crate::replication::frame::{CompressedBatch, SyncFrame};
 
 pub(super) async fn send_frames(
     session: &Arc<Session>,
@@ -19,7 +19,7 @@ pub(super) async fn send_frames(
     let replication = &session.replication;
     // The task that prepares a batch holds the encoder meanwhile.
     let (mut encoder, mut preparation) = (Some(BatchEncoder::default()), None);
-    let mut prepared = None::<Batch>;
+    let mut prepared = None::<CompressedBatch>;
     loop {
         let frame = {
             let mut queue = session.send_queue.lock();
@@ -34,7 +34,7 @@ pub(super) async fn send_frames(
                 let task = prepare_batch(session.clone(), encoder, entries, remaining_count);
                 preparation = Some(replication.executor().spawn_task(task));
             }
-            (prepared.take().map(Frame::Batch))
+            (prepared.take().map(SyncFrame::Batch))
                 .or_else(|| queue.take_frame(entries, preparation.is_some()))
         };
         let Some(frame) = frame else {
@@ -51,12 +51,12 @@ pub(super) async fn send_frames(
         };
         sender.send_message(&frame).await?;
         match &frame {
-            Frame::Offer(offer) => {
+            SyncFrame::Offer(offer) => {
                 session.allow_verification(offer);
                 session.count_discovery_bytes(size_of_val(&offer[..]))
             }
-            Frame::EndOfRecords => session.records_ended.notify_one(),
-            Frame::Batch(batch) => count_batch(session, batch),
+            SyncFrame::EndOfRecords => session.records_ended.notify_one(),
+            SyncFrame::Batch(batch) => count_batch(session, batch),
             _ => {}
         }
     }
@@ -67,7 +67,7 @@ impl Session {
     pub async fn encode_batch(
         self: &Arc<Self>,
         entries: Vec<IndexEntry>,
-    ) -> Result<Batch, SyncError> {
+    ) -> Result<CompressedBatch, SyncError> {
         let (_, batch) = prepare_batch(self.clone(), BatchEncoder::default(), entries, 0).await?;
         count_batch(self, &batch);
         Ok(batch)
@@ -79,7 +79,7 @@ async fn prepare_batch(
     mut encoder: BatchEncoder,
     entries: Vec<IndexEntry>,
     remaining_count: u32,
-) -> Result<(BatchEncoder, Batch), SyncError> {
+) -> Result<(BatchEncoder, CompressedBatch), SyncError> {
     let replication = &session.replication;
     let _permit = replication.resources.encode_jobs.acquire().await;
     let ids = Vec::from_iter(entries.iter().map(|entry| entry.id));
@@ -104,7 +104,7 @@ async fn prepare_batch(
         }
     }
     let encode = move || {
-        let batch = Batch {
+        let batch = CompressedBatch {
             record_count: record_count as u32,
             record_bytes: records.iter().map(|it| it.bytes().len() as u32).sum(),
             remaining_count,
@@ -115,7 +115,7 @@ async fn prepare_batch(
     Ok(replication.executor().run_compute_job(encode).await)
 }
 
-fn count_batch(session: &Session, batch: &Batch) {
+fn count_batch(session: &Session, batch: &CompressedBatch) {
     session.monitor.add_sent_batch(batch.record_count);
     session.monitor.extend_deadline(batch.record_bytes as usize);
     let mut status = session.replication.status.lock();

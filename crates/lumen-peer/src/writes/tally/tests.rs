@@ -1,7 +1,8 @@
 use lumen_core::{ChunkState, Slice, Timestamp};
 use lumen_net::PeerAddress;
 use lumen_quorum::{
-    Configuration, History, HistoryMap, KnownHistories, Ledger, Lineage, Rule, Voter, VoterState,
+    Configuration, HistoryMap, KnownHistories, Ledger, Lineage, Rule, Voter, VoterHistory,
+    VoterState,
 };
 
 use super::*;
@@ -33,7 +34,8 @@ fn create_histories(epoch: u64, voter_numbers: impl IntoIterator<Item = u8>) -> 
     };
     let voters = voter_numbers.into_iter().map(create_peer).map(create_voter);
     let lineage = Lineage::from_founder(1);
-    let history = History::from_installed(lineage, Configuration::new(epoch, voters.collect()));
+    let history =
+        VoterHistory::from_installed(lineage, Configuration::new(epoch, voters.collect()));
     HistoryMap::from_iter([(AddressRange::FULL, history)])
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lumen_peer::writes::WriteStatus;
+use lumen_peer::writes::PeerWriteStatus;
 use lumen_sim::run_simulation;
 use tokio::time::sleep;
 
@@ -24,7 +24,7 @@ fn unreadable_pending_record_delays_no_other_of_its_batch() {
             sleep(Duration::from_secs(20)).await;
             assert_eq!(
                 get_write_status(author, id).await,
-                Some(WriteStatus::Saved),
+                Some(PeerWriteStatus::Saved),
                 "the readable record is not saved, and has_bad_sector is {has_bad_sector}"
             );
         });

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lumen_core::{RecordId, VerifiedRecord};
 use lumen_peer::repair::LeaveProgress;
-use lumen_peer::writes::{WriteError, WriteStatus};
+use lumen_peer::writes::{PeerWriteStatus, WriteError};
 use lumen_sim::{SimulatedPeer, Simulation, WRITE_TIMEOUT, run_simulation};
 use tokio::time::sleep;
 
@@ -32,7 +32,7 @@ fn assert_uncounted_loss(peer: &SimulatedPeer) {
 }
 
 /// The status of a write while the network is unreachable, or `None` if it is unknown.
-async fn get_offline_status(author: &SimulatedPeer, id: RecordId) -> Option<WriteStatus> {
+async fn get_offline_status(author: &SimulatedPeer, id: RecordId) -> Option<PeerWriteStatus> {
     match author.peer().get_write_result(id).await {
         Err(WriteError::StatusUnavailable) => None,
         result => Some(result.unwrap().expect("the write was taken").status),
@@ -110,7 +110,7 @@ fn save_that_is_damaged_with_its_receipt_is_unknown_until_it_is_saved_again() {
         let status = get_write_status(author, records[0].id()).await;
         assert_eq!(
             (status, get_lost_count(author)),
-            (Some(WriteStatus::Saved), 0)
+            (Some(PeerWriteStatus::Saved), 0)
         );
     });
 }
@@ -206,7 +206,7 @@ fn save_that_is_destroyed_with_its_receipt_before_a_snapshot_stays_saved() {
         let status = get_write_status(author, id).await;
         assert_eq!(
             status,
-            Some(WriteStatus::Saved),
+            Some(PeerWriteStatus::Saved),
             "the author has forgotten its save"
         );
     });
@@ -307,7 +307,7 @@ fn resubmission_whose_id_is_destroyed_stays_pending() {
             let status = get_write_status(author, records[0].id()).await;
             assert_eq!(
                 (status, get_lost_count(author)),
-                (Some(WriteStatus::Pending), 0)
+                (Some(PeerWriteStatus::Pending), 0)
             );
             author.start().await;
         }
@@ -332,7 +332,7 @@ fn loss_of_a_write_whose_request_was_canceled_is_reported() {
             assert!(result.is_err());
             if is_polled {
                 let status = get_write_status(author, record.id()).await;
-                assert_eq!(status, Some(WriteStatus::Pending));
+                assert_eq!(status, Some(PeerWriteStatus::Pending));
             } else {
                 sleep(Duration::from_secs(10)).await;
             }
@@ -343,7 +343,7 @@ fn loss_of_a_write_whose_request_was_canceled_is_reported() {
             let status = get_write_status(author, record.id()).await;
             assert_eq!(
                 (status, get_lost_count(author)),
-                (Some(WriteStatus::Lost), 1)
+                (Some(PeerWriteStatus::Lost), 1)
             );
         });
     }
@@ -375,7 +375,7 @@ fn loss_of_a_write_is_reported_as_soon_as_the_status_counts_it() {
         let status = get_write_status(author, record.id()).await;
         assert_eq!(
             (status, get_lost_count(author)),
-            (Some(WriteStatus::Lost), 1)
+            (Some(PeerWriteStatus::Lost), 1)
         );
     });
 }
@@ -403,7 +403,7 @@ fn save_with_a_damaged_receipt_is_saved_again_after_later_damage() {
             }
             restart_author().await;
             let status = get_write_status(author, records[0].id()).await;
-            assert_eq!(status, Some(WriteStatus::Pending));
+            assert_eq!(status, Some(PeerWriteStatus::Pending));
             if is_resubmitted {
                 write_pending_records(author, &records).await;
             }
@@ -423,7 +423,7 @@ fn save_with_a_damaged_receipt_is_saved_again_after_later_damage() {
             let status = get_write_status(author, records[0].id()).await;
             assert_eq!(
                 (status, get_lost_count(author)),
-                (Some(WriteStatus::Saved), 0)
+                (Some(PeerWriteStatus::Saved), 0)
             );
         });
     }
@@ -447,7 +447,7 @@ fn saves_are_confirmed_again_after_damage_that_includes_the_log_end() {
         resume_peer(author).await;
         for record in &records[1..] {
             let status = get_write_status(author, record.id()).await;
-            assert_eq!(status, Some(WriteStatus::Saved));
+            assert_eq!(status, Some(PeerWriteStatus::Saved));
         }
     });
 }
@@ -493,7 +493,7 @@ fn save_is_confirmed_by_the_network_if_every_trace_at_its_author_is_destroyed() 
             let result = author.peer().get_write_result(id).await.unwrap().unwrap();
             assert_eq!(
                 (result.status, result.replicas.len()),
-                (WriteStatus::Saved, 3)
+                (PeerWriteStatus::Saved, 3)
             );
             let result = author.peer().get_write_result(foreign_id).await;
             assert!(!matches!(result, Ok(Some(_))), "{result:?}");
@@ -520,7 +520,7 @@ fn saves_are_not_lost_if_a_lookup_finds_their_receipt_damaged_first() {
             author.start().await;
             for _ in 0..2 {
                 for record in &records {
-                    let expected = (!is_receipt_damaged).then_some(WriteStatus::Saved);
+                    let expected = (!is_receipt_damaged).then_some(PeerWriteStatus::Saved);
                     assert_eq!(get_offline_status(author, record.id()).await, expected);
                 }
                 sleep(Duration::from_secs(5)).await;

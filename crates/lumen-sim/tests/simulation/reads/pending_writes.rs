@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lumen_core::ranges::RangeSet;
 use lumen_core::{AddressRange, VerifiedRecord};
-use lumen_peer::writes::{WriteResult, WriteStatus};
+use lumen_peer::writes::{PeerWriteResult, PeerWriteStatus};
 use lumen_sim::{
     Direction, SimulatedPeer, UNFILTERED_QUERY, WRITE_TIMEOUT, list_all_pages, run_simulation,
 };
@@ -17,7 +17,7 @@ use crate::catch_up::append_records;
 pub async fn write_to_four_machines(
     author: &SimulatedPeer,
     records: &[VerifiedRecord],
-) -> Vec<WriteResult> {
+) -> Vec<PeerWriteResult> {
     let encoded = Vec::from_iter(records.iter().map(|record| record.bytes().clone()));
     let results = author
         .peer()
@@ -47,7 +47,11 @@ fn side_without_a_quorum_reads_its_pending_writes_from_the_nearest_peers() {
         records.retain(|record| !is_held(record.address()));
         assert!(records.len() > 5);
         let results = write_to_four_machines(&side[0], &records).await;
-        assert!(results.iter().all(|it| it.status == WriteStatus::Pending));
+        assert!(
+            results
+                .iter()
+                .all(|it| it.status == PeerWriteStatus::Pending)
+        );
         side[0].kill();
         for reader in &side[1..] {
             for record in &records {

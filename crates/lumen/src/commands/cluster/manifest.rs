@@ -15,7 +15,7 @@ const FILE_NAME: &str = "cluster.json";
 const OVERSUBSCRIPTION_FACTOR: usize = 16;
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Manifest {
+pub(super) struct ClusterManifest {
     pub format_version: u16,
     pub peer_count: usize,
     pub replication: u8,
@@ -25,7 +25,7 @@ pub(super) struct Manifest {
     pub run_options: Vec<String>,
 }
 
-impl Manifest {
+impl ClusterManifest {
     pub const FORMAT_VERSION: u16 = 1;
 
     pub fn get_path(directory: &Path) -> PathBuf {

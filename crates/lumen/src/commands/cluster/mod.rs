@@ -14,7 +14,7 @@ use lumen_peer::placement::MIN_WRITABLE_MACHINE_COUNT;
 use lumen_peer::{NetworkChoice, PeerStatus};
 use tokio::time::{Instant, sleep};
 
-use self::manifest::Manifest;
+use self::manifest::ClusterManifest;
 use super::{Context, Outcome, run_until_interrupted};
 use crate::client::Client;
 use crate::cluster::{ClusterSpec, LocalCluster, PeerProcess, PeerSpec, signal_peers, start_peers};
@@ -33,7 +33,7 @@ const PROBLEM_POLL_INTERVAL: Duration = Duration::from_secs(5);
 const TICKET_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Subcommand)]
-pub(super) enum Arguments {
+pub(super) enum ClusterArguments {
     /// Start a cluster in the background and wait until every peer is complete
     Up(UpArguments),
     /// Show every peer
@@ -85,15 +85,15 @@ pub(super) struct UpArguments {
 
 pub(super) async fn run_command(
     context: &Context,
-    arguments: Arguments,
+    arguments: ClusterArguments,
 ) -> anyhow::Result<Outcome> {
     let mut directory = std::path::absolute(context.get_data_directory()?)?;
     if context.data_dir.is_none() {
         directory.set_file_name("lumen-cluster");
     }
-    let stored_manifest = Manifest::read_file(&directory)?;
+    let stored_manifest = ClusterManifest::read_file(&directory)?;
     let manifest = match &arguments {
-        Arguments::Up(arguments) => plan_cluster(&directory, stored_manifest, arguments)?,
+        ClusterArguments::Up(arguments) => plan_cluster(&directory, stored_manifest, arguments)?,
         _ => stored_manifest.with_context(|| {
             format!(
                 "{} holds no cluster: run `lumen cluster up`, or pass its --data-dir",
@@ -105,20 +105,20 @@ pub(super) async fn run_command(
     let select = |indexes| select_peers(&spec, manifest.peer_count, indexes);
     let mut outcome = Outcome::Success;
     match arguments {
-        Arguments::Up(_) => {
+        ClusterArguments::Up(_) => {
             manifest
                 .write_file(&directory)
                 .with_context(|| format!("cannot write to {}", directory.display()))?;
             outcome =
                 run_until_interrupted(start_cluster(spec.clone(), manifest.peer_count)).await?;
         }
-        Arguments::Status => {}
-        Arguments::Stop { indexes, kill } => stop_peers(&select(indexes)?, kill).await?,
-        Arguments::Start { indexes } => {
+        ClusterArguments::Status => {}
+        ClusterArguments::Stop { indexes, kill } => stop_peers(&select(indexes)?, kill).await?,
+        ClusterArguments::Start { indexes } => {
             let ticket = find_ticket(&select(Vec::new())?).await;
             run_until_interrupted(start_stopped_peers(select(indexes)?, ticket)).await?;
         }
-        Arguments::Down { delete_data } => {
+        ClusterArguments::Down { delete_data } => {
             let peers = select(Vec::new())?;
             stop_peers(&peers, delete_data).await?;
             let message = if delete_data {
@@ -141,12 +141,12 @@ pub(super) async fn run_command(
 /// Combines the arguments with the settings of the stopped cluster in `directory`, if there is one.
 fn plan_cluster(
     directory: &Path,
-    stored: Option<Manifest>,
+    stored: Option<ClusterManifest>,
     arguments: &UpArguments,
-) -> anyhow::Result<Manifest> {
+) -> anyhow::Result<ClusterManifest> {
     let stored_peer_count = stored.as_ref().map_or(0, |manifest| manifest.peer_count);
-    let mut manifest = stored.unwrap_or(Manifest {
-        format_version: Manifest::FORMAT_VERSION,
+    let mut manifest = stored.unwrap_or(ClusterManifest {
+        format_version: ClusterManifest::FORMAT_VERSION,
         peer_count: DEFAULT_PEER_COUNT,
         replication: arguments
             .replication
@@ -327,7 +327,7 @@ fn delete_cluster(directory: &Path, peers: &[PeerSpec]) -> std::io::Result<()> {
         allow_absent(fs_err::remove_dir_all(&peer.data_directory))?;
         allow_absent(fs_err::remove_file(peer.get_log_path()))?;
     }
-    fs_err::remove_file(Manifest::get_path(directory))?;
+    fs_err::remove_file(ClusterManifest::get_path(directory))?;
     let _ = fs_err::remove_dir(directory);
     Ok(())
 }

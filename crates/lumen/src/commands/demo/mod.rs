@@ -11,8 +11,8 @@ use lumen_core::{RING_LENGTH, Timestamp};
 use lumen_peer::{Clock, NetworkChoice, PeerStatus};
 use tokio_util::sync::CancellationToken;
 
-use self::report::Report;
-use self::writer::{SavedRecord, Writer};
+use self::report::DemoReport;
+use self::writer::{DemoWriter, SavedRecord};
 use super::format::format_ring_share;
 use super::{Context, Outcome, run_until_interrupted};
 use crate::cluster::{ClusterSpec, LocalCluster, PeerProcess};
@@ -26,7 +26,7 @@ const CHURN_PEER_COUNT: usize = 2;
 const TIMEOUT: Duration = Duration::from_mins(10);
 
 #[derive(clap::Args)]
-pub(super) struct Arguments {
+pub(super) struct DemoArguments {
     /// The number of peer processes
     #[arg(long, value_name = "N", default_value_t = 32, value_parser = clap::value_parser!(u16).range(16..=1000))]
     peers: u16,
@@ -37,13 +37,16 @@ pub(super) struct Arguments {
 
 pub(super) async fn run_command(
     context: &Context,
-    arguments: Arguments,
+    arguments: DemoArguments,
 ) -> anyhow::Result<Outcome> {
     let directory = tempfile::Builder::new().prefix("lumen-demo-").tempdir()?;
     let mut spec = ClusterSpec::new(std::env::current_exe()?, directory.path());
     spec.replication = NetworkChoice::MIN_REPLICATION;
     let scenario = run_scenario(spec, arguments.peers.into(), arguments.records as usize / 2);
-    context.print_result(&run_until_interrupted(scenario).await?, Report::format_text)?;
+    context.print_result(
+        &run_until_interrupted(scenario).await?,
+        DemoReport::format_text,
+    )?;
     Ok(Outcome::Success)
 }
 
@@ -55,14 +58,14 @@ async fn run_scenario(
     spec: ClusterSpec,
     peer_count: usize,
     phase_record_count: usize,
-) -> anyhow::Result<Report> {
+) -> anyhow::Result<DemoReport> {
     print_step(1, &format!("Starting {peer_count} peer processes"));
     let mut cluster = LocalCluster::start(spec, peer_count).await?;
     cluster.wait_until_complete(TIMEOUT).await?;
     let clients = cluster.peers[..WRITING_PEER_COUNT]
         .iter()
         .map(|peer| peer.client().clone());
-    let mut writer = Writer::new(clients.collect());
+    let mut writer = DemoWriter::new(clients.collect());
     let now = get_current_time();
     let week_start = now.saturating_sub(WEEK);
     let count_text = HumanCount(phase_record_count as u64);
@@ -111,7 +114,7 @@ async fn run_scenario(
         tokio::try_join!(writer.save_until_cancelled(&stop_writing), catch_up)?;
 
     print_step(6, "Comparing its disk with the writer's own list");
-    let mut report = Report::new(&status, catch_up_time, &saved, &ids_before);
+    let mut report = DemoReport::new(&status, catch_up_time, &saved, &ids_before);
     saved.extend(concurrently_saved);
     report.verified_record_count = verification::verify_disk(&peer, &saved).await?;
     Ok(report)

@@ -12,7 +12,7 @@ use crate::commands::format::{format_bytes, format_fields, format_ring_share};
 
 /// Counts cover the records saved before the restart, except `verified_record_count`.
 #[derive(Serialize)]
-pub(super) struct Report {
+pub(super) struct DemoReport {
     slice: AddressRange,
     slice_record_count: u64,
     slice_bytes: u64,
@@ -25,7 +25,7 @@ pub(super) struct Report {
     pub verified_record_count: u64,
 }
 
-impl Report {
+impl DemoReport {
     /// `status` is from the end of the catch-up; `ids_before` is the peer's sorted listing from
     /// before it was killed.
     pub fn new(

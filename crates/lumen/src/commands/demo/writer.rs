@@ -35,13 +35,13 @@ pub(super) fn filter_by_slice(
         .filter(move |record| slice.contains(record.id.address()))
 }
 
-pub(super) struct Writer {
+pub(super) struct DemoWriter {
     clients: Vec<Client>,
     workload: Arc<Workload>,
     next_record_index: u64,
 }
 
-impl Writer {
+impl DemoWriter {
     pub fn new(clients: Vec<Client>) -> Self {
         Self {
             clients,

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::{FinishedUnit, Transfer, clip_unit, filter_candidates, has_half_of_unit};
 use crate::replication::catch_up::forecast::{Forecast, Work};
-use crate::replication::catch_up::sources::{Link, Source};
+use crate::replication::catch_up::sources::{CatchUpSource, SourceConnection};
 use crate::replication::responder::MAX_SERVED_ROUNDS_PER_PEER;
 
 const MAX_ROUND_COUNT: u64 = 32;
@@ -31,7 +31,7 @@ const MAX_DIAL_WAIT_FACTOR: u32 = 10;
 impl Transfer<'_> {
     /// Once a source has lost a round, others may be as bad. Trying them in turn would cost a
     /// timeout each, so those that have finished a unit are preferred.
-    pub(super) fn penalize_untested_sources(&self, sources: &mut [Source]) {
+    pub(super) fn penalize_untested_sources(&self, sources: &mut [CatchUpSource]) {
         if sources.iter().any(|source| source.penalty > 0) {
             for source in sources {
                 let is_source =
@@ -41,7 +41,7 @@ impl Transfer<'_> {
         }
     }
 
-    pub(super) fn create_forecast(&self, sources: &[Source]) -> Forecast {
+    pub(super) fn create_forecast(&self, sources: &[CatchUpSource]) -> Forecast {
         let sample = self.sample_difference();
         let mut forecast = Forecast::new(sources, &sample, self.sources.get_hedge_delay());
         for unit in (self.running.iter()).filter(|unit| !unit.abort_handle.is_aborted()) {
@@ -60,7 +60,7 @@ impl Transfer<'_> {
         &mut self,
         incomplete: Vec<AddressRange>,
         slice_length: u64,
-        sources: &[Source],
+        sources: &[CatchUpSource],
         forecast: &mut Forecast,
     ) -> bool {
         let assigned = self
@@ -94,13 +94,13 @@ impl Transfer<'_> {
                 unit = clip_unit(unit, source);
                 forecast.add_round(source.peer.peer_id(), Duration::ZERO, work);
                 match source.link {
-                    Link::Connected { .. } => self.start_round(unit, source, &sample),
-                    Link::Dialing { .. } => is_waiting_for_dial = true,
+                    SourceConnection::Connected { .. } => self.start_round(unit, source, &sample),
+                    SourceConnection::Dialing { .. } => is_waiting_for_dial = true,
                 }
             } else {
                 let max_age = MAX_DIAL_WAIT_FACTOR * self.sources.get_hedge_delay();
                 is_waiting_for_dial |= filter_candidates(sources, unit).any(|source| {
-                    matches!(source.link, Link::Dialing { started_at } if started_at.elapsed() < max_age)
+                    matches!(source.link, SourceConnection::Dialing { started_at } if started_at.elapsed() < max_age)
                 });
             }
             unassigned.extend(range.subtract(unit));
@@ -109,7 +109,7 @@ impl Transfer<'_> {
     }
 
     /// Cancels the rounds that another source would finish clearly sooner, the latest first.
-    pub(super) fn rebalance_units(&mut self, sources: &[Source], forecast: &mut Forecast) {
+    pub(super) fn rebalance_units(&mut self, sources: &[CatchUpSource], forecast: &mut Forecast) {
         // Later, the measured rates are the better guide.
         if !self.finished.is_empty() || self.boundaries.has_preemptions() || self.is_preempting() {
             return;
@@ -145,12 +145,12 @@ impl Transfer<'_> {
     /// The source that would deliver the start of `unit` first, and when.
     fn select_source<'a>(
         &self,
-        sources: &'a [Source],
+        sources: &'a [CatchUpSource],
         forecast: &Forecast,
         unit: AddressRange,
         work: Work,
-    ) -> Option<(&'a Source, Duration)> {
-        let estimate_end_time = |source: &'a Source| {
+    ) -> Option<(&'a CatchUpSource, Duration)> {
+        let estimate_end_time = |source: &'a CatchUpSource| {
             Some((
                 source,
                 forecast.estimate_end_time(source.peer.peer_id(), work)?,
@@ -170,7 +170,7 @@ impl Transfer<'_> {
             })
     }
 
-    fn count_rounds(&self, source: &Source) -> usize {
+    fn count_rounds(&self, source: &CatchUpSource) -> usize {
         self.running
             .iter()
             .filter(|unit| unit.source.peer_id() == source.peer.peer_id())

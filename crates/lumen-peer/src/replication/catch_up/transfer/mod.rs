@@ -17,7 +17,7 @@ use lumen_store::StoreError;
 use tokio::time::{Instant, sleep};
 
 use super::forecast::DifferenceSample;
-use super::sources::{Demand, Source, Sources};
+use super::sources::{CatchUpSource, Demand, Sources};
 use super::work_units::UnitBoundaries;
 use super::{PROGRESS_CHECK_INTERVAL, list_due_ranges};
 use crate::membership::PeerRecord;
@@ -204,7 +204,12 @@ impl Transfer<'_> {
         sample
     }
 
-    fn start_round(&mut self, range: AddressRange, source: &Source, sample: &DifferenceSample) {
+    fn start_round(
+        &mut self,
+        range: AddressRange,
+        source: &CatchUpSource,
+        sample: &DifferenceSample,
+    ) {
         let expected_missing_count = Some(sample.estimate_missing_count(range));
         self.replication
             .is_catching_up
@@ -289,7 +294,7 @@ impl Transfer<'_> {
         Ok(())
     }
 
-    fn is_slow(&self, source: &Source) -> bool {
+    fn is_slow(&self, source: &CatchUpSource) -> bool {
         self.slow_sources.contains(&source.peer.peer_id())
     }
 
@@ -331,7 +336,10 @@ impl Transfer<'_> {
 }
 
 /// The sources that may be asked for the start of `unit` now.
-fn filter_candidates(sources: &[Source], unit: AddressRange) -> impl Iterator<Item = &Source> {
+fn filter_candidates(
+    sources: &[CatchUpSource],
+    unit: AddressRange,
+) -> impl Iterator<Item = &CatchUpSource> {
     sources.iter().filter(move |source| {
         !source.is_backing_off
             && source.peer.slice.get_state_at(unit.start()) == Some(ChunkState::Complete)
@@ -339,12 +347,12 @@ fn filter_candidates(sources: &[Source], unit: AddressRange) -> impl Iterator<It
 }
 
 /// A candidate with less would only divide the unit.
-fn has_half_of_unit(source: &Source, unit: AddressRange) -> bool {
+fn has_half_of_unit(source: &CatchUpSource, unit: AddressRange) -> bool {
     2 * clip_unit(unit, source).length() >= unit.length()
 }
 
 /// The prefix of `unit` in which its candidate `source` is complete.
-fn clip_unit(unit: AddressRange, source: &Source) -> AddressRange {
+fn clip_unit(unit: AddressRange, source: &CatchUpSource) -> AddressRange {
     iter_complete_ranges(source.peer.slice.chunks())
         .flat_map(|range| unit.intersect(range))
         .find(|part| part.start() == unit.start())

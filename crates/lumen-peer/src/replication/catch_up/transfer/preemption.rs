@@ -11,7 +11,9 @@ use tokio::time::Instant;
 
 use super::{RunningUnit, Transfer, filter_candidates, has_half_of_unit};
 use crate::replication::catch_up::PROGRESS_CHECK_INTERVAL;
-use crate::replication::catch_up::sources::{Link, Source, get_median_round_trip_time};
+use crate::replication::catch_up::sources::{
+    CatchUpSource, SourceConnection, get_median_round_trip_time,
+};
 use crate::replication::monitor::RoundProgress;
 
 /// This many sources fill a downlink even if some share an uplink, so a slow unit is split only
@@ -42,7 +44,7 @@ const OUTLIER_MARGIN: Duration = Duration::from_secs(5);
 const MAX_THROTTLE_DURATION: Duration = Duration::from_secs(30);
 
 /// Forwarded sources count half, because they share the uplinks of their forwarders.
-fn count_uplinks(sources: &[Source], peer_ids: &BTreeSet<PeerId>) -> usize {
+fn count_uplinks(sources: &[CatchUpSource], peer_ids: &BTreeSet<PeerId>) -> usize {
     let sources = (sources.iter()).filter(|source| peer_ids.contains(&source.peer.peer_id()));
     sources.map(|it| 2 / it.hop_count as usize).sum::<usize>() / 2
 }
@@ -69,7 +71,7 @@ impl Transfer<'_> {
     }
 
     /// Cancels the stalled and straggling rounds, and else the slowest one, if idle sources can take over.
-    pub(super) fn preempt_units(&mut self, sources: &[Source]) {
+    pub(super) fn preempt_units(&mut self, sources: &[CatchUpSource]) {
         let round_trip_time =
             get_median_round_trip_time(sources) + self.replication.network.get_queuing_delay();
         let restart_time = 4 * round_trip_time + RESTART_MARGIN;
@@ -96,7 +98,7 @@ impl Transfer<'_> {
             let RunningUnit { range, source, .. } = &self.running[index];
             let idle_sources = filter_candidates(sources, *range).filter(|other| {
                 let peer_id = other.peer.peer_id();
-                matches!(other.link, Link::Connected { .. })
+                matches!(other.link, SourceConnection::Connected { .. })
                     && !busy_ids.contains(&peer_id)
                     && peer_id != source.peer_id()
             });
