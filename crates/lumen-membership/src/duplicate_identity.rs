@@ -6,11 +6,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::Problem;
 use tokio::time::Instant;
 
+use super::PeerRecord;
 use super::timing::DETECTION_TIME;
-use super::{Membership, PeerRecord};
 
 const MIN_CONFLICT_COUNT: u32 = 4;
 /// A series of conflicts ends after this long without one.
@@ -42,28 +41,10 @@ impl DuplicateDetector {
         (self.0.as_ref()).filter(|series| now - series.latest_at < SERIES_TIMEOUT)
     }
 
-    fn find_duplicate(&self, now: Instant) -> Option<Arc<PeerRecord>> {
+    pub(super) fn find_duplicate(&self, now: Instant) -> Option<Arc<PeerRecord>> {
         let series = self.get_current_series(now)?;
         (series.conflict_count >= MIN_CONFLICT_COUNT
             && series.latest_at - series.started_at >= DETECTION_TIME)
             .then(|| series.latest_record.clone())
-    }
-}
-
-impl Membership {
-    /// The problem `duplicate_peer`, while another process runs with this peer's key.
-    pub fn find_duplicate_problem(&self) -> Option<Problem> {
-        let record = self
-            .state
-            .lock()
-            .duplicates
-            .find_duplicate(Instant::now())?;
-        let message = format!(
-            "Another running peer, with machine ID {:?} and addresses {:?}, has this peer's ID, because \
-            its data directory is a copy of this one. Other peers reach only one of the two at a time. \
-            Stop one once it has no pending writes, and start it with `--join` in an empty data directory.",
-            record.machine_id, record.address.socket_addresses
-        );
-        Some(Problem::new("duplicate_peer", message))
     }
 }

@@ -12,7 +12,10 @@ mod discovery;
 mod duplicate_identity;
 mod environment;
 mod extent;
+mod holder_cache;
 mod holders;
+mod holdover;
+mod lifecycle;
 mod links;
 mod maintenance;
 mod mass_loss;
@@ -37,54 +40,26 @@ mod tickets;
 mod timing;
 mod view;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 pub use environment::{Clock, Environment};
 pub use extent::MAX_REQUIRED_PEERS;
-use futures::future::join_all;
-pub use holders::{Freshness, Holders};
-use lumen_core::{AddressRange, PeerId, SecretKey, Slice, Timestamp};
+pub use holders::Freshness;
+use lumen_core::{AddressRange, PeerId, Problem, SecretKey, Slice, Timestamp};
 use lumen_net::{NetError, Network, NetworkSecret, Service, Stream, Task, Ticket};
-use lumen_store::StoreError;
 use parking_lot::Mutex;
 pub use persistence::try_write_contacts;
-use rand::RngExt;
 pub use record::{MAX_MACHINE_ID_BYTES, MachineHash, PeerRecord, create_connected_address};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, timeout};
 
-use self::contacts::FIRST_TICKET_SEEDS;
-use self::holders::HolderCache;
+use self::holder_cache::HolderCache;
+pub use self::holder_cache::Holders;
 use self::message::{MAX_REQUEST_BYTES, MembershipRequest, MembershipResponse};
 use self::state::MembershipState;
-use self::timing::{SLOW_ROUND_TRIP, SUSPICION_TIMEOUT, TYPICAL_ROUND_TRIP};
-
-const MAX_CONCURRENT_SEARCHES: usize = 256;
-
-/// The peers around this one.
-#[derive(Clone, Debug)]
-pub struct Neighborhood {
-    /// Increases whenever this peer may have missed writes while it kept running: after a suspend,
-    /// a pause or isolation. Every chunk then returns to `syncing`.
-    pub epoch: u64,
-    /// False from the start of an epoch until a look-up of the own position has finished; stays
-    /// false while contacts are stored but none answers. True for a peer that never had a contact.
-    pub is_known: bool,
-    /// Every online peer positioned in this range is in `neighbors`. It extends at least
-    /// 2 x `replication` machines to each side, and several machines past the end of the own
-    /// advertised slice. It is the whole ring in a small network. After failures or a growth of the
-    /// slice it can be shorter for the duration of a look-up.
-    pub known_range: AddressRange,
-    /// The online peers in `known_range` and all others whose slices overlap that range,
-    /// clockwise from the own position. Excludes this peer.
-    pub neighbors: Vec<Arc<PeerRecord>>,
-    /// The `neighbors` that failed a probe and have not yet refuted that.
-    pub suspected_ids: BTreeSet<PeerId>,
-    /// The former neighbors that have recently announced their departure.
-    pub departed_ids: BTreeSet<PeerId>,
-}
+pub use self::state::Neighborhood;
+use self::timing::{SUSPICION_TIMEOUT, TYPICAL_ROUND_TRIP};
 
 /// The settings of [`Membership`].
 #[derive(Clone)]
@@ -135,106 +110,6 @@ pub struct Membership {
 }
 
 impl Membership {
-    /// Loads the contacts, starts dialling them in parallel and returns without waiting for them.
-    pub async fn start(
-        config: MembershipConfig,
-        environment: Arc<Environment>,
-        network: Arc<Network>,
-    ) -> Result<Arc<Self>, StoreError> {
-        let stored = if config.is_founder {
-            Ok(Default::default())
-        } else {
-            persistence::read_contacts(&environment).await
-        };
-        // A failed read is no sign of damage, and the next write would replace the file.
-        if let Err(StoreError::Io(error)) = stored {
-            return Err(StoreError::Io(error));
-        }
-        let mut is_file_intact = stored.is_ok();
-        let stored = stored
-            .inspect_err(|error| tracing::warn!(%error, "the contacts file is damaged: waiting for a ticket or an incoming connection"))
-            .unwrap_or_default();
-        let mut contacts = stored.clone();
-        for ticket in &config.tickets {
-            contacts.add_ticket(ticket, config.peer_key.peer_id());
-        }
-        if is_file_intact
-            && !config.is_founder
-            && !config.may_form_ring_without_member
-            && contacts.is_empty()
-            && !config.is_sole_recorded_holder
-        {
-            tracing::warn!(
-                "the contacts file is missing: waiting for a ticket or an incoming connection"
-            );
-            is_file_intact = false;
-        }
-        let has_new_ticket = contacts.from_tickets != stored.from_tickets;
-        let may_join_other_ring =
-            has_new_ticket && (config.tickets.len() > 1 || stored != Default::default());
-
-        let wall_time = environment.clock.get_time();
-        let record = PeerRecord {
-            address: record::truncate_address(network.transport().get_local_address()),
-            machine_id: config.machine_id.clone(),
-            // Usually above every earlier version. If not, a neighbor returns the higher one.
-            version: wall_time.0.max(0).unsigned_abs() / 1000,
-            max_slice_length: 0,
-            wire_revision: lumen_net::WIRE_REVISION,
-            allowance_bytes: None,
-            target_range: AddressRange::EMPTY,
-            incarnation: environment.with_rng(|rng| rng.random()),
-            started_at: wall_time,
-            slice: Slice::default(),
-        };
-        let mut state = MembershipState::new(
-            config.peer_key.clone(),
-            record,
-            config.replication,
-            contacts,
-            wall_time,
-        );
-        if is_file_intact {
-            state.form_ring_without_contacts();
-        }
-        if may_join_other_ring {
-            // Tickets and stored contacts can lead to different rings, of which discovery joins the
-            // one that answers first.
-            state.probes.request_burst();
-            for address in state.contacts.from_tickets.iter().take(FIRST_TICKET_SEEDS) {
-                state.probes.request_lookup(address.clone());
-            }
-        }
-        let membership = Arc::new(Self {
-            config,
-            environment,
-            network,
-            neighborhood: watch::Sender::new(Arc::new(state.build_neighborhood())),
-            state: Mutex::new(state),
-            cache: Mutex::default(),
-            search_permits: Semaphore::new(MAX_CONCURRENT_SEARCHES),
-            round_trip_time: Mutex::new(TYPICAL_ROUND_TRIP),
-            maintenance_signal: Notify::new(),
-            request_signal: Notify::new(),
-            refresh_signal: Notify::new(),
-            contacts_file_lock: Arc::default(),
-            clocks_probed_at: Default::default(),
-            clocks_resampled_at: Default::default(),
-            tasks: Mutex::default(),
-        });
-        persistence::offer_forwarders(&membership).await;
-        let executor = &membership.environment.executor;
-        *membership.tasks.lock() = vec![
-            executor.spawn_task(discovery::run_discovery_loop(membership.clone())),
-            executor.spawn_task(maintenance::run_maintenance_loop(membership.clone())),
-            executor.spawn_task(persistence::run_persistence_loop(
-                membership.clone(),
-                has_new_ticket,
-            )),
-        ];
-        Ok(membership)
-    }
-
     /// Locks the state, brings its clocks up to date, runs `update` and publishes any change.
     fn update_state<T>(&self, update: impl FnOnce(&mut MembershipState) -> T) -> T {
         let mut state = self.state.lock();
@@ -428,37 +303,22 @@ impl Membership {
     pub fn restart_discovery(&self) {
         self.update_state(MembershipState::restart_discovery);
     }
+}
 
-    /// Stores the contacts and tells every neighbor that this peer goes offline, within 1 s.
-    /// Links that shut down at the same time would forward nothing.
-    pub async fn announce_departure(&self) {
-        self.tasks.lock().clear();
-        let (entry, link_ids, mut addresses) = self.update_state(|state| {
-            state.has_departed = true;
-            state.update_own_record(|_| {});
-            let members = state.view.iter_online();
-            (
-                state.own.to_entry(state.now),
-                state.links.list_peers(),
-                Vec::from_iter(members.map(|member| member.signed.record.address.clone())),
-            )
-        });
-        for peer_id in link_ids {
-            if self.network.is_recent_peer(&peer_id)
-                && addresses.iter().all(|address| address.peer_id != peer_id)
-            {
-                addresses.push(create_connected_address(peer_id));
-            }
-        }
-        let pushes = join_all(
-            addresses
-                .iter()
-                .map(|address| maintenance::push_entries(self, address, vec![entry.clone()])),
+impl Membership {
+    /// The problem `duplicate_peer`, while another process runs with this peer's key.
+    pub fn find_duplicate_problem(&self) -> Option<Problem> {
+        let record = self
+            .state
+            .lock()
+            .duplicates
+            .find_duplicate(Instant::now())?;
+        let message = format!(
+            "Another running peer, with machine ID {:?} and addresses {:?}, has this peer's ID, because \
+            its data directory is a copy of this one. Other peers reach only one of the two at a time. \
+            Stop one once it has no pending writes, and start it with `--join` in an empty data directory.",
+            record.machine_id, record.address.socket_addresses
         );
-        let _ = timeout(
-            SLOW_ROUND_TRIP,
-            futures::future::join(pushes, persistence::write_contacts(self)),
-        )
-        .await;
+        Some(Problem::new("duplicate_peer", message))
     }
 }

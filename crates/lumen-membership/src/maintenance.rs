@@ -15,12 +15,13 @@ use super::message::{
     MAX_PUSH_ENTRIES, MembershipReply, MembershipRequest, PeerEntry, create_unexpected_reply_error,
 };
 use super::probes::start_probes;
-use super::record::{Fingerprint, create_connected_address, truncate_address};
+use super::record::{create_connected_address, truncate_address};
 use super::state::{EntrySource, MembershipState};
 use super::timing::{
     DETECTION_TIME, REQUEST_TIMEOUT, SUSPICION_TIMEOUT, TICK_INTERVAL, TYPICAL_ROUND_TRIP,
 };
 use super::view::Liveness;
+use crate::state::compute_digest;
 
 /// Lets one run of the loop send several changes.
 const BATCH_DELAY: Duration = TYPICAL_ROUND_TRIP.checked_div(4).unwrap();
@@ -114,11 +115,6 @@ fn get_link_address(state: &MembershipState, peer_id: PeerId) -> PeerAddress {
         Some(member) => member.signed.record.address.clone(),
         None => create_connected_address(peer_id),
     }
-}
-
-pub(super) fn compute_digest(state: &MembershipState, remote_range: AddressRange) -> Fingerprint {
-    let shared = state.iter_shared(remote_range);
-    shared.fold(0, |digest, member| digest ^ member.fingerprint())
 }
 
 /// Sends a heartbeat, and suspects the peer if that fails and it `is_monitored`.

@@ -19,6 +19,8 @@ const HOLDERS_BYTES: usize = 4400;
 const VIEW_BYTES: usize = 20_000;
 /// The most entries in one push.
 pub(super) const MAX_PUSH_ENTRIES: usize = 48;
+/// Few, because a returning peer asks all its seeds at once. Routes can be an hour old, so some are offline.
+pub(super) const MAX_NEAREST_CONTACTS: usize = 8;
 
 /// A signed record with the sender's knowledge of that peer's liveness.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -17,10 +17,10 @@ use std::time::Duration;
 use lumen_core::Timestamp;
 use tokio::time::Instant;
 
-use super::mass_loss::Holdover;
 use super::pause_detector::PauseDetector;
 use super::record::MachineHash;
 use super::timing::{REQUEST_TIMEOUT, SLOW_ROUND_TRIP, SUSPICION_TIMEOUT};
+use crate::holdover::Holdover;
 
 const MAX_SAMPLES: usize = 64;
 /// The samples that writes await after a jump. With the own clock, they outvote two wrong clocks.

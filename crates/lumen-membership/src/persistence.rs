@@ -11,8 +11,9 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::contacts::Contacts;
 use crate::contacts_migration::{ContactsV1, ContactsV2};
 use crate::public_contacts::FIRST_PUBLIC_SEEDS;
+use crate::state::Neighborhood;
 use crate::timing::{EVENT_LIFETIME, SUSPICION_TIMEOUT, TICK_INTERVAL};
-use crate::{Environment, Membership, Neighborhood};
+use crate::{Environment, Membership};
 
 const CONTACTS_FILE: &str = "contacts";
 const FORMAT_VERSION: u16 = 4;

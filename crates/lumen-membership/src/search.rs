@@ -15,10 +15,10 @@ use super::message::{
 };
 use super::record::{create_connected_address, is_address_bounded};
 use super::routing::{MAX_REFERRAL_CONTACTS, get_ring_distance, rank_candidate, select_nearest};
-use super::server::MAX_NEAREST_CONTACTS;
 use super::timing::{REQUEST_TIMEOUT, SLOW_ROUND_TRIP, TYPICAL_ROUND_TRIP};
 use super::view::MAX_MEMBERS;
 use super::{Membership, PeerRecord};
+use crate::message::MAX_NEAREST_CONTACTS;
 
 const MAX_PARALLEL_QUERIES: usize = 12;
 /// The routes nearest to the target with which a search starts.

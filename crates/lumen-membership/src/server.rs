@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use lumen_core::{Address, AddressRange, PeerId};
 use lumen_net::{NetError, PeerAddress, encode_message};
 
-use super::maintenance::compute_digest;
 use super::message::{
     Contact, MAX_PUSH_ENTRIES, MembershipReply, MembershipRequest, PeerQuery, QueryScope,
 };
@@ -17,9 +16,9 @@ use super::routing::{
 use super::state::{EntrySource, MembershipState};
 use super::timing::{SLOW_ROUND_TRIP, TYPICAL_ROUND_TRIP};
 use super::view::Member;
+use crate::message::MAX_NEAREST_CONTACTS;
+use crate::state::compute_digest;
 
-/// Few, because a returning peer asks all its seeds at once. Routes can be an hour old, so some are offline.
-pub(super) const MAX_NEAREST_CONTACTS: usize = 8;
 /// The same for the holders that a peer near the target names, which are all dialed.
 const MAX_NAMED_HOLDERS: usize = 6;
 /// The range of a holders reply extends this fraction of the known range to each side of the

@@ -1,6 +1,7 @@
 //! The membership state of one peer and its transitions. No I/O.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::{AddressRange, PeerId, SecretKey, Timestamp};
@@ -19,7 +20,7 @@ use super::record::{Fingerprint, MachineHash, SignedRecord, is_address_bounded};
 use super::routing::{RoutingEntry, RoutingTable};
 use super::timing::{DETECTION_TIME, HEARTBEAT_INTERVAL, SUSPICION_TIMEOUT};
 use super::view::{JOINING_PERIOD, Liveness, Member, Novelty, Transition, Uptime, View};
-use super::{Neighborhood, PeerRecord, extent};
+use super::{PeerRecord, extent};
 
 /// With two, each member that asks learns of one other than itself.
 const MAX_RINGLESS_MEMBERS: usize = 2;
@@ -596,4 +597,32 @@ impl MembershipState {
                 .filter(move |route| !known_range.contains(route.position)),
         )
     }
+}
+
+pub(super) fn compute_digest(state: &MembershipState, remote_range: AddressRange) -> Fingerprint {
+    let shared = state.iter_shared(remote_range);
+    shared.fold(0, |digest, member| digest ^ member.fingerprint())
+}
+
+/// The peers around this one.
+#[derive(Clone, Debug)]
+pub struct Neighborhood {
+    /// Increases whenever this peer may have missed writes while it kept running: after a suspend,
+    /// a pause or isolation. Every chunk then returns to `syncing`.
+    pub epoch: u64,
+    /// False from the start of an epoch until a look-up of the own position has finished; stays
+    /// false while contacts are stored but none answers. True for a peer that never had a contact.
+    pub is_known: bool,
+    /// Every online peer positioned in this range is in `neighbors`. It extends at least
+    /// 2 x `replication` machines to each side, and several machines past the end of the own
+    /// advertised slice. It is the whole ring in a small network. After failures or a growth of the
+    /// slice it can be shorter for the duration of a look-up.
+    pub known_range: AddressRange,
+    /// The online peers in `known_range` and all others whose slices overlap that range,
+    /// clockwise from the own position. Excludes this peer.
+    pub neighbors: Vec<Arc<PeerRecord>>,
+    /// The `neighbors` that failed a probe and have not yet refuted that.
+    pub suspected_ids: BTreeSet<PeerId>,
+    /// The former neighbors that have recently announced their departure.
+    pub departed_ids: BTreeSet<PeerId>,
 }

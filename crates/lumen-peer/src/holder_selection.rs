@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::{Address, PeerId};
-use lumen_net::{NetError, Network};
+use lumen_net::NetError;
 use lumen_quorum::rate_seniority;
 use rand::seq::SliceRandom;
 
 use crate::membership::{Holders, PeerRecord};
 use crate::services::Services;
+use crate::timeouts::compute_saturation_margin;
 
 /// The hedge delay for a peer that must be dialed: 5 round trips of a home link.
 const DIAL_HEDGE_DELAY: Duration = Duration::from_millis(400);
@@ -58,11 +59,6 @@ pub(crate) fn get_hedge_delay(services: &Services, peer_id: PeerId) -> Duration 
 /// Added to hedge delays, because a hedge that saturation causes adds to the saturation.
 pub(crate) fn get_saturation_margin(services: &Services) -> Duration {
     compute_saturation_margin(&services.network)
-}
-
-/// Like [`get_saturation_margin`], for the modules beneath [`Services`].
-pub(crate) fn compute_saturation_margin(network: &Network) -> Duration {
-    5 * network.get_queuing_delay()
 }
 
 /// Logs a failed request, and tells membership if the peer may be offline.

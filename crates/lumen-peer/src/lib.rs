@@ -7,6 +7,7 @@ mod arrivals;
 mod byte_budget;
 mod config;
 mod disk_monitor;
+mod error;
 mod holder_selection;
 mod identity;
 mod ingest;
@@ -24,6 +25,7 @@ mod services;
 mod slice;
 mod status;
 mod store_maintenance;
+mod timeouts;
 pub mod voting;
 pub mod writes;
 
@@ -32,6 +34,9 @@ pub use disk_monitor::MAX_DISK_WRITE_COUNT;
 pub use identity::Identity;
 pub use lumen_core::Problem;
 pub use lumen_membership::{self as membership, Clock, Environment};
-pub use peer::{Peer, PeerError};
+pub use peer::Peer;
 pub use reachability::{ReachabilityState, ReachabilityStatus};
-pub use status::{PeerStatus, REQUIRED_MACHINE_COUNT};
+pub use status::PeerStatus;
+
+pub use self::error::PeerError;
+pub use self::placement::REQUIRED_MACHINE_COUNT;

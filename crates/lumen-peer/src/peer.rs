@@ -9,6 +9,7 @@ use lumen_net::{Network, Ticket, Transport};
 use lumen_store::{ScrubReport, StateFiles, Store, StoreError};
 use tokio::sync::watch;
 
+use crate::error::PeerError;
 use crate::identity::NetworkParameters;
 use crate::ingest::Ingest;
 use crate::membership::{Membership, MembershipConfig, PeerRecord, try_write_contacts};
@@ -22,32 +23,11 @@ use crate::ring_recovery::{
 use crate::server::{self, Server};
 use crate::services::Services;
 use crate::slice::{self, PersistedState, SliceManager};
-use crate::voting::MissingQuorum;
-use crate::voting::{self, Voting};
+use crate::voting::{self, MissingQuorum, Voting};
 use crate::writes::{self, PeerWriteResult, WriteError};
 use crate::{
     Environment, Identity, NetworkChoice, PeerConfig, PeerStatus, status, store_maintenance,
 };
-
-/// Why a peer cannot start.
-#[derive(Debug, thiserror::Error)]
-pub enum PeerError {
-    /// The data directory cannot be read or written.
-    #[error(transparent)]
-    Store(#[from] StoreError),
-    /// The first run named no network.
-    #[error("the data directory belongs to no network yet: pass --new-network or --join TICKET")]
-    NoNetwork,
-    /// A ticket contradicts the data directory or another ticket.
-    #[error("the ticket is for a different network than the data directory or another ticket")]
-    DifferentNetwork,
-    /// The replication parameter is below the minimum.
-    #[error("replication is {0}, but the minimum is {minimum}", minimum = NetworkChoice::MIN_REPLICATION)]
-    ReplicationTooLow(u8),
-    /// The machine ID has this many bytes, which is out of range.
-    #[error("the machine ID has {0} bytes, but must have 1 to {maximum}", maximum = PeerConfig::MAX_MACHINE_ID_BYTES)]
-    InvalidMachineId(usize),
-}
 
 /// A running peer. Clones share it. Its tasks end when its executor stops.
 #[derive(Clone)]

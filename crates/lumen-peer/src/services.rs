@@ -14,9 +14,6 @@ use crate::{Environment, Identity, PeerConfig};
 /// How long after the start requests wait for the neighbors and their clocks.
 const FIRST_NEIGHBORHOOD_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Bounds a short request, and the wait for the first frame of a stream.
-pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-
 /// Holds no state of any module of this crate, so every module may depend on it.
 pub(crate) struct Services {
     pub config: PeerConfig,

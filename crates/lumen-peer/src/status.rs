@@ -8,14 +8,12 @@ use lumen_net::WIRE_VERSION;
 use lumen_store::StoreStatistics;
 use serde::{Deserialize, Serialize};
 
+use crate::placement::REQUIRED_MACHINE_COUNT;
 use crate::repair::RepairStatus;
 use crate::replication::ReplicationStatus;
 use crate::services::Services;
 use crate::voting::MissingQuorum;
-use crate::writes::REPLICA_COUNT;
 
-/// The machines that a saved write needs: the author's and 3 replicas.
-pub const REQUIRED_MACHINE_COUNT: usize = REPLICA_COUNT + 1;
 /// A clock offset beyond this is reported as a problem.
 const MAX_UNREPORTED_CLOCK_OFFSET_SECONDS: i64 = 60;
 const MIN_REPORTED_QUEUING_DELAY: Duration = Duration::from_secs(1);
@@ -273,4 +271,22 @@ fn version_conflict_names_the_side_that_must_upgrade() {
     let get_message = |version| describe_version_conflict(version).message;
     assert!(get_message(WIRE_VERSION + 1).ends_with("Upgrade lumen on this machine."));
     assert!(get_message(WIRE_VERSION - 1).ends_with("Their operators must upgrade lumen."));
+}
+
+pub(crate) fn describe_lost_writes(status: &PeerStatus) -> Option<Problem> {
+    let finding = match (status.lost_write_count, status.has_uncounted_loss) {
+        (0, false) => return None,
+        (0, true) => "destroyed a part of the log and the count of the writes, so it is unknown whether a write is lost".into(),
+        (count, has_uncounted_loss) => format!(
+            "destroyed writes that may not have been saved (lost writes: {}{count})",
+            if has_uncounted_loss { "at least " } else { "" }
+        ),
+    };
+    let message = format!(
+        "Damage on disk {finding}. The peer fetches the writes that other peers have. \
+        Check the disk, and restart the peer if a missing log file has returned. \
+        If this problem lasts, repeat the unfinished imports and the other writes that were pending. \
+        Then run `lumen status --dismiss-lost-writes`."
+    );
+    Some(Problem::new("lost_writes", message))
 }

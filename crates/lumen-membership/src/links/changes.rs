@@ -10,8 +10,8 @@ use lumen_core::{AddressRange, PeerId};
 use tokio::time::Instant;
 
 use super::{
-    HeartbeatLink, HeartbeatLinks, SHORTCUT_REPAYMENT_INTERVAL, UNRESPONSIVE_LINK_TIMEOUT,
-    get_shared_level,
+    HeartbeatLink, HeartbeatLinks, PeerChange, SHORTCUT_REPAYMENT_INTERVAL,
+    UNRESPONSIVE_LINK_TIMEOUT, get_shared_level,
 };
 use crate::extent::Side;
 use crate::pacing::compute_saturation_delay;
@@ -33,15 +33,6 @@ const DATAGRAMS_PER_COMPARISON: usize = 3;
 /// Concurrent comparisons would fetch the same entries.
 const MIN_COMPARISON_INTERVAL: Duration = TYPICAL_ROUND_TRIP.saturating_mul(2);
 const ENTRIES_PER_DATAGRAM: usize = 4;
-
-/// What a link may not know about a peer. A later variant includes the earlier ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum PeerChange {
-    Suspicion,
-    Entry,
-    /// The link has sent an outdated entry. No budget applies.
-    Correction,
-}
 
 impl HeartbeatLink {
     pub(super) fn is_comparison_due(&self) -> bool {

@@ -12,7 +12,6 @@ use std::time::Duration;
 use lumen_core::{Address, AddressRange, PeerId};
 use tokio::time::Instant;
 
-pub(super) use self::changes::PeerChange;
 use super::extent::{Side, join_extents};
 use super::pacing::{Budget, compute_saturation_delay};
 use super::timing::{
@@ -409,6 +408,15 @@ impl HeartbeatLinks {
     pub fn list_peers(&self) -> Vec<PeerId> {
         self.links.keys().copied().collect()
     }
+}
+
+/// What a link may not know about a peer. A later variant includes the earlier ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum PeerChange {
+    Suspicion,
+    Entry,
+    /// The link has sent an outdated entry. No budget applies.
+    Correction,
 }
 
 #[cfg(test)]

@@ -20,3 +20,7 @@ pub(crate) use snapshot::{compute_holder_rank, exceeds_quota};
 
 /// The other machines that must be complete before a range is withdrawn or a replica is deleted.
 pub const HANDOFF_MACHINE_COUNT: usize = 4;
+/// The machines, other than the author's, that must acknowledge a record before it is saved.
+pub(crate) const REPLICA_COUNT: usize = 3;
+/// The machines that a saved write needs: the author's and 3 replicas.
+pub const REQUIRED_MACHINE_COUNT: usize = REPLICA_COUNT + 1;

@@ -8,7 +8,6 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lumen_core::PeerId;
 use lumen_net::NetError;
-use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use super::listing_window::TARGET_TRANSFER_DURATION;
@@ -20,28 +19,6 @@ use crate::membership::PeerRecord;
 const TRIAL_DELAY: Duration = Duration::from_secs(2);
 /// A trial needs a link that has carried this multiple of the current rate.
 const MIN_TRIAL_RATE_RATIO: f64 = 4.0;
-/// On a slower link, the buffered bytes of a canceled response make other responses look silent.
-const MIN_TRIAL_BYTES_PER_SECOND: f64 = 100_000.0;
-/// A shorter response does not measure the link.
-const MIN_MEASURED_BYTES: u64 = 16 << 10;
-
-/// Allows a peer one trial request at a time, and only if its own link has spare capacity.
-#[derive(Default)]
-pub(super) struct TrialLimiter {
-    trial_lock: tokio::sync::Mutex<()>,
-    /// The rate of the last fast response, unless a trial has failed since.
-    link_bytes_per_second: Mutex<Option<f64>>,
-}
-
-impl TrialLimiter {
-    /// Notes a request that transferred `byte_count` bytes, and ended after `duration`.
-    pub fn record_transfer(&self, byte_count: u64, duration: Duration) {
-        let rate = byte_count as f64 / duration.as_secs_f64();
-        if byte_count >= MIN_MEASURED_BYTES && rate >= MIN_TRIAL_BYTES_PER_SECOND {
-            *self.link_bytes_per_second.lock() = Some(rate);
-        }
-    }
-}
 
 /// Returns the first `Some` from `ask`, with its holder. The next holder is asked after a failure,
 /// once all requests have been silent for the time that `get_delay` returns for the previous one,

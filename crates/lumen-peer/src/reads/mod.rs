@@ -17,6 +17,7 @@ mod request_group;
 mod scan;
 mod scan_source;
 mod server;
+mod trial_limiter;
 
 use std::sync::Arc;
 
@@ -25,13 +26,13 @@ use lumen_core::{
     VerifiedRecord,
 };
 use lumen_query::{Filter, MissingCounts};
+use lumen_quorum::{Ballot, KnownHistories, OpenBallot};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 pub(crate) use self::coverage::measure_coverage;
 use self::filter_cache::FilterCache;
-use self::hedging::TrialLimiter;
 pub use self::id_summary::IdSummary;
 pub(crate) use self::listing::list_records;
 use self::listing_window::ListingWindow;
@@ -39,6 +40,7 @@ pub use self::message::{ScanOutcome, ScanPage, ScanRequest, ScanResponse};
 use self::recent_peers::RecentPeers;
 pub(crate) use self::record::read_record;
 pub(crate) use self::server::handle_stream;
+use self::trial_limiter::TrialLimiter;
 use crate::byte_budget::ByteBudget;
 use crate::services::{Services, deref_to_services};
 use crate::slice::SliceManager;
@@ -189,4 +191,12 @@ impl Reads {
 fn is_future_record(reads: &Reads, record: &VerifiedRecord) -> bool {
     let timestamp_limit = reads.membership.get_timestamp_limit();
     record.timestamp() > timestamp_limit.saturating_add(MAX_FUTURE_OFFSET)
+}
+
+/// Members of another wire version save without voters, so a peer that hears them confirms no absence.
+pub(super) fn close_ballot(reads: &Reads, open: OpenBallot, known: &KnownHistories) -> Ballot {
+    let mut ballot = reads.voting.close_ballot(open, known);
+    let incompatible_version = reads.network.transport().get_incompatible_version();
+    ballot.withhold_votes(incompatible_version.map(|_| AddressRange::FULL));
+    ballot
 }

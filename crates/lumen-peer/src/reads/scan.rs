@@ -12,11 +12,10 @@ use lumen_sync::{IndexEntry, RegionIndex};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::Reads;
 use super::filter_cache::FilterCache;
 use super::id_summary::IdSummary;
 use super::message::{ScanOutcome, ScanPage, ScanRequest, ScanScope, SketchMismatch};
-use super::server::close_ballot;
+use super::{Reads, close_ballot};
 use crate::ring_walk::get_inclusive_range;
 
 /// The most index entries that one scan visits.

@@ -2,16 +2,16 @@
 
 use lumen_core::{AddressRange, Record, RecordId};
 use lumen_net::{NetError, Stream, TransferProgress, encode_batch};
-use lumen_quorum::{Ballot, KnownHistories, OpenBallot};
+use lumen_quorum::{Ballot, KnownHistories};
 use lumen_store::Store;
 use tokio::time::timeout;
 
-use super::Reads;
 use super::message::{
     GetResponse, LARGE_TARGET_BYTES, MAX_REQUEST_BYTES, REQUEST_TIMEOUT, ReadRequest, ScanOutcome,
     ScanResponse,
 };
 use super::scan::scan_local_records;
+use super::{Reads, close_ballot};
 
 /// The most retractions of one record in a response.
 const MAX_RETRACTION_COUNT: usize = 256;
@@ -114,12 +114,4 @@ pub(super) async fn read_local_record(
     let mut ballot = close_ballot(reads, open_ballot, known);
     ballot.withhold_votes(is_unreadable.then_some(range));
     Err((ballot, retractions))
-}
-
-/// Members of another wire version save without voters, so a peer that hears them confirms no absence.
-pub(super) fn close_ballot(reads: &Reads, open: OpenBallot, known: &KnownHistories) -> Ballot {
-    let mut ballot = reads.voting.close_ballot(open, known);
-    let incompatible_version = reads.network.transport().get_incompatible_version();
-    ballot.withhold_votes(incompatible_version.map(|_| AddressRange::FULL));
-    ballot
 }

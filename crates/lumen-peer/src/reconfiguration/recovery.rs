@@ -6,21 +6,20 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use lumen_core::ranges::subtract_ranges;
-use lumen_core::{AddressRange, PeerId, Timestamp};
-use lumen_net::NetError;
+use lumen_core::{AddressRange, Timestamp};
 use lumen_quorum::{
     Attempt, Ballot, Branch, Candidate, Fitness, HistoryMap, KnownHistories, Lineage, Probe, Rule,
     Tally, choose_voters,
 };
 use rand::RngExt;
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
 use super::Reconfiguration;
 use super::planning::{is_leaving, is_unfit};
 use super::proposal::ProposalPhase;
+use super::recovery_results::{RecoveryError, RecoveryPlan};
 use crate::membership::{Freshness, PeerRecord};
-use crate::services::REQUEST_TIMEOUT;
+use crate::timeouts::REQUEST_TIMEOUT;
 use crate::voting::MissingQuorum;
 use crate::voting::protocol::VotingRequest;
 
@@ -28,62 +27,6 @@ pub(super) const MAX_RECOVERY_COUNT: usize = 64;
 /// How long a recovery waits for single records that a holder does not send. By then, the holder has taken
 /// an unreadable one for damaged, so only those remain that are dated in the future.
 const WITHHELD_RECORD_TIMEOUT: Duration = Duration::from_secs(45);
-
-/// Why a range was not recovered.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum RecoveryError {
-    /// A look-up or a request failed.
-    #[error("a request failed: {0}")]
-    Network(String),
-    /// The holder on this machine is online, but did not take part.
-    #[error(
-        "the holder on machine {0:?} is online, but does not answer or cannot send its records"
-    )]
-    HolderFailed(Arc<str>),
-    /// The peer on this machine is online, but no holder has received its records.
-    #[error(
-        "the peer on machine {0:?} is online, but does not answer or cannot deliver its records to the holders"
-    )]
-    DeliveryFailed(Arc<str>),
-    /// Another recovery or proposal interfered.
-    #[error("another recovery of the range is running")]
-    Conflict,
-    /// The new voters did not store the records.
-    #[error("the new voters could not store the records; check their disks and quotas")]
-    SpreadFailed,
-    /// The holders may have lost what they have been delivered, so all steps must be repeated.
-    #[error("the holders of the range keep changing or losing records")]
-    HoldersChanged,
-    /// The operator's peer cannot list all online peers.
-    #[error("this peer does not reach all parts of the ring; its status shows the cause")]
-    RingUnreachable,
-}
-
-impl RecoveryError {
-    /// Whether a repetition of all steps may succeed.
-    pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Network(_) | Self::HoldersChanged)
-    }
-}
-
-impl From<NetError> for RecoveryError {
-    fn from(error: NetError) -> Self {
-        Self::Network(error.to_string())
-    }
-}
-
-/// The proposals of a recovery. A retry among the same holders repeats them, because each new lineage
-/// stays in every holder's ledger.
-#[derive(Clone)]
-pub(super) struct RecoveryPlan {
-    /// The holders with their incarnations.
-    holders: Vec<(PeerId, u64)>,
-    /// Those that have answered the probe.
-    participant_ids: Vec<PeerId>,
-    proposals: HistoryMap,
-    /// When a collect first lacked single records.
-    withheld_at: Option<Instant>,
-}
 
 /// Which addresses a recovery restarts.
 #[derive(Clone, Copy, PartialEq, Eq)]

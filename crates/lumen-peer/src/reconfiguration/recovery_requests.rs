@@ -15,10 +15,11 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Reconfiguration;
 use super::planning::{create_suffix, is_unfit};
-use super::recovery::{MAX_RECOVERY_COUNT, RecoveryError, RecoveryScope};
+use super::recovery::{MAX_RECOVERY_COUNT, RecoveryScope};
+use super::recovery_results::{RecoveryError, RecoveryStepResponse};
 use super::redelivery::COPY_COUNT;
 use crate::membership::{Freshness, PeerRecord};
-use crate::services::REQUEST_TIMEOUT;
+use crate::timeouts::REQUEST_TIMEOUT;
 use crate::voting::protocol::{RecoveryStep, VotingRequest};
 
 /// No further try starts after this time, in which membership drops a holder that has died.
@@ -35,9 +36,6 @@ const HOLDER_SETTLING_TIMEOUT: Duration = Duration::from_secs(6);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A request is answered after this time even if its step is still running.
 const MAX_RESPONSE_DELAY: Duration = Duration::from_secs(1);
-
-/// The response to [`VotingRequest::Recover`]; `None` while the step is running.
-pub(super) type RecoveryStepResponse = Option<Result<(), RecoveryError>>;
 
 impl Reconfiguration {
     /// Has the nearest peer of each part of `range` run the step that `create_step` returns for it.

@@ -10,7 +10,7 @@ use lumen_core::{AddressRange, IdPrefix};
 use lumen_sync::{IndexEntry, RegionIndex};
 
 use super::Reconfiguration;
-use super::recovery::RecoveryError;
+use super::recovery_results::RecoveryError;
 use crate::holder_selection::rank_holders;
 use crate::membership::{Freshness, Holders};
 use crate::replication::{RoundKind, run_round};

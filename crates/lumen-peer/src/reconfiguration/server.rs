@@ -6,7 +6,7 @@ use lumen_net::{NetError, Stream};
 use tokio::time::timeout;
 
 use super::Reconfiguration;
-use crate::services::REQUEST_TIMEOUT;
+use crate::timeouts::REQUEST_TIMEOUT;
 use crate::voting::protocol::{MAX_REQUEST_BYTES, VotingRequest};
 
 /// Serves one request.

@@ -1,15 +1,21 @@
 //! The one task that feeds the queue with events and runs its jobs.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use lumen_core::AddressRange;
+use lumen_core::{AddressRange, RingMap};
 use lumen_net::Task as Spawned;
+use parking_lot::Mutex;
+use rand::RngExt;
+use tokio::sync::{Notify, RwLock};
 use tokio::time::{Instant, sleep_until};
 
-use super::queue::{MAX_INTERVAL, RepairJob, RepairTask};
+use super::queue::{MAX_INTERVAL, RepairJob, RepairQueue, RepairTask};
 use super::{RETRACTION_SPREAD_TIME, Repair, RepairState, delivery, gossip};
+use crate::replication::Replication;
+use crate::services::Services;
+use crate::slice::SliceManager;
 
 /// All own saves are offered again after this time, which finds the retractions that other peers have published.
 const FULL_AUDIT_INTERVAL: Duration = Duration::from_hours(24);
@@ -93,4 +99,31 @@ async fn run_job(repair: Arc<Repair>, job: RepairJob) {
     progress.has_repaired &= job.task == RepairTask::Handoff || !repair.network.is_saturated();
     (repair.state.lock().queue).handle_progress(Instant::now(), job.id, progress);
     repair.state_changed.notify_one();
+}
+
+impl Repair {
+    /// Starts the driver.
+    pub fn start(
+        services: Arc<Services>,
+        slice: Arc<SliceManager>,
+        replication: Arc<Replication>,
+    ) -> Arc<Self> {
+        let random_offset = services.environment.with_rng(|rng| rng.random());
+        let state = RepairState {
+            queue: RepairQueue::new(Instant::now(), random_offset),
+            audited_lineages: RingMap::default(),
+            provisional_audit_end: Instant::now(),
+            departure: Weak::new(),
+        };
+        let repair = Arc::new(Self {
+            services,
+            slice,
+            replication,
+            state: Mutex::new(state),
+            state_changed: Notify::new(),
+            has_left: RwLock::default(),
+        });
+        (repair.executor()).spawn_detached(run_driver(repair.clone()));
+        repair
+    }
 }

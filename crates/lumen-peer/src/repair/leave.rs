@@ -1,18 +1,16 @@
 //! `leave`: withdraws the slice and waits until handoff has confirmed every record, own ones included.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::{AddressRange, IdPrefix};
+use lumen_core::AddressRange;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::RwLockReadGuard;
 use tokio::time::{Instant, sleep};
 
-use super::Repair;
 use super::queue::{MIN_INTERVAL, RepairTask};
-use crate::slice::SliceManager;
+use super::{Departure, Repair};
 
 /// What remains before a peer can leave. It equals the default once the peer has left.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,54 +27,6 @@ pub struct LeaveProgress {
     pub lost_write_count: u64,
     /// Whether damage has left it unknown if further writes are lost.
     pub has_uncounted_loss: bool,
-}
-
-/// Shared by the running calls of [`Repair::leave_network`]. The last one restores the slice unless
-/// the departure finished, also if it is canceled.
-pub(super) struct Departure {
-    slice: Arc<SliceManager>,
-    state: Mutex<DepartureState>,
-}
-
-#[derive(Default)]
-struct DepartureState {
-    /// The own records that 4 other machines have confirmed during this departure.
-    handed_off_ids: BTreeSet<IdPrefix>,
-    /// The membership epoch of those confirmations.
-    epoch: u64,
-    is_finished: bool,
-}
-
-impl Departure {
-    pub fn is_handed_off(&self, id: &IdPrefix) -> bool {
-        self.state.lock().handed_off_ids.contains(id)
-    }
-
-    /// Adds own records that were confirmed in the membership epoch `epoch`.
-    pub fn add_handed_off_ids(&self, ids: &[IdPrefix], epoch: u64) {
-        self.discard_earlier_epochs(epoch);
-        let mut state = self.state.lock();
-        if state.epoch == epoch {
-            state.handed_off_ids.extend(ids);
-        }
-    }
-
-    /// A suspend or an isolation can outlast every holder that has confirmed a record.
-    fn discard_earlier_epochs(&self, epoch: u64) {
-        let mut state = self.state.lock();
-        if state.epoch < epoch {
-            state.epoch = epoch;
-            state.handed_off_ids.clear();
-        }
-    }
-}
-
-impl Drop for Departure {
-    fn drop(&mut self) {
-        if !self.state.get_mut().is_finished {
-            self.slice.set_leaving(false);
-        }
-    }
 }
 
 impl Repair {

@@ -10,19 +10,18 @@ mod gossip;
 mod leave;
 mod queue;
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 pub use leave::LeaveProgress;
-use lumen_core::{AddressRange, Problem, RingMap};
+use lumen_core::{AddressRange, IdPrefix, Problem, RingMap};
 use lumen_quorum::Lineage;
 use parking_lot::Mutex;
-use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, RwLock};
 use tokio::time::Instant;
 
-use self::leave::Departure;
 use self::queue::{RepairQueue, RepairTask};
 use crate::placement::HANDOFF_MACHINE_COUNT;
 use crate::replication::Replication;
@@ -80,31 +79,6 @@ struct RepairState {
 }
 
 impl Repair {
-    /// Starts the driver.
-    pub fn start(
-        services: Arc<Services>,
-        slice: Arc<SliceManager>,
-        replication: Arc<Replication>,
-    ) -> Arc<Self> {
-        let random_offset = services.environment.with_rng(|rng| rng.random());
-        let state = RepairState {
-            queue: RepairQueue::new(Instant::now(), random_offset),
-            audited_lineages: RingMap::default(),
-            provisional_audit_end: Instant::now(),
-            departure: Weak::new(),
-        };
-        let repair = Arc::new(Self {
-            services,
-            slice,
-            replication,
-            state: Mutex::new(state),
-            state_changed: Notify::new(),
-            has_left: RwLock::default(),
-        });
-        (repair.executor()).spawn_detached(driver::run_driver(repair.clone()));
-        repair
-    }
-
     pub fn get_status(&self) -> RepairStatus {
         let queue = &self.state.lock().queue;
         RepairStatus {
@@ -126,5 +100,53 @@ impl Repair {
     fn request_task(&self, task: RepairTask) {
         self.state.lock().queue.handle_request(Instant::now(), task);
         self.state_changed.notify_one();
+    }
+}
+
+/// Shared by the running calls of [`Repair::leave_network`]. The last one restores the slice unless
+/// the departure finished, also if it is canceled.
+pub(super) struct Departure {
+    slice: Arc<SliceManager>,
+    state: Mutex<DepartureState>,
+}
+
+#[derive(Default)]
+struct DepartureState {
+    /// The own records that 4 other machines have confirmed during this departure.
+    handed_off_ids: BTreeSet<IdPrefix>,
+    /// The membership epoch of those confirmations.
+    epoch: u64,
+    is_finished: bool,
+}
+
+impl Departure {
+    pub fn is_handed_off(&self, id: &IdPrefix) -> bool {
+        self.state.lock().handed_off_ids.contains(id)
+    }
+
+    /// Adds own records that were confirmed in the membership epoch `epoch`.
+    pub fn add_handed_off_ids(&self, ids: &[IdPrefix], epoch: u64) {
+        self.discard_earlier_epochs(epoch);
+        let mut state = self.state.lock();
+        if state.epoch == epoch {
+            state.handed_off_ids.extend(ids);
+        }
+    }
+
+    /// A suspend or an isolation can outlast every holder that has confirmed a record.
+    fn discard_earlier_epochs(&self, epoch: u64) {
+        let mut state = self.state.lock();
+        if state.epoch < epoch {
+            state.epoch = epoch;
+            state.handed_off_ids.clear();
+        }
+    }
+}
+
+impl Drop for Departure {
+    fn drop(&mut self) {
+        if !self.state.get_mut().is_finished {
+            self.slice.set_leaving(false);
+        }
     }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lumen_core::AddressRange;
+use lumen_core::ranges::{clip_chunks, merge_ranges, subtract_ranges};
 use lumen_net::{
     Delivery, MAX_FRAME_BYTES, NetError, Service, Stream, Traffic, TrafficMeter, TransferProgress,
     decode_message, encode_message,
@@ -24,8 +25,7 @@ use super::timing::CatchUpActivity;
 use super::{RoundOutcome, SyncError, SyncReport};
 use crate::membership::PeerRecord;
 use crate::replication::Replication;
-use crate::services::REQUEST_TIMEOUT;
-use lumen_core::ranges::{clip_chunks, merge_ranges, subtract_ranges};
+use crate::timeouts::REQUEST_TIMEOUT;
 
 /// This many records of the usual size fit a short stream, and one sketch finds them.
 pub(super) const MAX_SHORT_ROUND_COUNT_DIFFERENCE: usize = 48;

@@ -5,16 +5,20 @@
 //! range needs. docs/protocol/sync-stream.md describes the frames and that schedule.
 
 mod catch_up;
+mod fetches;
 pub mod frame;
 mod initiator;
 mod monitor;
+mod resources;
 mod responder;
 mod rounds;
 mod running_rounds;
 mod session;
 mod sketch_probe;
 mod statistics;
+mod tasks;
 mod timing;
+mod verification;
 mod voting_rounds;
 
 use std::collections::BTreeSet;
@@ -36,9 +40,14 @@ pub use statistics::{RegionProgress, ReplicationStatus, SegmentProgress};
 use tokio::sync::{Notify, Semaphore};
 pub(crate) use voting_rounds::{run_collect_round, run_spread_round};
 
+pub(crate) use self::tasks::start_tasks;
 use crate::ingest::Ingest;
 use crate::services::{Services, deref_to_services};
 use crate::slice::SliceManager;
+
+/// The concurrent collects that do not fit a short stream. Every voter would otherwise offer the same
+/// missing records at once.
+pub(super) const MAX_LARGE_COLLECT_COUNT: usize = 4;
 
 /// Why a round failed. The records that it had received stay stored.
 #[derive(Debug, thiserror::Error)]
@@ -135,12 +144,12 @@ pub(crate) struct Replication {
     status: Mutex<ReplicationStatus>,
     activity_times: timing::ActivityTimes,
     region_counts: Mutex<statistics::RegionCounts>,
-    resources: session::SharedResources,
-    served_rounds: responder::ServedRounds,
+    resources: resources::SharedResources,
+    served_rounds: running_rounds::ServedRounds,
     running_rounds: running_rounds::RunningRounds,
     /// The remote peers of the background rounds that have outlasted their callers.
     detached_rounds: Mutex<BTreeSet<PeerId>>,
-    fetches: sketch_probe::SharedFetches,
+    fetches: fetches::SharedFetches,
     large_collect_permits: Semaphore,
     is_catching_up: AtomicBool,
     repair_signal: Notify,
@@ -162,7 +171,7 @@ impl Replication {
             running_rounds: Default::default(),
             detached_rounds: Mutex::default(),
             fetches: Default::default(),
-            large_collect_permits: Semaphore::new(voting_rounds::MAX_LARGE_COLLECT_COUNT),
+            large_collect_permits: Semaphore::new(MAX_LARGE_COLLECT_COUNT),
             is_catching_up: AtomicBool::default(),
             repair_signal: Notify::new(),
         }
@@ -189,12 +198,4 @@ impl Replication {
             ChunkState::Complete => true,
         }
     }
-}
-
-/// Starts catch-up, which makes every chunk `Complete`.
-pub(crate) fn start_tasks(replication: &Arc<Replication>) {
-    replication
-        .executor()
-        .spawn_detached(catch_up::run_catch_up_loop(replication.clone()));
-    (replication.executor()).spawn_detached(timing::log_catch_ups(replication.clone()));
 }

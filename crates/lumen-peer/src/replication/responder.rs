@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use lumen_core::ranges::clip_chunks;
 use lumen_core::{ChunkState, PeerId};
-use lumen_net::{FairQuota, NetError, Stream, TransferProgress, decode_message, encode_message};
+use lumen_net::{NetError, Stream, TransferProgress, decode_message, encode_message};
 use lumen_sync::Round;
 use tokio::time::timeout;
 
@@ -20,15 +20,9 @@ use super::running_rounds::RoundRegistration;
 use super::session::{Session, SessionRole, answer_probe, create_round_input, is_low_on_space};
 use super::sketch_probe::{answer_fetch_request, answer_sketch_request};
 use crate::replication::Replication;
-use crate::services::REQUEST_TIMEOUT;
+use crate::timeouts::REQUEST_TIMEOUT;
 
 const LEDGER_WRITE_TIMEOUT: Duration = Duration::from_millis(100);
-const MAX_SERVED_ROUNDS: usize = 64;
-/// Enough for one source to serve all work units of a catch-up at once.
-pub(super) const MAX_SERVED_ROUNDS_PER_PEER: usize = 24;
-
-/// The rounds that this peer now serves.
-pub(super) type ServedRounds = FairQuota<MAX_SERVED_ROUNDS_PER_PEER, MAX_SERVED_ROUNDS>;
 
 /// Serves one round.
 pub(crate) async fn handle_stream(

@@ -14,7 +14,7 @@ use super::monitor::{RoundMonitor, STALL_TIMEOUT};
 use super::{RoundKind, RoundOutcome, SyncError, SyncReport};
 use crate::membership::PeerRecord;
 use crate::replication::Replication;
-use crate::services::REQUEST_TIMEOUT;
+use crate::timeouts::REQUEST_TIMEOUT;
 
 /// A remote peer is silent after [`REQUEST_TIMEOUT`] without a frame, plus this many queuing delays.
 const STALL_QUEUING_DELAY_FACTOR: u32 = 8;

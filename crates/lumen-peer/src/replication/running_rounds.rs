@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::{AddressRange, PeerId};
+use lumen_net::FairQuota;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -18,6 +19,9 @@ const MIN_DOWNLOAD_DURATION: Duration = Duration::from_secs(5);
 const MIN_DOWNLOAD_BYTES: u64 = 8 << 10;
 /// At this interval a new round may replace the oldest download, because all sources may be slow.
 const REPLACEMENT_INTERVAL: Duration = Duration::from_secs(90);
+const MAX_SERVED_ROUNDS: usize = 64;
+/// Enough for one source to serve all work units of a catch-up at once.
+pub(super) const MAX_SERVED_ROUNDS_PER_PEER: usize = 24;
 
 struct RunningRoundEntry {
     peer_id: PeerId,
@@ -95,3 +99,6 @@ impl Drop for RoundRegistration<'_> {
         (self.rounds.0.lock()).retain(|entry| !Arc::ptr_eq(&entry.monitor, self.monitor));
     }
 }
+
+/// The rounds that this peer now serves.
+pub(super) type ServedRounds = FairQuota<MAX_SERVED_ROUNDS_PER_PEER, MAX_SERVED_ROUNDS>;

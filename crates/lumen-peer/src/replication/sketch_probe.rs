@@ -3,8 +3,8 @@
 //!
 //! The sketch can be compared at any later time, so a catch-up requests it during its transfer.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::{Arc, Weak};
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::{AddressRange, IdPrefix, Timestamp};
@@ -12,11 +12,10 @@ use lumen_net::{NetError, decode_message, encode_message};
 use lumen_quorum::Ballot;
 use lumen_store::Store;
 use lumen_sync::{Containment, SetSketch, compute_tag, find_tagged_entries};
-use parking_lot::Mutex;
 use rand::RngExt;
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use super::fetches::{FetchState, Fetches};
 use super::frame::{
     CompressedBatch, FetchRequest, Purpose, SessionRequest, SketchRequest, SketchResponse,
 };
@@ -35,9 +34,6 @@ const MAX_RECENT_TAG_COUNT: usize = 40;
 /// Recent arrivals are fetched early only beside this many missing records each, because most of them
 /// arrive from a source too.
 const MISSING_RECORDS_PER_RECENT_TAG: usize = 200;
-/// The last records of each batch that are compared with the tags of a sketch before the index is scanned.
-const LATEST_IDS_PER_BATCH: usize = 16;
-const MAX_LATEST_ID_COUNT: usize = 1024;
 /// A voter claims records after this fraction of its response time, so the nearest one gets them.
 const CLAIM_DELAY_DIVISOR: u32 = 8;
 /// A push that needs a dial arrives within this many round trips.
@@ -73,61 +69,6 @@ pub(super) enum ProbeVerdict {
     Overflow,
     /// A record could not be fetched, or tags have collided.
     Unproven,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum FetchState {
-    /// Another voter is asked at `hedge_time`, and is then allowed twice as long.
-    Requested {
-        hedge_time: Instant,
-        hedge_count: u32,
-    },
-    Storing,
-    Stored(IdPrefix),
-    /// Only a round can transfer the record, or else withhold its vote.
-    Refused,
-}
-
-/// By tag.
-pub(super) type Fetches = watch::Sender<BTreeMap<u32, FetchState>>;
-
-/// The fetches of the concurrent collects, so that each record comes from one voter.
-#[derive(Default)]
-pub(super) struct SharedFetches {
-    fetches: Mutex<Weak<Fetches>>,
-    /// A scan of the index takes 10 ms per million records, so it looks for the tags of all collects.
-    unsearched_tags: Mutex<BTreeSet<u32>>,
-    search_lock: tokio::sync::Mutex<()>,
-    /// A source sends its latest arrivals last, and those are the records that a voter usually lacks.
-    latest_ids: Mutex<VecDeque<IdPrefix>>,
-}
-
-impl SharedFetches {
-    pub fn get_fetches(&self) -> Arc<Fetches> {
-        let mut shared = self.fetches.lock();
-        let fetches = shared.upgrade().unwrap_or_default();
-        *shared = Arc::downgrade(&fetches);
-        fetches
-    }
-
-    /// The records that the running collects have fetched or identified.
-    fn list_stored_ids(&self) -> Vec<IdPrefix> {
-        let get_id = |state: &FetchState| match state {
-            FetchState::Stored(id) => Some(*id),
-            _ => None,
-        };
-        self.get_fetches()
-            .borrow()
-            .values()
-            .filter_map(get_id)
-            .collect()
-    }
-
-    pub fn add_received_batch(&self, ids: &[IdPrefix]) {
-        let mut latest_ids = self.latest_ids.lock();
-        (ids.iter().rev().take(LATEST_IDS_PER_BATCH)).for_each(|id| latest_ids.push_front(*id));
-        latest_ids.truncate(MAX_LATEST_ID_COUNT);
-    }
 }
 
 /// Lets other voters fetch the unfinished `tags` when it is dropped.

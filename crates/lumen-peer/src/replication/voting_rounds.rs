@@ -11,17 +11,15 @@ use lumen_core::{AddressRange, IdPrefix};
 use lumen_net::{NetError, Priority};
 use lumen_quorum::{Ballot, KnownHistories};
 
+use super::fetches::Fetches;
 use super::frame::{BallotRequest, Purpose};
 use super::initiator::{Initiator, MAX_SHORT_ROUND_COUNT_DIFFERENCE, ProbeOutcome};
 use super::monitor::RoundMonitor;
 use super::rounds::compute_silence_timeout;
-use super::sketch_probe::{Fetches, ProbeVerdict, VoterSketch};
+use super::sketch_probe::{ProbeVerdict, VoterSketch};
 use super::{Replication, RoundOutcome, SyncError};
 use crate::membership::PeerRecord;
 
-/// The concurrent collects that do not fit a short stream. Every voter would otherwise offer the same
-/// missing records at once.
-pub(super) const MAX_LARGE_COLLECT_COUNT: usize = 4;
 /// An older sketch that is too small is requested again, because the later writes count as differences.
 const MAX_SKETCH_AGE: Duration = Duration::from_secs(1);
 

@@ -11,7 +11,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
 use super::chunk_table::{ChunkTable, SliceVersion};
-use super::persistence::PersistedState;
+use super::persisted_state::PersistedState;
 use crate::placement::{
     align_outward, compute_chunk_length, compute_covering_length, measure_length_through,
     round_outward,

@@ -7,7 +7,7 @@ use lumen_core::{AddressRange, PeerId, RingMap, Timestamp};
 use lumen_store::{StateFiles, StoreError};
 use serde::de::DeserializeOwned;
 
-use super::persistence::{LastHolders, PersistedState, STATE_FILE, Sizing};
+use super::persisted_state::{LastHolders, PersistedState, STATE_FILE, Sizing};
 use crate::placement::{Sizer, measure_length_through};
 
 /// The length, the bytes per address and the timers.

@@ -5,17 +5,20 @@ mod chunk_table;
 mod handoff;
 mod manager;
 mod migration;
+mod persisted_state;
 mod persistence;
 mod protocol;
 mod resizing;
+mod server;
 
 use std::sync::Arc;
 
 pub(crate) use chunk_table::SliceVersion;
 pub(crate) use manager::SliceManager;
-pub(crate) use persistence::{LastHolders, PersistedState};
-pub(crate) use protocol::handle_stream;
 pub(crate) use resizing::ROOM_SHORTAGE_DURATION;
+
+pub(crate) use self::persisted_state::{LastHolders, PersistedState};
+pub(crate) use self::server::handle_stream;
 
 pub(crate) fn start_tasks(slice: &Arc<SliceManager>) {
     let executor = slice.executor();

@@ -3,50 +3,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::{AddressRange, PeerId, RING_LENGTH, RingMap, Timestamp};
+use lumen_core::{AddressRange, PeerId, RING_LENGTH, RingMap};
 use lumen_store::{StateFiles, StoreError};
-use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::SliceManager;
 use super::migration::read_earlier_version;
+use super::persisted_state::{LastHolders, PersistedState, STATE_FILE};
 use super::resizing::UPDATE_INTERVAL;
 use crate::Environment;
-use crate::placement::{Sizer, round_outward};
 
-pub(super) const STATE_FILE: &str = "slice";
 const FORMAT_VERSION: u16 = 5;
 /// The timers of [`Sizer`] are stored this often.
 const MAX_PERSISTENCE_INTERVAL: Duration = Duration::from_mins(5);
-
-/// What placement keeps across a restart.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct Sizing {
-    /// The slice length before rounding.
-    pub length: u64,
-    /// The length through the last address of the slice at which the store has been complete.
-    pub stored_length: u64,
-    pub bytes_per_address: f64,
-    pub sizer: Sizer,
-}
-
-/// The peers that held a range when a release without voters last recorded them.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct LastHolders {
-    pub recorded_at: Timestamp,
-    /// In ascending order, and never empty.
-    pub peer_ids: Vec<PeerId>,
-}
-
-/// What survives a restart. Chunk states do not: every chunk starts as `syncing`.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct PersistedState {
-    pub(super) sizing: Sizing,
-    /// Whether this peer has founded the network, and has never had a neighbor.
-    pub is_lone_founder: bool,
-    /// From versions 2 to 4, for the ranges that have no voter history yet.
-    pub last_holders: RingMap<LastHolders>,
-}
 
 impl PersistedState {
     /// A damaged file gives the state of a new peer. A read error may be transient, so it is returned.
@@ -84,11 +53,6 @@ impl PersistedState {
             Err(error @ StoreError::Io(_)) => Err(error),
             _ => Ok(false),
         }
-    }
-
-    /// The addresses of the stored slice.
-    pub fn get_range(&self, own_id: PeerId) -> AddressRange {
-        round_outward(own_id.position(), self.sizing.length)
     }
 }
 

@@ -1,17 +1,14 @@
 //! The request that slice management sends to neighbors.
 
-use lumen_net::{NetError, Service, Stream};
+use lumen_net::{NetError, Service};
 use serde::{Deserialize, Serialize};
 
 use super::SliceManager;
-use super::resizing::estimate_density;
 use crate::membership::PeerRecord;
-use crate::services::REQUEST_TIMEOUT;
-
-const MAX_REQUEST_BYTES: usize = 1024;
+use crate::timeouts::REQUEST_TIMEOUT;
 
 #[derive(Serialize, Deserialize)]
-enum SliceRequest {
+pub(super) enum SliceRequest {
     /// Answered with the disk bytes per address, as an `f64`.
     Density,
 }
@@ -34,14 +31,4 @@ pub(super) async fn request_density(
         )));
     }
     Ok(density)
-}
-
-pub(crate) async fn handle_stream(
-    slice: &SliceManager,
-    mut stream: Stream,
-) -> Result<(), NetError> {
-    let request = stream.receive_request(MAX_REQUEST_BYTES);
-    let SliceRequest::Density = tokio::time::timeout(REQUEST_TIMEOUT, request).await??;
-    let density = estimate_density(slice, &slice.lock_state());
-    stream.sender.send_message(&density).await
 }

@@ -14,8 +14,8 @@ use lumen_quorum::{Ballot, KnownHistories, Tally};
 use tokio::time::{Instant, sleep};
 
 use super::Voting;
-use crate::holder_selection::compute_saturation_margin;
 use crate::membership::{Freshness, PeerRecord};
+use crate::timeouts::compute_saturation_margin;
 
 /// A voter is asked again if its stamp was behind, or its history changed during the work.
 const MAX_REQUEST_COUNT: u32 = 4;

@@ -15,8 +15,8 @@ use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
 
 use super::Voting;
-use crate::holder_selection::compute_saturation_margin;
 use crate::membership::{Freshness, PeerRecord};
+use crate::timeouts::compute_saturation_margin;
 
 /// How many holders of each address are asked for its history at first.
 const SOURCES_PER_ADDRESS: usize = 2;

@@ -5,9 +5,11 @@
 mod collection;
 mod exchange;
 mod future_writes;
+mod missing_quorum;
 mod monitor;
 mod persistence;
 pub mod protocol;
+mod tasks;
 mod view;
 
 use std::sync::Arc;
@@ -23,7 +25,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
-pub use self::monitor::MissingQuorum;
+pub use self::missing_quorum::MissingQuorum;
 pub(crate) use self::persistence::{read_ledger, remove_ledger};
 pub(crate) use self::view::VoterView;
 use crate::Environment;
@@ -63,13 +65,6 @@ pub(crate) struct Voting {
 }
 
 impl Voting {
-    pub fn start_tasks(self: &Arc<Self>) {
-        let executor = &self.environment.executor;
-        executor.spawn_detached(persistence::run_persistence_loop(self.clone()));
-        executor.spawn_detached(monitor::run_monitor_loop(self.clone()));
-        executor.spawn_detached(exchange::run_exchange_loop(self.clone()));
-    }
-
     /// Locks the state, and first records the store's damage, so that no vote overlooks it.
     fn lock_state(&self) -> MutexGuard<'_, VotingState> {
         let mut state = self.state.lock();

@@ -7,12 +7,12 @@ use std::time::Duration;
 use lumen_core::ranges::{RangeSet, merge_ranges, subtract_ranges};
 use lumen_core::{AddressRange, ChunkState, Problem};
 use lumen_quorum::{Branch, HistoryMap, Rule, Tally};
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Voting;
-use crate::holder_selection::compute_saturation_margin;
+use super::missing_quorum::MissingQuorum;
 use crate::membership::PeerRecord;
+use crate::timeouts::compute_saturation_margin;
 
 /// Coalesces bursts of changes.
 const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
@@ -23,18 +23,6 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long an unfinished recovery is not made dormant.
 const RECOVERY_DURATION: Duration = Duration::from_secs(20);
 const MAX_LISTED_MACHINE_COUNT: usize = 8;
-
-/// A range in which no write is saved, and no absence is confirmed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-pub struct MissingQuorum {
-    /// The addresses.
-    pub range: AddressRange,
-    /// The machines of the voters that gave no vote. Empty if no reachable holder knows the voters.
-    pub missing_machines: Vec<String>,
-    /// Those of them that are online, but have lost their votes with records of their disks.
-    pub damaged_machines: Vec<String>,
-}
 
 impl Voting {
     /// Asks the voters of `tally` for ballots without work. Returns false if it ran out of time.
@@ -102,33 +90,6 @@ fn format_machines(machine_ids: &BTreeSet<&String>) -> String {
         1 => format!("machine {names}"),
         count @ ..=MAX_LISTED_MACHINE_COUNT => format!("{count} machines ({names})"),
         count => format!("{count} machines ({names} and others)"),
-    }
-}
-
-impl MissingQuorum {
-    /// The undecided ranges of `tally`.
-    pub(crate) fn list_from_tally(tally: &Tally) -> Vec<Self> {
-        let mut missing_votes = tally.list_missing_votes();
-        // A hint can name peers that were replaced long ago.
-        missing_votes.retain(|(_, part)| !tally.histories().get(part.start()).is_empty());
-        let describe_range = |range: AddressRange| {
-            let list_machines = |is_damage_only: bool| {
-                let voters = missing_votes.iter().filter(|(voter, part)| {
-                    part.overlaps(range)
-                        && (!is_damage_only || tally.has_lost_vote(voter, part.start()))
-                });
-                Vec::from_iter(BTreeSet::from_iter(
-                    voters.map(|it| it.0.machine_id.to_string()),
-                ))
-            };
-            Self {
-                range,
-                missing_machines: list_machines(false),
-                damaged_machines: list_machines(true),
-            }
-        };
-        let ranges = tally.list_undecided_ranges().into_iter();
-        ranges.map(describe_range).collect()
     }
 }
 

@@ -10,9 +10,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::Voting;
-use crate::holder_selection::compute_saturation_margin;
 use crate::membership::PeerRecord;
-use crate::services::REQUEST_TIMEOUT;
+use crate::timeouts::{REQUEST_TIMEOUT, compute_saturation_margin};
 
 /// Enough for the histories of about 10,000 ranges.
 pub const MAX_REQUEST_BYTES: usize = 1 << 20;

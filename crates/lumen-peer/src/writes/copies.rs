@@ -11,9 +11,9 @@ use lumen_core::IdPrefix;
 use lumen_store::Replica;
 use tokio::time::Instant;
 
-use super::REPLICA_COUNT;
 use super::tally::Receipt;
 use super::timing::{ATTEMPT_TIMEOUT, HEDGE_DELAY, MAX_RETRY_INTERVAL};
+use crate::placement::REPLICA_COUNT;
 
 /// After this time a parked record gets an attempt in any case, which replaces lost copies.
 const MAX_PARKING_DURATION: Duration = Duration::from_mins(5);

@@ -20,9 +20,10 @@ use super::message::MAX_SHORT_BATCH_BYTES;
 use super::obstacles::Obstacle;
 use super::tally::Receipt;
 use super::timing::{HEDGE_DELAY, MAX_RETRY_INTERVAL, ROUND_TRIP_TIME, TARGET_SAVE_LATENCY};
-use super::{MAX_ATTEMPT_COUNT, REPLICA_COUNT, Writes};
+use super::{MAX_ATTEMPT_COUNT, Writes};
 use crate::holder_selection::get_saturation_margin;
 use crate::membership::{Freshness, Holders, PeerRecord};
+use crate::placement::REPLICA_COUNT;
 
 const MAX_PAGE_COUNT: usize = 256;
 /// The pause after a page, for each earlier page still in flight. An idle peer sends at once; a

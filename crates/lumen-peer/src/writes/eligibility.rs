@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use lumen_core::{Address, IdPrefix, RING_LENGTH};
 
-use super::REPLICA_COUNT;
 use super::obstacles::Obstacle;
 use crate::membership::routing::get_ring_distance;
 use crate::membership::{Holders, PeerRecord};
+use crate::placement::REPLICA_COUNT;
 use crate::services::Services;
 
 /// Whether `peer` stores the record `id`: it is in its slice, and the peer is not full.

@@ -5,16 +5,14 @@
 
 use std::sync::Arc;
 
-use lumen_core::{Problem, RecordError, RecordId};
+use lumen_core::RecordId;
 use lumen_store::{StoreError, WriteState};
 
 use super::timing::SLOW_SAVE_LATENCY;
-use super::{PeerWriteResult, PeerWriteStatus, WriteError, Writes, write_records};
-use crate::PeerStatus;
+use super::{
+    PeerWriteResult, PeerWriteStatus, WITHDRAWN_STATUS, WriteError, Writes, write_records,
+};
 use crate::reads::{ReadError, Reads, read_record};
-
-pub(super) const WITHDRAWN_STATUS: PeerWriteStatus =
-    PeerWriteStatus::Refused(RecordError::Withdrawn);
 
 /// The current result of an earlier write; `None` if this peer never took the record.
 pub(crate) async fn get_write_result(
@@ -82,22 +80,4 @@ async fn recover_write(
             Err(StoreError::from(std::io::Error::other(message)).into())
         }
     }
-}
-
-pub(crate) fn describe_lost_writes(status: &PeerStatus) -> Option<Problem> {
-    let finding = match (status.lost_write_count, status.has_uncounted_loss) {
-        (0, false) => return None,
-        (0, true) => "destroyed a part of the log and the count of the writes, so it is unknown whether a write is lost".into(),
-        (count, has_uncounted_loss) => format!(
-            "destroyed writes that may not have been saved (lost writes: {}{count})",
-            if has_uncounted_loss { "at least " } else { "" }
-        ),
-    };
-    let message = format!(
-        "Damage on disk {finding}. The peer fetches the writes that other peers have. \
-        Check the disk, and restart the peer if a missing log file has returned. \
-        If this problem lasts, repeat the unfinished imports and the other writes that were pending. \
-        Then run `lumen status --dismiss-lost-writes`."
-    );
-    Some(Problem::new("lost_writes", message))
 }

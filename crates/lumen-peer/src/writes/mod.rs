@@ -12,6 +12,7 @@ mod client;
 mod coordinated;
 mod coordinator;
 mod copies;
+mod copy_deadlines;
 mod dispatch;
 mod eligibility;
 mod fan_out;
@@ -21,6 +22,7 @@ mod late_holders;
 mod losses;
 pub mod message;
 mod obstacles;
+mod push_buffer;
 mod pushes;
 mod queue;
 mod quorum_polling;
@@ -32,6 +34,7 @@ mod slow_receivers;
 mod stalled_records;
 mod submission;
 mod tally;
+mod tasks;
 mod timing;
 
 use std::collections::BTreeSet;
@@ -46,26 +49,29 @@ use tokio::sync::{Notify, Semaphore};
 use self::allowances::Allowances;
 pub(crate) use self::allowances::get_allowance_bytes;
 use self::late_holders::LateHolders;
-pub(crate) use self::losses::{describe_lost_writes, get_write_result};
+pub(crate) use self::losses::get_write_result;
 use self::obstacles::{Obstacles, describe_missing_quorum};
-use self::pushes::{PushBuffer, PushQueues};
+use self::push_buffer::{PushBuffer, PushQueues};
 use self::queue::WriteQueue;
 pub(crate) use self::refetch::run_refetch_loop;
 pub(crate) use self::replica::handle_stream;
 use self::signing_clock::SigningClock;
 pub(crate) use self::submission::{write_payload, write_records};
+pub(crate) use self::tasks::start_tasks;
 use crate::byte_budget::ByteBudget;
 use crate::ingest::Ingest;
+use crate::placement::REPLICA_COUNT;
 use crate::repair::Repair;
 use crate::services::{Services, deref_to_services};
 use crate::slice::SliceManager;
+pub(crate) use crate::status::describe_lost_writes;
 
-/// The machines, other than the author's, that must acknowledge a record before it is saved.
-pub(crate) const REPLICA_COUNT: usize = 3;
 /// The memory of all client requests in progress; further ones are refused as overloaded.
 const MAX_SUBMITTED_BYTES: usize = 128 << 20;
 /// The most attempts that wait for a quorum at once.
 const MAX_ATTEMPT_COUNT: usize = 512;
+pub(super) const WITHDRAWN_STATUS: PeerWriteStatus =
+    PeerWriteStatus::Refused(RecordError::Withdrawn);
 
 /// The state of one write.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -165,7 +171,7 @@ pub(crate) struct Writes {
     queue_changed: Notify,
     /// Signals that the outbox may hold records that are neither queued nor in flight.
     retry_needed: Notify,
-    copy_deadlines: stalled_records::CopyDeadlines,
+    copy_deadlines: copy_deadlines::CopyDeadlines,
     push_queues: PushQueues,
     push_buffer: PushBuffer,
     allowances: Mutex<Allowances>,
@@ -277,16 +283,4 @@ impl Writes {
             changed.await;
         }
     }
-}
-
-pub(crate) fn start_tasks(writes: &Arc<Writes>) {
-    let executor = writes.executor();
-    executor.spawn_detached(dispatch::run_dispatch_loop(writes.clone()));
-    executor.spawn_detached(dispatch::run_retry_loop(writes.clone()));
-    executor.spawn_detached(quorum_polling::run_waiter_polling_loop(writes.clone()));
-    executor.spawn_detached(quorum_polling::run_full_polling_loop(writes.clone()));
-    executor.spawn_detached(stalled_records::run_deadline_loop(writes.clone()));
-    executor.spawn_detached(stalled_records::run_minority_loop(writes.clone()));
-    executor.spawn_detached(pushes::run_push_sending_loop(writes.clone()));
-    executor.spawn_detached(replica::run_push_loop(writes.clone()));
 }

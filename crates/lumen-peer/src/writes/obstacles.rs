@@ -7,8 +7,8 @@ use lumen_core::{IdPrefix, MAX_FUTURE_OFFSET, Problem, Timestamp};
 use lumen_store::Store;
 use tokio::time::Instant;
 
-use super::REPLICA_COUNT;
 use super::timing::ATTEMPT_TIMEOUT;
+use crate::placement::REPLICA_COUNT;
 
 /// Why the latest try did not save a record.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

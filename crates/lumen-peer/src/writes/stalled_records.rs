@@ -4,7 +4,6 @@
 //! also for the load controller. So this uses no look-up, no holder and no permit.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,24 +11,17 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use lumen_core::{AddressRange, IdPrefix};
 use lumen_store::Store;
-use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
+use super::Writes;
 use super::dispatch::{RETRY_PAGE_RECORD_COUNT, run_attempt};
 use super::eligibility::{has_enough_machines, retain_temporary_holders};
 use super::grouping::{OutgoingRecord, choose_batch_size, split_by_size};
-use super::message::MAX_SMALL_BODY_BYTES;
 use super::timing::{SLOW_SAVE_LATENCY, TARGET_SAVE_LATENCY};
-use super::{REPLICA_COUNT, Writes};
 use crate::membership::{Holders, PeerRecord};
+use crate::placement::REPLICA_COUNT;
 
-/// The ages at which a record of a small request is copied. The last leaves a saturated round trip until 30 s.
-const COPY_AGES: [Duration; 3] = [
-    Duration::from_secs(10),
-    Duration::from_secs(16),
-    Duration::from_secs(22),
-];
 /// Added to them in an overload of writes, to which the copies and their handoffs add.
 const SHEDDING_DELAY: Duration = Duration::from_secs(6);
 const CHECK_INTERVAL: Duration = SLOW_SAVE_LATENCY;
@@ -41,42 +33,11 @@ const PING_COUNT: usize = 12;
 const MAX_RECORD_COUNT: usize = 1 << 14;
 const MAX_CONCURRENT_BATCH_COUNT: usize = 8;
 
-/// The records of recent small requests, with each of their [`COPY_AGES`] as a time. A large request has
-/// none, because it is more likely to wait for the own uplink.
-#[derive(Default)]
-pub(super) struct CopyDeadlines(Mutex<BTreeSet<(Instant, OutgoingRecord)>>);
-
-impl CopyDeadlines {
-    pub fn add_request(&self, started_at: Instant, records: Vec<OutgoingRecord>) {
-        if records.iter().map(|it| it.byte_count).sum::<usize>() <= MAX_SMALL_BODY_BYTES {
-            let list_deadlines = |record| COPY_AGES.map(|age| (started_at + age, record));
-            (self.0.lock()).extend(records.into_iter().flat_map(list_deadlines));
-        }
-    }
-
-    /// Removes the deadlines of the records that fail `is_kept`, and those that passed `delay` ago.
-    /// Returns the kept records of the latter.
-    fn take_due_records(
-        &self,
-        delay: Duration,
-        is_kept: impl Fn(&IdPrefix) -> bool,
-    ) -> Vec<OutgoingRecord> {
-        let (deadlines, now) = (&mut *self.0.lock(), Instant::now());
-        deadlines.retain(|(_, record)| is_kept(&record.id));
-        let due = deadlines.extract_if(.., |(time, _)| *time + delay <= now);
-        Vec::from_iter(BTreeSet::from_iter(due.map(|(_, record)| record)))
-    }
-
-    fn list_ids(&self) -> BTreeSet<IdPrefix> {
-        self.0.lock().iter().map(|(_, record)| record.id).collect()
-    }
-}
-
 /// Copies the records of small requests at their deadlines.
 pub(super) async fn run_deadline_loop(writes: Arc<Writes>) {
     let deadlines = &writes.copy_deadlines;
     loop {
-        (writes.wait_for_queue(|_| (!deadlines.0.lock().is_empty()).then_some(()))).await;
+        (writes.wait_for_queue(|_| deadlines.has_requests().then_some(()))).await;
         sleep(CHECK_INTERVAL).await;
         let delay = SHEDDING_DELAY * u32::from(writes.network.load().is_shedding());
         let records = deadlines.take_due_records(delay, |id| lacks_copies(&writes, id));

@@ -12,11 +12,11 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
 use super::grouping::OutgoingRecord;
-use super::losses::WITHDRAWN_STATUS;
 use super::queue::{WaiterKey, WriteQueue};
 use super::timing::{ROUND_TRIP_TIME, SLOW_SAVE_LATENCY, TARGET_SAVE_LATENCY};
 use super::{
-    MAX_SUBMITTED_BYTES, PeerWriteResult, PeerWriteStatus, WriteError, WriteTimeout, Writes,
+    MAX_SUBMITTED_BYTES, PeerWriteResult, PeerWriteStatus, WITHDRAWN_STATUS, WriteError,
+    WriteTimeout, Writes,
 };
 use crate::ingest::{IngestSource, verify_records};
 

@@ -8,8 +8,8 @@ use lumen_core::{AddressRange, IdPrefix, PeerId};
 use lumen_quorum::{Ballot, BallotIndex, MAX_VOTER_COUNT, Tally};
 use lumen_store::Replica;
 
-use super::REPLICA_COUNT;
 use crate::membership::PeerRecord;
+use crate::placement::REPLICA_COUNT;
 
 /// Records, and the replicas of each of them.
 pub(super) type Receipt = (Vec<IdPrefix>, Vec<Replica>);

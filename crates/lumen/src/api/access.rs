@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 
+use axum::Json;
 use axum::extract::Request;
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, header};
@@ -9,8 +10,8 @@ use axum::middleware::Next;
 use axum::response::Response;
 use subtle::ConstantTimeEq;
 
-use super::SharedState;
 use super::error::ApiError;
+use super::{ErrorResponse, PageCode, PageSession, SharedState};
 
 /// These use POST only because their parameters need a body.
 const QUERY_PATHS: [&str; 2] = ["/v1/new-records", "/v1/write-lookup"];
@@ -123,4 +124,31 @@ fn query_by_post_is_not_exempt_from_the_response_limit() {
         let request = Request::post(target).body(Default::default()).unwrap();
         assert_eq!(has_effect(&request), expected, "{target}");
     }
+}
+
+/// Create a login code for the web page. It works once, within 5 minutes.
+#[utoipa::path(post, path = "/v1/page-codes", responses((status = 200, description = "The code", body = PageCode)))]
+pub(super) async fn create_page_code(state: SharedState) -> Json<PageCode> {
+    let code = state.page_sessions.codes.lock().create_secret();
+    Json(PageCode { code })
+}
+
+/// Exchange a login code, sent as the bearer token, for a token limited to the web page's requests.
+#[utoipa::path(
+    post, path = "/v1/page-sessions",
+    responses(
+        (status = 200, description = "The session", body = PageSession),
+        (status = "default", description = "Error", body = ErrorResponse),
+    ),
+)]
+pub(super) async fn start_page_session(
+    state: SharedState,
+    headers: HeaderMap,
+) -> Result<Json<PageSession>, ApiError> {
+    let code = get_bearer_token(&headers)?;
+    if !state.page_sessions.codes.lock().remove_secret(code) {
+        return Err(ApiError::Unauthorized);
+    }
+    let token = state.page_sessions.tokens.lock().create_secret();
+    Ok(Json(PageSession { token }))
 }

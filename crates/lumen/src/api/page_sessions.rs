@@ -5,14 +5,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use axum::Json;
-use axum::http::HeaderMap;
 use parking_lot::Mutex;
 use tokio::time::Instant;
-
-use super::access::get_bearer_token;
-use super::error::ApiError;
-use super::{ErrorResponse, PageCode, PageSession, SharedState};
 
 const CODE_TIMEOUT: Duration = Duration::from_secs(5 * 60);
 const SESSION_IDLE_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
@@ -21,8 +15,8 @@ const MAX_SECRET_COUNT: usize = 32;
 
 /// The valid login codes and session tokens. A restart invalidates all of them.
 pub(super) struct PageSessions {
-    codes: Mutex<SecretSet>,
-    tokens: Mutex<SecretSet>,
+    pub(super) codes: Mutex<SecretSet>,
+    pub(super) tokens: Mutex<SecretSet>,
 }
 
 impl Default for PageSessions {
@@ -46,7 +40,7 @@ impl PageSessions {
     }
 }
 
-struct SecretSet {
+pub(super) struct SecretSet {
     timeout: Duration,
     /// In order of expiry. Hashes compare in constant time.
     entries: VecDeque<(blake3::Hash, Instant)>,
@@ -60,7 +54,7 @@ impl SecretSet {
         }
     }
 
-    fn create_secret(&mut self) -> String {
+    pub(super) fn create_secret(&mut self) -> String {
         let secret = hex::encode(rand::random::<[u8; 16]>());
         self.insert_secret(&secret);
         secret
@@ -76,40 +70,13 @@ impl SecretSet {
     }
 
     /// Returns whether `secret` was present and had not expired.
-    fn remove_secret(&mut self, secret: &str) -> bool {
+    pub(super) fn remove_secret(&mut self, secret: &str) -> bool {
         let hash = blake3::hash(secret.as_bytes());
         let index = self.entries.iter().position(|entry| entry.0 == hash);
         index
             .and_then(|index| self.entries.remove(index))
             .is_some_and(|(_, expires_at)| Instant::now() < expires_at)
     }
-}
-
-/// Create a login code for the web page. It works once, within 5 minutes.
-#[utoipa::path(post, path = "/v1/page-codes", responses((status = 200, description = "The code", body = PageCode)))]
-pub(super) async fn create_page_code(state: SharedState) -> Json<PageCode> {
-    let code = state.page_sessions.codes.lock().create_secret();
-    Json(PageCode { code })
-}
-
-/// Exchange a login code, sent as the bearer token, for a token limited to the web page's requests.
-#[utoipa::path(
-    post, path = "/v1/page-sessions",
-    responses(
-        (status = 200, description = "The session", body = PageSession),
-        (status = "default", description = "Error", body = ErrorResponse),
-    ),
-)]
-pub(super) async fn start_page_session(
-    state: SharedState,
-    headers: HeaderMap,
-) -> Result<Json<PageSession>, ApiError> {
-    let code = get_bearer_token(&headers)?;
-    if !state.page_sessions.codes.lock().remove_secret(code) {
-        return Err(ApiError::Unauthorized);
-    }
-    let token = state.page_sessions.tokens.lock().create_secret();
-    Ok(Json(PageSession { token }))
 }
 
 #[cfg(test)]

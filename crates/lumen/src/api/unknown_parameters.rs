@@ -13,7 +13,7 @@ use super::extract::Parameters;
 
 /// The path, lowercase method and name of each query parameter.
 static KNOWN_PARAMETERS: LazyLock<BTreeSet<[String; 3]>> = LazyLock::new(|| {
-    let paths = serde_json::json!(super::build_description().paths);
+    let paths = serde_json::json!(super::routes::build_description().paths);
     let mut known_parameters = BTreeSet::new();
     for (path, operations) in paths.as_object().into_iter().flatten() {
         for (method, operation) in operations.as_object().into_iter().flatten() {

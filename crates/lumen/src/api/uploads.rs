@@ -9,17 +9,15 @@ use axum::body::{Body, HttpBody};
 use axum::http::StatusCode;
 use futures::TryStreamExt;
 use indicatif::ProgressBar;
-use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use serde::Serialize;
 use tokio::io::AsyncWriteExt;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
-use utoipa::ToSchema;
 
 use super::error::ApiError;
 use super::extract::{IdSegment, read_body};
+use super::upload_slot::{Upload, UploadState, UploadStatus, create_expiry_error};
 use super::{ApiState, ErrorResponse, SharedState};
-use crate::import::{FileSummary, ImportOptions, ImportReport, Question, run_import};
+use crate::import::{ImportOptions, Question, run_import};
 use crate::platform::{TemporaryPath, create_reopenable_file};
 
 const MAX_UPLOAD_BYTES: usize = 1 << 30;
@@ -28,100 +26,6 @@ const MAX_OPTIONS_BYTES: usize = 256 << 10;
 const UPLOAD_STALL_TIMEOUT: Duration = Duration::from_secs(60);
 /// A file is deleted this long after its upload or its latest import.
 const UPLOAD_IDLE_TIMEOUT: Duration = Duration::from_secs(3600);
-
-/// Holds the latest upload.
-#[derive(Default)]
-pub(super) struct UploadSlot {
-    upload: Mutex<Option<Upload>>,
-    /// Held while a file is received or imported.
-    work_lock: Arc<tokio::sync::Mutex<()>>,
-}
-
-impl UploadSlot {
-    /// A running import keeps the file until it ends, and then still shows its result.
-    pub fn delete_file(&self) {
-        let mut upload = self.upload.lock();
-        upload.take_if(|upload| upload.expiry_timer.is_some());
-        upload.iter_mut().for_each(|upload| upload.file = None);
-    }
-
-    fn lock_upload(&self, id: u32) -> Result<MappedMutexGuard<'_, Upload>, ApiError> {
-        MutexGuard::try_map(self.upload.lock(), |upload| {
-            upload.as_mut().filter(|upload| upload.id == id)
-        })
-        .map_err(|_| create_expiry_error())
-    }
-
-    fn start_work(&self) -> Result<tokio::sync::OwnedMutexGuard<()>, ApiError> {
-        let lock = self.work_lock.clone();
-        lock.try_lock_owned().map_err(|_| ApiError::Overloaded)
-    }
-}
-
-fn create_expiry_error() -> ApiError {
-    ApiError::NotFound("the upload expired or was replaced: upload the file again".into())
-}
-
-struct Upload {
-    id: u32,
-    /// On Linux and Windows, even a killed peer leaves no copy of private columns.
-    /// `None` after a withdrawal.
-    file: Option<Arc<TemporaryPath>>,
-    content_hash: blake3::Hash,
-    import: UploadState,
-    options: Option<ImportOptions>,
-    progress: ProgressBar,
-    /// `None` during an import.
-    expiry_timer: Option<AbortOnDropHandle<()>>,
-}
-
-impl Upload {
-    fn get_status(&self) -> Json<UploadStatus> {
-        let step_count = self.progress.length().unwrap_or(0).max(1);
-        Json(UploadStatus {
-            id: self.id,
-            content_hash: self.content_hash.to_string(),
-            import: self.import.clone(),
-            options: self.options.clone(),
-            phase: self.progress.message(),
-            phase_fraction: self.progress.position() as f64 / step_count as f64,
-        })
-    }
-}
-
-/// An uploaded file and its latest import.
-#[derive(Serialize, ToSchema)]
-pub(super) struct UploadStatus {
-    id: u32,
-    /// The BLAKE3 hash of the file, in hexadecimal.
-    content_hash: String,
-    #[serde(flatten)]
-    import: UploadState,
-    /// The options of the latest import.
-    #[schema(value_type = Option<Object>)]
-    options: Option<ImportOptions>,
-    /// What a running import is doing.
-    phase: String,
-    /// The finished part of the phase, from 0 to 1.
-    phase_fraction: f64,
-}
-
-#[derive(Clone, Serialize, ToSchema)]
-#[serde(tag = "state", rename_all = "snake_case")]
-enum UploadState {
-    Uploaded,
-    Running,
-    Finished {
-        #[schema(value_type = Object)]
-        summary: Box<FileSummary>,
-        #[schema(value_type = Object)]
-        report: Option<ImportReport>,
-        /// The entry in `GET /v1/imports`; null after a dry run.
-        import_id: Option<u32>,
-    },
-    #[schema(value_type = Object)]
-    Failed(Question),
-}
 
 /// Upload a file of up to 1 GiB for import. It replaces the previous upload, and publishes nothing.
 #[utoipa::path(

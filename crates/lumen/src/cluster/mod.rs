@@ -1,17 +1,19 @@
 //! Networks of real peer processes on this machine.
 
+mod polling;
 mod process;
 
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow};
+use anyhow::Context;
 use futures::{StreamExt, TryStreamExt};
 use lumen_core::ChunkState;
 use lumen_peer::{NetworkChoice, PeerStatus};
 pub use process::{PeerProcess, PeerSpec};
 use tokio::time::Instant;
 
+pub use self::polling::poll_until;
 use crate::data_directory::{has_network, read_pid};
 use crate::platform::{Signal, send_signal};
 
@@ -21,32 +23,6 @@ const JOIN_TIMEOUT: Duration = Duration::from_secs(300);
 /// How long a peer may take to exit after a signal.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(30);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
-const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// The poll interval is the time already waited divided by this, which bounds the relative error
-/// of a measured wait.
-const POLL_INTERVAL_DIVISOR: u32 = 50;
-
-/// Calls `poll` until it returns a value or an error. `description` completes "waiting for".
-pub async fn poll_until<T, F: Future<Output = anyhow::Result<Option<T>>>>(
-    description: &str,
-    timeout: Duration,
-    mut poll: impl FnMut() -> F,
-) -> anyhow::Result<T> {
-    let start = Instant::now();
-    let polling = async {
-        loop {
-            if let Some(value) = poll().await? {
-                return Ok(value);
-            }
-            let interval = start.elapsed() / POLL_INTERVAL_DIVISOR;
-            tokio::time::sleep(interval.clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)).await;
-        }
-    };
-    tokio::time::timeout(timeout, polling)
-        .await
-        .map_err(|_| anyhow!("timed out after {timeout:.0?} waiting for {description}"))?
-}
 
 /// The clock offset of a cluster's machine. Multiples of the golden ratio spread any number of
 /// machines evenly between `-max_offset_ms` and `max_offset_ms`.

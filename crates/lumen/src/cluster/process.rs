@@ -12,7 +12,7 @@ use lumen_core::ChunkState;
 use lumen_peer::PeerStatus;
 use lumen_store::platform::create_private_directory;
 
-use super::{MIN_POLL_INTERVAL, poll_until};
+use super::polling::{MIN_POLL_INTERVAL, poll_until};
 use crate::client::{Client, ClientError};
 use crate::data_directory::{Marker, read_pid};
 use crate::platform::{Signal, detach_command, send_signal};

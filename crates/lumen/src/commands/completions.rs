@@ -2,9 +2,7 @@
 
 use std::io::Write;
 
-use clap::CommandFactory;
-
-use super::{CommandLine, Outcome};
+use super::context::Outcome;
 
 #[derive(clap::Args)]
 pub(super) struct CompletionsArguments {
@@ -12,14 +10,12 @@ pub(super) struct CompletionsArguments {
     shell: clap_complete::Shell,
 }
 
-pub(super) fn run_command(arguments: CompletionsArguments) -> anyhow::Result<Outcome> {
+pub(super) fn run_command(
+    arguments: CompletionsArguments,
+    mut command: clap::Command,
+) -> anyhow::Result<Outcome> {
     let mut script = Vec::new();
-    clap_complete::generate(
-        arguments.shell,
-        &mut CommandLine::command(),
-        "lumen",
-        &mut script,
-    );
+    clap_complete::generate(arguments.shell, &mut command, "lumen", &mut script);
     std::io::stdout().write_all(&script)?;
     Ok(Outcome::Success)
 }

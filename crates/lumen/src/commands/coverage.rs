@@ -7,8 +7,8 @@ use lumen_peer::REQUIRED_MACHINE_COUNT;
 use lumen_peer::reads::CoverageRange;
 use lumen_peer::voting::MissingQuorum;
 
+use super::context::{Context, Outcome};
 use super::format::{format_range, format_ring_share, format_table};
-use super::{Context, Outcome};
 use crate::api::Coverage;
 
 pub(super) async fn run_command(context: &Context) -> anyhow::Result<Outcome> {

@@ -7,9 +7,9 @@ use clap::ValueEnum;
 use lumen_core::{PublicKey, RING_LENGTH};
 use lumen_query::FilterOptions;
 
+use super::context::{Context, Outcome};
 use super::format::{create_progress_bar, format_range};
 use super::input::parse_time;
-use super::{Context, Outcome};
 use crate::api::OWN_AUTHOR;
 use crate::export::{
     ExportFormat, ExportQuery, ExportSelection, export_to_file, export_to_stream,

@@ -4,8 +4,8 @@ use std::io::{IsTerminal, Write};
 
 use lumen_core::RecordId;
 
+use super::context::{Context, Outcome};
 use super::format::escape_control_characters;
-use super::{Context, Outcome};
 use crate::api::{DecodedRecord, DecodedRetraction};
 use crate::client::ClientError;
 

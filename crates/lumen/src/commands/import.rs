@@ -2,9 +2,9 @@
 
 use std::path::PathBuf;
 
+use super::context::{Context, Outcome};
 use super::format::{create_progress_bar, escape_control_characters, format_fields};
 use super::withdraw::{confirm_withdrawal, report_pending_records};
-use super::{Context, Outcome};
 use crate::import::{FileSummary, ImportFormat, ImportOptions, ImportResult, run_import};
 
 const MAX_PREVIEW_LINE_LENGTH: usize = 100;

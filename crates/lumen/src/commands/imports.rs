@@ -2,8 +2,8 @@
 
 use indicatif::HumanCount;
 
+use super::context::{Context, Outcome};
 use super::format::format_fields;
-use super::{Context, Outcome};
 use crate::import::format_options;
 use crate::import_log::{ImportEntry, ImportList, ImportState};
 

@@ -1,6 +1,6 @@
 //! `lumen invite`.
 
-use super::{Context, Outcome};
+use super::context::{Context, Outcome};
 use crate::api::Invite;
 
 pub(super) async fn run_command(context: &Context) -> anyhow::Result<Outcome> {

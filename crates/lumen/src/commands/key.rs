@@ -9,8 +9,8 @@ use lumen_peer::Identity;
 use lumen_store::{OsFileSystem, StateFiles, StoreError, platform};
 use serde_json::json;
 
+use super::context::{Context, Outcome};
 use super::input::read_input;
-use super::{Context, Outcome};
 use crate::data_directory::mark_author_key_imported;
 use crate::export::{rename_without_replacing, sync_parent_directory};
 

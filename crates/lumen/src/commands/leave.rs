@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Context, Outcome};
+use super::context::{Context, Outcome};
 use crate::api::LeaveResult;
 use crate::cluster::poll_until;
 use crate::data_directory::read_pid;

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod completions;
+mod context;
 mod coverage;
 mod datasets;
 mod demo;
@@ -28,22 +29,20 @@ mod sync;
 mod terminal;
 mod withdraw;
 
-use std::io::{IsTerminal, Write};
-use std::path::PathBuf;
+use std::io::IsTerminal;
 use std::process::ExitCode;
 use std::sync::LazyLock;
 
 use anyhow::Context as _;
-use clap::{Args, CommandFactory, FromArgMatches, Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use lumen_net::{WIRE_REVISION, WIRE_VERSION};
-use serde::Serialize;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::prelude::*;
 
-use crate::client::{Client, ClientError};
-use crate::platform::listen_for_termination;
+use self::context::{Context, Outcome};
+use crate::client::ClientError;
 use crate::runtime::{build_runtime, get_core_count, limit_allocator_arenas};
 
 const DEFAULT_LOG_FILTER: &str = "error,lumen=info";
@@ -165,64 +164,10 @@ impl Command {
             Self::Key(arguments) => key::run_command(context, arguments),
             Self::Cluster(arguments) => cluster::run_command(context, arguments).await,
             Self::Demo(arguments) => demo::run_command(context, arguments).await,
-            Self::Completions(arguments) => completions::run_command(arguments),
+            Self::Completions(arguments) => {
+                completions::run_command(arguments, CommandLine::command())
+            }
         }
-    }
-}
-
-/// How a command ended. The value is the exit code; the argument parser exits with 2.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Outcome {
-    Success = 0,
-    Failure = 1,
-    NotFound = 3,
-    /// Pending, unavailable or incomplete: a later attempt may succeed.
-    Incomplete = 4,
-}
-
-/// The options that every command takes.
-#[derive(Args)]
-#[command(next_help_heading = "Global options")]
-struct Context {
-    /// The peer's data directory [default: `lumen` in the platform's data directory]
-    #[arg(
-        long,
-        global = true,
-        env = "LUMEN_DATA_DIR",
-        value_name = "DIR",
-        overrides_with = "data_dir"
-    )]
-    data_dir: Option<PathBuf>,
-    /// Print the result as JSON
-    #[arg(long, global = true, overrides_with = "json")]
-    json: bool,
-}
-
-impl Context {
-    fn get_data_directory(&self) -> anyhow::Result<PathBuf> {
-        self.data_dir
-            .clone()
-            .or_else(|| Some(dirs::data_local_dir()?.join("lumen")))
-            .context("the platform has no default data directory: pass --data-dir")
-    }
-
-    /// Creates a client of the peer that runs in the data directory.
-    fn create_client(&self) -> anyhow::Result<Client> {
-        Ok(Client::from_data_directory(&self.get_data_directory()?)?)
-    }
-
-    /// Prints `result` to stdout: as JSON under `--json`, otherwise as `format_text` renders it.
-    fn print_result<T: Serialize>(
-        &self,
-        result: &T,
-        format_text: impl FnOnce(&T) -> String,
-    ) -> anyhow::Result<()> {
-        let text = if self.json {
-            serde_json::to_string(result)?
-        } else {
-            format_text(result)
-        };
-        Ok(writeln!(terminal::open_stdout(), "{text}")?)
     }
 }
 
@@ -265,17 +210,6 @@ fn execute_command(mut command_line: CommandLine) -> anyhow::Result<Outcome> {
     let result = runtime.block_on(command_line.command.dispatch(&command_line.context));
     runtime.shutdown_background();
     result
-}
-
-/// Drops `work` at SIGINT or SIGTERM, so that it removes the processes and files that it owns.
-async fn run_until_interrupted<T>(
-    work: impl Future<Output = anyhow::Result<T>>,
-) -> anyhow::Result<T> {
-    tokio::select! {
-        biased;
-        () = listen_for_termination()? => anyhow::bail!("interrupted"),
-        result = work => result,
-    }
 }
 
 /// A peer that lost one of its tasks would look healthy while it no longer does its work.

@@ -3,7 +3,7 @@
 use anyhow::Context as _;
 use serde::Serialize;
 
-use super::{Context, Outcome};
+use super::context::{Context, Outcome};
 use crate::data_directory::write_redirect_file;
 
 #[derive(clap::Args)]

@@ -1,6 +1,6 @@
 //! `lumen pause` and `lumen resume`.
 
-use super::{Context, Outcome};
+use super::context::{Context, Outcome};
 
 pub(super) async fn run_command(context: &Context, is_paused: bool) -> anyhow::Result<Outcome> {
     let status = context.create_client()?.set_paused(is_paused).await?;

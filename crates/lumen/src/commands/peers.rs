@@ -1,7 +1,7 @@
 //! `lumen peers`.
 
+use super::context::{Context, Outcome};
 use super::format::{format_range, format_state, format_table};
-use super::{Context, Outcome};
 use crate::api::PeerList;
 
 pub(super) async fn run_command(context: &Context) -> anyhow::Result<Outcome> {

@@ -8,9 +8,9 @@ use bytes::Bytes;
 use lumen_core::{MAX_PAYLOAD_BYTES, Timestamp};
 use tokio::time::{Instant, sleep};
 
+use super::context::{Context, Outcome};
 use super::format::describe_pending_location;
 use super::input::{parse_time, read_input};
-use super::{Context, Outcome};
 use crate::api::{WriteResult, WriteStatus};
 use crate::client::{Client, ClientError};
 

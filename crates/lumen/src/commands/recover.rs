@@ -9,11 +9,11 @@ use lumen_client::types::RecoveryParameters;
 use lumen_core::RING_LENGTH;
 use lumen_peer::ring_recovery::RecoveryReport;
 
+use super::context::{Context, Outcome};
 use super::coverage::describe_missing_quorum;
 use super::format::{
     create_progress_bar, escape_control_characters, format_range, format_ring_share,
 };
-use super::{Context, Outcome};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 

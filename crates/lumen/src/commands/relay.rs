@@ -10,7 +10,7 @@ use lumen_net::{RelayOptions, RelayServer};
 use lumen_store::{OsFileSystem, StateFiles, StoreError};
 use serde::Serialize;
 
-use super::{Context, Outcome};
+use super::context::{Context, Outcome};
 use crate::platform::listen_for_termination;
 
 /// A subdirectory has its own lock, so a peer and a relay can share a data directory.

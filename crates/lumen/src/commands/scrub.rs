@@ -2,8 +2,8 @@
 
 use indicatif::HumanCount;
 
+use super::context::{Context, Outcome};
 use super::format::format_bytes;
-use super::{Context, Outcome};
 
 pub(super) async fn run_command(context: &Context) -> anyhow::Result<Outcome> {
     let report = context.create_client()?.scrub_store().await?;

@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use anyhow::{Context as _, ensure};
 use serde::Serialize;
 
-use super::{Context, Outcome};
+use super::context::{Context, Outcome};
 use crate::data_directory::has_network;
 use crate::platform;
 

@@ -4,8 +4,8 @@ use indicatif::HumanCount;
 use lumen_core::ChunkState;
 use lumen_peer::{PeerStatus, ReachabilityState};
 
+use super::context::{Context, Outcome};
 use super::format::{format_bytes, format_fields, format_peer_state, format_range};
-use super::{Context, Outcome};
 
 #[derive(clap::Args)]
 pub(super) struct StatusArguments {

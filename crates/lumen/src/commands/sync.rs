@@ -2,8 +2,8 @@
 
 use lumen_core::PeerId;
 
+use super::context::{Context, Outcome};
 use super::format::{format_bytes, format_fields};
-use super::{Context, Outcome};
 
 #[derive(clap::Args)]
 pub(super) struct SyncArguments {

@@ -4,8 +4,8 @@ use std::io::IsTerminal;
 
 use indicatif::ProgressBar;
 
+use super::context::{Context, Outcome};
 use super::format::{create_progress_bar, describe_pending_location, escape_control_characters};
-use super::{Context, Outcome};
 use crate::import::{WITHDRAWAL_LIMITS, WithdrawalRequest, withdraw_records};
 
 #[derive(clap::Args)]

@@ -11,8 +11,8 @@ use zip::ZipWriter;
 use zip::write::SimpleFileOptions;
 
 use super::encoding::replace_separators;
-use super::geojson::{Properties, list_properties};
-use super::table::ExportTable;
+use super::geojson::Properties;
+use super::table::{ExportTable, list_properties};
 
 /// The terms after the `id` of every archive. They also get their values from other fields.
 const DERIVED_TERMS: &str =

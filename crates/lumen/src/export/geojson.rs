@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
 
 use super::encoding::{encode_opaque_payload, format_timestamp, replace_separators};
-use super::table::{ExportTable, METADATA_COLUMNS, OPAQUE_COLUMNS};
+use super::table::{ExportTable, METADATA_COLUMNS, OPAQUE_COLUMNS, list_properties};
 
 /// JSON values with distinct names, in their order.
 #[derive(Default, Serialize)]
@@ -59,20 +59,6 @@ struct Point {
 struct Feature<'a> {
     geometry: Option<Point>,
     properties: Properties<'a>,
-}
-
-/// The members of `payload`. In a GeoJSON feature, its properties replace `type` and `properties`.
-pub(super) fn list_properties(payload: &[u8]) -> Option<Members<'_>> {
-    let mut members = Members::from_payload(payload)?;
-    let find_value = |name| Some(members.0.iter().find(|it| it.0 == name)?.1.get());
-    if find_value("type") == Some("\"Feature\"")
-        && let Some(json) = find_value("properties")
-        && let Some(properties) = Members::from_payload(json.as_bytes())
-    {
-        (members.0).retain(|(name, _)| name != "type" && name != "properties");
-        members.0.splice(..0, properties.0);
-    }
-    Some(members)
 }
 
 pub(super) fn write_collection(

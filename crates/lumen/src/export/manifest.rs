@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
 use super::output_files::{rename_without_replacing, sync_parent_directory};
-use super::{ExportFormat, ExportQuery, ExportReport, ExportSelection};
+use super::report::ExportReport;
+use super::{ExportFormat, ExportQuery, ExportSelection};
 
 const MANIFEST_VERSION: u32 = 1;
 
@@ -112,5 +113,22 @@ impl NewManifest {
         rename_without_replacing(file.into_temp_path(), &self.path)
             .with_context(|| format!("cannot create {}", self.path.display()))?;
         Ok(sync_parent_directory(&self.path)?)
+    }
+}
+
+impl ExportQuery {
+    /// This query with the selection of its source manifest, and with the columns unless it has its own.
+    pub(super) fn apply_source_manifest(&self) -> anyhow::Result<(Self, Option<Manifest>)> {
+        let manifest = (self.source_manifest_path.as_deref())
+            .map(Manifest::read)
+            .transpose()?;
+        let mut query = self.clone();
+        if let Some(manifest) = &manifest {
+            query.selection = manifest.query.clone();
+            if query.columns.is_empty() && !query.format.is_signed() {
+                query.columns = manifest.columns.clone();
+            }
+        }
+        Ok((query, manifest))
     }
 }

@@ -11,66 +11,40 @@ mod page_source;
 mod parquet_table;
 mod partial_file;
 mod query;
+mod report;
 mod resumed_output;
 mod table;
+mod table_formats;
 mod withdrawals;
 
-use std::collections::BTreeMap;
-use std::io::{BufRead, BufReader, BufWriter, Seek, Write};
+use std::io::{BufWriter, Write};
 use std::path::Path;
 
 use fs_err::File;
 use indicatif::ProgressBar;
-use lumen_core::{AddressRange, RING_LENGTH, Record, RecordId};
+use lumen_core::{AddressRange, RING_LENGTH, Record};
 use lumen_net::Ticket;
 use lumen_query::Columns;
 use lumen_store::add_path_to_error;
-use serde::{Deserialize, Serialize};
 
 use self::cursor_file::CursorFile;
 pub(crate) use self::encoding::write_json_line;
 use self::manifest::NewManifest;
+use self::output_files::read_from_start;
 pub(crate) use self::output_files::{rename_without_replacing, sync_parent_directory};
 use self::page_source::PageSource;
 use self::partial_file::PartialFile;
 pub use self::query::{ExportFormat, ExportQuery, ExportSelection};
+pub use self::report::ExportReport;
 use self::resumed_output::{read_ids, read_records};
 use self::table::ExportTable;
-pub(crate) use self::table::encode_parquet_page;
+pub(crate) use self::table_formats::encode_parquet_page;
 use self::withdrawals::Withdrawals;
 pub use self::withdrawals::get_withdrawal_path;
 use crate::client::Client;
-use crate::client::types::{DecodedRetraction, RecordPage};
+use crate::client::types::RecordPage;
 use crate::record_file::write_entry;
 use crate::ring_walk::merge_ids;
-
-/// The result of an export.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct ExportReport {
-    /// The number of records in the output.
-    pub record_count: u64,
-    /// The ranges in which records may be missing.
-    pub uncovered_ranges: Vec<AddressRange>,
-    /// For each filtered field, the number of records in the scope that have no usable value.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub missing_counts: BTreeMap<String, u64>,
-    /// The number of retractions in a backup.
-    #[serde(skip)]
-    pub retraction_count: u64,
-    /// The number of records of earlier exports with the cursor, or of the source manifest, that were
-    /// withdrawn since.
-    #[serde(default)]
-    pub withdrawn_count: u64,
-    /// The retractions of the records of the source manifest.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub retractions: Vec<DecodedRetraction>,
-    /// The records of the source manifest that do not exist in this network.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub absent_ids: Vec<RecordId>,
-    /// The records of the source manifest for which too few holders answered.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub unavailable_ids: Vec<RecordId>,
-}
 
 /// Exports to `output`. Writes block.
 pub async fn export_to_stream(
@@ -196,11 +170,6 @@ fn create_temporary_file() -> std::io::Result<File> {
     let file = tempfile::tempfile()
         .map_err(|error| add_path_to_error(error, "create a temporary file in", &directory))?;
     Ok(File::from_parts(file, directory))
-}
-
-fn read_from_start(mut file: &File) -> std::io::Result<impl BufRead> {
-    file.rewind()?;
-    Ok(BufReader::with_capacity(table::JOB_BYTES, file))
 }
 
 /// A hash that identifies the peer's network and does not reveal its secret.

@@ -1,12 +1,14 @@
 //! Locks, renames and syncs output files, also on file systems with few features, such as network shares.
 
-use std::io::{self, ErrorKind};
+use std::io::{self, BufRead, BufReader, ErrorKind, Seek};
 use std::path::Path;
 
 use anyhow::Context;
 use fs_err::File;
 use lumen_store::platform::{self, LockMode};
 use tempfile::{PathPersistError, TempPath};
+
+use super::table;
 
 /// Whether `file` was locked and is still at its path. Until the lock is taken, another export can
 /// rename the opened file.
@@ -71,6 +73,11 @@ fn retry_with_placeholder(failure: PathPersistError, destination: &Path) -> io::
         let _ = std::fs::remove_file(destination);
         failure.error
     })
+}
+
+pub(super) fn read_from_start(mut file: &File) -> std::io::Result<impl BufRead> {
+    file.rewind()?;
+    Ok(BufReader::with_capacity(table::JOB_BYTES, file))
 }
 
 #[cfg(test)]

@@ -6,8 +6,9 @@ use std::io;
 use futures::{StreamExt, stream};
 use lumen_core::{IdPrefix, RING_LENGTH, Record, RecordId};
 
+use super::ExportQuery;
 use super::manifest::Manifest;
-use super::{ExportQuery, ExportReport};
+use super::report::ExportReport;
 use crate::client::types::{DecodedRetraction, RecordPage};
 use crate::client::{Client, ClientError, retry_while_overloaded};
 use crate::ring_walk::RingWalk;

@@ -14,10 +14,13 @@ use serde::{Deserialize, Serialize};
 use tempfile::TempPath;
 
 use super::cursor_file::{CursorFile, HashingWriter};
-use super::output_files::{replace_locked_file, sync_parent_directory, try_lock_at_path};
+use super::output_files::{
+    read_from_start, replace_locked_file, sync_parent_directory, try_lock_at_path,
+};
+use super::report::ExportReport;
 use super::resumed_output::{ResumedOutput, read_ids};
 use super::table::ExportTable;
-use super::{ExportQuery, ExportReport, read_from_start, rename_without_replacing};
+use super::{ExportQuery, rename_without_replacing};
 
 const CHECKPOINT_VERSION: u32 = 2;
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);

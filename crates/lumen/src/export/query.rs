@@ -8,9 +8,8 @@ use lumen_core::PublicKey;
 use lumen_query::{Columns, FilterOptions};
 use serde::{Deserialize, Serialize};
 
-use super::ExportReport;
 use super::encoding::format_timestamp;
-use super::manifest::Manifest;
+use super::report::ExportReport;
 use crate::backup_marker::{BACKUP_VERSION, BackupMarker};
 use crate::client::Client;
 use crate::client::types::ListParameters;
@@ -44,7 +43,7 @@ impl ExportFormat {
         self != Self::Jsonl && !self.is_signed()
     }
 
-    fn is_signed(self) -> bool {
+    pub(super) fn is_signed(self) -> bool {
         matches!(self, Self::Records | Self::Backup)
     }
 
@@ -145,21 +144,6 @@ pub struct ExportQuery {
 }
 
 impl ExportQuery {
-    /// This query with the selection of its source manifest, and with the columns unless it has its own.
-    pub(super) fn apply_source_manifest(&self) -> anyhow::Result<(Self, Option<Manifest>)> {
-        let manifest = (self.source_manifest_path.as_deref())
-            .map(Manifest::read)
-            .transpose()?;
-        let mut query = self.clone();
-        if let Some(manifest) = &manifest {
-            query.selection = manifest.query.clone();
-            if query.columns.is_empty() && !query.format.is_signed() {
-                query.columns = manifest.columns.clone();
-            }
-        }
-        Ok((query, manifest))
-    }
-
     /// The bytes after the last encoded page.
     pub(super) fn encode_footer(&self, report: &ExportReport) -> Vec<u8> {
         let mut footer = Vec::new();

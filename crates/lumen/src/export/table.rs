@@ -2,20 +2,18 @@
 
 use std::borrow::Cow;
 use std::collections::HashSet;
-use std::io::{BufRead, Write};
+use std::io::BufRead;
 
 use bytes::Bytes;
 use indexmap::IndexMap;
-use lumen_core::{Record, append_to_record_stream};
+pub(super) use lumen_client::export_columns::{METADATA_COLUMNS, OPAQUE_COLUMNS};
+use lumen_core::Record;
 use lumen_query::{ColumnType, Columns, Members, TypeInference};
 use rayon::prelude::*;
 
+use super::ExportFormat;
 use super::encoding::encode_opaque_payload;
-use super::parquet_table::{self, Destination};
-use super::{ExportFormat, csv_table, darwin_core, geojson};
-use crate::client::types::RecordPage;
 use crate::record_file::read_entry;
-pub(super) use lumen_client::export_columns::{METADATA_COLUMNS, OPAQUE_COLUMNS};
 
 /// The index of `record_timestamp`.
 pub(super) const TIMESTAMP_COLUMN_INDEX: usize = 2;
@@ -38,36 +36,11 @@ struct TableColumn {
 
 /// The columns of a format that has rows.
 pub(super) struct ExportTable {
-    format: ExportFormat,
+    pub(super) format: ExportFormat,
     choice: Option<Columns>,
     /// The chosen columns, or else the payload fields in the order of their first occurrence.
     columns: IndexMap<String, TableColumn, foldhash::fast::RandomState>,
     row_count: usize,
-}
-
-/// Encodes one page of a listing as a Parquet file.
-pub(crate) fn encode_parquet_page(
-    page: &RecordPage<&Record>,
-    choice: Option<Columns>,
-    copies_text: bool,
-) -> Vec<u8> {
-    let mut table = ExportTable::new(ExportFormat::Parquet, choice).expect("Parquet is a table");
-    let (mut stream, mut content) = (Vec::new(), Vec::new());
-    for record in &page.records {
-        table.add_record(record);
-        append_to_record_stream(&mut stream, record.bytes());
-    }
-    parquet_table::write_table(
-        &table,
-        &stream[..],
-        &mut content,
-        Destination::ApiPage {
-            copies_text,
-            retractions: &page.retractions,
-        },
-    )
-    .expect("valid records are written to memory");
-    content
 }
 
 /// The names and types of a table's columns.
@@ -133,7 +106,7 @@ impl ExportTable {
         }
         let payload = self.project_payload(record);
         let members = match self.format {
-            ExportFormat::Dwca => geojson::list_properties(&payload),
+            ExportFormat::Dwca => list_properties(&payload),
             _ => Members::from_payload(&payload),
         };
         let members = members.map_or(Vec::new(), |members| members.0);
@@ -160,22 +133,6 @@ impl ExportTable {
             .iter()
             .filter(move |(_, column)| applies && column.inference.get_type().is_none())
             .map(|(name, _)| name.as_str())
-    }
-
-    /// Writes the table of the record stream `records`, all of which were added.
-    pub fn write_rows(
-        &self,
-        records: impl BufRead,
-        output: &mut (impl Write + Send),
-    ) -> anyhow::Result<()> {
-        match self.format {
-            ExportFormat::Parquet => {
-                parquet_table::write_table(self, records, output, Destination::File)
-            }
-            ExportFormat::Dwca => darwin_core::write_archive(self, records, output),
-            ExportFormat::Geojson => geojson::write_collection(self, records, output),
-            _ => csv_table::write_table(self, records, output),
-        }
     }
 
     /// Passes the encoded jobs of `records` to `write_job`, in order. This thread reads and writes
@@ -349,4 +306,18 @@ fn parquet_columns_are_distinct_in_any_case() {
             "{columns:?}"
         );
     }
+}
+
+/// The members of `payload`. In a GeoJSON feature, its properties replace `type` and `properties`.
+pub(super) fn list_properties(payload: &[u8]) -> Option<Members<'_>> {
+    let mut members = Members::from_payload(payload)?;
+    let find_value = |name| Some(members.0.iter().find(|it| it.0 == name)?.1.get());
+    if find_value("type") == Some("\"Feature\"")
+        && let Some(json) = find_value("properties")
+        && let Some(properties) = Members::from_payload(json.as_bytes())
+    {
+        (members.0).retain(|(name, _)| name != "type" && name != "properties");
+        members.0.splice(..0, properties.0);
+    }
+    Some(members)
 }

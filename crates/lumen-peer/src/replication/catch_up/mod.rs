@@ -27,12 +27,11 @@ use tokio::time::{Instant, sleep, sleep_until};
 use self::check::QuorumCheck;
 use self::sources::{SourceBackoff, Sources};
 use self::transfer::FinishedUnit;
+use self::work_units::list_due_ranges;
 use crate::replication::Replication;
 use crate::replication::timing::CatchUpActivity;
 use crate::slice::SliceVersion;
 
-/// How often running rounds are checked for slow and stalled sources.
-const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(25);
 /// With the timeouts of two attempts, it is under the 60 s in which a heal must take effect.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(20);
 /// A change of the neighborhood, the slice or a voter history divides the retry delay by this.
@@ -102,17 +101,6 @@ pub(super) async fn run_catch_up_loop(replication: Arc<Replication>) {
             else => return,
         }
     }
-}
-
-/// The ranges that need an attempt, without `excluded_ranges`.
-fn list_due_ranges(
-    replication: &Replication,
-    excluded_ranges: &[AddressRange],
-) -> Vec<AddressRange> {
-    subtract_ranges(
-        replication.slice.list_catch_up_ranges(),
-        excluded_ranges.iter().copied(),
-    )
 }
 
 impl CatchUp {

@@ -1,11 +1,18 @@
 //! The division of address ranges into work units.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
+use futures::{FutureExt, StreamExt};
+use lumen_core::ranges::subtract_ranges;
 use lumen_core::{Address, AddressRange};
+
+use crate::replication::Replication;
 
 /// A slice starts as half to all of this many aligned units, plus one if it is unaligned.
 const INITIAL_UNIT_COUNT: u64 = 16;
+/// How often running rounds are checked for slow and stalled sources.
+pub(super) const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(25);
 
 /// The boundaries between work units: an aligned grid, refined where a unit was split.
 #[derive(Default)]
@@ -49,6 +56,17 @@ impl UnitBoundaries {
             .filter(|range| range.contains(unit.start()))
             .count() as u32
     }
+}
+
+/// The ranges that need an attempt, without `excluded_ranges`.
+pub(super) fn list_due_ranges(
+    replication: &Replication,
+    excluded_ranges: &[AddressRange],
+) -> Vec<AddressRange> {
+    subtract_ranges(
+        replication.slice.list_catch_up_ranges(),
+        excluded_ranges.iter().copied(),
+    )
 }
 
 #[cfg(test)]

@@ -4,75 +4,42 @@
 //! selects among offered IDs. The receiver never waits for the sender, only for local work that
 //! does not depend on the network, so two sides that both send cannot deadlock.
 
+mod exchange;
 mod offer_window;
-mod offers;
+pub(super) mod offers;
 mod receiver;
+mod reservation;
 mod send_queue;
 mod sender;
 mod unconfirmed;
-mod verification;
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join3;
 use lumen_core::{AddressRange, IdPrefix, Timestamp};
-use lumen_net::Stream;
 use lumen_sync::{IndexEntry, Round, RoundInput, RoundStep};
 use parking_lot::Mutex;
 use rand::RngExt;
-use tokio::sync::{Mutex as AsyncMutex, Notify, Semaphore, mpsc};
+use tokio::sync::{Mutex as AsyncMutex, Notify};
 use tokio::time::sleep;
 
 pub(super) use self::offers::answer_probe;
-pub(super) use self::send_queue::create_offer;
-use self::send_queue::{MAX_UNANSWERED_OFFERS, SendQueue};
+use self::send_queue::SendQueue;
+pub(super) use self::send_queue::{Entries, create_offer};
 use self::unconfirmed::UnconfirmedAddresses;
 use super::SyncError;
 use super::frame::{
     BallotRequest, MIN_PROGRESS_BYTES, Offer, Purpose, SessionRequest, SessionSummary,
 };
 use super::monitor::RoundMonitor;
+use super::resources::{MAX_INGEST_BYTES, SharedResources};
 use crate::ingest::{IngestSource, verify_records};
 use crate::replication::Replication;
 
-/// The uncompressed size of the batches that all rounds together verify and append at once.
-const MAX_INGEST_BYTES: usize = 8 << 20;
-/// Jobs run in order of submission, so these two limits bound how many jobs of rounds can be ahead
-/// of a write or a read.
-const MAX_ENCODE_JOBS: usize = 4;
-const MAX_DISCOVERY_JOBS: usize = 4;
 /// Longer than the usual gossip round, and under half of a background round's stall timeout.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(4);
-
-/// Records to offer.
-pub(super) type Entries<'a> = dyn Iterator<Item = IndexEntry> + Send + 'a;
-
-/// What the sessions of one peer share.
-pub(super) struct SharedResources {
-    ingest_bytes: Arc<Semaphore>,
-    encode_jobs: Semaphore,
-    discovery_jobs: Semaphore,
-    claims: offers::Claims,
-    verification_queue: verification::VerificationQueue,
-    reserved_bytes: Arc<AtomicU64>,
-}
-
-impl Default for SharedResources {
-    fn default() -> Self {
-        Self {
-            ingest_bytes: Arc::new(Semaphore::new(MAX_INGEST_BYTES)),
-            encode_jobs: Semaphore::new(MAX_ENCODE_JOBS),
-            discovery_jobs: Semaphore::new(MAX_DISCOVERY_JOBS),
-            claims: offers::Claims::default(),
-            verification_queue: Default::default(),
-            reserved_bytes: Arc::default(),
-        }
-    }
-}
 
 /// Whether the store may lack the room for the batches that a round without offers has in flight.
 pub(super) fn is_low_on_space(replication: &Replication) -> bool {
@@ -145,7 +112,7 @@ pub(super) struct Session {
     send_queue_changed: Notify,
     /// Signals that this side's `EndOfRecords` is sent, so all of its offers are answered.
     records_ended: Notify,
-    reservation: Mutex<offers::SessionReservation>,
+    reservation: Mutex<reservation::SessionReservation>,
     /// The first failure among the batches, which are ingested by separate tasks.
     ingest_error: Mutex<Option<SyncError>>,
     /// For [`SessionSummary::retractions`].
@@ -202,42 +169,12 @@ impl Session {
             monitor: monitor.clone(),
             send_queue_changed: Notify::new(),
             records_ended: Notify::new(),
-            reservation: offers::SessionReservation::new(
+            reservation: reservation::SessionReservation::new(
                 replication.resources.reserved_bytes.clone(),
             )
             .into(),
             ingest_error: Mutex::default(),
             retractions: Mutex::default(),
-        })
-    }
-
-    /// Exchanges frames until both sides have sent their records and their summaries. `entries` are
-    /// offered in addition to what reconciliation finds. `start_summary` runs once the received
-    /// records are durable, and provides the fields that only a responder sets.
-    pub async fn exchange_frames(
-        self: &Arc<Self>,
-        stream: &mut Stream,
-        entries: &mut Entries<'_>,
-        start_summary: impl FnOnce() -> SessionSummary,
-    ) -> Result<SessionEnd, SyncError> {
-        let (offer_sender, offer_receiver) = mpsc::channel(MAX_UNANSWERED_OFFERS);
-        let exchange = try_join3(
-            self.create_summary(offer_receiver, start_summary),
-            receiver::receive_frames(self, &mut stream.receiver, offer_sender),
-            sender::send_frames(self, &mut stream.sender, entries),
-        );
-        let (own, (remote_summary, round_trips), ()) = tokio::select! {
-            biased;
-            result = exchange => result?,
-            never = self.report_progress() => match never {},
-        };
-        if !remote_summary.retractions.is_empty() {
-            Box::pin(self.ingest_retractions(remote_summary.retractions.clone())).await?;
-        }
-        Ok(SessionEnd {
-            own,
-            remote_summary,
-            round_trips,
         })
     }
 
@@ -267,41 +204,6 @@ impl Session {
                 self.update_send_queue(SendQueue::add_progress);
             }
         }
-    }
-
-    /// Queues the summary once the remote side's records have ended and all of them are durable.
-    async fn create_summary(
-        &self,
-        offers: mpsc::Receiver<Offer>,
-        start_summary: impl FnOnce() -> SessionSummary,
-    ) -> Result<OwnResult, SyncError> {
-        let decline_cause = tokio::select! {
-            biased;
-            decline_cause = offers::answer_offers(self, offers) => decline_cause,
-            () = self.wait_for_one_sided_end() => None,
-        };
-        self.check_ingest()?;
-        if self.send_queue.lock().uses_offers() || self.unconfirmed.is_some() {
-            self.records_ended.notified().await;
-        }
-        let declined_entries = self.send_queue.lock().take_declined_entries();
-        let declined_ids = Vec::from_iter(declined_entries.iter().map(|entry| entry.id));
-        if self.round.is_some() && !declined_ids.is_empty() {
-            (self.withhold_records(declined_entries, Withheld::All)).await?;
-        }
-        let summary = SessionSummary {
-            digest: self.with_round(Round::compute_final_digest).await.ok(),
-            unconfirmed_ranges: (self.unconfirmed.as_ref())
-                .map_or_else(Vec::new, |it| it.lock().list_ranges()),
-            retractions: std::mem::take(&mut self.retractions.lock()),
-            ..start_summary()
-        };
-        self.update_send_queue(|queue| queue.add_summary(summary.clone()));
-        Ok(OwnResult {
-            summary,
-            decline_cause,
-            declined_ids,
-        })
     }
 
     /// Returns once this side has sent its records, if it is the source of a catch-up. Its

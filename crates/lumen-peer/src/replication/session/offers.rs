@@ -2,45 +2,25 @@
 //! about to deliver.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use lumen_core::{AddressRange, IdPrefix};
 use lumen_store::{REPLICA_OVERHEAD_BYTES, StoreError};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Session;
 use super::send_queue::MAX_UNANSWERED_OFFERS;
 use crate::arrivals::MAX_ARRIVAL_AGE;
 use crate::replication::frame::{Bitmap, Offer, OfferSelection, Purpose};
+use crate::replication::resources::Claims;
 use crate::replication::{Replication, SyncError};
 
 /// Past this number, records are requested without a claim and can arrive twice.
 const MAX_CLAIM_COUNT: usize = 1 << 16;
 /// Half of the time for which the sender of a probe waits.
 const PROBE_VERIFICATION_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// The records that some session has requested, each with that session's number.
-#[derive(Default)]
-pub(super) struct Claims {
-    owners: watch::Sender<BTreeMap<IdPrefix, u64>>,
-    next_owner: AtomicU64,
-}
-
-impl Claims {
-    /// Releases the claims of records whose ingest has ended.
-    pub fn release_ids(&self, ids: &[IdPrefix]) {
-        self.owners.send_if_modified(|owners| {
-            let claim_count = owners.len();
-            for id in ids {
-                owners.remove(id);
-            }
-            owners.len() != claim_count
-        });
-    }
-}
 
 /// Releases one session's claims when dropped.
 struct ClaimOwner<'a> {
@@ -82,39 +62,6 @@ impl Drop for ClaimOwner<'_> {
         self.claims
             .owners
             .send_modify(|owners| owners.retain(|_, owner| *owner != self.number));
-    }
-}
-
-/// The room that the records of one session have reserved between their selection and their ingest.
-pub(super) struct SessionReservation {
-    /// The sum over all sessions.
-    total_bytes: Arc<AtomicU64>,
-    own_bytes: u64,
-}
-
-impl SessionReservation {
-    pub fn new(total_bytes: Arc<AtomicU64>) -> Self {
-        Self {
-            total_bytes,
-            own_bytes: 0,
-        }
-    }
-
-    fn add_bytes(&mut self, byte_count: u64) {
-        self.own_bytes += byte_count;
-        self.total_bytes.fetch_add(byte_count, Ordering::Relaxed);
-    }
-
-    pub fn release_bytes(&mut self, max_byte_count: u64) {
-        let byte_count = self.own_bytes.min(max_byte_count);
-        self.own_bytes -= byte_count;
-        self.total_bytes.fetch_sub(byte_count, Ordering::Relaxed);
-    }
-}
-
-impl Drop for SessionReservation {
-    fn drop(&mut self) {
-        self.release_bytes(u64::MAX);
     }
 }
 

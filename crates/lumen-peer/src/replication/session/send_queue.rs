@@ -5,7 +5,6 @@ use std::collections::VecDeque;
 use lumen_store::Store;
 use lumen_sync::{IndexEntry, RoundStep};
 
-use super::Entries;
 use super::offer_window::OfferWindow;
 use crate::replication::SyncError;
 use crate::replication::frame::{
@@ -211,3 +210,6 @@ impl SendQueue {
         self.has_ended_records && self.has_summary && self.control_frames.is_empty()
     }
 }
+
+/// Records to offer.
+pub(in crate::replication) type Entries<'a> = dyn Iterator<Item = IndexEntry> + Send + 'a;

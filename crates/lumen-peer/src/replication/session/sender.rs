@@ -7,7 +7,8 @@ use futures::future::OptionFuture;
 use lumen_net::{BatchEncoder, FrameSender};
 use lumen_sync::IndexEntry;
 
-use super::{Entries, Session, Withheld};
+use super::send_queue::Entries;
+use super::{Session, Withheld};
 use crate::replication::SyncError;
 use crate::replication::frame::{CompressedBatch, SyncFrame};
 

@@ -15,7 +15,7 @@ use lumen_peer::{NetworkChoice, PeerStatus};
 use tokio::time::{Instant, sleep};
 
 use self::manifest::ClusterManifest;
-use super::{Context, Outcome, run_until_interrupted};
+use super::context::{Context, Outcome, run_until_interrupted};
 use crate::client::Client;
 use crate::cluster::{ClusterSpec, LocalCluster, PeerProcess, PeerSpec, signal_peers, start_peers};
 use crate::data_directory::{has_network, read_pid};

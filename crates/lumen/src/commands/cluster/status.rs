@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use crate::client::Client;
 use crate::cluster::ClusterSpec;
-use crate::commands::Context;
+use crate::commands::context::Context;
 use crate::commands::format::{format_peer_state, format_range, format_table};
 use crate::data_directory::read_pid;
 

@@ -6,24 +6,21 @@ mod writer;
 
 use std::time::{Duration, Instant};
 
-use indicatif::{HumanCount, ProgressBar, ProgressStyle};
-use lumen_core::{RING_LENGTH, Timestamp};
-use lumen_peer::{Clock, NetworkChoice, PeerStatus};
+use indicatif::HumanCount;
+use lumen_core::RING_LENGTH;
+use lumen_peer::{NetworkChoice, PeerStatus};
 use tokio_util::sync::CancellationToken;
 
 use self::report::DemoReport;
-use self::writer::{DemoWriter, SavedRecord};
+use self::writer::{DemoWriter, SavedRecord, TIMEOUT, get_current_time};
+use super::context::{Context, Outcome, run_until_interrupted};
 use super::format::format_ring_share;
-use super::{Context, Outcome, run_until_interrupted};
 use crate::cluster::{ClusterSpec, LocalCluster, PeerProcess};
-use crate::runtime::SystemClock;
 use crate::workload::{ARCHIVE_DURATION, WEEK};
 
 /// The first peers take the writes. The next `CHURN_PEER_COUNT` fail during the catch-up.
 const WRITING_PEER_COUNT: usize = 4;
 const CHURN_PEER_COUNT: usize = 2;
-/// The promised convergence time. Every wait of the demo fails after it.
-const TIMEOUT: Duration = Duration::from_mins(10);
 
 #[derive(clap::Args)]
 pub(super) struct DemoArguments {
@@ -160,16 +157,6 @@ async fn restart_under_churn(
         Ok((peer, status, end - start))
     };
     Ok(tokio::try_join!(churn, catch_up)?.1)
-}
-
-fn get_current_time() -> Timestamp {
-    SystemClock::default().get_time()
-}
-
-/// Creates a bar on stderr that counts records and disappears when dropped.
-fn create_progress_bar(record_count: usize) -> ProgressBar {
-    let style = ProgressStyle::with_template("      {bar:40} {human_pos}/{human_len} records");
-    ProgressBar::new(record_count as u64).with_style(style.expect("the template is valid"))
 }
 
 #[cfg(test)]

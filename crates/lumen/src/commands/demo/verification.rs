@@ -8,8 +8,7 @@ use futures::{StreamExt, TryStreamExt};
 use lumen_core::{Chunk, ChunkState, RecordId};
 use lumen_peer::PeerStatus;
 
-use super::writer::{SavedRecord, filter_by_slice};
-use super::{TIMEOUT, create_progress_bar};
+use super::writer::{SavedRecord, TIMEOUT, create_progress_bar, filter_by_slice};
 use crate::cluster::{PeerProcess, poll_until};
 
 const MAX_CONCURRENT_READS: usize = 16;

@@ -6,19 +6,23 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use futures::{StreamExt, TryStreamExt};
+use indicatif::{ProgressBar, ProgressStyle};
 use lumen_core::{AddressRange, RecordId, Timestamp};
+use lumen_peer::Clock;
 use tokio::time::MissedTickBehavior;
 use tokio_util::sync::CancellationToken;
 
-use super::{TIMEOUT, create_progress_bar, get_current_time};
 use crate::api::WriteStatus;
 use crate::client::{Client, retry_while_overloaded};
+use crate::runtime::SystemClock;
 use crate::workload::Workload;
 
 const BULK_BATCH_RECORDS: usize = 4000;
 /// Up to 1,000 records per second continue during the catch-up.
 const LIVE_BATCH_RECORDS: usize = 20;
 const LIVE_BATCH_INTERVAL: Duration = Duration::from_millis(20);
+/// The promised convergence time. Every wait of the demo fails after it.
+pub(super) const TIMEOUT: Duration = Duration::from_mins(10);
 
 /// A record that the network reported as saved.
 pub(super) struct SavedRecord {
@@ -123,4 +127,14 @@ impl DemoWriter {
         });
         Ok(saved.collect())
     }
+}
+
+pub(super) fn get_current_time() -> Timestamp {
+    SystemClock::default().get_time()
+}
+
+/// Creates a bar on stderr that counts records and disappears when dropped.
+pub(super) fn create_progress_bar(record_count: usize) -> ProgressBar {
+    let style = ProgressStyle::with_template("      {bar:40} {human_pos}/{human_len} records");
+    ProgressBar::new(record_count as u64).with_style(style.expect("the template is valid"))
 }

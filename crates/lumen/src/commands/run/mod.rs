@@ -20,11 +20,11 @@ use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Context, Outcome};
-use crate::data_directory::{ApiTokens, Marker};
+use super::context::{Context, Outcome};
+use crate::api;
+use crate::data_directory::{self, ApiTokens, Marker};
 use crate::platform::listen_for_termination;
 use crate::runtime::{SystemClock, ThreadPoolExecutor};
-use crate::{api, data_directory};
 
 /// An unfinished shutdown loses nothing, so a stalled disk does not delay the exit beyond this
 /// time after the handover of the votes.

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use super::{FinishedUnit, Transfer, clip_unit, filter_candidates, has_half_of_unit};
 use crate::replication::catch_up::forecast::{Forecast, Work};
 use crate::replication::catch_up::sources::{CatchUpSource, SourceConnection};
-use crate::replication::responder::MAX_SERVED_ROUNDS_PER_PEER;
+use crate::replication::running_rounds::MAX_SERVED_ROUNDS_PER_PEER;
 
 const MAX_ROUND_COUNT: u64 = 32;
 /// A download limit is shared by no more rounds than can each get this much.

@@ -11,6 +11,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{AbortHandle, Abortable, Aborted};
 use futures::stream::FuturesUnordered;
+use lumen_core::ranges::{get_incomplete_ranges, iter_complete_ranges, subtract_ranges};
 use lumen_core::{AddressRange, ChunkState, IdPrefix, PeerId};
 use lumen_net::Task;
 use lumen_store::StoreError;
@@ -18,16 +19,13 @@ use tokio::time::{Instant, sleep};
 
 use super::forecast::DifferenceSample;
 use super::sources::{CatchUpSource, Demand, Sources};
-use super::work_units::UnitBoundaries;
-use super::{PROGRESS_CHECK_INTERVAL, list_due_ranges};
+use super::work_units::{PROGRESS_CHECK_INTERVAL, UnitBoundaries, list_due_ranges};
 use crate::membership::PeerRecord;
-use crate::replication::Replication;
 use crate::replication::frame::Purpose;
 use crate::replication::initiator::Initiator;
 use crate::replication::monitor::RoundMonitor;
 use crate::replication::statistics::estimate_remaining_records;
-use crate::replication::{RoundOutcome, SyncError};
-use lumen_core::ranges::{get_incomplete_ranges, iter_complete_ranges, subtract_ranges};
+use crate::replication::{Replication, RoundOutcome, SyncError};
 
 /// At one uplink's rate. A shorter transfer would end before further sources deliver much.
 const MIN_LARGE_TRANSFER_TIME: Duration = Duration::from_secs(5);

@@ -10,10 +10,10 @@ use lumen_core::PeerId;
 use tokio::time::Instant;
 
 use super::{RunningUnit, Transfer, filter_candidates, has_half_of_unit};
-use crate::replication::catch_up::PROGRESS_CHECK_INTERVAL;
 use crate::replication::catch_up::sources::{
     CatchUpSource, SourceConnection, get_median_round_trip_time,
 };
+use crate::replication::catch_up::work_units::PROGRESS_CHECK_INTERVAL;
 use crate::replication::monitor::RoundProgress;
 
 /// This many sources fill a downlink even if some share an uplink, so a slow unit is split only

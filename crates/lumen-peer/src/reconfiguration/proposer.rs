@@ -1,0 +1,90 @@
+//! The loop that plans changes of voters and proposes them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::planning::Planner;
+use super::{PLANNING_INTERVAL, Reconfiguration, upgrade, voter_checks};
+use crate::holder_selection::get_saturation_margin;
+use crate::replication::Replication;
+use crate::services::Services;
+use crate::slice::{ROOM_SHORTAGE_DURATION, SliceManager};
+
+/// The delay after a failed change doubles between these limits.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
+/// The longest time without a plan.
+const MAX_IDLE_DURATION: Duration = Duration::from_secs(60);
+
+impl Reconfiguration {
+    pub fn start(
+        services: Arc<Services>,
+        slice: Arc<SliceManager>,
+        replication: Arc<Replication>,
+    ) -> Arc<Self> {
+        let reconfiguration = Arc::new(Self {
+            planner: Mutex::new(Planner::new(&services.environment)),
+            reachability_changed: Notify::new(),
+            plan_finished: Notify::new(),
+            services,
+            slice,
+            replication,
+            recovery_steps: Mutex::default(),
+            unfinished_recoveries: Mutex::default(),
+        });
+        let executor = reconfiguration.services.executor();
+        executor.spawn_detached(run_proposer_loop(reconfiguration.clone()));
+        executor.spawn_detached(upgrade::run_upgrade_loop(reconfiguration.clone()));
+        executor.spawn_detached(voter_checks::run_check_loop(reconfiguration.clone()));
+        reconfiguration
+    }
+}
+
+async fn run_proposer_loop(reconfiguration: Arc<Reconfiguration>) {
+    let Reconfiguration {
+        services, slice, ..
+    } = &*reconfiguration;
+    let mut ledger_changes = services.voting.watch_changes();
+    let mut neighborhood_changes = services.membership.watch_neighborhood();
+    let mut slice_changes = slice.watch_slice();
+    let mut failure_count = 0;
+    loop {
+        let margin = get_saturation_margin(services);
+        // Until the founder has other voters, no write is saved and its failure ends the quorum.
+        let is_founding = services.voting.read_state(|state| {
+            (state.ledger().histories().iter()).any(|(_, history)| history.is_founding())
+        });
+        sleep(PLANNING_INTERVAL / if is_founding { 16 } else { 1 } + margin).await;
+        ledger_changes.mark_unchanged();
+        neighborhood_changes.mark_unchanged();
+        slice_changes.mark_unchanged();
+        let plan = services.voting.get_view().map(|view| {
+            let lacks_room = slice.has_room_shortage(ROOM_SHORTAGE_DURATION);
+            let (ledger, slice) = (services.voting.get_ledger(), slice.get_slice());
+            (reconfiguration.planner.lock())
+                .plan_changes(&view, &ledger, &slice, margin, lacks_room)
+        });
+        let plan = plan.unwrap_or_default();
+        reconfiguration.plan_finished.notify_one();
+        if plan.changes.is_empty() {
+            let replan_at = plan.replan_at.unwrap_or(Instant::now() + MAX_IDLE_DURATION);
+            tokio::select! {
+                biased;
+                _ = ledger_changes.changed() => {}
+                _ = neighborhood_changes.changed() => {}
+                _ = slice_changes.changed() => {}
+                () = reconfiguration.reachability_changed.notified() => {}
+                () = sleep_until(replan_at) => {}
+            }
+        } else if Box::pin(reconfiguration.change_voters(&plan.changes, failure_count)).await {
+            failure_count = 0;
+        } else {
+            sleep(MAX_RETRY_DELAY.min(MIN_RETRY_DELAY * (1 << failure_count.min(8)))).await;
+            failure_count = failure_count.wrapping_add(1);
+        }
+    }
+}

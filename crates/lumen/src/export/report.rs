@@ -1,0 +1,36 @@
+//! The result of an export.
+
+use std::collections::BTreeMap;
+
+use lumen_core::{AddressRange, RecordId};
+use serde::{Deserialize, Serialize};
+
+use crate::client::types::DecodedRetraction;
+
+/// The result of an export.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ExportReport {
+    /// The number of records in the output.
+    pub record_count: u64,
+    /// The ranges in which records may be missing.
+    pub uncovered_ranges: Vec<AddressRange>,
+    /// For each filtered field, the number of records in the scope that have no usable value.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub missing_counts: BTreeMap<String, u64>,
+    /// The number of retractions in a backup.
+    #[serde(skip)]
+    pub retraction_count: u64,
+    /// The number of records of earlier exports with the cursor, or of the source manifest, that were
+    /// withdrawn since.
+    #[serde(default)]
+    pub withdrawn_count: u64,
+    /// The retractions of the records of the source manifest.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub retractions: Vec<DecodedRetraction>,
+    /// The records of the source manifest that do not exist in this network.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub absent_ids: Vec<RecordId>,
+    /// The records of the source manifest for which too few holders answered.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unavailable_ids: Vec<RecordId>,
+}
