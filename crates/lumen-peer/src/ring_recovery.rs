@@ -22,6 +22,8 @@ use crate::voting::protocol::RecoveryStep;
 
 const MAX_CONCURRENT_RECOVERY_COUNT: usize = 16;
 const MAX_CONCURRENT_REDELIVERY_COUNT: usize = 128;
+/// This many adjacent peers are in the view of the middle one.
+const REDELIVERY_GROUP_SIZE: usize = 24;
 /// A request fails at once if its receiver has just died. The retries outlast its time in the view.
 const MAX_RETRY_COUNT: usize = 3;
 /// How often the steps of a range are run while its holders change or lose records.
@@ -159,7 +161,9 @@ impl RingRecovery {
             ranges_without_quorum: self.inspect_ring(&self.progress).await,
             ..RecoveryReport::default()
         };
-        if report.ranges_without_quorum.is_empty() {
+        let range_count = report.ranges_without_quorum.len();
+        tracing::info!(range_count, "found the ranges without a quorum");
+        if range_count == 0 {
             return Ok(report);
         }
         let suspicion = self.check_neighbors().await;
@@ -250,13 +254,25 @@ impl RingRecovery {
         Err(RecoveryError::RingUnreachable)
     }
 
-    /// Has every online peer of the ring deliver its records in `ranges` to their holders.
+    /// Has every online peer of the ring deliver its records in `ranges` to their holders. This peer asks
+    /// one peer per group, and then each member of the groups that did not succeed.
     async fn request_redeliveries(&self, ranges: &[AddressRange]) -> Result<(), RecoveryError> {
         if ranges.is_empty() {
             return Ok(());
         }
         let peers = self.list_online_peers().await?;
-        let results = stream::iter(peers)
+        let request_group = |group: Vec<Arc<PeerRecord>>| async move {
+            let request = (self.reconfiguration).request_group_redelivery(&group, ranges);
+            if request.await { Vec::new() } else { group }
+        };
+        let groups = Vec::from_iter(peers.chunks(REDELIVERY_GROUP_SIZE).map(<[_]>::to_vec));
+        let remaining_peers = (stream::iter(groups).map(request_group))
+            .buffer_unordered(MAX_CONCURRENT_REDELIVERY_COUNT)
+            .concat()
+            .await;
+        let (peer_count, remaining_count) = (peers.len(), remaining_peers.len());
+        tracing::info!(peer_count, remaining_count, "asked the peers to redeliver");
+        let results = stream::iter(remaining_peers)
             .map(|peer| async move { self.reconfiguration.request_redelivery(&peer, ranges).await })
             .buffer_unordered(MAX_CONCURRENT_REDELIVERY_COUNT);
         let results: Vec<_> = results.collect().await;

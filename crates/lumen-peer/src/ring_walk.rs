@@ -8,8 +8,10 @@ use lumen_core::{Address, AddressRange, RING_LENGTH};
 use crate::membership::{Freshness, PeerRecord};
 use crate::services::Services;
 
-/// The number of equal segments of the ring that are walked concurrently.
-const SEGMENT_COUNT: u64 = 32;
+/// The bounds of the number of equal segments of the ring that are walked concurrently. Between them,
+/// a segment is about as long as the own known range.
+const MIN_SEGMENT_COUNT: u64 = 32;
+const MAX_SEGMENT_COUNT: u64 = 128;
 /// The fewest addresses that a walk skips after a failed look-up, which bounds its duration.
 const MIN_SKIPPED_LENGTH: u64 = RING_LENGTH / 1024;
 
@@ -20,7 +22,11 @@ pub(crate) async fn walk_ring<T, Visit: Future<Output = Vec<T>>>(
     visit: impl Fn(AddressRange, Vec<Arc<PeerRecord>>) -> Visit,
 ) -> Vec<T> {
     services.wait_for_first_neighborhood().await;
-    let (length, visit) = (RING_LENGTH / SEGMENT_COUNT, &visit);
+    let known_length = services.membership.get_neighborhood().known_range.length();
+    let segment_count = (RING_LENGTH.checked_div(known_length).unwrap_or(0))
+        .next_power_of_two()
+        .clamp(MIN_SEGMENT_COUNT, MAX_SEGMENT_COUNT);
+    let (length, visit) = (RING_LENGTH / segment_count, &visit);
     let walk_segment = |index: u64| async move {
         let mut address = (index * length) as Address;
         let (segment_end, mut results) = (address + (length - 1) as Address, Vec::new());
@@ -37,7 +43,7 @@ pub(crate) async fn walk_ring<T, Visit: Future<Output = Vec<T>>>(
             address = step_end + 1;
         }
     };
-    let segments = join_all((0..SEGMENT_COUNT).map(walk_segment)).await;
+    let segments = join_all((0..segment_count).map(walk_segment)).await;
     segments.into_iter().flatten().collect()
 }
 

@@ -236,18 +236,19 @@ impl<'a> ObservedPeer<'a> {
             response = timeout(RECOVERY_TIMEOUT, client.recover_ring(&parameters)) => response,
             Err(error) = self.observe_until(Timestamp::MAX) => return Err(error),
         };
-        let report = response
-            .with_context(|| format!("recover has not finished after {RECOVERY_TIMEOUT:?}"))?
-            .context("recover failed")?;
-        let (seconds, slot_index) = (started_at.0 / 1_000_000, self.slot_index);
-        eprintln!("{seconds}: peer {slot_index}: {report:?}");
-        if report.ranges_without_quorum.is_empty() {
-            return Ok(());
-        }
+        let (seconds, slot_index) = (get_true_time().0 / 1_000_000, self.slot_index);
+        eprintln!("{seconds}: peer {slot_index}: recover from {started_at:?}: {response:?}");
+        // A failure is a violation. As an error, it would end this machine and spoil the run.
+        let error = match response {
+            Ok(Ok(report)) if report.ranges_without_quorum.is_empty() => return Ok(()),
+            Ok(Ok(report)) => report.failures.first().map(|it| format!("{it:?}")),
+            Ok(Err(error)) => Some(error.to_string()),
+            Err(_) => Some(format!("it has not finished after {RECOVERY_TIMEOUT:?}")),
+        };
         self.record_observation(|peer_id| Observation::Recovered {
             peer_id,
             started_at,
-            error: report.failures.first().map(|it| format!("{it:?}")),
+            error,
         })
     }
 

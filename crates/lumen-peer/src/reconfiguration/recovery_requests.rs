@@ -5,7 +5,7 @@ use std::mem::discriminant;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use lumen_core::ranges::{split_at_boundaries, subtract_ranges};
 use lumen_core::{AddressRange, PeerId};
 use lumen_quorum::{Rule, Tally};
@@ -78,6 +78,41 @@ impl Reconfiguration {
         join_all(requests).await.into_iter().collect()
     }
 
+    /// Has the middle one of `peers`, which are adjacent, ask all of them to deliver their records in
+    /// `ranges`. Returns whether all have done so.
+    pub async fn request_group_redelivery(
+        self: &Arc<Self>,
+        peers: &[Arc<PeerRecord>],
+        ranges: &[AddressRange],
+    ) -> bool {
+        let step = RecoveryStep::ForwardRedelivery {
+            request_id: self.services.environment.with_rng(|rng| rng.random()),
+            peer_ids: peers.iter().map(|peer| peer.peer_id()).collect(),
+            ranges: ranges.to_vec(),
+        };
+        let delegate = &peers[peers.len() / 2];
+        self.request_step(delegate, step).await.is_ok()
+    }
+
+    /// Boxed, because it runs as a step and requests steps.
+    fn forward_redelivery<'a>(
+        self: &'a Arc<Self>,
+        peer_ids: &'a [PeerId],
+        ranges: &'a [AddressRange],
+    ) -> BoxFuture<'a, Result<(), RecoveryError>> {
+        let membership = &self.services.membership;
+        let requests = peer_ids.iter().map(move |peer_id| async move {
+            let own_record = Some(membership.get_own_record());
+            let peer = match own_record.filter(|it| it.peer_id() == *peer_id) {
+                None => membership.find_peer(*peer_id).await,
+                own_record => own_record,
+            };
+            let peer = peer.ok_or(RecoveryError::RingUnreachable)?;
+            (self.request_step(&peer, RecoveryStep::Redeliver(ranges.to_vec()))).await
+        });
+        Box::pin(async move { join_all(requests).await.into_iter().collect() })
+    }
+
     /// Has `peer` deliver its records in `ranges`. One that membership drops meanwhile is offline.
     pub async fn request_redelivery(
         self: &Arc<Self>,
@@ -91,7 +126,7 @@ impl Reconfiguration {
                 result => return result,
             }
             sleep(MAX_RESPONSE_DELAY).await;
-            if membership.find_peer(peer.peer_id()).await.is_none() {
+            if let Ok(None) = membership.try_find_peer(peer.peer_id()).await {
                 return Ok(());
             } else if started_at.elapsed() > RETRY_DURATION {
                 return Err(RecoveryError::DeliveryFailed(peer.machine_id.clone()));
@@ -146,7 +181,10 @@ impl Reconfiguration {
     }
 
     /// A step has no timeout, because it can transfer a whole slice.
-    async fn run_step_until_stall(&self, step: &RecoveryStep) -> Result<(), RecoveryError> {
+    async fn run_step_until_stall(
+        self: &Arc<Self>,
+        step: &RecoveryStep,
+    ) -> Result<(), RecoveryError> {
         let running = async { Ok::<_, StoreError>(self.run_step(step).await) };
         let result = (self.replication.ingest.disk)
             .limit_stall(RETRY_DURATION, running)
@@ -155,7 +193,7 @@ impl Reconfiguration {
         result.map_err(|_| RecoveryError::HolderFailed(machine_id.clone()))?
     }
 
-    async fn run_step(&self, step: &RecoveryStep) -> Result<(), RecoveryError> {
+    async fn run_step(self: &Arc<Self>, step: &RecoveryStep) -> Result<(), RecoveryError> {
         self.retry_step(step).await?;
         let RecoveryStep::Restart(range) = step else {
             return Ok(());
@@ -191,7 +229,7 @@ impl Reconfiguration {
         join_all(holders.iter().flatten().map(wait_for_holder)).await;
     }
 
-    async fn retry_step(&self, step: &RecoveryStep) -> Result<(), RecoveryError> {
+    async fn retry_step(self: &Arc<Self>, step: &RecoveryStep) -> Result<(), RecoveryError> {
         let deadline = Instant::now() + MAX_STEP_DURATION;
         let (mut latest_cause, mut changed_at) = (None, Instant::now());
         while let Err(error) = self.try_step(step).await {
@@ -201,7 +239,9 @@ impl Reconfiguration {
             if latest_cause.replace(cause).is_some_and(|it| it != cause) {
                 changed_at = Instant::now();
             }
-            if error == RecoveryError::HoldersChanged
+            // The sender of a forwarded step knows better which peers are worth a retry.
+            if matches!(step, RecoveryStep::ForwardRedelivery { .. })
+                || error == RecoveryError::HoldersChanged
                 || Instant::now() > deadline.min(changed_at + RETRY_DURATION)
             {
                 return Err(error);
@@ -212,10 +252,13 @@ impl Reconfiguration {
         Ok(())
     }
 
-    async fn try_step(&self, step: &RecoveryStep) -> Result<(), RecoveryError> {
+    async fn try_step(self: &Arc<Self>, step: &RecoveryStep) -> Result<(), RecoveryError> {
         match step {
             RecoveryStep::Hold(range) => Box::pin(self.hold_range(*range)).await,
             RecoveryStep::Redeliver(ranges) => Box::pin(self.redeliver_records(ranges)).await,
+            RecoveryStep::ForwardRedelivery {
+                peer_ids, ranges, ..
+            } => self.forward_redelivery(peer_ids, ranges).await,
             RecoveryStep::Restart(range) => {
                 Box::pin(self.try_recovery(*range, RecoveryScope::Redelivered)).await
             }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lumen_core::AddressRange;
+use lumen_core::{AddressRange, PeerId};
 use lumen_net::{NetError, Service};
 use lumen_quorum::{Epoch, HistoryMap, KnownHistories, ProbeReply};
 use serde::de::DeserializeOwned;
@@ -50,6 +50,13 @@ pub enum RecoveryStep {
     Hold(AddressRange),
     /// Deliver the records in these ranges to their holders.
     Redeliver(Vec<AddressRange>),
+    /// Ask these neighbors once for [`Self::Redeliver`]. Succeeds only if all of them do.
+    ForwardRedelivery {
+        /// Random, so that no later pass gets the result of this one.
+        request_id: u64,
+        peer_ids: Vec<PeerId>,
+        ranges: Vec<AddressRange>,
+    },
     /// Give new voters to the parts of the range that have no quorum.
     Restart(AddressRange),
 }
