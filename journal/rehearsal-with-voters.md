@@ -128,3 +128,9 @@ The build of the 12,000 peers had only half of the fix, and one peer joined with
 **The first run with full stores is partly unexplained.** It had 10 peers with 1.15 million records each on disks of 8 GB, and I had not allowed for uneven slices: about a fifth of the disks filled up. It had 219 violations of availability, convergence and round cost, and no wrong answer.
 From its restart on, peers on all machines took 3.5% of a core, 25 kB/s and much disk time, also without load. My guess was handoffs after slices shrank. The second run, with 8 peers per machine and a later build, took 0.3% and 0.8 kB/s,
 so there was nothing to profile, and the guess stands unchecked.
+
+## The questions before the full run
+
+1. Does `lumen recover` end in time among thousands of peers, and does the run then end without a violation? One machine answers that with empty stores. It cannot restart 4,000 peers at once with a core per 40.
+2. Do the scripts, the hubs, the archive and the complete fix of the tickets work together with `--recover` on separate machines? 100 machines answer that.
+3. Do look-ups, changes of voters, `lumen recover` and the catch-up's tail hold among 40,000 peers? Only [the full run](full-network.md) can show it.

@@ -54,7 +54,9 @@ pub enum RecoveryStep {
     ForwardRedelivery {
         /// Random, so that no later pass gets the result of this one.
         request_id: u64,
+        /// The peers to ask, which can include the receiver.
         peer_ids: Vec<PeerId>,
+        /// The ranges of each request.
         ranges: Vec<AddressRange>,
     },
     /// Give new voters to the parts of the range that have no quorum.
