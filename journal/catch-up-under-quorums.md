@@ -129,8 +129,7 @@ Beyond a limit, they are widened to that many aligned segments. The causes are:
 | Receiver | Does not fit, is after the own timestamp limit, or was left to a concurrent round that failed. | 32 |
 
 One kind of record is left out without that cost: a side's own pending write whose timestamp is after both its own and the initiator's limit.
-It was signed under a wrong clock, and would otherwise block its address until that time. If another peer has saved the same record, and network time
-has since fallen behind it at both sides, this voter thus hides it.
+It was signed under a wrong clock, and would otherwise block its address until that time. A [stored bound](lineage-origins.md#a-pending-write-that-is-dated-in-the-future) exempts the records that have had this store's vote.
 
 ### Slow links
 

@@ -89,7 +89,7 @@ records that still have a receipt, so other damage to an own record, followed by
 
 Another checker, without a part in the code, ran the same seed, options and schedule once on new machines. It added three read-only
 samples of CPU use and status. **The run failed, with 1 violation of P5**, and was not rerun. No saved record was lost, no read was wrong, and
-all 140 running peers ended `complete` with every saved record of their slices. [The seventh check](seventh-check.md#the-run-in-summary-and-the-limits-of-the-method-at-47e6cf01) has the figures.
+all 140 running peers ended `complete` with every saved record of their slices. [The seventh check](seventh-check.md) has the figures of a later run.
 
 - **A round probe at 361 s moved no record in 32,866 B.** It ran on the slowest machine, 25 s after a heal and without injected packet loss.
   `TrafficMeter` counts the whole connection, so concurrent merge or handoff streams are the probable cause. A difference whose records

@@ -106,7 +106,7 @@ Nearly all unsaved writes outside partitions went through peers whose quota had 
 - Slices are sampled once a second, so a power loss just after a slice grew can cause a false Durability violation.
 - Disks are inspected after the event. A record that arrives in between counts for a catch-up, and for a `leave` if its holder was `complete`.
 - `leave` and exports are judged only for the records of the load. Reads, listings and inspections also cover the archive.
-- The machines neither run `lumen recover` nor count reverted disks, so no miss is excused. A range that has lost its quorum for good fails the run.
+- The machines do not count reverted disks, so those excuse no miss. Without `--recover`, a range that has lost its quorum for good fails the run.
 - Wrong clocks widen the probes of the timestamp limit. `--max-clock-offset-seconds 0` makes them exact.
 - A round is judged by the bytes that the peer reports. `lumen-bench requests --rounds` compares those with the links' counts.
 - Above 256 peers, the checker runs per address range. The limits on failed requests apply to each, and exports are judged only in the first.

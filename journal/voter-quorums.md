@@ -20,7 +20,19 @@ It was also slow: a miss or a catch-up needed all holders but 2, so one dead hol
 | Fixed cells of 2^18 addresses | Not built. A ring of 4 peers would run 16,384 instances. One instance per address, with equal neighbors coalesced, runs 1 there. |
 | Majority quorums of up to 9 voters, changed by collect and spread | Chosen. |
 
-The price is that a side without a majority no longer saves. Its writes are on 4 machines, readable and `pending`.
+## What it cost
+
+The main price is that a side without a majority no longer saves. Its writes are on 4 machines, readable and `pending`. These figures compare ab73845 with the first builds that had quorums; later work changed some.
+
+| Measure | Inferred | Quorums | Source |
+|---|---|---|---|
+| Writes saved on the larger side of a partition of 48 peers; after half of them die | 100%; 100% | 89%; 48% | Real processes, [below](#availability) |
+| Datagrams of a single write; its bytes | 28; 21 kB | 33; 29 kB | [Simulation](quorum-writes.md#before-and-after) |
+| A dead holder | No agreement to update | A change of voters, with ledger fsyncs at each; [at first these filled the cores](cost-of-voter-changes.md) of 4,000 peers | Simulation and real processes |
+| Ranges without a quorum after 5% and 20% of the machines fail | | 0.003% and 2% | Arithmetic |
+| Median `overnight` catch-up with a holder killed | 16.4 s | 1.0 to 1.1 s | [Real processes](catch-up-under-quorums.md#results) |
+| Export right after a holder is killed | 6 to 11 s | 50 to 72 ms | [Real processes](quorum-reads.md#result) |
+| The safety argument | Rules with an exception of five cases | [One page](../docs/quorums.md), and a [model check](quorum-model.md) | |
 
 ## Decisions within it
 
@@ -53,7 +65,7 @@ The [quorum tester](quorum-fault-test.md), a model, found two within 20 minutes.
 | Wiped voters that were killed during their next start voted with an empty store. | The store created its log before the ledger was replaced. The author had seen that window, and wrongly counted it as one reverted disk: a failing start repeats at every voter. |
 | A listing omitted records without naming the range. | The tally joins ranges across address 0, and the listing assumed that none wraps. |
 
-The [test reviewer](test-change-review-7.md), a model, found one that is open. A founder's image from before its first neighbors can start a second lineage while every later holder is offline. A peer that had left exposed that before, by its claim,
+The [test reviewer](test-change-review-7.md), a model, found a third, which [lineage-origins](lineage-origins.md) later narrowed. A founder's image from before its first neighbors can start a second lineage while every later holder is offline. A peer that had left exposed that before, by its claim,
 and now has only a floor. It is outside the bound, which is 0 for a sole voter. A check of floors at the founder's first proposal would miss a witness that arrives a second later, so it was not built; the witness would have to keep its lineage.
 
 ## Availability
