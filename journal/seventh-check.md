@@ -9,7 +9,7 @@ So `f717411`, `28b93c8`, `c3226c4` and `cc1a5dd` change behavior and are uncheck
 ## Method
 
 16 one-core virtual machines with 10 peers each in the emulated home network, seed 8105, [the fifth check's schedule](fifth-check.md#the-fault-run) and
-[this command](../docs/fault-testing.md#on-separate-machines). Machine 5's clock is an hour fast and machine 13's a day slow. A destroyed machine loses power and never starts again.
+[this command](../docs/testing.md#on-separate-machines). Machine 5's clock is an hour fast and machine 13's a day slow. A destroyed machine loses power and never starts again.
 
 | Addition | How it is judged |
 |---|---|
@@ -106,7 +106,7 @@ Nearly all unsaved writes outside partitions went through peers whose quota had 
 - Slices are sampled once a second, so a power loss just after a slice grew can cause a false Durability violation.
 - Disks are inspected after the event. A record that arrives in between counts for a catch-up, and for a `leave` if its holder was `complete`.
 - `leave` and exports are judged only for the records of the load. Reads, listings and inspections also cover the archive.
-- The machines neither run `lumen recover` nor count reverted disks, so no miss is excused. A range that has lost its quorum for good fails the run.
+- The machines do not count reverted disks, so those excuse no miss. Without `--recover`, a range that has lost its quorum for good fails the run.
 - Wrong clocks widen the probes of the timestamp limit. `--max-clock-offset-seconds 0` makes them exact.
 - A round is judged by the bytes that the peer reports. `lumen-bench requests --rounds` compares those with the links' counts.
 - Above 256 peers, the checker runs per address range. The limits on failed requests apply to each, and exports are judged only in the first.
