@@ -55,11 +55,11 @@ use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, timeout};
 
 use self::holder_cache::HolderCache;
-pub use self::holder_cache::Holders;
 use self::message::{MAX_REQUEST_BYTES, MembershipRequest, MembershipResponse};
 use self::state::MembershipState;
-pub use self::state::Neighborhood;
 use self::timing::{SUSPICION_TIMEOUT, TYPICAL_ROUND_TRIP};
+pub use holder_cache::Holders;
+pub use state::Neighborhood;
 
 /// The settings of [`Membership`].
 #[derive(Clone)]

@@ -56,7 +56,7 @@ pub(crate) fn get_hedge_delay(services: &Services, peer_id: PeerId) -> Duration 
         + get_saturation_margin(services)
 }
 
-/// Added to hedge delays, because a hedge that saturation causes adds to the saturation.
+/// See [`compute_saturation_margin`].
 pub(crate) fn get_saturation_margin(services: &Services) -> Duration {
     compute_saturation_margin(&services.network)
 }

@@ -31,12 +31,11 @@ pub mod writes;
 
 pub use config::{NetworkChoice, PeerConfig};
 pub use disk_monitor::MAX_DISK_WRITE_COUNT;
+pub use error::PeerError;
 pub use identity::Identity;
 pub use lumen_core::Problem;
 pub use lumen_membership::{self as membership, Clock, Environment};
 pub use peer::Peer;
+pub use placement::REQUIRED_MACHINE_COUNT;
 pub use reachability::{ReachabilityState, ReachabilityStatus};
 pub use status::PeerStatus;
-
-pub use self::error::PeerError;
-pub use self::placement::REQUIRED_MACHINE_COUNT;

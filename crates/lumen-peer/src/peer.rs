@@ -309,7 +309,7 @@ impl Peer {
             (self.writes.count_replicated_writes()).min(status.pending_write_count);
         status.lost_write_count = self.services.store.get_lost_write_count();
         status.has_uncounted_loss = self.services.store.has_uncounted_loss();
-        (status.problems).extend(writes::describe_lost_writes(&status));
+        (status.problems).extend(status::describe_lost_writes(&status));
         status
     }
 

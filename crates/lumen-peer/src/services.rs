@@ -14,7 +14,7 @@ use crate::{Environment, Identity, PeerConfig};
 /// How long after the start requests wait for the neighbors and their clocks.
 const FIRST_NEIGHBORHOOD_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Holds no state of any module of this crate, so every module may depend on it.
+/// Every module above `voting` may depend on it.
 pub(crate) struct Services {
     pub config: PeerConfig,
     pub environment: Arc<Environment>,

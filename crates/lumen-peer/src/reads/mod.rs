@@ -194,7 +194,7 @@ fn is_future_record(reads: &Reads, record: &VerifiedRecord) -> bool {
 }
 
 /// Members of another wire version save without voters, so a peer that hears them confirms no absence.
-pub(super) fn close_ballot(reads: &Reads, open: OpenBallot, known: &KnownHistories) -> Ballot {
+fn close_ballot(reads: &Reads, open: OpenBallot, known: &KnownHistories) -> Ballot {
     let mut ballot = reads.voting.close_ballot(open, known);
     let incompatible_version = reads.network.transport().get_incompatible_version();
     ballot.withhold_votes(incompatible_version.map(|_| AddressRange::FULL));

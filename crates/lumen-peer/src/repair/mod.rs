@@ -105,7 +105,7 @@ impl Repair {
 
 /// Shared by the running calls of [`Repair::leave_network`]. The last one restores the slice unless
 /// the departure finished, also if it is canceled.
-pub(super) struct Departure {
+struct Departure {
     slice: Arc<SliceManager>,
     state: Mutex<DepartureState>,
 }

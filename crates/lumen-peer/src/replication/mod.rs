@@ -40,14 +40,14 @@ pub use statistics::{RegionProgress, ReplicationStatus, SegmentProgress};
 use tokio::sync::{Notify, Semaphore};
 pub(crate) use voting_rounds::{run_collect_round, run_spread_round};
 
-pub(crate) use self::tasks::start_tasks;
 use crate::ingest::Ingest;
 use crate::services::{Services, deref_to_services};
 use crate::slice::SliceManager;
+pub(crate) use tasks::start_tasks;
 
 /// The concurrent collects that do not fit a short stream. Every voter would otherwise offer the same
 /// missing records at once.
-pub(super) const MAX_LARGE_COLLECT_COUNT: usize = 4;
+const MAX_LARGE_COLLECT_COUNT: usize = 4;
 
 /// Why a round failed. The records that it had received stay stored.
 #[derive(Debug, thiserror::Error)]

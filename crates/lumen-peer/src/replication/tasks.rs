@@ -21,7 +21,7 @@ pub(crate) fn start_tasks(replication: &Arc<Replication>) {
 }
 
 /// Logs the first catch-up, and each later one that lasts `FIRST_REPORT_DELAY`.
-pub(super) async fn log_catch_ups(replication: Arc<Replication>) {
+async fn log_catch_ups(replication: Arc<Replication>) {
     let times = &replication.activity_times;
     let is_complete =
         |slice: &Slice| slice.get_lowest_state(slice.range()) == Some(ChunkState::Complete);

@@ -15,10 +15,9 @@ use std::sync::Arc;
 
 pub(crate) use chunk_table::SliceVersion;
 pub(crate) use manager::SliceManager;
+pub(crate) use persisted_state::{LastHolders, PersistedState};
 pub(crate) use resizing::ROOM_SHORTAGE_DURATION;
-
-pub(crate) use self::persisted_state::{LastHolders, PersistedState};
-pub(crate) use self::server::handle_stream;
+pub(crate) use server::handle_stream;
 
 pub(crate) fn start_tasks(slice: &Arc<SliceManager>) {
     let executor = slice.executor();

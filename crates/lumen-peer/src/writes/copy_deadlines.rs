@@ -3,10 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::StreamExt;
 use lumen_core::IdPrefix;
 use parking_lot::Mutex;
-use rand::seq::IndexedRandom;
 use tokio::time::Instant;
 
 use super::grouping::OutgoingRecord;

@@ -64,14 +64,12 @@ use crate::placement::REPLICA_COUNT;
 use crate::repair::Repair;
 use crate::services::{Services, deref_to_services};
 use crate::slice::SliceManager;
-pub(crate) use crate::status::describe_lost_writes;
 
 /// The memory of all client requests in progress; further ones are refused as overloaded.
 const MAX_SUBMITTED_BYTES: usize = 128 << 20;
 /// The most attempts that wait for a quorum at once.
 const MAX_ATTEMPT_COUNT: usize = 512;
-pub(super) const WITHDRAWN_STATUS: PeerWriteStatus =
-    PeerWriteStatus::Refused(RecordError::Withdrawn);
+const WITHDRAWN_STATUS: PeerWriteStatus = PeerWriteStatus::Refused(RecordError::Withdrawn);
 
 /// The state of one write.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -16,13 +16,15 @@ use serde::de::DeserializeOwned;
 
 use super::error::ApiError;
 use super::extract::{IdSegment, read_body};
-use super::import_log::{count_stopped_import, create_own_record_filter, write_log};
+use super::import_log::{STATE_FILE, STATE_FORMAT_VERSION, create_own_record_filter};
 use super::{ApiState, ErrorResponse, IMPORT_ID_HEADER, SharedState};
 use crate::import::list_datasets;
 use crate::import_log::{DatasetList, ImportList, ImportSource, ImportState, ImportUpdate};
 
 const MAX_BODY_BYTES: usize = 1 << 20;
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// Applies while batches of a stopped import are still in progress.
+const RECOUNT_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) async fn erase_errors(state: &Arc<ApiState>) -> Result<(), StoreError> {
     state.imports.entries.lock().erase_errors();
@@ -196,4 +198,46 @@ pub(super) async fn dismiss_import(
 async fn read_json_body<T: DeserializeOwned>(state: &ApiState, body: Body) -> Result<T, ApiError> {
     serde_json::from_slice(&read_body(state, body, MAX_BODY_BYTES).await?.0)
         .map_err(|error| ApiError::InvalidRequest(format!("invalid request body: {error}")))
+}
+
+/// Counts the records of a stopped import until its last batch has ended.
+async fn count_stopped_import(state: Arc<ApiState>) {
+    let count_records = |is_exact| {
+        let job_state = state.clone();
+        state.executor.run_disk_job(move || {
+            job_state.imports.count_records(
+                job_state.peer.store(),
+                &job_state.data_directory,
+                is_exact,
+            )
+        })
+    };
+    let count_repeatedly = async {
+        loop {
+            count_records(false).await;
+            tokio::time::sleep(RECOUNT_INTERVAL).await;
+        }
+    };
+    let wait_for_batches = async {
+        // A batch whose body has just arrived holds no lock yet.
+        tokio::time::sleep(RECOUNT_INTERVAL).await;
+        drop(state.write_session.write().await);
+    };
+    tokio::select! {
+    () = wait_for_batches => {}
+    () = count_repeatedly => {}
+    }
+    count_records(true).await;
+    // After a failure, the next start counts again.
+    let _ = write_log(&state).await;
+}
+
+pub(super) async fn write_log(state: &Arc<ApiState>) -> Result<(), StoreError> {
+    let job_state = state.clone();
+    let job = move || {
+        let files = job_state.imports.files.lock();
+        let text = serde_json::json!(*job_state.imports.entries.lock()).to_string();
+        files.write_value(STATE_FILE, STATE_FORMAT_VERSION, &text)
+    };
+    state.executor.run_disk_job(job).await
 }

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use axum::Json;
-use futures::TryStreamExt;
 use indicatif::ProgressBar;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use serde::Serialize;

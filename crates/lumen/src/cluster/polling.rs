@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use anyhow::anyhow;
-use futures::TryStreamExt;
 use tokio::time::Instant;
 
 pub(super) const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);

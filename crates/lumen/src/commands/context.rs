@@ -4,7 +4,7 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::Context as _;
-use clap::{Args, FromArgMatches};
+use clap::Args;
 use serde::Serialize;
 
 use super::terminal;

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::{FutureExt, StreamExt};
 use lumen_core::ranges::subtract_ranges;
 use lumen_core::{Address, AddressRange};
 

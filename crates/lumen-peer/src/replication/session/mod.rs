@@ -6,7 +6,7 @@
 
 mod exchange;
 mod offer_window;
-pub(super) mod offers;
+mod offers;
 mod receiver;
 mod reservation;
 mod send_queue;
