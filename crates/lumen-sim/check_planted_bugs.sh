@@ -52,7 +52,7 @@ plant_bug minority-quorum 'even-partition Integrity|Listing|CatchUp' \
 plant_bug no-restart-discount 'test old_disk_images_do_not_count_toward_a_majority' \
     $file 'restarted_count.min(self.get_divergence_bound())' 0
 plant_bug no-change-of-voters 'half-outage Availability' \
-    lumen-peer/src/reconfiguration/mod.rs 'plan.changes.is_empty()' \
+    lumen-peer/src/reconfiguration/proposer.rs 'plan.changes.is_empty()' \
     'plan.changes.iter().all(|change| !change.history.is_founding())'
 
 # When a range is withdrawn, when a replica is deleted, and when `leave` succeeds.
