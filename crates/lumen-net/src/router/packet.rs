@@ -226,6 +226,8 @@ pub(super) enum Frame<'a> {
     /// Asks for a [`Self::DialBack`] to the source of this packet.
     RequestDialBack {
         token: Token,
+        /// Whether the receiver may pass the request to a third peer.
+        allows_delegation: bool,
     },
     /// Passes a [`Self::RequestDialBack`] to a third peer.
     DelegateDialBack {

@@ -48,6 +48,8 @@ struct Check {
     confirmed_count: u32,
     /// The observer of the latest request, until it confirms.
     pending_observer: Option<SocketAddr>,
+    /// Whether an observer was asked to dial back by itself, which an address-restricted firewall admits.
+    is_undelegated: bool,
 }
 
 #[derive(Default)]
@@ -190,7 +192,7 @@ impl Measurement {
         let is_proven = match route {
             Route::Direct(Link::Udp(_)) => {
                 self.udp_dial_back_token = Some(token);
-                !self.needs_tcp_dial_back(socket_address)
+                !self.needs_tcp_dial_back(socket_address) && !self.check.is_undelegated
             }
             Route::Direct(Link::TcpIncoming(_)) => self.udp_dial_back_token == Some(token),
             _ => false,
@@ -272,6 +274,7 @@ impl Router {
         if self.measurement.check.request_count == 0 {
             self.measurement.check.token = self.generate_random();
         }
+        let has_introducer = self.has_required_introducer();
         let measurement = &mut self.measurement;
         let required_count = FAILED_REQUEST_COUNT << u32::from(measurement.is_public == Some(true));
         let check = &mut measurement.check;
@@ -285,13 +288,22 @@ impl Router {
         if unconfirmed_count >= MAX_UNCONFIRMED_COUNT || measurement.observers.is_empty() {
             return measurement.finish_check(now);
         }
+        // The delegates may be beyond a partition, on whose own side this is the only public peer.
+        check.is_undelegated |= check.confirmed_count + 1 == required_count && !has_introducer;
+        let allows_delegation = !check.is_undelegated;
         let index = check.request_count as usize % measurement.observers.len();
         let (peer_id, observer) = measurement.observers[index];
         (check.request_count, check.pending_observer) = (check.request_count + 1, Some(observer));
         measurement.next_request_at = Some(now + RESPONSE_TIMEOUT * (1 << unconfirmed_count));
         let (route, token) = (Route::Direct(Link::Udp(observer)), check.token);
         let ping = self.create_ping(now, peer_id, route);
-        let mut frames = vec![ping, Frame::RequestDialBack { token }];
+        let mut frames = vec![
+            ping,
+            Frame::RequestDialBack {
+                token,
+                allows_delegation,
+            },
+        ];
         let measurement = &self.measurement;
         if measurement.has_udp_dial_back()
             && (measurement.observed_address)
@@ -309,6 +321,7 @@ impl Router {
         now: Instant,
         (peer_id, socket_address): (PeerId, SocketAddr),
         token: Token,
+        allows_delegation: bool,
     ) {
         let is_delegate = |(link, delegate_id): &(Link, PeerId)| {
             let address = link.remote_address();
@@ -324,7 +337,7 @@ impl Router {
         let delegates = self.links.iter_validated().filter(is_delegate);
         let delegates = Vec::from_iter(delegates.take(MAX_DELEGATES));
         // A relay's clients do not share its secret with each other.
-        if delegates.is_empty() || self.is_relay {
+        if delegates.is_empty() || self.is_relay || !allows_delegation {
             return self.send_dial_back(now, peer_id, Link::SecondaryUdp(socket_address), token);
         }
         let index = usize::from(self.generate_random::<1>()[0]) % delegates.len();

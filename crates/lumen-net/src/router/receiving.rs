@@ -221,8 +221,19 @@ impl Router {
                         is_crowded,
                     );
                 }
-                (&Frame::RequestDialBack { token }, Route::Direct(Link::Udp(source))) => {
-                    self.handle_dial_back_request(now, (sender_id, source), token);
+                (
+                    &Frame::RequestDialBack {
+                        token,
+                        allows_delegation,
+                    },
+                    Route::Direct(Link::Udp(source)),
+                ) => {
+                    self.handle_dial_back_request(
+                        now,
+                        (sender_id, source),
+                        token,
+                        allows_delegation,
+                    );
                 }
                 (&Frame::RequestTcpDialBack { token }, Route::Direct(link @ Link::Udp(source)))
                     if self.links.is_validated(link) =>

@@ -181,3 +181,18 @@ async fn request_to_an_outdated_address_delays_no_hole_punching_to_the_current_o
     let only_id = PeerAddress::new(server.host.peer_id, Vec::new());
     assert_eq!(client.time_request(&only_id).await, 4 * LATENCY);
 }
+
+#[tokio::test(start_paused = true)]
+async fn public_peer_becomes_an_introducer_although_all_delegates_are_unreachable() {
+    let mut fixture = Fixture::create(4, Default::default()).await;
+    let observer = fixture.join_network(HostKind::PortRestricted);
+    sleep(SETTLING_TIME).await;
+    (fixture.public_peers.iter()).for_each(|peer| peer.host.disconnect());
+    let peer = fixture.join_through(HostKind::Public, &[]);
+    observer.time_request(&peer.get_address()).await;
+    sleep(SETTLING_TIME).await;
+    observer.time_request(&peer.get_address()).await;
+    sleep(SETTLING_TIME).await;
+    let introducers = observer.get_address().introducers;
+    assert!(introducers.iter().any(|it| it.peer_id == peer.host.peer_id));
+}
