@@ -276,6 +276,12 @@ impl SimulatedNetwork {
             Duration::from_secs_f64(datagrams_per_second.recip());
     }
 
+    /// Makes `machine` use the datagram queue of `other_machine`. Call it before `machine` has a peer.
+    pub fn share_processor(&self, machine: MachineIndex, other_machine: MachineIndex) {
+        let processor = self.get_processor(other_machine);
+        self.write_state().processors.insert(machine, processor);
+    }
+
     /// The datagrams that `machine` has sent and received so far, and its current queuing delay.
     pub fn get_machine_load(&self, machine: MachineIndex) -> (u64, Duration) {
         let processor = self.get_processor(machine);

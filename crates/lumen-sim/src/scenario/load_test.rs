@@ -73,6 +73,10 @@ pub struct LoadTest {
     /// Further writes per second at the busiest author. Among 40,000 peers, it takes about 200.
     #[arg(long, default_value_t = 0)]
     pub busy_author_rate: u16,
+    /// This many machines with their own NATs share one queue for datagrams, and form one Zipf
+    /// distribution of authors, like the 40 peers of a machine of `lumen-bench machine`.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    pub group_size: u32,
     /// The number of peers that are killed under load and restart 20 s later, besides the churn.
     #[arg(long, default_value_t = 300)]
     pub returns: usize,
@@ -152,6 +156,10 @@ impl LoadRun<'_> {
             cluster,
             metrics,
         } = self;
+        for machine in 0..cluster.scenario.machine_count {
+            let first_machine = machine - machine % options.group_size as usize;
+            (cluster.simulation.network()).share_processor(machine, first_machine);
+        }
         if !options.unlimited_formation {
             self.limit_capacity();
         }
@@ -183,13 +191,14 @@ impl LoadRun<'_> {
         };
         let machine_count = self.cluster.scenario.machine_count;
         let median = f64::from(capacity) * f64::from(self.options.peers) / machine_count as f64;
-        for machine in 0..machine_count {
+        let group_size = self.options.group_size;
+        for (index, machine) in (0..machine_count).step_by(group_size as usize).enumerate() {
             // A low-discrepancy sequence gives both sides of the partition all speeds.
-            let exponent = (0.5 + machine as f64 * std::f64::consts::SQRT_2).fract() - 0.5;
+            let exponent = (0.5 + index as f64 * std::f64::consts::SQRT_2).fract() - 0.5;
             self.cluster
                 .simulation
                 .network()
-                .set_machine_capacity(machine, median * exponent.exp2());
+                .set_machine_capacity(machine, median * f64::from(group_size) * exponent.exp2());
         }
     }
 
@@ -297,7 +306,13 @@ impl LoadRun<'_> {
         } = self;
         let extra_rate = f64::from(self.options.busy_author_rate) / f64::from(self.options.peers);
         let write_rate = WRITES_PER_PEER_SECOND + extra_rate;
+        let group_size = match self.options.group_size {
+            1 => peers.len(),
+            group_size => group_size as usize,
+        };
+        let groups = RefCell::new(peers.chunks(group_size).cycle());
         let write_records = async |record_count| {
+            let peers = groups.borrow_mut().next().expect("a cycle has no end");
             let peer = if extra_rate > 0.0 && cluster.draw_bool(extra_rate / write_rate) {
                 &peers[0]
             } else {

@@ -173,14 +173,15 @@ impl<'a> Metrics<'a> {
     /// Prints a row every 10 s. The first 12 columns are those of `lumen-bench check`.
     pub async fn print_timeline(&self, has_packet_kinds: bool) {
         println!(
-            "# time_s peers min_coverage mean_coverage saved unsaved p50_s p99_s answered unavailable p50_s p99_s wall_s queue_p50_s queue_max_s"
+            "# time_s peers min_coverage mean_coverage saved unsaved p50_s p99_s answered unavailable p50_s p99_s wall_s queue_p50_s queue_max_s pending"
         );
         let started_at = std::time::Instant::now();
         loop {
             sleep(ROW_INTERVAL).await;
             let peers = self.simulation.get_online_peers();
-            let (min_coverage, mean_coverage) =
-                measure_coverage(peers.iter().map(|peer| peer.peer().get_status()));
+            let statuses = Vec::from_iter(peers.iter().map(|peer| peer.peer().get_status()));
+            let pending_count: u64 = statuses.iter().map(|it| it.pending_write_count).sum();
+            let (min_coverage, mean_coverage) = measure_coverage(statuses.into_iter());
             let Requests {
                 mut writes,
                 mut reads,
@@ -188,7 +189,7 @@ impl<'a> Metrics<'a> {
             let mut backlogs = Vec::from_iter(self.get_machine_loads().map(|(_, backlog)| backlog));
             backlogs.sort_unstable();
             println!(
-                "{:6} {:6} {min_coverage:3} {mean_coverage:5.1} {} {} {:6} {:6.2} {:6.2}",
+                "{:6} {:6} {min_coverage:3} {mean_coverage:5.1} {} {} {:6} {:6.2} {:6.2} {pending_count:6}",
                 self.simulation.get_elapsed_time().as_secs(),
                 peers.len(),
                 writes.format_columns(),
