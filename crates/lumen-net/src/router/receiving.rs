@@ -223,8 +223,24 @@ impl Router {
                         is_crowded,
                     );
                 }
+<<<<<<< HEAD
+                (
+                    &Frame::RequestDialBack {
+                        token,
+                        allows_delegation,
+                    },
+                    Route::Direct(Link::Udp(source)),
+                ) => {
+                    self.handle_dial_back_request(
+                        now,
+                        (sender_id, source),
+                        token,
+                        allows_delegation,
+                    );
+=======
                 (&RouterFrame::RequestDialBack { token }, Route::Direct(Link::Udp(source))) => {
                     self.handle_dial_back_request(now, (sender_id, source), token);
+>>>>>>> next
                 }
                 (
                     &RouterFrame::RequestTcpDialBack { token },
