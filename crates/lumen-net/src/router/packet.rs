@@ -227,13 +227,9 @@ pub(super) enum RouterFrame<'a> {
     },
     /// Asks for a [`Self::DialBack`] to the source of this packet.
     RequestDialBack {
-<<<<<<< HEAD
-        token: Token,
+        token: RouterToken,
         /// Whether the receiver may pass the request to a third peer.
         allows_delegation: bool,
-=======
-        token: RouterToken,
->>>>>>> next
     },
     /// Passes a [`Self::RequestDialBack`] to a third peer.
     DelegateDialBack {

@@ -297,17 +297,13 @@ impl Router {
         measurement.next_request_at = Some(now + RESPONSE_TIMEOUT * (1 << unconfirmed_count));
         let (route, token) = (Route::Direct(Link::Udp(observer)), check.token);
         let ping = self.create_ping(now, peer_id, route);
-<<<<<<< HEAD
         let mut frames = vec![
             ping,
-            Frame::RequestDialBack {
+            RouterFrame::RequestDialBack {
                 token,
                 allows_delegation,
             },
         ];
-=======
-        let mut frames = vec![ping, RouterFrame::RequestDialBack { token }];
->>>>>>> next
         let measurement = &self.measurement;
         if measurement.has_udp_dial_back()
             && (measurement.observed_address)
@@ -324,12 +320,8 @@ impl Router {
         &mut self,
         now: Instant,
         (peer_id, socket_address): (PeerId, SocketAddr),
-<<<<<<< HEAD
-        token: Token,
-        allows_delegation: bool,
-=======
         token: RouterToken,
->>>>>>> next
+        allows_delegation: bool,
     ) {
         let is_delegate = |(link, delegate_id): &(Link, PeerId)| {
             let address = link.remote_address();

@@ -223,9 +223,8 @@ impl Router {
                         is_crowded,
                     );
                 }
-<<<<<<< HEAD
                 (
-                    &Frame::RequestDialBack {
+                    &RouterFrame::RequestDialBack {
                         token,
                         allows_delegation,
                     },
@@ -237,10 +236,6 @@ impl Router {
                         token,
                         allows_delegation,
                     );
-=======
-                (&RouterFrame::RequestDialBack { token }, Route::Direct(Link::Udp(source))) => {
-                    self.handle_dial_back_request(now, (sender_id, source), token);
->>>>>>> next
                 }
                 (
                     &RouterFrame::RequestTcpDialBack { token },
