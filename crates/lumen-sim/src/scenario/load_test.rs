@@ -156,9 +156,14 @@ impl LoadRun<'_> {
             cluster,
             metrics,
         } = self;
-        for machine in 0..cluster.scenario.machine_count {
-            let first_machine = machine - machine % options.group_size as usize;
-            (cluster.simulation.network()).share_processor(machine, first_machine);
+        if options.group_size > 1 {
+            // The first peers have most of the votes, so the groups are random.
+            let group_count = self.count_processors();
+            let machines = Vec::from_iter(group_count..cluster.scenario.machine_count);
+            let machines = cluster.choose_items(machines, usize::MAX);
+            for (index, machine) in machines.into_iter().enumerate() {
+                (cluster.simulation.network()).share_processor(machine, index % group_count);
+            }
         }
         if !options.unlimited_formation {
             self.limit_capacity();
@@ -185,20 +190,23 @@ impl LoadRun<'_> {
         metrics.finish_phase("convergence");
     }
 
+    fn count_processors(&self) -> usize {
+        (self.cluster.scenario.machine_count).div_ceil(self.options.group_size as usize)
+    }
+
     fn limit_capacity(&self) {
         let Some(capacity) = self.options.capacity else {
             return;
         };
-        let machine_count = self.cluster.scenario.machine_count;
+        let machine_count = self.count_processors();
         let median = f64::from(capacity) * f64::from(self.options.peers) / machine_count as f64;
-        let group_size = self.options.group_size;
-        for (index, machine) in (0..machine_count).step_by(group_size as usize).enumerate() {
+        for machine in 0..machine_count {
             // A low-discrepancy sequence gives both sides of the partition all speeds.
-            let exponent = (0.5 + index as f64 * std::f64::consts::SQRT_2).fract() - 0.5;
+            let exponent = (0.5 + machine as f64 * std::f64::consts::SQRT_2).fract() - 0.5;
             self.cluster
                 .simulation
                 .network()
-                .set_machine_capacity(machine, median * f64::from(group_size) * exponent.exp2());
+                .set_machine_capacity(machine, median * exponent.exp2());
         }
     }
 
