@@ -173,6 +173,15 @@ impl Sizer {
         repair_length.min(length + GROWTH_STEP_CHUNK_COUNT * chunk_length)
     }
 
+    /// Lets a peer that is still joining take any required length for another [`SHORT_GRACE_PERIOD`].
+    pub(super) fn try_prolong_join(&mut self) -> bool {
+        let is_joining = self.age < self.join_end_age;
+        if is_joining {
+            self.join_end_age = self.age + SHORT_GRACE_PERIOD;
+        }
+        is_joining
+    }
+
     /// Records the online neighbors, and returns those that have gone offline within [`DEPARTURE_LIFETIME`]
     /// without an announcement. Only those can be beyond a partition.
     pub(super) fn record_neighbors(

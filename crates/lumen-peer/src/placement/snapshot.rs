@@ -128,6 +128,13 @@ impl NeighborhoodSnapshot<'_> {
             is_syncing: self.slice.get_lowest_state(self.slice.range())
                 == Some(ChunkState::Syncing),
         });
+        // On one side of a partition, the nearest machines span a multiple of their usual length.
+        if self.is_quorum_missing() && sizer.try_prolong_join() {
+            let machine_count = self.replication.min(SUFFICIENT_COUNT_AFTER_MASS_LOSS as u8);
+            let provisional_length = self.compute_length(machine_count, &NO_PEERS);
+            let max_length = (provisional_length.max(writable_length)).max(length);
+            target_length = target_length.min(max_length);
+        }
         // The hysteresis saves fetching a range again, so it does not apply to one not yet fetched.
         if target_length > self.stored_length {
             let needed_length = match sizer.has_grown {
@@ -264,6 +271,18 @@ impl NeighborhoodSnapshot<'_> {
             .iter()
             .filter(|it| known_range.contains(it.position()));
         3 * lost_ids.count() > self.neighborhood.neighbors.len()
+    }
+
+    /// Whether a holder has missed the quorum of a known address, and no other is complete there.
+    fn is_quorum_missing(&self) -> bool {
+        let chunks = self.iter_other_peers().flat_map(|peer| peer.slice.chunks());
+        let mut partial_chunks = chunks
+            .filter(|it| it.state == ChunkState::Partial)
+            .peekable();
+        partial_chunks.peek().is_some() && {
+            let ranges = self.list_ranges_without_quorum();
+            partial_chunks.any(|chunk| ranges.iter().any(|it| it.overlaps(chunk.range)))
+        }
     }
 
     /// The known addresses at which neither this peer nor an unsuspected neighbor is complete.

@@ -87,6 +87,33 @@ fn partition_of_nine_minutes_moves_no_record() {
 }
 
 #[test]
+fn peer_that_joins_in_a_partition_takes_no_more_than_its_usual_slice() {
+    run_simulation(1, async |simulation| {
+        let (peers, records) = create_partitioned_ring(&simulation, 20).await;
+        sleep(Duration::from_mins(1)).await;
+        let mut new_peers = Vec::new();
+        for _ in 0..3 {
+            new_peers.push(simulation.add_peer(simulation.allocate_machine()).await);
+        }
+        sleep(Duration::from_mins(2)).await;
+        heal_and_converge(&simulation, &peers, &records).await;
+        sleep(Duration::from_mins(1)).await;
+        let statuses = simulation
+            .get_peers()
+            .into_iter()
+            .map(|it| it.peer().get_status());
+        let positions = Vec::from_iter(statuses.map(|it| it.peer_id.position()));
+        for slice in list_slices(&new_peers) {
+            let peer_count = positions.iter().filter(|it| slice.contains(**it)).count();
+            assert!(
+                (12..=18).contains(&peer_count),
+                "{peer_count} peers in {slice:?}"
+            );
+        }
+    });
+}
+
+#[test]
 fn range_without_a_quorum_gets_four_holders_after_ten_minutes() {
     run_simulation(1, async |simulation| {
         let (peers, records) = create_partitioned_ring(&simulation, 8).await;
