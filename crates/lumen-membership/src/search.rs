@@ -239,6 +239,7 @@ impl<'a> Search<'a> {
             };
             let hedge_delay = (round_trip_time * round_trip_count)
                 .clamp(TYPICAL_ROUND_TRIP, SLOW_ROUND_TRIP)
+                + membership.network.load().get_backlog_margin()
                 + HEDGE_QUEUING_DELAYS * membership.network.get_queuing_delay();
             let can_hedge = !queries.is_empty() && self.parallelism < MAX_PARALLEL_QUERIES;
             tokio::select! {

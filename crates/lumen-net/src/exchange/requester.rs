@@ -248,7 +248,9 @@ impl NetworkState {
     ) -> Duration {
         let round_trip_time = self.exchanges.senders.lock().get_round_trip_time(peer_id);
         let backoff = min_delay * retransmission_count.clamp(1, MAX_BACKOFF_FACTOR);
-        backoff.max(2 * round_trip_time) + 2 * self.get_queuing_delay()
+        backoff.max(2 * round_trip_time)
+            + 2 * self.get_queuing_delay()
+            + self.load.get_backlog_margin()
     }
 
     /// Sends `frame` and returns the response frame. The caller applies the timeout.

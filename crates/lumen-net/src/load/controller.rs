@@ -18,6 +18,10 @@ use crate::Service;
 /// Divided by the units of work in progress, so that work without responses slows down by itself.
 const TOKENS_PER_SECOND: f64 = 1.0;
 const TOKENS_PER_COMPLETION: f64 = 2.0;
+/// Both gains for requests. If the requests of all authors doubled per round trip, they would fill the
+/// queues before the first late response.
+const TOKENS_PER_REQUEST_COMPLETION: f64 = 1.3;
+const HIGH_DEMAND_TOKENS_PER_SECOND: f64 = 0.3;
 /// A unit of work that took longer returns proportionally fewer tokens.
 const MAX_TIMELY_SECONDS: f64 = 1.5;
 /// Added to that per token of its cost.
@@ -40,9 +44,12 @@ const MAX_DELAYED_BACKLOG_SECONDS: f64 = 25.0;
 /// Writes cause none of a delay up to the first of these shares of the traffic, and all of it from the
 /// second. On real processes, they were 2 to 40% after a mass restart and over 70% in an overload.
 const WRITE_SHARE_RANGE: Range<f64> = 0.45..0.75;
-/// An author with this many requests per second counts any delay as that of writes. In a large ring,
-/// the look-ups of an overload of writes keep their share of the traffic low.
-const MIN_ATTRIBUTING_REQUEST_RATE: f64 = 2.0;
+/// Only an author with this many records per second sheds load.
+const MIN_HIGH_DEMAND_RATE: f64 = 1.25;
+/// One batch or burst is no sustained demand. So a request counts for at most this many records, and for
+/// at most [`MAX_DEMAND_RATE`] per second since the previous one.
+const MAX_DEMAND_PER_REQUEST: f64 = 3.0;
+const MAX_DEMAND_RATE: f64 = 16.0;
 /// An overload of writes causes other traffic, which must not hide it. So the attribution decays slowly.
 const ATTRIBUTION_DECAY_SECONDS: f64 = 30.0;
 /// Below this delay, which jitter can cause, an author that is not shedding ignores a request's size.
@@ -50,8 +57,6 @@ const MAX_JITTER_SECONDS: f64 = 0.75;
 /// An overloaded author sheds load for [`SHEDDING_DURATION`] after this many requests have waited, or
 /// after it has refused one behind others.
 const MIN_SHEDDING_REQUEST_COUNT: usize = 3;
-/// An author with fewer records per second is not the cause of an overload, although its requests wait.
-const MIN_SHEDDING_RECORD_RATE: f64 = 2.0;
 const SHEDDING_DURATION: Duration = Duration::from_secs(15);
 /// Any other author admits this many records more, because jitter and slow disks also cause delays.
 const EXEMPT_RECORD_COUNT: usize = 50;
@@ -137,8 +142,11 @@ pub(super) struct LoadController {
     write_bytes: f64,
     total_bytes: f64,
     saved_record_count: f64,
-    submitted_record_count: f64,
-    request_count: f64,
+    /// The submitted records, within [`MAX_DEMAND_PER_REQUEST`].
+    demand: f64,
+    submitted_at: Instant,
+    /// Whether a request has waited behind others during the present high demand.
+    has_excess_demand: bool,
     /// The part of the delay that writes cause, from 0 to 1.
     write_attribution: f64,
     shedding_until: Instant,
@@ -160,8 +168,9 @@ impl LoadController {
             write_bytes: 0.0,
             total_bytes: 0.0,
             saved_record_count: 0.0,
-            submitted_record_count: 0.0,
-            request_count: 0.0,
+            demand: 0.0,
+            submitted_at: now,
+            has_excess_demand: false,
             write_attribution: 0.0,
             shedding_until: now,
         }
@@ -170,28 +179,29 @@ impl LoadController {
     pub fn advance_time(&mut self, now: Instant) {
         let seconds = (now - std::mem::replace(&mut self.now, now)).as_secs_f64();
         let decay = (-seconds / DECAY_SECONDS).exp();
+        self.demand *= decay;
+        self.has_excess_demand &= self.has_high_demand();
         // An overload of writes gives every holder many service times.
         let service_delay = self.service_times.get_queuing_delay(now, MAX_SAMPLE_AGE);
         let delay = service_delay.max(self.get_queuing_delay());
         self.peak_seconds = delay.as_secs_f64().max(self.peak_seconds * decay);
         let constant_delay = self.round_trips.get_constant_delay();
-        let variable_delay =
+        let mut variable_delay =
             service_delay.max(self.get_queuing_delay().saturating_sub(constant_delay));
+        // The slowest machines saturate first, and a quorum does not wait for them.
+        if self.has_excess_demand {
+            variable_delay = variable_delay.max(self.round_trips.get_partial_delay(now));
+        }
         self.variable_peak_seconds =
             (variable_delay.as_secs_f64()).max(self.variable_peak_seconds * decay);
         self.write_bytes *= decay;
         self.total_bytes *= decay;
         self.saved_record_count *= decay;
-        self.submitted_record_count *= decay;
-        self.request_count *= decay;
         self.write_attribution *= (-seconds / ATTRIBUTION_DECAY_SECONDS).exp();
         if !delay.is_zero() {
             let Range { start, end } = WRITE_SHARE_RANGE;
             let share = self.write_bytes / self.total_bytes.max(1.0);
-            let attribution = match self.request_count / DECAY_SECONDS {
-                MIN_ATTRIBUTING_REQUEST_RATE.. => 1.0,
-                _ => ((share - start) / (end - start)).min(1.0),
-            };
+            let attribution = ((share - start) / (end - start)).min(1.0);
             self.write_attribution = self.write_attribution.max(attribution);
         }
         for priority in Priority::ALL {
@@ -233,8 +243,13 @@ impl LoadController {
     }
 
     pub fn add_submitted_records(&mut self, record_count: usize) {
-        self.submitted_record_count += record_count as f64;
-        self.request_count += 1.0;
+        let interval = self.now - std::mem::replace(&mut self.submitted_at, self.now);
+        let max_demand = MAX_DEMAND_PER_REQUEST.min(MAX_DEMAND_RATE * interval.as_secs_f64());
+        self.demand += max_demand.min(record_count as f64);
+    }
+
+    fn has_high_demand(&self) -> bool {
+        self.demand / DECAY_SECONDS >= MIN_HIGH_DEMAND_RATE
     }
 
     pub fn add_saved_records(&mut self, record_count: usize) {
@@ -259,12 +274,15 @@ impl LoadController {
 
     /// Takes `cost` tokens if there is at least one, or returns the time until there is. One write at a
     /// time needs none: its latency paces it, and unlike the delay, that falls as soon as an overload ends.
+    /// A shedding author's small requests do, because one per author is more than a small machine saves.
     pub fn try_start_work(&mut self, priority: Priority, cost: usize) -> Result<(), Duration> {
         let rate = self.get_token_rate(priority);
+        let allows_one = match priority {
+            Priority::Request => !self.is_shedding() || cost > EXEMPT_RECORD_COUNT,
+            _ => priority == Priority::Write,
+        };
         let bucket = &mut self.buckets[priority as usize];
-        let is_only_write =
-            bucket.running_count == 0 && matches!(priority, Priority::Write | Priority::Request);
-        if bucket.token_count < 1.0 && !is_only_write {
+        if bucket.token_count < 1.0 && !(allows_one && bucket.running_count == 0) {
             return Err(Duration::from_secs_f64((1.0 - bucket.token_count) / rate));
         }
         bucket.token_count -= cost as f64;
@@ -276,7 +294,11 @@ impl LoadController {
     pub fn finish_work(&mut self, priority: Priority, cost: usize, duration: Duration) {
         let timely_seconds = MAX_TIMELY_SECONDS + TIMELY_SECONDS_PER_TOKEN * cost as f64;
         let timeliness = (timely_seconds / duration.as_secs_f64()).min(1.0);
-        let gain = TOKENS_PER_COMPLETION * cost as f64 * timeliness * self.get_speed(priority);
+        let max_gain = match priority {
+            Priority::Request => TOKENS_PER_REQUEST_COMPLETION,
+            _ => TOKENS_PER_COMPLETION,
+        };
+        let gain = max_gain * cost as f64 * timeliness * self.get_speed(priority);
         let bucket = &mut self.buckets[priority as usize];
         bucket.token_count = (bucket.token_count + gain).max(0.0);
         bucket.running_count -= 1;
@@ -284,7 +306,7 @@ impl LoadController {
 
     /// Whether this author has recently had more demand than capacity while writes caused a delay.
     pub fn is_shedding(&self) -> bool {
-        self.shedding_until > self.now
+        self.shedding_until > self.now && self.has_high_demand()
     }
 
     /// Admits a request of `record_count` records behind `waiting_count` requests and `backlog_count`
@@ -296,15 +318,13 @@ impl LoadController {
         record_count: usize,
     ) -> Result<(), Duration> {
         let target_seconds = Priority::Request.get_target_seconds();
-        if self.peak_seconds <= target_seconds {
+        self.has_excess_demand |= waiting_count > 0 && self.has_high_demand();
+        if self.peak_seconds.max(self.variable_peak_seconds) <= target_seconds {
             return Ok(());
         }
         let delay_seconds = self.get_delay_seconds(Priority::Request);
         let is_overloaded = delay_seconds > target_seconds;
-        if is_overloaded
-            && waiting_count >= MIN_SHEDDING_REQUEST_COUNT
-            && self.submitted_record_count / DECAY_SECONDS >= MIN_SHEDDING_RECORD_RATE
-        {
+        if is_overloaded && waiting_count >= MIN_SHEDDING_REQUEST_COUNT {
             self.shedding_until = self.now + SHEDDING_DURATION;
         }
         let mut unsaved_count = waiting_count + backlog_count;
@@ -343,7 +363,11 @@ impl LoadController {
         if priority == Priority::Listing && running_count == 0 {
             speed = speed.max(1.0 / self.get_delay_seconds(priority).max(1.0));
         }
-        TOKENS_PER_SECOND * speed / f64::from(running_count.max(1))
+        let max_rate = match priority {
+            Priority::Request if self.has_high_demand() => HIGH_DEMAND_TOKENS_PER_SECOND,
+            _ => TOKENS_PER_SECOND,
+        };
+        max_rate * speed / f64::from(running_count.max(1))
     }
 
     /// From [`MIN_SPEED`] to 1.
@@ -355,6 +379,10 @@ impl LoadController {
     /// The delay to which `priority` reacts.
     fn get_delay_seconds(&self, priority: Priority) -> f64 {
         match priority {
+            // The look-ups of a large ring keep the share of writes low even in their overload.
+            Priority::Write | Priority::Request if self.has_excess_demand => {
+                self.variable_peak_seconds
+            }
             Priority::Write | Priority::Request => {
                 self.variable_peak_seconds * self.write_attribution
             }

@@ -3,7 +3,7 @@
 mod controller;
 mod queuing_delay;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use lumen_core::PeerId;
@@ -19,22 +19,41 @@ use crate::Service;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Requests that arrive within about one round trip are one burst.
 const MAX_BURST_DURATION: Duration = Duration::from_millis(100);
+/// The backlog margin is this multiple of the time for which writes have waited without interruption.
+const BACKLOG_MARGIN_FACTOR: u32 = 3;
+const MAX_BACKLOG_MARGIN: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 struct WaitQueue {
     /// Held by the oldest waiting task.
     head: tokio::sync::Mutex<()>,
     work_finished: Notify,
+    /// When the queue was last empty. Each waiting task holds a reference.
+    started_at: Mutex<Weak<Instant>>,
+}
+
+impl WaitQueue {
+    fn add_waiter(&self) -> Arc<Instant> {
+        let mut started_at = self.started_at.lock();
+        let waiter = (started_at.upgrade()).unwrap_or_else(|| Arc::new(Instant::now()));
+        *started_at = Arc::downgrade(&waiter);
+        waiter
+    }
+
+    fn count_waiters(&self) -> usize {
+        self.started_at.lock().strong_count()
+    }
+
+    /// For how long tasks have been waiting without interruption.
+    fn get_age(&self) -> Duration {
+        (self.started_at.lock().upgrade()).map_or(Duration::ZERO, |time| time.elapsed())
+    }
 }
 
 /// Measures the load of a peer's CPU, disk and link, and paces its work by [`Priority`].
 pub struct Load {
     controller: Mutex<LoadController>,
     queues: [WaitQueue; Priority::ALL.len()],
-    /// One reference per request that waits for admission.
-    waiting_requests: Arc<()>,
-    /// When a request last arrived while no other was waiting.
-    waiting_since: Mutex<Instant>,
 }
 
 impl Default for Load {
@@ -42,8 +61,6 @@ impl Default for Load {
         Self {
             controller: Mutex::new(LoadController::new(Instant::now())),
             queues: Default::default(),
-            waiting_requests: Arc::default(),
-            waiting_since: Mutex::new(Instant::now()),
         }
     }
 }
@@ -57,6 +74,7 @@ impl Load {
 
     async fn acquire_tokens(self: &Arc<Self>, priority: Priority, cost: usize) -> LoadPermit {
         let queue = &self.queues[priority as usize];
+        let _waiter = queue.add_waiter();
         let _head = queue.head.lock().await;
         loop {
             let Err(delay) = self.lock_controller().try_start_work(priority, cost) else {
@@ -87,7 +105,6 @@ impl Load {
         let waiting_count = self.count_waiting_requests();
         let backlog_count = count_backlog();
         (self.lock_controller()).admit_request(waiting_count, backlog_count, record_count)?;
-        let _waiting_request = self.waiting_requests.clone();
         let acquisition = self.acquire_tokens(Priority::Request, record_count);
         let permit = timeout(max_wait, acquisition).await.ok();
         if permit.is_none() && self.is_shedding() {
@@ -100,16 +117,19 @@ impl Load {
 
     /// The requests ahead of a new one. A burst shows no overload until it has waited.
     fn count_waiting_requests(&self) -> usize {
-        let waiting_count = Arc::strong_count(&self.waiting_requests) - 1;
-        let is_shedding = self.is_shedding();
-        let mut waiting_since = self.waiting_since.lock();
-        if waiting_count == 0 {
-            *waiting_since = Instant::now();
-        }
-        match is_shedding || waiting_since.elapsed() >= MAX_BURST_DURATION {
-            true => waiting_count,
+        let queue = &self.queues[Priority::Request as usize];
+        match self.is_shedding() || queue.get_age() >= MAX_BURST_DURATION {
+            true => queue.count_waiters(),
             false => 0,
         }
+    }
+
+    /// Added to the delays of hedges and retransmissions while own writes wait for tokens. Those
+    /// trade throughput for latency, and in an overload they start before any response shows it.
+    pub fn get_backlog_margin(&self) -> Duration {
+        let get_age = |priority: Priority| self.queues[priority as usize].get_age();
+        let age = get_age(Priority::Request).max(get_age(Priority::Write));
+        (BACKLOG_MARGIN_FACTOR * age).min(MAX_BACKLOG_MARGIN)
     }
 
     /// Whether this author has recently had more demand than capacity while writes caused a delay.

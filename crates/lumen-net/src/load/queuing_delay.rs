@@ -111,6 +111,17 @@ impl QueuingDelayEstimator {
         };
     }
 
+    /// The variable excess of the recent upper tercile, which also shows a queue at only some peers.
+    pub fn get_partial_delay(&self, now: Instant) -> Duration {
+        let recent = (self.samples.iter()).filter(|it| now - it.added_at < MAX_SAMPLE_AGE);
+        let mut times = Vec::from_iter(recent.map(|sample| sample.response_time));
+        if times.len() < MIN_SAMPLE_COUNT {
+            return Duration::ZERO;
+        }
+        let index = times.len() * 2 / 3;
+        (times.select_nth_unstable(index).1).saturating_sub(self.baseline + self.constant_excess)
+    }
+
     /// The part of the queuing delay that is probably no queue.
     pub fn get_constant_delay(&self) -> Duration {
         self.constant_excess

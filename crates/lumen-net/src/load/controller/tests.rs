@@ -111,7 +111,10 @@ fn batch_holds_back_further_requests_until_it_ends() {
 
 fn create_shedding_controller(delay_ms: u64) -> LoadController {
     let mut controller = create_controller(delay_ms, 100);
-    controller.add_submitted_records(10);
+    for _ in 0..10 {
+        advance_step(&mut controller, delay_ms, 100);
+        controller.add_submitted_records(1);
+    }
     assert!(controller.admit_request(10, 0, 1).is_err());
     controller
 }
@@ -141,6 +144,33 @@ fn author_of_one_record_per_second_does_not_shed() {
         controller.add_submitted_records(1);
         assert_eq!(controller.admit_request(6, 20, 1), Ok(()));
     }
+}
+
+#[test]
+fn one_batch_or_burst_behind_waiting_requests_starts_no_shedding() {
+    for (request_count, record_count) in [(1, 14), (14, 1)] {
+        let mut controller = create_controller(2000, 100);
+        for _ in 0..request_count {
+            controller.add_submitted_records(record_count);
+            assert_eq!(controller.admit_request(3, 1, record_count), Ok(()));
+        }
+        assert!(!controller.is_shedding());
+    }
+}
+
+#[test]
+fn author_with_waiting_requests_sheds_if_only_some_peers_are_late() {
+    let mut controller = create_controller(0, 20);
+    let submit_record = |_| {
+        for (number, time_ms) in (0..9).zip([100, 100, 2000].repeat(3)) {
+            controller.add_round_trip(PeerId([number; 32]), Duration::from_millis(time_ms));
+        }
+        controller.advance_time(controller.now + ROUND_TRIP);
+        controller.add_submitted_records(1);
+        controller.admit_request(3, 1, 1)
+    };
+    assert!((0..10).map(submit_record).any(|result| result.is_err()));
+    assert_eq!(controller.get_queuing_delay(), Duration::ZERO);
 }
 
 #[test]
