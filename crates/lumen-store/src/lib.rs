@@ -7,6 +7,7 @@
 //! The log files are the only source of truth. Every change is a frame, which the writer makes
 //! durable and then applies to the in-memory catalog; recovery applies the same frames again.
 
+mod address_log;
 mod author_tag;
 mod catalog;
 mod compaction;
@@ -36,6 +37,7 @@ mod reads;
 mod recovery;
 mod replay_items;
 mod reserve;
+mod retraction_log;
 mod scanner;
 mod scrub;
 mod sharded_index;
@@ -50,6 +52,7 @@ mod write_migration;
 mod writer;
 mod writes;
 
+pub use address_log::AddressLog;
 pub use author_tag::compute_author_tag;
 pub use error::StoreError;
 pub use file_system::{File, FileSystem};
@@ -60,6 +63,7 @@ pub use platform::add_path_to_error;
 pub use quota::{OWN_RECORD_OVERHEAD_BYTES, REPLICA_OVERHEAD_BYTES, get_record_cost};
 pub use recovery::read_stored_records;
 pub use reserve::retry_with_reserve;
+pub use retraction_log::{ShortId, shorten_id};
 pub use scanner::{LogItem, parse_log_file};
 pub use scrub::{LogCursor, ScrubReport};
 pub use state_files::StateFiles;

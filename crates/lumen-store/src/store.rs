@@ -189,6 +189,9 @@ impl Store {
             store.measure_disk_capacity();
             store.grant_own_allowance();
         }
+        if let Err(error) = store.remove_replayed_targets() {
+            tracing::warn!(%error, "an interrupted withdrawal was not finished");
+        }
         let result = match recovery.requires_snapshot {
             true => store.write_snapshot(),
             false => Ok(()),

@@ -82,13 +82,13 @@ impl Store {
     }
 
     /// The IDs of the entries that may be retractions of `ids`.
-    fn list_candidates(&self, ids: impl IntoIterator<Item = IdPrefix>) -> Vec<IdPrefix> {
+    pub(crate) fn list_candidates(&self, ids: impl IntoIterator<Item = IdPrefix>) -> Vec<IdPrefix> {
         let addresses = ids.into_iter().map(|id| id.address()).collect();
         let entries = self.index.list_entries_at(addresses).into_iter();
         (entries.filter(has_retraction_size).map(|entry| entry.id)).collect()
     }
 
-    fn read_by_ids(&self, ids: Vec<IdPrefix>) -> std::io::Result<Vec<Record>> {
+    pub(crate) fn read_by_ids(&self, ids: Vec<IdPrefix>) -> std::io::Result<Vec<Record>> {
         read_indexed_records(&self.log_files, &self.catalog, ids, MAX_MERGED_GAP_BYTES)
     }
 
@@ -149,8 +149,24 @@ impl Store {
     /// Blocks for a scan of the index. Removes the withdrawn records that a crash, an error or a restored
     /// file has left beside their retractions.
     pub(crate) fn remove_leftover_targets(&self) -> Result<(), StoreError> {
-        let (index, mut ids, mut same_address) = (self.get_index(), Vec::new(), Vec::new());
-        let mut entries = index.iter_range(AddressRange::FULL).peekable();
+        self.remove_targets_among(self.get_index().iter_range(AddressRange::FULL))
+    }
+
+    /// Blocks. Like [`Self::remove_leftover_targets`], for the retractions that `open` has replayed.
+    pub(crate) fn remove_replayed_targets(&self) -> Result<(), StoreError> {
+        match self.read_retraction_log(|log| log.list_addresses(0, AddressRange::FULL)) {
+            Some(addresses) => self.remove_targets_among(self.index.list_entries_at(addresses)),
+            None => self.remove_leftover_targets(),
+        }
+    }
+
+    /// `entries` are in address order.
+    fn remove_targets_among(
+        &self,
+        entries: impl IntoIterator<Item = IndexEntry>,
+    ) -> Result<(), StoreError> {
+        let (mut ids, mut same_address) = (Vec::new(), Vec::new());
+        let mut entries = entries.into_iter().peekable();
         while let Some(entry) = entries.next() {
             same_address.push(entry);
             if (entries.peek()).is_none_or(|next| next.id.address() != entry.id.address()) {

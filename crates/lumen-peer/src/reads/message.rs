@@ -9,11 +9,12 @@ use lumen_core::{AddressRange, IdPrefix, PublicKey, Record, RecordId, Timestamp}
 use lumen_net::MAX_BATCH_BYTES;
 use lumen_query::{Filter, MissingCounts};
 use lumen_quorum::{Ballot, KnownHistories};
-use lumen_store::compute_author_tag;
+use lumen_store::{ShortId, compute_author_tag};
 use lumen_sync::IndexEntry;
 use serde::{Deserialize, Serialize};
 
 use super::id_summary::{IdSummary, MAX_SUMMARY_BYTES};
+use super::retraction_requests::RetractionCursor;
 
 /// A summary, and the longest filter with the other fields.
 pub(super) const MAX_REQUEST_BYTES: usize = MAX_SUMMARY_BYTES + (16 << 10);
@@ -34,6 +35,10 @@ pub(super) enum ReadRequest {
     Scan(Box<ScanRequest>),
     /// Answered by the `Slice` that the holder's status shows, in which a lagging range is `partial`.
     ReportedSlice,
+    /// Answered by `RetractionChanges`.
+    RetractionChanges(AddressRange, Option<RetractionCursor>),
+    /// Answered by a `RetractionPage` for these targets, which starts at this ID.
+    Retractions(Vec<ShortId>, IdPrefix),
 }
 
 impl ReadRequest {
@@ -48,7 +53,9 @@ impl ReadRequest {
     pub fn get_short_response_bytes(&self) -> Option<usize> {
         match self {
             Self::Get(..) => Some(EXPECTED_RECORD_BYTES),
-            Self::ReportedSlice => Some(EXPECTED_PROBE_BYTES),
+            Self::ReportedSlice | Self::RetractionChanges(..) | Self::Retractions(..) => {
+                Some(EXPECTED_PROBE_BYTES)
+            }
             Self::Scan(request) => request.is_probe().then_some(EXPECTED_PROBE_BYTES),
         }
     }
@@ -57,6 +64,8 @@ impl ReadRequest {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum GetResponse {
     Found(Bytes),
+    /// Like `Found`, from a store that is not complete at the address, and so can lack a retraction.
+    Unconfirmed(Bytes),
     Absent(Ballot),
     /// Like `Absent`, with the retractions of the record by any key.
     Retracted(Ballot, Vec<Bytes>),

@@ -14,11 +14,12 @@ mod recent_peers;
 mod record;
 mod replicas;
 mod request_group;
+mod retraction_requests;
 mod scan;
 mod scan_source;
 mod server;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use lumen_core::{
     Address, AddressRange, IdPrefix, MAX_FUTURE_OFFSET, PublicKey, Record, Timestamp,
@@ -38,6 +39,7 @@ use self::listing_window::ListingWindow;
 pub use self::message::{ScanOutcome, ScanPage, ScanRequest, ScanResponse};
 use self::recent_peers::RecentPeers;
 pub(crate) use self::record::read_record;
+pub(crate) use self::retraction_requests::{RetractionCursor, fetch_retractions, poll_retractions};
 pub(crate) use self::server::handle_stream;
 use crate::byte_budget::ByteBudget;
 use crate::services::{Services, deref_to_services};
@@ -147,6 +149,7 @@ pub(crate) struct Reads {
     slow_holders: RecentPeers,
     trial_limiter: TrialLimiter,
     filter_cache: Arc<Mutex<FilterCache>>,
+    retraction_log_id: OnceLock<u64>,
     /// The last epoch in which a listing waited in vain for the neighborhood to become known.
     offline_epoch: Mutex<Option<u64>>,
     /// Scans run at most one disk job per two cores, and leave the other threads to writes and catch-up.
@@ -171,6 +174,7 @@ impl Reads {
             slow_holders: RecentPeers::default(),
             trial_limiter: TrialLimiter::default(),
             filter_cache: Arc::default(),
+            retraction_log_id: OnceLock::new(),
             offline_epoch: Mutex::default(),
             disk_job_permits: Semaphore::new(job_count),
             index_job_permits: Semaphore::new(job_count),

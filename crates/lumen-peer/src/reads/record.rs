@@ -20,7 +20,7 @@ use super::hedging::ask_hedged;
 use super::message::{GetResponse, REQUEST_TIMEOUT, ReadRequest};
 use super::replicas::find_possible_replicas;
 use super::request_group::RequestGroup;
-use super::server::read_local_record;
+use super::server::{can_miss_retraction, read_local_record};
 use super::{ReadError, Reads, is_future_record};
 use crate::holder_selection::{
     REMAINING_VOTER_DELAY, get_saturation_margin, rank_holders, report_failure, sort_by_seniority,
@@ -34,6 +34,8 @@ const READ_TIMEOUT: Duration = Duration::from_secs(8);
 /// Under saturation, a request can fail at once because of the limit on dials.
 const MAX_SATURATED_RETRY_COUNT: usize = 2;
 const SATURATED_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// How long a fallback copy is withheld while no other peer confirms it or returns its retraction.
+const FALLBACK_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long the own disk is awaited before other peers are asked too.
 const LOCAL_READ_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long holders are tried one after another before the voters are asked too.
@@ -44,7 +46,7 @@ const REPLICA_SEARCH_DELAY: Duration = Duration::from_secs(1);
 const HEDGE_DELAY_PER_HOP: Duration = Duration::from_millis(100);
 const HEDGE_MARGIN: Duration = Duration::from_millis(100);
 
-/// Returns the first copy of the record that verifies, unless the read has met its retraction.
+/// Returns the first valid copy from a complete holder, or else any other, unless the read has met its retraction.
 pub(crate) async fn read_record(reads: &Reads, id: RecordId) -> Result<Record, ReadError> {
     let _permit = reads
         .read_permits
@@ -55,7 +57,7 @@ pub(crate) async fn read_record(reads: &Reads, id: RecordId) -> Result<Record, R
         id,
         record: SetOnce::new(),
         retractions: Mutex::default(),
-        withdrawn_copy: SetOnce::new(),
+        fallback_copy: SetOnce::new(),
         asked_ids: Mutex::default(),
     };
     let mut reading = pin!(async {
@@ -63,6 +65,7 @@ pub(crate) async fn read_record(reads: &Reads, id: RecordId) -> Result<Record, R
             biased;
             _ = search.record.wait() => false,
             is_absent = search.ask_all_stores() => is_absent,
+            () = search.wait_for_fallback_timeout() => false,
         }
     });
     let group = &search.group;
@@ -71,11 +74,14 @@ pub(crate) async fn read_record(reads: &Reads, id: RecordId) -> Result<Record, R
         is_absent = (group.run_until_stall(REQUEST_TIMEOUT - READ_TIMEOUT, reading)).await;
     }
     let retractions = Vec::from_iter(search.retractions.lock().values().cloned());
-    match (search.record.get(), is_absent) {
-        (Some(record), _) => Ok(record.clone()),
-        (None, Ok(true)) if retractions.is_empty() => Err(ReadError::NotFound),
-        (None, Ok(true)) => Err(ReadError::Withdrawn(retractions)),
-        (None, _) => (search.withdrawn_copy.get().cloned()).ok_or(ReadError::Unavailable),
+    let is_absent = matches!(is_absent, Ok(true));
+    let fallback_copy =
+        (search.fallback_copy.get()).filter(|it| !(is_absent && search.is_withdrawn(it)));
+    match search.record.get().or(fallback_copy) {
+        Some(record) => Ok(record.clone()),
+        None if !is_absent => Err(ReadError::Unavailable),
+        None if retractions.is_empty() => Err(ReadError::NotFound),
+        None => Err(ReadError::Withdrawn(retractions)),
     }
 }
 
@@ -83,15 +89,28 @@ pub(crate) async fn read_record(reads: &Reads, id: RecordId) -> Result<Record, R
 struct RecordSearch<'a> {
     group: RequestGroup<'a>,
     id: RecordId,
-    /// The first valid copy, from any store. It ends the read.
+    /// The first valid copy from a complete holder. It ends the read.
     record: SetOnce<Record>,
     retractions: Mutex<BTreeMap<RecordId, Record>>,
-    /// A copy that one of `retractions` withdraws. It is the result unless a quorum lacks the record.
-    withdrawn_copy: SetOnce<Record>,
+    /// A copy from any other store, or one that `retractions` withdraw. It is the result unless it is
+    /// withdrawn and a quorum lacks it.
+    fallback_copy: SetOnce<Record>,
     asked_ids: Mutex<BTreeSet<PeerId>>,
 }
 
 impl RecordSearch<'_> {
+    fn is_withdrawn(&self, record: &Record) -> bool {
+        (self.retractions.lock().values()).any(|it| it.withdraws(record))
+    }
+
+    async fn wait_for_fallback_timeout(&self) {
+        let record = self.fallback_copy.wait().await;
+        sleep(FALLBACK_TIMEOUT + get_saturation_margin(self.group.reads)).await;
+        if self.is_withdrawn(record) {
+            std::future::pending().await
+        }
+    }
+
     /// Returns whether a quorum has confirmed the absence.
     async fn ask_all_stores(&self) -> bool {
         let (reads, no_histories) = (self.group.reads, KnownHistories::default());
@@ -233,26 +252,31 @@ impl RecordSearch<'_> {
         let (reads, id) = (self.group.reads, self.id);
         self.asked_ids.lock().insert(peer.peer_id());
         let result = match peer.peer_id() == reads.identity.peer_key.peer_id() {
-            true => read_local_record(reads, id, &known).await,
+            true => (read_local_record(reads, id, &known).await)
+                .map(|record| (!can_miss_retraction(reads, &record), record)),
             false => match (self.group.send_request(peer, ReadRequest::Get(id, known))).await? {
                 GetResponse::Absent(ballot) => Err((ballot, Vec::new())),
                 GetResponse::Retracted(ballot, encoded) => {
                     Err((ballot, verify_retractions(reads, id, encoded).await?))
                 }
-                GetResponse::Found(bytes) => Ok(verify_copy(reads, peer.peer_id(), id, bytes)?),
+                GetResponse::Found(bytes) => {
+                    Ok((true, verify_copy(reads, peer.peer_id(), id, bytes)?))
+                }
+                GetResponse::Unconfirmed(bytes) => {
+                    Ok((false, verify_copy(reads, peer.peer_id(), id, bytes)?))
+                }
             },
         };
-        let mut retractions = self.retractions.lock();
         Some(match result {
-            Ok(record) => {
-                let _ = match retractions.values().any(|it| it.withdraws(&record)) {
-                    true => self.withdrawn_copy.set(record),
-                    false => self.record.set(record),
+            Ok((is_confirmed, record)) => {
+                let _ = match is_confirmed && !self.is_withdrawn(&record) {
+                    true => self.record.set(record),
+                    false => self.fallback_copy.set(record),
                 };
                 Ballot::default()
             }
             Err((ballot, found)) => {
-                retractions.extend(found.into_iter().map(|it| (it.id(), it)));
+                (self.retractions.lock()).extend(found.into_iter().map(|it| (it.id(), it)));
                 ballot
             }
         })

@@ -1,6 +1,6 @@
 //! The holder's side of reads and listings.
 
-use lumen_core::{AddressRange, Record, RecordId};
+use lumen_core::{AddressRange, ChunkState, Record, RecordId};
 use lumen_net::{NetError, Stream, TransferProgress, encode_batch};
 use lumen_quorum::{Ballot, KnownHistories, OpenBallot};
 use lumen_store::Store;
@@ -11,6 +11,7 @@ use super::message::{
     GetResponse, LARGE_TARGET_BYTES, MAX_REQUEST_BYTES, REQUEST_TIMEOUT, ReadRequest, ScanOutcome,
     ScanResponse,
 };
+use super::retraction_requests;
 use super::scan::scan_local_records;
 
 /// The most retractions of one record in a response.
@@ -36,7 +37,10 @@ pub(crate) async fn handle_stream(reads: &Reads, mut stream: Stream) -> Result<(
         ReadRequest::Get(id, known) => {
             match timeout(REQUEST_TIMEOUT, read_local_record(reads, id, &known)).await? {
                 Ok(record) => {
-                    let response = GetResponse::Found(record.bytes().clone());
+                    let response = match can_miss_retraction(reads, &record) {
+                        true => GetResponse::Unconfirmed(record.bytes().clone()),
+                        false => GetResponse::Found(record.bytes().clone()),
+                    };
                     stream.sender.send_urgent_response(&response).await
                 }
                 Err((ballot, retractions)) => {
@@ -52,6 +56,19 @@ pub(crate) async fn handle_stream(reads: &Reads, mut stream: Stream) -> Result<(
         ReadRequest::ReportedSlice => {
             let slice = reads.slice.watch_reported_slice().borrow().clone();
             stream.sender.send_message(&slice).await
+        }
+        ReadRequest::RetractionChanges(range, cursor) => {
+            match retraction_requests::list_changes(reads, range, cursor) {
+                Some(changes) => stream.sender.send_message(&changes).await,
+                None => Ok(()),
+            }
+        }
+        ReadRequest::Retractions(targets, first_id) => {
+            let reading = retraction_requests::read_page(reads, targets, first_id);
+            match timeout(REQUEST_TIMEOUT, reading).await? {
+                Some(page) => stream.sender.send_message(&page).await,
+                None => Ok(()),
+            }
         }
         ReadRequest::Scan(request) => {
             let small_target = (request.target_bytes).filter(|bytes| *bytes < LARGE_TARGET_BYTES);
@@ -114,6 +131,13 @@ pub(super) async fn read_local_record(
     let mut ballot = close_ballot(reads, open_ballot, known);
     ballot.withhold_votes(is_unreadable.then_some(range));
     Err((ballot, retractions))
+}
+
+/// Whether a retraction of the stored `record` may have been saved long ago without reaching this peer.
+pub(super) fn can_miss_retraction(reads: &Reads, record: &Record) -> bool {
+    let slice = reads.slice.watch_reported_slice();
+    record.retraction().is_none()
+        && slice.borrow().get_state_at(record.address()) != Some(ChunkState::Complete)
 }
 
 /// Members of another wire version save without voters, so a peer that hears them confirms no absence.

@@ -34,8 +34,6 @@ pub(super) struct Confirmations {
     pub required_count: usize,
     /// The earliest start of a round in which a confirmation has counted.
     pub first_round_time: Option<EpochTime>,
-    /// Whether a holder that was not complete has confirmed a record.
-    pub has_incomplete_holder: bool,
     /// In ID order.
     records: Vec<(IndexEntry, BTreeSet<Arc<str>>)>,
 }
@@ -52,7 +50,6 @@ impl Confirmations {
             min_state,
             required_count,
             first_round_time: None,
-            has_incomplete_holder: false,
             records: (entries.into_iter().map(|entry| (entry, BTreeSet::new()))).collect(),
         }
     }
@@ -95,12 +92,11 @@ impl Confirmations {
             let is_counted = |chunk: &Chunk| {
                 chunk.state >= self.min_state && chunk.range.contains(entry.id.address())
             };
-            if let Some(chunk) = chunks.iter().find(|chunk| is_counted(chunk))
+            if chunks.iter().any(is_counted)
                 && (offered.binary_search_by_key(&entry.id, |other| other.id)).is_ok()
                 && !declined_ids.contains(&entry.id)
             {
                 machine_ids.insert(machine_id.clone());
-                self.has_incomplete_holder |= chunk.state < ChunkState::Complete;
                 let times = self.first_round_time.into_iter().chain([started_at]);
                 self.first_round_time = times.min_by_key(|time| (time.epoch, time.monotonic_time));
             }

@@ -5,20 +5,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join;
 use futures::stream::FuturesUnordered;
 use lumen_core::{AddressRange, ChunkState, IdPrefix, RingMap};
 use lumen_net::Priority;
 use lumen_quorum::Lineage;
-use lumen_store::{Origin, Store};
+use lumen_store::{AddressLog, Origin, Store};
 use lumen_sync::{IndexEntry, RegionIndex};
 use tokio::time::{Instant, timeout};
 
 use super::Repair;
 use super::confirmations::{Confirmations, EpochTime};
 use super::queue::{JobProgress, RepairJob, RepairTask};
+use super::retractions::{check_retractions, get_address_span};
 use crate::holder_selection::rank_holders;
 use crate::membership::{Freshness, Holders, PeerRecord};
 use crate::placement::HANDOFF_MACHINE_COUNT;
+use crate::reads::fetch_retractions;
 use crate::replication::{MAX_PROBE_RECORD_COUNT, RoundKind, run_round};
 use crate::slice::{SliceManager, SliceVersion};
 
@@ -37,6 +40,7 @@ pub(super) async fn run_delivery_job(repair: &Repair, job: RepairJob) -> JobProg
         progress.remaining_length = job.range.length();
         return progress;
     }
+    let write_position = repair.store.read_write_log(AddressLog::end_position);
     let (mut entries, mut has_more) = list_entries(repair, job).await;
     let Some(first_address) = entries.first().map(|entry| entry.id.address()) else {
         return progress;
@@ -65,15 +69,25 @@ pub(super) async fn run_delivery_job(repair: &Repair, job: RepairJob) -> JobProg
         (progress.has_failed, progress.offered_count) = (true, 1);
         return progress;
     };
-    let range = AddressRange::new(first_address, u64::from(last_address - first_address) + 1);
+    let ids = Vec::from_iter(entries.iter().map(|entry| entry.id));
+    let (range, peers) = (get_address_span(&ids), order_holders(repair, &holders));
     let mut lineages = RingMap::default();
     if job.task == RepairTask::Audit {
-        lineages = fetch_lineages(repair, range).await;
+        let checking = check_retractions(repair, peers.clone(), &ids, write_position);
+        let is_checked;
+        (is_checked, lineages) = join(checking, fetch_lineages(repair, range)).await;
+        progress.has_failed = !is_checked;
         if is_audited(repair, range, &lineages) {
             progress.offered_count = 1;
             return progress;
         }
+    } else if job.is_retry()
+        && let Some(holder) = peers.iter().find(|it| it.slice.range().overlaps(range))
+    {
+        // Replicas whose handoff stalls must not outlast their retractions.
+        fetch_retractions(&repair.replication.ingest, holder, &ids).await;
     }
+    entries.retain(|entry| !repair.store.may_be_withdrawn(&entry.id));
     let (min_state, required_count) = match job.task {
         RepairTask::Handoff => (ChunkState::Complete, HANDOFF_MACHINE_COUNT),
         // Gossip spreads a record from one holder.
@@ -81,19 +95,15 @@ pub(super) async fn run_delivery_job(repair: &Repair, job: RepairJob) -> JobProg
     };
     let machine_id = repair.config.machine_id.clone();
     let mut confirmations = Confirmations::new(entries, machine_id, min_state, required_count);
-    let peers = order_holders(repair, &holders);
     offer_records(repair, range, peers, &mut confirmations, &mut progress).await;
-    progress.has_failed = !confirmations.list_unconfirmed(range).is_empty();
+    let is_confirmed = confirmations.list_unconfirmed(range).is_empty();
+    progress.has_failed |= !is_confirmed;
     if confirmations.has_expired(get_epoch_time(&repair.slice)) {
         // The holders have the records by now, so the retry is short.
         progress.has_failed = true;
     } else if job.task == RepairTask::Handoff {
         progress.has_repaired |= finish_handoff(repair, &confirmations, version).await;
-    } else if !progress.has_failed
-        && !confirmations.has_incomplete_holder
-        && job.started_at >= repair.state.lock().provisional_audit_end
-    {
-        // Otherwise the holder may lack a retraction, so the next audit offers the records again.
+    } else if is_confirmed {
         let audited_lineages = &mut repair.state.lock().audited_lineages;
         for (part, lineages) in lineages.iter_range(range) {
             audited_lineages.insert(part, lineages.clone());

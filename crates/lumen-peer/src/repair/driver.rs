@@ -2,17 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use lumen_core::AddressRange;
 use lumen_net::Task as Spawned;
 use tokio::time::{Instant, sleep_until};
 
 use super::queue::{MAX_INTERVAL, RepairJob, RepairTask};
-use super::{RETRACTION_SPREAD_TIME, Repair, RepairState, delivery, gossip};
-
-/// All own saves are offered again after this time, which finds the retractions that other peers have published.
-const FULL_AUDIT_INTERVAL: Duration = Duration::from_hours(24);
+use super::{Repair, RepairState, delivery, gossip};
 
 struct RepairDriver {
     repair: Arc<Repair>,
@@ -20,7 +16,6 @@ struct RepairDriver {
     jobs: BTreeMap<u64, Spawned<()>>,
     /// The membership epoch of the previous update.
     epoch: Option<u64>,
-    audit_reset_at: Instant,
 }
 
 pub(super) async fn run_driver(repair: Arc<Repair>) {
@@ -31,7 +26,6 @@ pub(super) async fn run_driver(repair: Arc<Repair>) {
         repair: repair.clone(),
         jobs: BTreeMap::new(),
         epoch: None,
-        audit_reset_at: Instant::now(),
     };
     loop {
         let wake_time = (repair.slice.get_sized_range())
@@ -63,17 +57,12 @@ impl RepairDriver {
         let RepairState {
             queue,
             audited_lineages,
-            provisional_audit_end,
             ..
         } = &mut *repair.state.lock();
         queue.handle_slice(now, slice_range);
-        let is_new_epoch = self.epoch.replace(epoch) != Some(epoch);
-        if is_new_epoch {
+        if self.epoch.replace(epoch) != Some(epoch) {
             queue.handle_reconnection(now);
-            *provisional_audit_end = now + RETRACTION_SPREAD_TIME;
-        }
-        if is_new_epoch || now >= self.audit_reset_at + FULL_AUDIT_INTERVAL {
-            (*audited_lineages, self.audit_reset_at) = (Default::default(), now);
+            *audited_lineages = Default::default();
         }
         while let Some(job) = queue.poll_job(now) {
             let spawned = repair.executor().spawn_task(run_job(repair.clone(), job));

@@ -9,12 +9,12 @@ mod driver;
 mod gossip;
 mod leave;
 mod queue;
+mod retractions;
 
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 pub use leave::LeaveProgress;
-use lumen_core::{AddressRange, Problem, RingMap};
+use lumen_core::{Problem, RingMap};
 use lumen_quorum::Lineage;
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -24,13 +24,11 @@ use tokio::time::Instant;
 
 use self::leave::Departure;
 use self::queue::{RepairQueue, RepairTask};
+use self::retractions::RetractionCheckpoint;
 use crate::placement::HANDOFF_MACHINE_COUNT;
 use crate::replication::Replication;
 use crate::services::{Services, deref_to_services};
 use crate::slice::SliceManager;
-
-/// Gossip brings a record to all holders within this time.
-const RETRACTION_SPREAD_TIME: Duration = Duration::from_mins(3);
 
 /// The state of the repair queue.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -73,8 +71,7 @@ struct RepairState {
     queue: RepairQueue,
     /// The lineages under which the holders have confirmed the own saves in this membership epoch.
     audited_lineages: RingMap<Vec<Lineage>>,
-    /// Until then, a holder may confirm a withdrawn record because it has yet to get the retraction.
-    provisional_audit_end: Instant,
+    retraction_checkpoints: RingMap<RetractionCheckpoint>,
     /// Alive while the peer is leaving.
     departure: Weak<Departure>,
 }
@@ -90,7 +87,7 @@ impl Repair {
         let state = RepairState {
             queue: RepairQueue::new(Instant::now(), random_offset),
             audited_lineages: RingMap::default(),
-            provisional_audit_end: Instant::now(),
+            retraction_checkpoints: RingMap::default(),
             departure: Weak::new(),
         };
         let repair = Arc::new(Self {
@@ -112,15 +109,6 @@ impl Repair {
             is_auditing: queue.is_auditing(Instant::now()),
             is_handoff_stalled: queue.is_stalled(RepairTask::Handoff),
         }
-    }
-
-    /// Makes the next audits offer the saves in `ranges` again, which fetches their retractions.
-    pub fn repeat_audit(&self, ranges: Vec<AddressRange>) {
-        let state = &mut *self.state.lock();
-        state.provisional_audit_end = Instant::now() + RETRACTION_SPREAD_TIME;
-        ranges
-            .into_iter()
-            .for_each(|range| state.audited_lineages.remove(range));
     }
 
     fn request_task(&self, task: RepairTask) {

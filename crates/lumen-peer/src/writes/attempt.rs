@@ -22,6 +22,7 @@ use super::timing::{HEDGE_DELAY, SLOW_SAVE_LATENCY};
 use super::{MAX_ATTEMPT_COUNT, Writes};
 use crate::holder_selection::rank_holders;
 use crate::membership::{Holders, PeerRecord};
+use crate::reads::fetch_retractions;
 
 /// An author with more attempts in progress leaves the copy per holder to coordinators.
 const MAX_DIRECT_ATTEMPT_COUNT: usize = 3;
@@ -94,6 +95,18 @@ impl WriteAttempt {
             }
             self.has_ended.changed().await.ok()?;
         }
+    }
+
+    /// Withdraws the records that were acknowledged because of their retractions. After a failure, it
+    /// returns false, and the receipts so far may name withdrawn records.
+    pub async fn fetch_retractions(&self) -> bool {
+        let sources = std::mem::take(&mut *self.sender.retraction_sources.lock());
+        for (holder, ids) in sources {
+            if !Box::pin(fetch_retractions(&self.sender.writes.ingest, &holder, &ids)).await {
+                return false;
+            }
+        }
+        true
     }
 
     /// The records that are not saved, with the replicas that they have.

@@ -192,7 +192,11 @@ async fn try_run_attempt(
         unsaved
     };
     while finished_ids.len() < record_count {
-        match timeout(HEDGE_DELAY, attempt.receive_receipts()).await {
+        let result = timeout(HEDGE_DELAY, attempt.receive_receipts()).await;
+        if !attempt.fetch_retractions().await {
+            break;
+        }
+        match result {
             Ok(Some(receipts)) => finished_ids.extend(store_receipts(writes, receipts).await?),
             Ok(None) => break,
             // A client's timeout can end before the attempt.

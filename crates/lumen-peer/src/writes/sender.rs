@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::mpsc;
-use lumen_core::{Address, AddressRange, RING_LENGTH};
+use lumen_core::{Address, AddressRange, IdPrefix, RING_LENGTH};
 use lumen_quorum::Rule;
+use lumen_store::Replica;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, watch};
 use tokio::time::Instant;
@@ -40,6 +41,8 @@ pub(super) struct BatchSender {
     pub epoch: u64,
     pub deadline: Instant,
     pub tally: Mutex<BatchTally>,
+    /// The holders that have acknowledged these IDs, and have a retraction instead of one of them.
+    pub retraction_sources: Mutex<Vec<(Arc<PeerRecord>, Vec<IdPrefix>)>>,
     /// By the indices of their records. Most holders cover the same ones.
     bodies: Mutex<BTreeMap<Vec<usize>, Arc<OnceCell<EncodedBatch>>>>,
     /// Held during an author's upload on a stream. It has the latency of the latest one.
@@ -82,6 +85,7 @@ impl BatchSender {
             nonce,
             epoch: writes.membership.get_neighborhood().epoch,
             deadline: Instant::now() + timeout,
+            retraction_sources: Mutex::default(),
             bodies: Mutex::default(),
             uplink: tokio::sync::Mutex::default(),
             updates: watch::Sender::new(false),
@@ -118,11 +122,7 @@ impl BatchSender {
     /// own look-ups count, so a coordinator cannot invent replicas. Only the author verifies signatures.
     pub fn count_response(&self, response: ReceiverResponse, request_indices: &[usize]) {
         for acknowledgement in response.into_acknowledgements() {
-            let replica = &acknowledgement.replica;
-            let is_known =
-                (self.holders.lock().iter().chain(&self.temporary_holders)).any(|peer| {
-                    peer.peer_id() == replica.peer_id && peer.machine_id == replica.machine_id
-                });
+            let is_known = self.find_signer(&acknowledgement.replica).is_some();
             let indices = acknowledgement.select_indices(request_indices);
             if !is_known && let Some(&index) = indices.first() {
                 (self.writes.membership).invalidate_holders(self.batch.ids[index].address());
@@ -138,11 +138,21 @@ impl BatchSender {
         }
     }
 
+    fn find_signer(&self, replica: &Replica) -> Option<Arc<PeerRecord>> {
+        (self.holders.lock().iter().chain(&self.temporary_holders))
+            .find(|peer| peer.peer_id() == replica.peer_id && peer.machine_id == replica.machine_id)
+            .cloned()
+    }
+
     /// Counts an acknowledgement without any check.
     pub fn add_acknowledgement(&self, acknowledgement: Acknowledgement, request_indices: &[usize]) {
         let indices = acknowledgement.select_indices(request_indices);
-        if acknowledgement.has_retraction && self.relay.is_none() {
-            (self.writes.repair).repeat_audit(list_ballot_ranges(&self.batch.ids));
+        if acknowledgement.has_retraction
+            && !self.is_coordinator()
+            && let Some(peer) = self.find_signer(&acknowledgement.replica)
+        {
+            let ids = indices.iter().map(|&index| self.batch.ids[index]).collect();
+            self.retraction_sources.lock().push((peer, ids));
         }
         let (replica, ballot) = (acknowledgement.replica.clone(), &acknowledgement.ballot);
         (self.tally.lock()).add_acknowledgement(replica, ballot, &indices);

@@ -125,9 +125,9 @@ async fn save_records(
             results[waiter.result_index].set_saved(replicas);
         }
     }
-    for result in (results.iter_mut()).filter(|result| result.status == PeerWriteStatus::Pending) {
+    for result in &mut results {
         if writes.store.is_write_withdrawn(&result.id.prefix()) {
-            result.status = WITHDRAWN_STATUS;
+            *result = PeerWriteResult::new(result.id, WITHDRAWN_STATUS);
         }
     }
     let pending_results =

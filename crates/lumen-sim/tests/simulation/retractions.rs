@@ -1,5 +1,7 @@
 //! Withdrawn records: their reads, listings and writes, and the peers that missed the retraction.
 
+mod outside_slice;
+
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -265,23 +267,6 @@ fn catch_up_does_not_upload_the_records_that_it_finds_withdrawn() {
         with_retractions < ordinary * 5 / 4,
         "{with_retractions:?} against {ordinary:?}"
     );
-}
-
-#[test]
-fn running_author_erases_within_a_day_what_another_peer_has_withdrawn() {
-    run_simulation(6, async |simulation| {
-        simulation.set_replication(5);
-        let peers = simulation.add_peers(8).await;
-        sleep(Duration::from_secs(1200)).await;
-        let [records, retractions] = create_pairs(&simulation, 30);
-        peers[7].save_records(&records).await;
-        sleep(ERASURE_TIMEOUT).await;
-        peers[1].save_records(&retractions).await;
-        sleep(ERASURE_TIMEOUT).await;
-        assert!(records.iter().any(|it| peers[7].has_record(it.id())));
-        sleep(Duration::from_hours(24)).await;
-        wait_for_erasure(&simulation, &records).await;
-    });
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! A failed read destroys nothing, and a record returns once it is readable.
 
 use lumen_core::{AddressRange, Timestamp, VerifiedRecord};
-use lumen_sim::disk::SimulatedDisk;
+use lumen_sim::disk::{CrashKind, SimulatedDisk};
 use lumen_store::{Origin, Store, WriteState};
 
 use crate::support::*;
@@ -113,6 +113,32 @@ fn read_error_during_replay_is_no_torn_write() {
         assert_eq!(disk.read_files()[FIRST_LOG_NAME], content);
         disk.kill_process();
         assert_records_return(&disk, &open_store(&disk, LOG_FILE_BYTES), &records);
+    }
+}
+
+/// An erased frame is the tombstone of every earlier frame of its record.
+#[test]
+fn own_record_that_returns_after_its_later_replica_survives_a_rebuild() {
+    let (disk, _, records) = create_pending_writes();
+    disk.kill_process();
+    disk.mount().remove_file("writes.ids").unwrap();
+    disk.set_unreadable_range(FIRST_LOG_NAME, 5000..13_000);
+    let store = open_store(&disk, LOG_FILE_BYTES);
+    let new_flags = store.append_records(&records, Origin::Replica).unwrap();
+    assert!(new_flags.contains(&true));
+    assert!(store.get_statistics().own_record_count < 50);
+    disk.set_unreadable_range(FIRST_LOG_NAME, 0..0);
+    for operation_count in 0.. {
+        let image = disk.clone_image();
+        let store = open_store(&image, LOG_FILE_BYTES);
+        image.schedule_crash(operation_count, CrashKind::ProcessKill, || {});
+        let is_finished = (0..10).all(|_| store.run_maintenance().is_ok());
+        image.cancel_crash();
+        image.mount().remove_file(SNAPSHOT_NAME).unwrap();
+        assert_holds_exactly(&open_store(&image, LOG_FILE_BYTES), &records);
+        if is_finished {
+            return assert_eq!(store.get_statistics().own_record_count, 50);
+        }
     }
 }
 

@@ -214,3 +214,25 @@ fn backup_copied_over_the_directory_does_not_bring_back_a_withdrawn_record() {
             .all(|it| store.contains_record(&it.id().prefix()))
     );
 }
+
+#[test]
+fn target_whose_removal_was_not_durable_is_absent_after_open() {
+    let records = create_distinct_records(40);
+    let (targets, retractions) = (&records[..4], sign_retractions(&records[..4]));
+    let mut interrupted_count = 0;
+    for success_count in 0..12 {
+        let disk = SimulatedDisk::new(0);
+        store_records(&disk, &records);
+        let store = open_store(&disk, LOG_FILE_BYTES);
+        disk.fail_syncs(success_count, u64::MAX);
+        let result = store.append_records(&retractions, Origin::Replica);
+        let store = open_store(&disk.clone_durable_image(), LOG_FILE_BYTES);
+        for (target, retraction) in targets.iter().zip(&retractions) {
+            let is_withdrawn = store.contains_record(&retraction.id().prefix());
+            assert_eq!(store.contains_record(&target.id().prefix()), !is_withdrawn);
+            interrupted_count += u32::from(is_withdrawn && result.is_err());
+        }
+        assert_no_loss(&store);
+    }
+    assert_ne!(interrupted_count, 0);
+}

@@ -6,7 +6,7 @@ mod unreadable;
 
 use std::sync::Arc;
 
-use lumen_core::{IdPrefix, Record, Timestamp};
+use lumen_core::{IdPrefix, RETRACTION_BYTES, Record, Timestamp};
 use lumen_sync::IndexEntry;
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +14,7 @@ pub(crate) use self::damage::Damage;
 pub(crate) use self::file_table::{FileState, FileTable};
 pub(crate) use self::unreadable::UnreadableGaps;
 use crate::Origin;
+use crate::address_log::AddressLog;
 use crate::author_tag::compute_author_tag;
 use crate::frame::{ControlEntry, LogEntry, LogFrame};
 use crate::id_map::IdMap;
@@ -85,6 +86,10 @@ pub(crate) struct Catalog {
     pub applied_id_count: u64,
     /// The frame bytes applied by this process.
     pub applied_bytes: u64,
+    /// The new entries that may be retractions, since the snapshot that `open` has loaded.
+    pub retraction_log: AddressLog,
+    /// The own records that were saved or have entered the index since then.
+    pub write_log: AddressLog,
     /// Applied records that are not indexed yet. Empty while the catalog is unlocked.
     staged_entries: Vec<IndexEntry>,
 }
@@ -101,6 +106,8 @@ impl Clone for Catalog {
             files: self.files.clone(),
             damage: self.damage.clone(),
             write_error: self.write_error.clone(),
+            retraction_log: self.retraction_log.clone(),
+            write_log: self.write_log.clone(),
             staged_entries: self.staged_entries.clone(),
             ..*self
         }
@@ -270,6 +277,13 @@ impl Catalog {
             } else if previous != location {
                 self.files.add_obsolete_record(previous);
             }
+        } else {
+            if RETRACTION_BYTES.contains(&(location.content_bytes() as usize)) {
+                self.retraction_log.add_address(id.address());
+            }
+            if location.origin() == Origin::Own {
+                self.write_log.add_address(id.address());
+            }
         }
         // The store has accepted the record, so it has no retraction by the author.
         if location.origin() == Origin::Own && self.is_write_withdrawn(&id) {
@@ -347,6 +361,7 @@ impl Catalog {
             // The ID count of the previous frame is unknown; the new frame's share estimates it.
             self.remove_receipt(id, receipt.location.content_bytes() / ids.len() as u64);
             self.receipts.insert(*id, receipt);
+            self.write_log.add_address(id.address());
             self.withdrawn_write_count += u64::from(is_withdrawal);
         }
     }

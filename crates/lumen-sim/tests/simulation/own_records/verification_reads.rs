@@ -25,26 +25,15 @@ fn periodic_audit_offers_no_save_while_the_lineage_is_unchanged() {
             let peer = author.start().await;
             sleep(Duration::from_secs(45)).await;
             assert!(!peer.get_status().repair.is_auditing);
-            // The audit of a start is repeated once, in case a holder has lacked a retraction.
             let initial_bytes = peer.get_status().bytes_sent;
-            sleep(Duration::from_mins(7)).await;
-            let repeat_bytes = peer.get_status().bytes_sent - initial_bytes;
-            sleep(Duration::from_mins(12)).await;
-            let total_bytes = peer.get_status().bytes_sent - initial_bytes;
-            [repeat_bytes, total_bytes - repeat_bytes]
+            sleep(Duration::from_mins(19)).await;
+            peer.get_status().bytes_sent - initial_bytes
         };
         let idle_bytes = measure_sent_bytes().await;
         add_held_saves(&simulation, &author, &peers, 12_000);
-        let sent_bytes = measure_sent_bytes().await;
-        let [repeat_bytes, audit_bytes] =
-            [0, 1].map(|index| sent_bytes[index].saturating_sub(idle_bytes[index]));
+        let audit_bytes = measure_sent_bytes().await.saturating_sub(idle_bytes);
         let id_bytes = 16 * author.peer().get_status().store.own_record_count;
-        // An offer takes about 20 B per ID.
-        assert!(
-            repeat_bytes < id_bytes * 3 / 2,
-            "{repeat_bytes} of {id_bytes} bytes"
-        );
-        // Each of the 3 audits would otherwise send all IDs.
+        // Each of the 4 audits would otherwise send all IDs.
         assert!(audit_bytes < id_bytes, "{audit_bytes} of {id_bytes} bytes");
     });
 }
