@@ -2,17 +2,17 @@
 
 use lumen_core::{AddressRange, ChunkState, Record, RecordId};
 use lumen_net::{NetError, Stream, TransferProgress, encode_batch};
-use lumen_quorum::{Ballot, KnownHistories, OpenBallot};
+use lumen_quorum::{Ballot, KnownHistories};
 use lumen_store::Store;
 use tokio::time::timeout;
 
-use super::Reads;
 use super::message::{
     GetResponse, LARGE_TARGET_BYTES, MAX_REQUEST_BYTES, REQUEST_TIMEOUT, ReadRequest, ScanOutcome,
     ScanResponse,
 };
 use super::retraction_requests;
 use super::scan::scan_local_records;
+use super::{Reads, close_ballot};
 
 /// The most retractions of one record in a response.
 const MAX_RETRACTION_COUNT: usize = 256;
@@ -138,12 +138,4 @@ pub(super) fn can_miss_retraction(reads: &Reads, record: &Record) -> bool {
     let slice = reads.slice.watch_reported_slice();
     record.retraction().is_none()
         && slice.borrow().get_state_at(record.address()) != Some(ChunkState::Complete)
-}
-
-/// Members of another wire version save without voters, so a peer that hears them confirms no absence.
-pub(super) fn close_ballot(reads: &Reads, open: OpenBallot, known: &KnownHistories) -> Ballot {
-    let mut ballot = reads.voting.close_ballot(open, known);
-    let incompatible_version = reads.network.transport().get_incompatible_version();
-    ballot.withhold_votes(incompatible_version.map(|_| AddressRange::FULL));
-    ballot
 }
