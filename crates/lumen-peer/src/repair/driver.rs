@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use lumen_core::{AddressRange, RingMap};
 use lumen_net::Task as Spawned;
@@ -16,12 +17,16 @@ use crate::replication::Replication;
 use crate::services::Services;
 use crate::slice::SliceManager;
 
+/// All own saves are offered again after this time, even if no lineage has changed.
+const FULL_AUDIT_INTERVAL: Duration = Duration::from_hours(24);
+
 struct RepairDriver {
     repair: Arc<Repair>,
     /// Dropping a value cancels its job.
     jobs: BTreeMap<u64, Spawned<()>>,
     /// The membership epoch of the previous update.
     epoch: Option<u64>,
+    audit_reset_at: Instant,
 }
 
 pub(super) async fn run_driver(repair: Arc<Repair>) {
@@ -32,6 +37,7 @@ pub(super) async fn run_driver(repair: Arc<Repair>) {
         repair: repair.clone(),
         jobs: BTreeMap::new(),
         epoch: None,
+        audit_reset_at: Instant::now(),
     };
     loop {
         let wake_time = (repair.slice.get_sized_range())
@@ -66,9 +72,12 @@ impl RepairDriver {
             ..
         } = &mut *repair.state.lock();
         queue.handle_slice(now, slice_range);
-        if self.epoch.replace(epoch) != Some(epoch) {
+        let is_new_epoch = self.epoch.replace(epoch) != Some(epoch);
+        if is_new_epoch {
             queue.handle_reconnection(now);
-            *audited_lineages = Default::default();
+        }
+        if is_new_epoch || now >= self.audit_reset_at + FULL_AUDIT_INTERVAL {
+            (*audited_lineages, self.audit_reset_at) = (Default::default(), now);
         }
         while let Some(job) = queue.poll_job(now) {
             let spawned = repair.executor().spawn_task(run_job(repair.clone(), job));

@@ -4,7 +4,6 @@
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use bytes::Bytes;
 use lumen_core::{IdPrefix, PeerId, RecordId, Timestamp, VerifiedRecord};
@@ -16,8 +15,6 @@ use super::{
 };
 
 const RETRACTION_VERSION: u8 = 0x81;
-/// A peer carries on after a shorter suspend as if there had been none.
-const MIN_SUSPEND_TIME: Duration = Duration::from_secs(21);
 
 /// The target of a valid record, if it is a retraction.
 pub(super) fn read_target(record: &VerifiedRecord) -> Option<RecordId> {
@@ -303,8 +300,7 @@ fn has_retraction(
 }
 
 /// The bytes are gone once a working peer has had the retraction for 10 minutes, and at every peer 10
-/// minutes after the load and the save. Only a start brings the retraction to the writer of its target,
-/// unless that is a holder.
+/// minutes after the load and the save.
 fn is_erasure_due(timeline: &Timeline, peer_id: &PeerId, id: &RecordId, time: Timestamp) -> bool {
     let (peer, interval) = (
         timeline.get_peer(peer_id),
@@ -314,22 +310,8 @@ fn is_erasure_due(timeline: &Timeline, peer_id: &PeerId, id: &RecordId, time: Ti
         let Some(save) = &timeline.records[&submission.id].save else {
             return false;
         };
-        let is_later_write = |it: &(PeerId, Timestamp)| it.0 == *peer_id && it.1 > save.time;
-        let writes = &timeline.records[id].writes;
-        let since_save = Interval::new(save.time, interval.start);
-        let has_restarted = (peer.slices.get_values(since_save)).any(|it| it.range().is_empty());
-        let has_resumed = (peer.iter_offline_times(Interval::new(Timestamp::MIN, interval.start)))
-            .any(|time| {
-                let end = time.saturating_add(MIN_SUSPEND_TIME).max(save.time);
-                !peer.is_online_during(Interval::new(Timestamp(time.0 + 1), end))
-            });
-        let can_learn = !writes.iter().any(|it| it.0 == *peer_id)
-            || peer.is_holder_throughout(id.address(), interval)
-            || (writes.iter().any(is_later_write) || has_restarted || has_resumed)
-                && !timeline.is_partitioned_during(since_save);
         let is_online = |id| timeline.get_peer(id).is_online_throughout(interval);
         save.time <= interval.start
-            && can_learn
             && timeline
                 .get_final_copies(&submission.id)
                 .iter()
