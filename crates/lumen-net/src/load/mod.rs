@@ -1,4 +1,4 @@
-//! The one load controller of a peer. `docs/protocol/load.md` describes it.
+//! The one load controller of a peer. `journal/load-controller.md` describes it.
 
 mod controller;
 mod queuing_delay;

@@ -2,7 +2,7 @@
 //!
 //! The invariant is that a read that succeeds finds every record that was saved before it began.
 //! After the faults, the voters must change again, and writes and reads must succeed.
-//! `LUMEN_MODEL_SEED_FACTOR` multiplies the number of seeds. docs/simulation.md describes the model.
+//! `LUMEN_MODEL_SEED_FACTOR` multiplies the number of seeds. docs/testing.md describes the model.
 
 mod checker;
 mod directed;
