@@ -124,6 +124,10 @@ fn own_record_that_returns_after_its_later_replica_survives_a_rebuild() {
     disk.mount().remove_file("writes.ids").unwrap();
     disk.set_unreadable_range(FIRST_LOG_NAME, 5000..13_000);
     let store = open_store(&disk, LOG_FILE_BYTES);
+    // Replay indexes the records so far at a deletion, and only then can a tombstone remove them.
+    let garbage = create_records(100..101, 10);
+    store.append_records(&garbage, Origin::Replica).unwrap();
+    store.delete_records(&collect_ids(&garbage)).unwrap();
     let new_flags = store.append_records(&records, Origin::Replica).unwrap();
     assert!(new_flags.contains(&true));
     assert!(store.get_statistics().own_record_count < 50);
