@@ -3,7 +3,6 @@
 mod archive;
 mod catch_up;
 mod check;
-mod codec;
 mod fault_runner;
 mod history;
 mod import_export;
@@ -36,8 +35,6 @@ enum BenchCommand {
     Check(check::Arguments),
     /// Time a returning peer's catch-up and check every record
     CatchUp(catch_up::CatchUpArguments),
-    /// Time catch-up, start-up and a round in agreement for two peers with large stores
-    Pair(catch_up::pair::PairArguments),
     /// Time import and export on a local cluster and check every row
     ImportExport(import_export::ImportExportArguments),
     /// Check and measure exports by author, by filter and with a cursor on the network of `machine`
@@ -48,8 +45,6 @@ enum BenchCommand {
     Requests(requests::RequestsArguments),
     /// Time a loop that only decompresses, hashes, verifies and appends records
     Roofline(roofline::RooflineArguments),
-    /// Measure the bytes and the CPU time of a record in a batch
-    Codec(codec::CodecArguments),
 }
 
 fn main() -> anyhow::Result<()> {
@@ -60,12 +55,10 @@ fn main() -> anyhow::Result<()> {
         BenchCommand::Summarize(arguments) => summary::run_command(arguments),
         BenchCommand::Check(arguments) => check::run_command(arguments),
         BenchCommand::CatchUp(arguments) => catch_up::run_command(arguments),
-        BenchCommand::Pair(arguments) => catch_up::pair::run_command(arguments),
         BenchCommand::ImportExport(arguments) => import_export::run_command(arguments),
         BenchCommand::Queries(arguments) => queries::run_command(arguments),
         BenchCommand::Counters(arguments) => queries::counters::run_command(arguments),
         BenchCommand::Requests(arguments) => requests::run_command(arguments),
-        BenchCommand::Codec(arguments) => codec::run_command(arguments),
         BenchCommand::Roofline(arguments) => roofline::run_command(arguments),
     }
 }

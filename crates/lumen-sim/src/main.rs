@@ -41,7 +41,7 @@ enum SimulatorCommand {
         #[command(flatten)]
         selection: FaultSelection,
     },
-    /// Run an experiment on membership, routing or slices in a large network.
+    /// Run an experiment on membership in a large network.
     #[command(subcommand)]
     Scale(lumen_sim::scale::Experiment),
     /// Run and check a large network under load, churn, clock skew and one partition.

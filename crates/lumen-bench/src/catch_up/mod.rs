@@ -6,7 +6,6 @@ mod files;
 mod fixture;
 mod live_writer;
 mod measurement;
-pub mod pair;
 mod phase_table;
 mod population;
 mod report;

@@ -10,10 +10,12 @@ use rand::RngExt;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
-    HOURLY_CHURN, MembershipPeer, MembershipRing, TrueRing, print_distribution, wait_until_exact,
+    MembershipPeer, MembershipRing, TrueRing, print_distribution, wait_until_exact,
 };
 use crate::{Direction, Simulation, run_simulation};
 
+/// The fraction of the online peers that leave in an hour.
+const HOURLY_CHURN: f64 = 0.2;
 const MINUTE: Duration = Duration::from_secs(60);
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(600);
 const SINGLE_EVENT_COUNT: usize = 5;

@@ -1,34 +1,21 @@
-//! Membership, routing and slices without stores, for networks too large to simulate whole.
-//! docs/performance/membership.md has the results.
+//! Membership without stores, for networks too large to simulate whole. docs/performance.md has the results.
 
 mod membership_run;
 mod peer;
-mod rejoin_model;
 mod return_run;
 mod ring;
-mod routing_model;
-mod slice_model;
 
 pub use peer::{MembershipPeer, PeerSetup};
 pub use return_run::{ReturnOptions, ReturnTimes, measure_returns};
 pub use ring::{MembershipRing, TrueRing, wait_until_exact};
-
-/// The fraction of the online peers that leave in an hour.
-const HOURLY_CHURN: f64 = 0.2;
 
 /// An experiment on a large network.
 #[derive(clap::Subcommand)]
 pub enum Experiment {
     /// Run the real membership code through a mass join, churn, look-ups and a partition.
     Membership(membership_run::MembershipRunOptions),
-    /// Compare iterative and recursive look-ups in a model over the real routing table.
-    Routing(routing_model::RoutingModelOptions),
-    /// Compute how long stored contacts and tickets stay valid, in a model of churn.
-    Rejoin(rejoin_model::RejoinModelOptions),
     /// Run the real membership code through returns to a home network of mostly new peers.
     Returns(ReturnOptions),
-    /// Measure coverage and moved data in a model over the real sizing rules.
-    Slices(slice_model::SliceModelOptions),
 }
 
 impl Experiment {
@@ -36,10 +23,7 @@ impl Experiment {
     pub fn run(self) {
         match self {
             Self::Membership(options) => membership_run::run_experiment(&options),
-            Self::Routing(options) => routing_model::run_experiment(&options),
-            Self::Rejoin(options) => rejoin_model::run_experiment(&options),
             Self::Returns(options) => return_run::run_experiment(&options),
-            Self::Slices(options) => slice_model::run_experiment(&options),
         }
     }
 }
