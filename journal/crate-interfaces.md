@@ -25,3 +25,17 @@ library. These were judged on paper; only the third was built.
 - Batch verification derives its coefficients from a hash of the batch's IDs, so it needs no RNG.
 - The small-order check compares the key's y coordinate with the 7 possible encodings, which avoids decompressing the
   point a second time.
+
+## Models and benchmarks that were removed
+
+Their decisions are settled, and the journal has their results. Commit 47e6cf01 has their code.
+
+| Command | Lines | Decision |
+|---|--:|---|
+| `lumen-sim scale routing` | 353 | [Iterative look-ups](routing.md) |
+| `lumen-sim scale rejoin` | 267 | [Which contacts a peer stores](rejoining.md) |
+| `lumen-sim scale slices` | 315 | [The hysteresis of slices](slice-hysteresis.md) |
+| `lumen-bench codec` | 70 | [The batch codec](batch-columns.md) |
+| `lumen-bench pair` | 170 | None: `lumen-bench catch-up --records N --unshaped` measures the same. |
+
+The models were the only reason for which placement, the routing table and the list of public contacts were public.

@@ -26,10 +26,10 @@ mod pause_detector;
 mod persistence;
 mod probe_scheduler;
 mod probes;
-pub mod public_contacts;
+mod public_contacts;
 mod reachability;
 mod record;
-pub mod routing;
+mod routing;
 mod search;
 mod seeds;
 mod server;
@@ -51,6 +51,7 @@ use lumen_net::{NetError, Network, NetworkSecret, Service, Stream, Task, Ticket}
 use parking_lot::Mutex;
 pub use persistence::try_write_contacts;
 pub use record::{MAX_MACHINE_ID_BYTES, MachineHash, PeerRecord, create_connected_address};
+pub use routing::get_ring_distance;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, timeout};
 

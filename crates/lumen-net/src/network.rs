@@ -332,11 +332,6 @@ impl Network {
         self.state.pool.lock().is_paused
     }
 
-    /// Whether the network is neither paused nor closed.
-    pub fn is_running(&self) -> bool {
-        self.state.pool.lock().check_running().is_ok()
-    }
-
     /// The underlying transport.
     pub fn transport(&self) -> &Arc<dyn Transport> {
         &self.state.transport

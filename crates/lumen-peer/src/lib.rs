@@ -12,7 +12,7 @@ mod holder_selection;
 mod identity;
 mod ingest;
 mod peer;
-pub mod placement;
+mod placement;
 mod reachability;
 pub mod reads;
 mod reconfiguration;

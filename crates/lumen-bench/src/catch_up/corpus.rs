@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
@@ -14,6 +14,7 @@ use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
 
 use super::Case;
+use crate::plan::get_true_time;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Timestamps {
@@ -55,10 +56,6 @@ pub struct Corpus {
     created_at: Timestamp,
 }
 
-pub fn get_current_time() -> Timestamp {
-    Timestamp(0).saturating_add(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default())
-}
-
 impl Corpus {
     pub fn new(arguments: CorpusArguments) -> anyhow::Result<Self> {
         let mut payloads = Vec::new();
@@ -77,7 +74,7 @@ impl Corpus {
             workload: Workload::new(arguments.seed),
             arguments,
             payloads,
-            created_at: get_current_time(),
+            created_at: get_true_time(),
         })
     }
 

@@ -1,17 +1,17 @@
 //! Loads, copies and reads stores and state files, and evicts them from the page cache.
 
 use std::fs::File;
-use std::path::{Path, PathBuf};
 use std::ops::Range;
-use std::time::Instant;
+use std::path::Path;
 
-use anyhow::{ensure, Context};
-use lumen_core::{RecordId, AddressRange, ChunkState, Timestamp, VerifiedRecord};
-use lumen_store::{ControlEntry, LogEntry, LogFrame, LogItem, parse_log_file, Origin, OsFileSystem, Store, StoreOptions};
+use anyhow::ensure;
+use lumen_core::{RecordId, VerifiedRecord};
+use lumen_store::{
+    ControlEntry, LogEntry, LogFrame, LogItem, Origin, OsFileSystem, Store, StoreOptions,
+    parse_log_file,
+};
 use rayon::prelude::*;
 use rustix::fs::{Advice, fadvise};
-use lumen::cluster::{ClusterSpec, LocalCluster, PeerProcess};
-use tempfile::TempDir;
 
 use super::corpus::Corpus;
 
@@ -137,7 +137,7 @@ fn appending_to_a_copied_store_leaves_its_template_unchanged() {
     assert_eq!(link_counts, [2, 1, 1]);
 }
 
-pub(super) fn open_store(directory: &Path) -> anyhow::Result<Store> {
+pub fn open_store(directory: &Path) -> anyhow::Result<Store> {
     let options = StoreOptions {
         quota_bytes: 1 << 40,
         ..StoreOptions::default()
@@ -158,7 +158,7 @@ fn generate_batches(
 }
 
 /// Leaves the files of a peer that was killed while idle, with a log tail after the snapshot.
-pub(super) fn load_store(
+pub fn load_store(
     directory: &Path,
     corpus: &Corpus,
     indexes: Range<u64>,
@@ -175,4 +175,3 @@ pub(super) fn load_store(
     store.run_maintenance()?;
     Ok(store)
 }
-

@@ -14,14 +14,14 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::corpus::Corpus;
-use super::files::{copy_file, copy_files, evict_cached_pages, is_store_file, link_sealed_log_files, load_store, open_store};
+use super::files::{
+    copy_file, copy_files, evict_cached_pages, is_store_file, link_sealed_log_files, load_store,
+    open_store,
+};
 use super::live_writer::{LiveWriter, WriteHistory};
 use super::population::{MAX_HOST_COUNT, Population, PopulationMember, Templates};
 use super::{Case, CatchUpArguments};
 use crate::network::{HostKind, ShapedNetwork};
-
-
-
 
 pub const TIMEOUT: Duration = Duration::from_secs(300);
 /// Lets a peer store its contacts and its index snapshot before it is killed.

@@ -12,7 +12,7 @@ use lumen_core::{RecordId, VerifiedRecord};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
-use super::corpus::get_current_time;
+use crate::plan::get_true_time;
 
 const WRITE_TIMEOUT: Duration = Duration::from_secs(120);
 const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -108,7 +108,7 @@ impl LiveWriter {
                 requests.join_next().await;
             }
             let records = (first_index..first_index + batch_size)
-                .map(|index| workload.generate_record(index, get_current_time()))
+                .map(|index| workload.generate_record(index, get_true_time()))
                 .collect();
             let writer = self.clone();
             requests.spawn(async move {

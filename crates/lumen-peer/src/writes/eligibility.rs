@@ -6,7 +6,7 @@ use std::sync::Arc;
 use lumen_core::{Address, IdPrefix, RING_LENGTH};
 
 use super::obstacles::Obstacle;
-use crate::membership::routing::get_ring_distance;
+use crate::membership::get_ring_distance;
 use crate::membership::{Holders, PeerRecord};
 use crate::placement::REPLICA_COUNT;
 use crate::services::Services;

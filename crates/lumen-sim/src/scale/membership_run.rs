@@ -9,9 +9,7 @@ use lumen_peer::membership::Freshness;
 use rand::RngExt;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{
-    MembershipPeer, MembershipRing, TrueRing, print_distribution, wait_until_exact,
-};
+use super::{MembershipPeer, MembershipRing, TrueRing, print_distribution, wait_until_exact};
 use crate::{Direction, Simulation, run_simulation};
 
 /// The fraction of the online peers that leave in an hour.

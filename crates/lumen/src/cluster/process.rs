@@ -12,9 +12,9 @@ use lumen_core::ChunkState;
 use lumen_peer::PeerStatus;
 use lumen_store::platform::create_private_directory;
 
-use super::polling::{MIN_POLL_INTERVAL, poll_until};
+use super::polling::poll_until;
 use crate::client::{Client, ClientError};
-use crate::data_directory::{Marker, read_pid};
+use crate::data_directory::Marker;
 use crate::platform::{Signal, detach_command, send_signal};
 
 /// How long a process may take to serve its API, or to exit after SIGTERM.
@@ -132,8 +132,6 @@ pub struct PeerProcess {
     /// The settings of the next start.
     pub spec: PeerSpec,
     child: Option<Child>,
-    /// Whether the running process was started by another, so that only its PID file names it.
-    is_adopted: bool,
     client: Client,
 }
 
@@ -144,27 +142,12 @@ impl PeerProcess {
         let mut process = Self {
             spec,
             child: None,
-            is_adopted: false,
             client,
         };
         if !process.spec.has_left()? {
             process.restart().await?;
         }
         Ok(process)
-    }
-
-    /// Returns a handle to the peer that serves its API in the data directory, or else starts one.
-    /// Dropping the handle leaves an adopted process running, and its exit status is unknown.
-    pub async fn adopt_or_start(spec: PeerSpec) -> anyhow::Result<Self> {
-        if read_pid(&spec.data_directory)?.is_none() {
-            return Self::start(spec).await;
-        }
-        Ok(Self {
-            client: Client::from_data_directory(&spec.data_directory)?,
-            spec,
-            child: None,
-            is_adopted: true,
-        })
     }
 
     /// Kills the process if it runs, starts it again and waits until it serves its API.
@@ -202,11 +185,8 @@ impl PeerProcess {
     }
 
     /// The process ID; `None` once this handle has seen the process end.
-    /// It cannot have been reused: the child is not yet reaped, or the PID file is locked.
+    /// It cannot have been reused: the child is not yet reaped.
     pub fn pid(&self) -> Option<u32> {
-        if self.is_adopted {
-            return read_pid(&self.spec.data_directory).ok()?;
-        }
         self.child.as_ref().map(Child::id)
     }
 
@@ -221,10 +201,6 @@ impl PeerProcess {
             let _ = child.kill();
             let _ = child.wait();
         }
-        while self.send_signal(Signal::KILL).is_ok() {
-            std::thread::sleep(MIN_POLL_INTERVAL);
-        }
-        self.is_adopted = false;
     }
 
     /// Sends SIGTERM and waits for the exit.
@@ -308,8 +284,6 @@ impl PeerProcess {
 
 impl Drop for PeerProcess {
     fn drop(&mut self) {
-        if !self.is_adopted {
-            self.kill();
-        }
+        self.kill();
     }
 }

@@ -149,20 +149,6 @@ async fn tickets_do_not_stay_in_the_process_arguments() -> Result<()> {
 }
 
 #[tokio::test]
-async fn adopted_peer_outlives_its_handle_unless_it_is_killed() -> Result<()> {
-    let mut cluster = TestCluster::start(1).await?;
-    let peer = &mut cluster.peers[0];
-    drop(PeerProcess::adopt_or_start(peer.spec.clone()).await?);
-    let mut adopted_peer = PeerProcess::adopt_or_start(peer.spec.clone()).await?;
-    assert_eq!(adopted_peer.pid(), peer.pid());
-    adopted_peer.client().get_status().await?;
-    adopted_peer.kill();
-    assert!(!adopted_peer.is_running());
-    assert!(!peer.wait_for_exit(TIMEOUT).await?.success());
-    Ok(())
-}
-
-#[tokio::test]
 async fn choice_of_the_network_follows_the_precedence_of_options() -> Result<()> {
     let (cluster, directory) = (TestCluster::start(1).await?, tempfile::tempdir()?);
     let ticket = cluster.create_ticket().await?;

@@ -10,7 +10,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
-use lumen_peer::placement::MIN_WRITABLE_MACHINE_COUNT;
+use lumen_peer::REQUIRED_MACHINE_COUNT;
 use lumen_peer::{NetworkChoice, PeerStatus};
 use tokio::time::{Instant, sleep};
 
@@ -248,7 +248,7 @@ async fn start_cluster(spec: ClusterSpec, peer_count: usize) -> anyhow::Result<O
 async fn wait_for_voters(cluster: &LocalCluster, statuses: &[PeerStatus]) {
     let machine_count = BTreeSet::from_iter(statuses.iter().map(|it| &it.machine_id)).len();
     let has_voters = |status: &PeerStatus| {
-        machine_count < 3 || status.min_voter_count >= machine_count.min(MIN_WRITABLE_MACHINE_COUNT)
+        machine_count < 3 || status.min_voter_count >= machine_count.min(REQUIRED_MACHINE_COUNT)
     };
     let deadline = Instant::now() + VOTER_TIMEOUT;
     for peer in cluster.iter_running_peers() {
