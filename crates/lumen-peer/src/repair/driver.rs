@@ -12,12 +12,12 @@ use tokio::sync::{Notify, RwLock};
 use tokio::time::{Instant, sleep_until};
 
 use super::queue::{MAX_INTERVAL, RepairJob, RepairQueue, RepairTask};
-use super::{RETRACTION_SPREAD_TIME, Repair, RepairState, delivery, gossip};
+use super::{Repair, RepairState, delivery, gossip};
 use crate::replication::Replication;
 use crate::services::Services;
 use crate::slice::SliceManager;
 
-/// All own saves are offered again after this time, which finds the retractions that other peers have published.
+/// All own saves are offered again after this time, even if no lineage has changed.
 const FULL_AUDIT_INTERVAL: Duration = Duration::from_hours(24);
 
 struct RepairDriver {
@@ -69,14 +69,12 @@ impl RepairDriver {
         let RepairState {
             queue,
             audited_lineages,
-            provisional_audit_end,
             ..
         } = &mut *repair.state.lock();
         queue.handle_slice(now, slice_range);
         let is_new_epoch = self.epoch.replace(epoch) != Some(epoch);
         if is_new_epoch {
             queue.handle_reconnection(now);
-            *provisional_audit_end = now + RETRACTION_SPREAD_TIME;
         }
         if is_new_epoch || now >= self.audit_reset_at + FULL_AUDIT_INTERVAL {
             (*audited_lineages, self.audit_reset_at) = (Default::default(), now);
@@ -112,7 +110,7 @@ impl Repair {
         let state = RepairState {
             queue: RepairQueue::new(Instant::now(), random_offset),
             audited_lineages: RingMap::default(),
-            provisional_audit_end: Instant::now(),
+            retraction_checkpoints: RingMap::default(),
             departure: Weak::new(),
         };
         let repair = Arc::new(Self {
