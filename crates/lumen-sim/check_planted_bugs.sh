@@ -86,7 +86,9 @@ plant_bug leave-by-counts 'test damage_to_a_handed_off_record' \
 plant_bug no-erasure 'random-crash Retraction.* has not erased' \
     lumen-store/src/erasure.rs 'file_numbers.is_empty()' true
 plant_bug retraction-by-any-key 'random-crash Retraction.* missed saved record' \
-    lumen-core/src/retraction.rs '(self.author(), self.timestamp()) == (target.author(), target.timestamp())' true
+    lumen-core/src/retraction.rs 'self.subject() == target.subject()' true
+plant_bug submission-not-matched 'random-crash Retraction.* by its author' \
+    lumen-store/src/withdrawal.rs '!subjects.contains(&record.subject())' false
 plant_bug withdrawn-record-accepted 'random-crash Retraction.* took withdrawn' \
     lumen-store/src/writes.rs 'retraction.is_none()' true
 plant_bug retraction-not-returned 'random-crash Retraction.* missed saved record' \

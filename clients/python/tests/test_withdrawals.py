@@ -57,7 +57,11 @@ def test_cursor_lists_a_record_that_follows_a_foreign_retraction(
         cursor.save()
         return record.id in ids
 
-    assert writer.write_record(foreign).status == "saved"
+    result = writer.write_record(foreign)
+    assert result.status == "saved"
+    unmatched = reader.read_record(result.id)
+    assert (unmatched.id, unmatched.encoded) == (result.id, b"\x82" + foreign.encoded[1:])
+    assert reader.read_record(record.id) is None
     assert not is_record_listed("first.jsonl")
     assert writer.write_record(record).status == "saved"
     assert is_record_listed("second.jsonl")

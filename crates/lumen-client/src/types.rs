@@ -47,7 +47,7 @@ pub struct ErrorDetail {
 pub struct ErrorResponse {
     /// The cause.
     pub error: ErrorDetail,
-    /// With the code `withdrawn`: the retractions that name the record, by any key.
+    /// With the code `withdrawn`: the retractions by the record's author.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub retractions: Vec<DecodedRetraction>,
 }
@@ -123,7 +123,7 @@ pub struct DecodedRecord {
     pub payload_text: Option<String>,
     /// The signature in hexadecimal.
     pub signature: String,
-    /// The record that this one withdraws, if it is a retraction.
+    /// The record that this one names, if it is a retraction.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub target: Option<RecordId>,
 }
@@ -137,7 +137,7 @@ pub struct DecodedRetraction {
     pub target: RecordId,
     /// The record that replaces it.
     pub successor: Option<RecordId>,
-    /// The key that signed the retraction. It has an effect only if that is the target's author.
+    /// The author of the retraction and of its target.
     pub author: PublicKey,
     /// The target's timestamp.
     pub timestamp_us: i64,
@@ -146,9 +146,9 @@ pub struct DecodedRetraction {
 }
 
 impl DecodedRetraction {
-    /// `None` unless `record` is a retraction.
+    /// `None` unless `record` is a matched retraction.
     pub fn from_record(record: &Record) -> Option<Self> {
-        let retraction = record.retraction()?;
+        let retraction = (record.retraction()).filter(|_| !record.is_unmatched_retraction())?;
         Some(Self {
             id: record.id(),
             target: retraction.target,
@@ -222,8 +222,11 @@ pub struct ListParameters {
     /// whose types differ. The file's metadata `lumen.text_copies` lists the indexes of those columns.
     pub text_copies: Option<bool>,
     /// Also list retractions, whatever the filters: as entries of a record stream, as `retractions` in
-    /// JSON, or in the metadata `lumen.retractions` of Parquet. One that names a known ID has taken effect.
+    /// JSON, or in the metadata `lumen.retractions` of Parquet. Each is by its target's author.
     pub retractions: Option<bool>,
+    /// In a record stream, also list the retractions that no peer has matched, which a backup needs.
+    /// They have the version 0x82, may be by any key, and report no withdrawal.
+    pub unmatched_retractions: Option<bool>,
     /// The previous page's `next_cursor`: the first 16 bytes of the lowest ID to list.
     #[param(value_type = Option<String>)]
     pub cursor: Option<IdPrefix>,

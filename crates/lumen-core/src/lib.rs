@@ -25,7 +25,10 @@ pub use record::{
     MAX_PAYLOAD_BYTES, MAX_RECORD_BYTES, MIN_RECORD_BYTES, RECORD_VERSION, Record, RecordError,
 };
 pub use record_stream::{RecordStreamError, append_to_record_stream, split_record_stream};
-pub use retraction::{RETRACTION_BYTES, RETRACTION_VERSION, Retraction};
+pub use retraction::{
+    RETRACTION_BYTES, RETRACTION_VERSION, RETRACTION_VERSIONS, Retraction, Subject,
+    UNMATCHED_RETRACTION_VERSION,
+};
 pub use ring_map::RingMap;
 pub use slice::{Chunk, ChunkState, Slice};
 pub use timestamp::{MAX_FUTURE_OFFSET, Timestamp};

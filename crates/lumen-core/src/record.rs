@@ -6,6 +6,7 @@ use crate::batch_hashing::compute_blake3_hashes;
 use crate::retraction::{self, compute_retraction_id};
 use crate::{
     Address, PublicKey, RETRACTION_VERSION, RecordId, Retraction, SecretKey, Signature, Timestamp,
+    UNMATCHED_RETRACTION_VERSION,
 };
 
 /// The first byte of every record but a retraction.
@@ -174,7 +175,7 @@ impl Record {
 
     /// The author's signature.
     pub fn signature(&self) -> Signature {
-        let offset = self.signed_bytes().len();
+        let offset = self.bytes.len() - SIGNATURE_BYTES;
         Signature([self.read_array(offset), self.read_array(offset + 32)])
     }
 
@@ -195,7 +196,8 @@ impl Record {
     }
 
     pub(crate) fn signed_bytes(&self) -> &[u8] {
-        &self.bytes[..self.bytes.len() - SIGNATURE_BYTES]
+        let start = usize::from(self.is_unmatched_retraction());
+        &self.bytes[start..self.bytes.len() - SIGNATURE_BYTES]
     }
 
     fn read_array<const LENGTH: usize>(&self, offset: usize) -> [u8; LENGTH] {
@@ -208,6 +210,7 @@ impl Record {
 fn get_signature_context(version: u8) -> &'static [u8] {
     match version {
         RETRACTION_VERSION => retraction::SIGNATURE_CONTEXT,
+        UNMATCHED_RETRACTION_VERSION => retraction::UNMATCHED_SIGNATURE_CONTEXT,
         _ => SIGNATURE_CONTEXT,
     }
 }

@@ -14,6 +14,7 @@ use crate::multiscalar::{Term, is_small_order_sum};
 use crate::record::SIGNATURE_CONTEXT;
 use crate::{
     RECORD_VERSION, RETRACTION_VERSION, Record, RecordError, Retraction, SecretKey, Timestamp,
+    UNMATCHED_RETRACTION_VERSION,
 };
 
 /// The messages of this many typical records are copied for hashing, and stay in the cache.
@@ -42,6 +43,11 @@ impl VerifiedRecord {
         let payload = retraction.encode_payload();
         let result = Record::sign(RETRACTION_VERSION, key, target_timestamp, &payload);
         Self(result.expect("the payload has at most 64 bytes"))
+    }
+
+    /// The unmatched form of a retraction, which has the same signature. Panics for any other record.
+    pub fn to_unmatched_form(&self) -> Self {
+        Self(self.replace_retraction_version(UNMATCHED_RETRACTION_VERSION))
     }
 
     /// Decodes `bytes` and verifies the signature.

@@ -230,5 +230,17 @@ fn retraction_vectors_are_reproduced_and_verified() {
         );
         assert_eq!(record.id().to_string(), vector["id"]);
         assert!(record.withdraws(&target));
+        let unmatched = record.to_unmatched_form();
+        assert_eq!(unmatched.id().to_string(), vector["unmatched_id"]);
+        assert_eq!(
+            unmatched.id().prefix(),
+            record.id().prefix().to_other_form()
+        );
+        assert_eq!(unmatched.to_matched_form(), *record);
+        assert!(unmatched.withdraws(&target));
+        for count in [1, 40] {
+            let results = verify_batch(vec![unmatched.bytes().clone(); count]);
+            assert_eq!(results, vec![Ok(unmatched.clone()); count]);
+        }
     }
 }

@@ -1,12 +1,13 @@
 //! Keeps withdrawn records out of the index.
 //!
 //! A retraction is an ordinary entry at its target's address, so the index finds it by address and size.
-//! It is durable and indexed before its target is removed, so every snapshot has one of the two.
+//! Its matched form is durable and indexed before its target is removed or dropped, so every snapshot has
+//! one of the two.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lumen_core::{
-    AddressRange, IdPrefix, RETRACTION_BYTES, Record, RecordId, Timestamp, VerifiedRecord,
+    AddressRange, IdPrefix, RETRACTION_BYTES, Record, RecordId, Subject, Timestamp, VerifiedRecord,
 };
 use lumen_sync::IndexEntry;
 
@@ -25,17 +26,25 @@ fn has_retraction_size(entry: &IndexEntry) -> bool {
     RETRACTION_BYTES.contains(&Store::get_size_bound(entry))
 }
 
-/// Retractions by the IDs of their targets.
+fn collect_proven_subjects<'a>(
+    records: impl IntoIterator<Item = &'a Record>,
+) -> foldhash::HashSet<Subject> {
+    let proofs = (records.into_iter()).filter(|it| !it.is_unmatched_retraction());
+    proofs.map(Record::subject).collect()
+}
+
+/// Retractions by their subjects, one for each. A matched one is preferred.
 #[derive(Default)]
-pub struct RetractionSet(BTreeMap<RecordId, Vec<Record>>);
+pub struct RetractionSet(BTreeMap<Subject, Record>);
 
 /// Ignores the records that are not retractions.
 impl<'a> FromIterator<&'a Record> for RetractionSet {
     fn from_iter<T: IntoIterator<Item = &'a Record>>(records: T) -> Self {
         let mut set = Self::default();
-        for record in records {
-            if let Some(retraction) = record.retraction() {
-                (set.0.entry(retraction.target).or_default()).push(record.clone());
+        for record in records.into_iter().filter(|it| it.retraction().is_some()) {
+            let entry = (set.0.entry(record.subject())).or_insert_with(|| record.clone());
+            if entry.is_unmatched_retraction() {
+                *entry = record.clone();
             }
         }
         set
@@ -45,8 +54,7 @@ impl<'a> FromIterator<&'a Record> for RetractionSet {
 impl RetractionSet {
     /// A retraction that withdraws `target`.
     pub fn find_retraction(&self, target: &Record) -> Option<&Record> {
-        let retractions = self.0.get(&target.id())?;
-        retractions.iter().find(|it| it.withdraws(target))
+        (self.0.get(&target.subject())).filter(|it| it.withdraws(target))
     }
 }
 
@@ -73,7 +81,7 @@ impl Store {
         self.catalog.read().is_write_withdrawn(id)
     }
 
-    /// Blocks. The stored retractions of `id` by any key, in ID order.
+    /// Blocks. The stored retractions of `id` in both forms, in ID order.
     pub fn read_retractions(&self, id: &RecordId) -> Result<Vec<Record>, StoreError> {
         let mut records = self.read_by_ids(self.list_candidates([id.prefix()]))?;
         records.retain(|record| record.retraction().is_some_and(|it| it.target == *id));
@@ -105,37 +113,95 @@ impl Store {
         ))
     }
 
-    /// Blocks until durable. Removes the records that the indexed `retractions` withdraw.
-    pub(crate) fn remove_targets(&self, retractions: &RetractionSet) -> Result<(), StoreError> {
-        if retractions.0.is_empty() {
+    /// Blocks. Converts each retraction among `records` to its unmatched form, unless its target is among
+    /// them, or the store has its target or a matched retraction with its subject.
+    pub fn match_retractions(&self, records: &mut [&mut VerifiedRecord]) -> Result<(), StoreError> {
+        let target_ids = records
+            .iter()
+            .filter_map(|it| Some(it.retraction()?.target.prefix()));
+        let stored = self.read_related_records(target_ids.collect(), &BTreeSet::new())?;
+        let targets = records.iter().filter(|it| it.retraction().is_none());
+        let subjects = collect_proven_subjects(stored.iter().chain(targets.map(|it| &***it)));
+        for record in records {
+            if !subjects.contains(&record.subject()) {
+                **record = record.to_unmatched_form();
+            }
+        }
+        Ok(())
+    }
+
+    /// The records with `target_ids` and their possible retractions, without `excluded_ids`.
+    fn read_related_records(
+        &self,
+        target_ids: Vec<IdPrefix>,
+        excluded_ids: &BTreeSet<IdPrefix>,
+    ) -> std::io::Result<Vec<Record>> {
+        let mut records = self.read_by_ids(target_ids.clone())?;
+        // A retraction is indexed before its target is removed, so it is looked up second.
+        let mut ids = self.list_candidates(target_ids);
+        ids.retain(|id| !excluded_ids.contains(id));
+        let candidates = self.read_by_ids(ids)?.into_iter();
+        records.extend(candidates.filter(|it| it.retraction().is_some()));
+        Ok(records)
+    }
+
+    /// Blocks until durable. `records` are indexed retractions, and targets that an append has dropped. For
+    /// their subjects, stores the matched form of each retraction that has a match, and removes the targets.
+    pub(crate) fn apply_retractions(&self, mut records: Vec<Record>) -> Result<(), StoreError> {
+        if records.is_empty() {
             return Ok(());
         }
-        let target_ids = Vec::from_iter(retractions.0.keys().map(RecordId::prefix));
-        let (mut ids, mut own_ids, mut adopted) = (Vec::new(), Vec::new(), Vec::new());
-        for target in self.read_by_ids(target_ids)? {
-            let Some(retraction) = retractions.find_retraction(&target) else {
-                continue;
-            };
-            let (target_id, id) = (target.id().prefix(), retraction.id().prefix());
-            if !self.is_own_record(&target_id) {
-                ids.push(target_id);
-                continue;
-            }
-            own_ids.push(target_id);
-            // The author keeps the retraction, also if another peer has published it.
-            adopted.extend((!self.is_own_record(&id)).then(|| LogEntry::Record {
-                id,
-                origin: Origin::Own,
-                bytes: retraction.bytes().clone(),
-            }));
-        }
-        if !adopted.is_empty() {
-            let commit =
-                || Ok((self.lock_writer()).commit_entries(adopted.clone(), &self.catalog)?);
-            self.retry_with_reserve(commit)?;
-        }
+        let target_ids = BTreeSet::from_iter(records.iter().map(|it| it.subject().0.prefix()));
+        let known_ids = records.iter().map(|it| it.id().prefix()).collect();
+        records.extend(self.read_related_records(Vec::from_iter(target_ids), &known_ids)?);
+        let subjects = collect_proven_subjects(&records);
+        let (mut retractions, mut targets): (Vec<_>, Vec<_>) =
+            (records.into_iter()).partition(|it| it.retraction().is_some());
+        retractions.retain(|it| subjects.contains(&it.subject()));
+        let withdrawn_subjects =
+            foldhash::HashSet::from_iter(retractions.iter().map(Record::subject));
+        targets.retain(|it| withdrawn_subjects.contains(&it.subject()));
+        let ids = BTreeSet::from_iter(targets.iter().map(|it| it.id().prefix())).into_iter();
+        let (own_ids, ids): (Vec<_>, Vec<_>) =
+            (ids.filter(|id| self.contains_record(id))).partition(|id| self.is_own_record(id));
+        self.store_matched_forms(&retractions)?;
         self.mark_withdrawn(own_ids)?;
         self.delete_records(&ids).map(drop)
+    }
+
+    /// Blocks until durable. The quota never refuses the matched forms of `retractions`, because the removal
+    /// of a target depends on them.
+    fn store_matched_forms(&self, retractions: &[Record]) -> Result<(), StoreError> {
+        let mut missing = BTreeMap::new();
+        let is_stored = |id: &IdPrefix, origin| match origin {
+            Origin::Own => self.is_own_record(id),
+            Origin::Replica => self.contains_record(id),
+        };
+        for retraction in retractions {
+            let matched = match retraction.is_unmatched_retraction() {
+                true => retraction.to_matched_form(),
+                false => retraction.clone(),
+            };
+            let id = matched.id().prefix();
+            // The author keeps the retraction, also if another peer has published it.
+            let is_own = self.is_own_record(&retraction.subject().0.prefix())
+                || self.catalog.read().is_known_write(&id);
+            let origin = if is_own { Origin::Own } else { Origin::Replica };
+            if !is_stored(&id, origin) {
+                missing.insert(id, (origin, matched.bytes().clone()));
+            }
+        }
+        let ids = Vec::from_iter(missing.keys().copied());
+        let _id_guard = self.id_locks.lock_ids(&ids);
+        missing.retain(|id, (origin, _)| !is_stored(id, *origin));
+        let create_entry = |(id, (origin, bytes))| LogEntry::Record { id, origin, bytes };
+        let entries = Vec::from_iter(missing.into_iter().map(create_entry));
+        if entries.is_empty() {
+            return Ok(());
+        }
+        self.retry_with_reserve(|| {
+            Ok((self.lock_writer()).commit_entries(entries.clone(), &self.catalog)?)
+        })
     }
 
     /// Blocks until durable. Removes own records, and ends the search for those that damage has removed.
@@ -154,15 +220,20 @@ impl Store {
         while let Some(entry) = entries.next() {
             same_address.push(entry);
             if (entries.peek()).is_none_or(|next| next.id.address() != entry.id.address()) {
-                same_address.sort_unstable_by_key(|entry| entry.timestamp);
+                // A retraction in both forms counts once.
+                if same_address.len() > 1 {
+                    same_address.sort_unstable_by_key(|it| {
+                        (it.timestamp, it.id.min(it.id.to_other_form()))
+                    });
+                    same_address.dedup_by(|left, right| left.id == right.id.to_other_form());
+                }
                 let groups = same_address.chunk_by(|a, b| ({ a.timestamp }) == { b.timestamp });
                 let paired = groups.filter(|group| group.len() > 1).flatten();
                 ids.extend(paired.filter(|it| has_retraction_size(it)).map(|it| it.id));
                 same_address.clear();
             }
         }
-        (ids.chunks(MAX_RETRACTIONS_PER_COMMIT)).try_for_each(|ids| {
-            self.remove_targets(&self.read_by_ids(ids.to_vec())?.iter().collect())
-        })
+        (ids.chunks(MAX_RETRACTIONS_PER_COMMIT))
+            .try_for_each(|ids| self.apply_retractions(self.read_by_ids(ids.to_vec())?))
     }
 }

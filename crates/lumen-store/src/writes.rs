@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use lumen_core::{IdPrefix, Timestamp, VerifiedRecord};
+use lumen_core::{IdPrefix, Record, Timestamp, VerifiedRecord};
 use lumen_sync::IndexEntry;
 
 use crate::catalog::Catalog;
@@ -105,8 +105,12 @@ impl Store {
         let (id_guard, mut first_flags) = self.id_locks.lock_ids(&ids);
         let ids = &ids[..records.len()];
         let absent_flags = self.find_absent_ids(ids);
-        for (is_first, retraction) in first_flags.iter_mut().zip(self.find_retractions(records)?) {
-            *is_first &= retraction.is_none();
+        let mut withdrawal_records = Vec::new();
+        for (index, retraction) in self.find_retractions(records)?.into_iter().enumerate() {
+            first_flags[index] &= retraction.is_none();
+            if retraction.is_some() || records[index].retraction().is_some() {
+                withdrawal_records.push(Record::clone(&records[index]));
+            }
         }
         let duplicates = (0..ids.len())
             .filter(|&index| first_flags[index] && !absent_flags[index])
@@ -149,7 +153,7 @@ impl Store {
             }
         }
         let result = result.and_then(|new_flags| {
-            self.remove_targets(&records.iter().map(|it| &**it).collect())?;
+            self.apply_retractions(withdrawal_records)?;
             Ok(new_flags)
         });
         if is_bulk {

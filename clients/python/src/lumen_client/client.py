@@ -354,7 +354,7 @@ class Client:
 def _add_retraction(record: Record, cursor: Cursor | None, report: ListingReport | None) -> None:
     if cursor is None or report is None or record.target is None:
         raise LumenError("invalid_response", f"the retraction {record.id} was not requested")
-    # Any other retraction may be by a foreign key, with a target that is written later.
+    # Each listing receives the others again, so that they mask the targets of holders that lag.
     if cursor.has_saved_id(record.target):
         report.retractions.append(record)
         cursor.add_id(record.id)

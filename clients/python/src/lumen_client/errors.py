@@ -22,7 +22,7 @@ class LumenError(Exception):
 
 
 class WithdrawnError(LumenError):
-    """The record is gone. Trust only those `retractions` whose author you expect."""
+    """The record is gone, and its author has signed the `retractions`."""
 
     def __init__(self, message: str, retractions: "list[Record]") -> None:
         super().__init__("withdrawn", message)

@@ -18,9 +18,13 @@ RECORD_VERSION = 1
 SIGNATURE_BYTES = 64
 SIGNATURE_CONTEXT = b"lumen-record-v1"
 RETRACTION_VERSION = 0x81
-SIGNATURE_CONTEXTS = {
-    RECORD_VERSION: SIGNATURE_CONTEXT,
-    RETRACTION_VERSION: b"lumen-retraction-v1",
+# A peer stores a retraction with this version if it cannot match it to its target.
+UNMATCHED_RETRACTION_VERSION = 0x82
+# Each precedes the rest of a record in the signed message, which is equal for both retraction forms.
+SIGNATURE_PREFIXES = {
+    RECORD_VERSION: SIGNATURE_CONTEXT + b"\x01",
+    RETRACTION_VERSION: b"lumen-retraction-v1\x81",
+    UNMATCHED_RETRACTION_VERSION: b"lumen-retraction-v1\x81",
 }
 RETRACTION_ID_CONTEXT = "lumen-retraction-id-v1"
 ID_BYTES = 32
@@ -41,11 +45,11 @@ class Record:
         if payload_bytes < 0:
             raise LumenError("malformed_record", f"the record has only {len(self.encoded)} bytes")
         _check_payload_size(payload_bytes)
-        if self.encoded[0] not in SIGNATURE_CONTEXTS:
+        if self.encoded[0] not in SIGNATURE_PREFIXES:
             raise LumenError("malformed_record", f"record version {self.encoded[0]} is unknown")
-        if self.encoded[0] == RETRACTION_VERSION and payload_bytes not in (ID_BYTES, 2 * ID_BYTES):
+        if self.encoded[0] != RECORD_VERSION and payload_bytes not in (ID_BYTES, 2 * ID_BYTES):
             raise LumenError("malformed_record", f"a retraction has {payload_bytes} payload bytes")
-        message = SIGNATURE_CONTEXTS[self.encoded[0]] + self.encoded[:-SIGNATURE_BYTES]
+        message = SIGNATURE_PREFIXES[self.encoded[0]] + self.encoded[1:-SIGNATURE_BYTES]
         signature = self.encoded[-SIGNATURE_BYTES:]
         if not verify_signature(bytes.fromhex(self.author), message, signature):
             raise LumenError("invalid_signature", f"the signature of record {self.id} is not valid")
@@ -55,13 +59,16 @@ class Record:
         """The hash of the record, in hexadecimal. A retraction has its target's address."""
         if self.target is None:
             return blake3(self.encoded).hexdigest()
-        digest = blake3(self.encoded, derive_key_context=RETRACTION_ID_CONTEXT).hexdigest()
-        return self.target[:8] + digest[8:]
+        matched_form = bytes([RETRACTION_VERSION]) + self.encoded[1:]
+        digest = blake3(matched_form, derive_key_context=RETRACTION_ID_CONTEXT).digest()
+        if self.encoded[0] == UNMATCHED_RETRACTION_VERSION:
+            digest = bytes(byte ^ 0xFF for byte in digest)
+        return self.target[:8] + digest.hex()[8:]
 
     @property
     def target(self) -> str | None:
-        """The ID of the record that this one withdraws, if it is a retraction."""
-        return self.payload[:ID_BYTES].hex() if self.encoded[0] == RETRACTION_VERSION else None
+        """The ID of the record that this one names, if it is a retraction."""
+        return self.payload[:ID_BYTES].hex() if self.encoded[0] != RECORD_VERSION else None
 
     @property
     def successor(self) -> str | None:
@@ -133,7 +140,7 @@ class AuthorKey:
     def _sign_content(self, version: int, timestamp_us: int, payload: bytes) -> Record:
         content = HEADER.pack(version, bytes(self._key.verify_key), timestamp_us) + payload
         _check_payload_size(len(content) - HEADER.size)
-        signature = self._key.sign(SIGNATURE_CONTEXTS[version] + content).signature
+        signature = self._key.sign(SIGNATURE_PREFIXES[version] + content[1:]).signature
         # Bypasses the constructor, whose verification takes longer than the signing.
         return create_unverified_record(content + signature)
 

@@ -239,6 +239,7 @@ pub async fn visit_author_records(
         Listing::Network(Box::new(ListParameters {
             author: Some(author),
             retractions: Some(true),
+            unmatched_retractions: Some(true),
             ..ListParameters::default()
         }))
     });

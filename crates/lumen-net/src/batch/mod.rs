@@ -7,7 +7,7 @@ mod sections;
 
 use bytes::Bytes;
 use lumen_core::{
-    MAX_RECORD_BYTES, MIN_RECORD_BYTES, PublicKey, RECORD_VERSION, RETRACTION_VERSION, Record,
+    MAX_RECORD_BYTES, MIN_RECORD_BYTES, PublicKey, RECORD_VERSION, RETRACTION_VERSIONS, Record,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -33,8 +33,8 @@ const MAX_FIELD_DICTIONARY_BYTES: usize = 512 << 10;
 enum Format {
     Rows,
     Columns,
-    /// Precedes the layout if any record is a retraction: one bit per record, least significant first.
-    Retractions(Vec<u8>),
+    /// Precedes the layout for each other version in the batch: one bit per record, least significant first.
+    Version(u8, Vec<u8>),
 }
 
 /// Encodes records of at most [`MAX_BATCH_BYTES`] in total, keeping their order.
@@ -112,11 +112,13 @@ impl Context {
             &(header, new_keys.len() / size_of::<PublicKey>()),
         );
         output.extend_from_slice(new_keys);
-        let is_retraction = |record: &&Record| record.retraction().is_some();
-        if records.iter().any(is_retraction) {
-            let add_bit = |byte, record| byte << 1 | u8::from(is_retraction(record));
-            let bitmap = records.chunks(8).map(|it| it.iter().rev().fold(0, add_bit));
-            append_value(&mut output, &Format::Retractions(bitmap.collect()));
+        for version in RETRACTION_VERSIONS {
+            let has_version = |record: &&Record| record.bytes()[0] == version;
+            if records.iter().any(has_version) {
+                let add_bit = |byte, record| byte << 1 | u8::from(has_version(record));
+                let bitmap = records.chunks(8).map(|it| it.iter().rev().fold(0, add_bit));
+                append_value(&mut output, &Format::Version(version, bitmap.collect()));
+            }
         }
         let mut previous_timestamp = 0;
         let deltas = records.iter().map(|record| {
@@ -164,12 +166,15 @@ impl Context {
         }
         let new_keys = take_bytes(&mut input, new_key_count * size_of::<PublicKey>())?;
         let new_keys = new_keys.chunks(size_of::<PublicKey>());
-        let (retractions, format) = match take_value(&mut input)? {
-            Format::Retractions(bitmap) => (bitmap, take_value(&mut input)?),
-            format => (Vec::new(), format),
-        };
+        let (mut bitmaps, mut format) = (Vec::new(), take_value(&mut input)?);
+        while let Format::Version(version, bitmap) = &mut format
+            && bitmaps.len() < RETRACTION_VERSIONS.len()
+        {
+            bitmaps.push((*version, std::mem::take(bitmap)));
+            format = take_value(&mut input)?;
+        }
         let mut records = match format {
-            Format::Retractions(_) => {
+            Format::Version(..) => {
                 return Err(describe_violation("the layout is missing".into()));
             }
             Format::Rows => {
@@ -214,9 +219,11 @@ impl Context {
                 records
             }
         };
-        for (byte, records) in retractions.into_iter().zip(records.chunks_mut(8)) {
-            for (_, record) in (0..).zip(records).filter(|(bit, _)| byte >> bit & 1 == 1) {
-                *record = [&[RETRACTION_VERSION], &record[1..]].concat().into();
+        for (version, bitmap) in bitmaps {
+            for (byte, records) in bitmap.into_iter().zip(records.chunks_mut(8)) {
+                for (_, record) in (0..).zip(records).filter(|(bit, _)| byte >> bit & 1 == 1) {
+                    *record = [&[version], &record[1..]].concat().into();
+                }
             }
         }
         self.finish_batch();

@@ -47,7 +47,9 @@ pub(crate) async fn list_records(
         builder.handle_event(event.expect("the range at the cursor has a task"));
     }
     let mut page = builder.page;
-    page.retractions = Vec::from_iter(page.records.extract_if(.., |it| it.retraction().is_some()));
+    (page.unmatched_retractions, page.retractions) = (page.records)
+        .extract_if(.., |it| it.retraction().is_some())
+        .partition(|it| it.is_unmatched_retraction());
     Ok(page)
 }
 
@@ -88,6 +90,7 @@ impl<'a> PageBuilder<'a> {
             page: RecordPage {
                 records: Vec::new(),
                 retractions: Vec::new(),
+                unmatched_retractions: Vec::new(),
                 uncovered_ranges: Vec::new(),
                 missing_counts: Default::default(),
                 next_cursor: (range.first_id <= range.last_id).then_some(range.first_id),

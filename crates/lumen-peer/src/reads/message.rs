@@ -58,7 +58,7 @@ impl Request {
 pub(super) enum GetResponse {
     Found(Bytes),
     Absent(Ballot),
-    /// Like `Absent`, with the retractions of the record by any key.
+    /// Like `Absent`, with the matched retractions of the record.
     Retracted(Ballot, Vec<Bytes>),
 }
 

@@ -56,8 +56,7 @@ pub enum ReadError {
     /// A quorum of voters has confirmed the absence.
     #[error("the record does not exist")]
     NotFound,
-    /// Like `NotFound`, but these retractions name the record, in ID order. Without the record, nothing
-    /// proves which key was its author's.
+    /// Like `NotFound`, but the record's author has signed these retractions. They are in ID order.
     #[error("the record was withdrawn")]
     Withdrawn(Vec<Record>),
     /// The record may exist.
@@ -111,8 +110,10 @@ impl ListQuery {
 pub struct RecordPage {
     /// Distinct records in ID order, without retractions.
     pub records: Vec<VerifiedRecord>,
-    /// The retractions by any key, in ID order. They match every filter, and count as records of the page.
+    /// The matched retractions, in ID order. They pass every filter, and count as records of the page.
     pub retractions: Vec<VerifiedRecord>,
+    /// Like `retractions`, but they may be by any key.
+    pub unmatched_retractions: Vec<VerifiedRecord>,
     /// Ranges passed by this page in which no quorum of voters has confirmed that it is whole.
     /// `records` may still have some of their records.
     pub uncovered_ranges: Vec<AddressRange>,

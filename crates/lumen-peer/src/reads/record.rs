@@ -70,7 +70,8 @@ pub(crate) async fn read_record(reads: &Reads, id: RecordId) -> Result<Record, R
     if is_absent.is_err() && reads.network.is_saturated() {
         is_absent = (group.run_until_stall(REQUEST_TIMEOUT - READ_TIMEOUT, reading)).await;
     }
-    let retractions = Vec::from_iter(search.retractions.lock().values().cloned());
+    let mut retractions = Vec::from_iter(search.retractions.lock().values().cloned());
+    retractions.retain(|it| !it.is_unmatched_retraction());
     match (search.record.get(), is_absent) {
         (Some(record), _) => Ok(record.clone()),
         (None, Ok(true)) if retractions.is_empty() => Err(ReadError::NotFound),
@@ -85,6 +86,7 @@ struct RecordSearch<'a> {
     id: RecordId,
     /// The first valid copy, from any store. It ends the read.
     record: SetOnce<Record>,
+    /// Only the own store adds unmatched ones.
     retractions: Mutex<BTreeMap<RecordId, Record>>,
     /// A copy that one of `retractions` withdraws. It is the result unless a quorum lacks the record.
     withdrawn_copy: SetOnce<Record>,

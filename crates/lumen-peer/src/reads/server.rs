@@ -13,7 +13,7 @@ use super::message::{
 };
 use super::scan::scan_local_records;
 
-/// The most retractions of one record in a response.
+/// The most retractions of one record in a response. All are by its author.
 const MAX_RETRACTION_COUNT: usize = 256;
 
 /// Serves one request of the read service. A response may take as long as the reader's link needs,
@@ -39,7 +39,9 @@ pub(crate) async fn handle_stream(reads: &Reads, mut stream: Stream) -> Result<(
                     let response = GetResponse::Found(record.bytes().clone());
                     stream.sender.send_urgent_response(&response).await
                 }
-                Err((ballot, retractions)) => {
+                Err((ballot, mut retractions)) => {
+                    retractions.retain(|it| !it.is_unmatched_retraction());
+                    retractions.truncate(MAX_RETRACTION_COUNT);
                     let response =
                         match Vec::from_iter(retractions.iter().map(|it| it.bytes().clone())) {
                             encoded if encoded.is_empty() => GetResponse::Absent(ballot),
@@ -84,7 +86,7 @@ pub(crate) async fn handle_stream(reads: &Reads, mut stream: Stream) -> Result<(
     }
 }
 
-/// The record, or else a ballot and the record's retractions. The ballot has no vote if one of those is
+/// The record, or else a ballot and the record's retractions in both forms. The ballot has no vote if one of those is
 /// indexed but unreadable.
 pub(super) async fn read_local_record(
     reads: &Reads,
@@ -104,13 +106,14 @@ pub(super) async fn read_local_record(
         }
         retractions = result.unwrap_or_default();
         // Otherwise a damaged copy has ended the vote by leaving the index, or only the prefix is equal.
-        if let Ok(Some(record)) = record
-            && !retractions.iter().any(|it| it.withdraws(&record))
-        {
-            return Ok(record);
+        if let Ok(Some(record)) = record {
+            retractions.retain(|it| it.withdraws(&record));
+            if retractions.is_empty() {
+                return Ok(record);
+            }
+            retractions = retractions.iter().map(Record::to_matched_form).collect();
         }
     }
-    retractions.truncate(MAX_RETRACTION_COUNT);
     let mut ballot = close_ballot(reads, open_ballot, known);
     ballot.withhold_votes(is_unreadable.then_some(range));
     Err((ballot, retractions))

@@ -83,7 +83,8 @@ pub enum WriteStatus {
 /// The result of writing one record.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct WriteResult {
-    /// The hash of the submitted bytes, also for a refused record.
+    /// The hash of the submitted bytes, also for a refused record. A retraction that the peer cannot match
+    /// has the ID of its unmatched form.
     pub id: RecordId,
     /// Whether the record is saved.
     pub status: WriteStatus,

@@ -92,7 +92,15 @@ async fn save_records(
     if writes.queue.lock().is_overloaded() {
         return Err(FULL_QUEUE_ERROR);
     }
-    let verified = verify_records(writes, records.clone()).await;
+    let mut verified = verify_records(writes, records.clone()).await;
+    if (verified.iter().flatten()).any(|record| record.retraction().is_some()) {
+        let match_retractions = move |store: &lumen_store::Store| {
+            let result =
+                store.match_retractions(&mut Vec::from_iter(verified.iter_mut().flatten()));
+            result.map(|()| verified)
+        };
+        verified = writes.run_store_job(match_retractions).await?;
+    }
     let append_guard = (writes.repair.acquire_append_guard().await).ok_or(WriteError::PeerLeft)?;
     // Waiters are added before the append, after which the retry loop may save the records.
     let mut waiters = Waiters::register(writes, verified.iter().map(|result| result.as_ref().ok()));

@@ -33,6 +33,7 @@ pub use judged_peers::{JudgedPeers, PeerCounts};
 use lumen_core::{PeerId, Timestamp};
 pub use recovery::{FailureRate, RECOVERY_DEADLINE, SATURATED_RECOVERY_DEADLINE};
 use retractions::Retractions;
+pub(crate) use retractions::{UNMATCHED_RETRACTION_VERSION, convert_retraction};
 use serde::Serialize;
 use timeline::Timeline;
 pub(crate) use timeline::{CONTACT_SAMPLING_INTERVAL, INDEX_SAMPLING_INTERVAL, RING_MERGE_TIME};

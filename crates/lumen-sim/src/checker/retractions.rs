@@ -1,6 +1,7 @@
 //! A withdrawn record reads as itself or as withdrawn, leaves every disk, and does not return.
 //!
-//! The other predicates judge a history in which an author's retraction counts as a copy of its target.
+//! A retraction by another key is never matched, and no read returns it. The other predicates judge a history
+//! in which the matched form of an author's retraction counts as a copy of its target.
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,13 +17,24 @@ use super::{
 };
 
 const RETRACTION_VERSION: u8 = 0x81;
+pub(crate) const UNMATCHED_RETRACTION_VERSION: u8 = 0x82;
+const RETRACTION_VERSIONS: [u8; 2] = [RETRACTION_VERSION, UNMATCHED_RETRACTION_VERSION];
 /// A peer carries on after a shorter suspend as if there had been none.
 const MIN_SUSPEND_TIME: Duration = Duration::from_secs(21);
 
 /// The target of a valid record, if it is a retraction.
 pub(super) fn read_target(record: &VerifiedRecord) -> Option<RecordId> {
     let id = record.payload().first_chunk().copied().map(RecordId);
-    id.filter(|_| record.bytes()[0] == RETRACTION_VERSION)
+    id.filter(|_| is_retraction(record.bytes()))
+}
+
+fn is_retraction(record: &[u8]) -> bool {
+    (record.first()).is_some_and(|version| RETRACTION_VERSIONS.contains(version))
+}
+
+/// The form of `record` with `version`, if it is a retraction.
+pub(crate) fn convert_retraction(record: &[u8], version: u8) -> Option<Bytes> {
+    is_retraction(record).then(|| [&[version], &record[1..]].concat().into())
 }
 
 fn is_withdrawn(outcome: &WriteOutcome) -> bool {
@@ -31,10 +43,18 @@ fn is_withdrawn(outcome: &WriteOutcome) -> bool {
 
 /// A submitted retraction.
 struct Submission {
+    /// The ID of the matched form.
     id: RecordId,
+    unmatched_id: RecordId,
     started_at: Timestamp,
     /// Whether the target was submitted too, with the same author and timestamp, and is no retraction.
     is_effective: bool,
+}
+
+impl Submission {
+    fn get_ids(&self) -> [RecordId; 2] {
+        [self.id, self.unmatched_id]
+    }
 }
 
 /// The submitted retractions, by their targets.
@@ -54,7 +74,7 @@ impl Retractions {
             _ => None,
         });
         let mut retractions = Self::default();
-        if !(writes.clone()).any(|(record, _)| record.first() == Some(&RETRACTION_VERSION)) {
+        if !(writes.clone()).any(|(record, _)| is_retraction(record)) {
             return retractions;
         }
         let writes = Vec::from_iter(writes.filter_map(|(record, started_at)| {
@@ -73,12 +93,17 @@ impl Retractions {
                     && (target.author(), target.timestamp())
                         == (record.author(), record.timestamp())
             });
+            let [id, unmatched_id] = RETRACTION_VERSIONS.map(|version| {
+                let bytes = convert_retraction(record.bytes(), version);
+                RecordId::from_record_bytes(&bytes.expect("it has a target"))
+            });
             retractions
                 .0
                 .entry(target_id)
                 .or_default()
                 .push(Submission {
-                    id: record.id(),
+                    id,
+                    unmatched_id,
                     started_at: *started_at,
                     is_effective,
                 });
@@ -101,19 +126,22 @@ impl Retractions {
             .any(|it| it.started_at <= time)
     }
 
-    /// The records for which a store with `contains_id` has the author's retraction.
+    /// The records for which a store with `contains_id` has the author's retraction in its matched form.
     fn list_targets(&self, contains_id: impl Fn(&RecordId) -> bool) -> Vec<RecordId> {
         let has_retraction = |id: &RecordId| self.iter_effective(id).any(|it| contains_id(&it.id));
         self.0.keys().copied().filter(has_retraction).collect()
     }
 
-    /// Adds each target to the stores that have its retraction, and cancels the writes that were rightly
-    /// reported as withdrawn.
+    /// Adds each target to the stores that have its retraction, cancels the writes that were rightly
+    /// reported as withdrawn, and adds a canceled write of each form of a retraction, which peers may derive.
     pub fn substitute_targets<'a>(&self, events: &'a [Event]) -> Cow<'a, [Event]> {
         if self.0.is_empty() {
             return events.into();
         }
-        let mut events = events.to_vec();
+        let derived_writes = events.iter().flat_map(|event| {
+            RETRACTION_VERSIONS.map(|version| create_derived_write(event, version))
+        });
+        let mut events = Vec::from_iter(events.iter().cloned().chain(derived_writes.flatten()));
         events.sort_by_key(|event| event.time);
         let mut indexes = BTreeMap::<PeerId, [BTreeSet<IdPrefix>; 2]>::new();
         for event in &mut events {
@@ -168,6 +196,25 @@ impl Retractions {
         }
         events.into()
     }
+}
+
+/// A canceled write of the form with `version`, if `event` is an accepted write of the other form.
+fn create_derived_write(event: &Event, version: u8) -> Option<Event> {
+    let mut derived = event.clone();
+    let Observation::Write {
+        record, outcome, ..
+    } = &mut derived.observation
+    else {
+        return None;
+    };
+    if record.first() == Some(&version) || matches!(outcome, WriteOutcome::Refused(_)) {
+        return None;
+    }
+    (*record, *outcome) = (
+        convert_retraction(record, version)?.into(),
+        WriteOutcome::Canceled,
+    );
+    Some(derived)
 }
 
 /// Judges the reads, the writes and the disks. `events` are those before the substitution.
@@ -227,6 +274,16 @@ pub(super) fn check_retractions(events: &[Event], timeline: &Timeline, report: &
                     id.map(|id| format!("took withdrawn record {id:?} again")),
                 )
             }
+            Observation::DiskInspected {
+                peer_id, inventory, ..
+            } => {
+                let mut submissions = timeline.retractions.0.values().flatten();
+                let foreign =
+                    submissions.find(|it| !it.is_effective && inventory.valid_ids.contains(&it.id));
+                let describe =
+                    |it: &Submission| format!("has matched foreign retraction {:?}", it.id);
+                (peer_id, foreign.map(describe))
+            }
             Observation::BytesFound { peer_id, ids } => {
                 let id = ids
                     .iter()
@@ -248,7 +305,7 @@ pub(super) fn check_retractions(events: &[Event], timeline: &Timeline, report: &
     }
 }
 
-/// A miss names every saved retraction and nothing else, and the author's if the record was saved.
+/// A miss names only the author's retractions, and among them each that was saved in its matched form.
 fn describe_wrong_read(
     timeline: &Timeline,
     id: &RecordId,
@@ -265,25 +322,18 @@ fn describe_wrong_read(
         ReadOutcome::Found(_) | ReadOutcome::Unavailable => return None,
     };
     let submissions =
-        (timeline.retractions.iter_submissions(id)).filter(|it| it.started_at <= interval.end);
+        (timeline.retractions.iter_effective(id)).filter(|it| it.started_at <= interval.end);
     if let Some(other_id) =
         (returned_ids.iter()).find(|id| !submissions.clone().any(|it| it.id == **id))
     {
         return Some(format!(
-            "gave {other_id:?}, which is no retraction of {id:?}"
+            "gave {other_id:?}, which is no retraction of {id:?} by its author"
         ));
     }
-    let lacks_author = !returned_ids.is_empty()
-        && !(submissions.clone()).any(|it| it.is_effective && returned_ids.contains(&it.id));
     let missed_ids = submissions
         .map(|it| &it.id)
         .filter(|id| !returned_ids.contains(id));
-    match judge_misses(
-        timeline,
-        missed_ids.chain(lacks_author.then_some(id)),
-        interval,
-        report,
-    ) {
+    match judge_misses(timeline, missed_ids, interval, report) {
         Some((Verdict::Wrong, missed_id)) => Some(format!(
             "missed saved record {missed_id:?} in a read of {id:?}"
         )),
@@ -291,7 +341,7 @@ fn describe_wrong_read(
     }
 }
 
-/// Whether the peer had an intact retraction of `id` by its author throughout `interval`.
+/// Whether the peer had an intact retraction of `id` by its author, in either form, throughout `interval`.
 fn has_retraction(
     timeline: &Timeline,
     peer_id: &PeerId,
@@ -299,7 +349,8 @@ fn has_retraction(
     interval: Interval,
 ) -> bool {
     (timeline.retractions.iter_effective(id))
-        .any(|it| (timeline.iter_intact_copies(&it.id, interval)).any(|it| it == peer_id))
+        .flat_map(Submission::get_ids)
+        .any(|id| (timeline.iter_intact_copies(&id, interval)).any(|it| it == peer_id))
 }
 
 /// The bytes are gone once a working peer has had the retraction for 10 minutes, and at every peer 10
@@ -310,8 +361,9 @@ fn is_erasure_due(timeline: &Timeline, peer_id: &PeerId, id: &RecordId, time: Ti
         timeline.get_peer(peer_id),
         Interval::from_end(time, CONVERGENCE_DEADLINE),
     );
-    let is_known = |submission: &Submission| {
-        let Some(save) = &timeline.records[&submission.id].save else {
+    let is_known = |retraction_id: RecordId| {
+        let Some(save) = (timeline.records.get(&retraction_id)).and_then(|it| it.save.as_ref())
+        else {
             return false;
         };
         let is_later_write = |it: &(PeerId, Timestamp)| it.0 == *peer_id && it.1 > save.time;
@@ -331,7 +383,7 @@ fn is_erasure_due(timeline: &Timeline, peer_id: &PeerId, id: &RecordId, time: Ti
         save.time <= interval.start
             && can_learn
             && timeline
-                .get_final_copies(&submission.id)
+                .get_final_copies(&retraction_id)
                 .iter()
                 .any(is_online)
     };
@@ -341,5 +393,7 @@ fn is_erasure_due(timeline: &Timeline, peer_id: &PeerId, id: &RecordId, time: Ti
             || timeline
                 .load_ended_at
                 .is_some_and(|it| it <= interval.start)
-                && timeline.retractions.iter_effective(id).any(is_known))
+                && (timeline.retractions.iter_effective(id))
+                    .flat_map(Submission::get_ids)
+                    .any(is_known))
 }

@@ -89,7 +89,7 @@ impl Listing {
             };
             uncovered_ranges.extend(&page.uncovered_ranges);
             let mut records = Vec::from_iter(&page.records);
-            for retraction in &page.retractions {
+            for retraction in page.retractions.iter().chain(&page.unmatched_retractions) {
                 records.insert(
                     records.partition_point(|it| it.id() < retraction.id()),
                     retraction,

@@ -15,6 +15,8 @@ use crate::checker::{CONVERGENCE_DEADLINE, Observation};
 
 const ARCHIVED_TARGET_COUNT: usize = 12;
 const NEW_TARGET_COUNT: usize = 12;
+/// The targets that are never written, and get only a retraction by another key.
+const ABSENT_TARGET_COUNT: usize = 6;
 /// The requests that follow the first retraction of a target.
 const LATER_REQUEST_COUNT: usize = 6;
 const SEARCH_INTERVAL: Duration = Duration::from_secs(30);
@@ -43,8 +45,24 @@ pub(super) async fn write_archived_targets(cluster: &Cluster<'_>) -> Vec<Target>
     join_all((0..ARCHIVED_TARGET_COUNT).map(write_target)).await
 }
 
-/// Withdraws `targets` and some new records at random times within `duration`.
+/// Withdraws `targets` and some new records, and forges retractions, at random times within `duration`.
 pub(super) async fn run_load(cluster: &Cluster<'_>, targets: Vec<Target>, duration: Duration) {
+    let forge_retraction = async |record: Record| {
+        sleep(duration.mul_f64(cluster.draw_number(0.0..1.0))).await;
+        let (peer, retraction) = (
+            cluster.choose_online_peer().await,
+            sign_retraction(cluster, &record, false),
+        );
+        write_if_online(cluster, &peer, retraction.bytes().clone()).await;
+        read_record(cluster, &cluster.choose_online_peer().await, record.id()).await;
+    };
+    let absent_records = (0..ABSENT_TARGET_COUNT).map(|_| create_target(cluster));
+    let records = targets.iter().map(|it| it.0.clone()).chain(absent_records);
+    let forgeries = join_all(records.map(forge_retraction));
+    tokio::join!(biased; withdraw_records(cluster, targets, duration), forgeries);
+}
+
+async fn withdraw_records(cluster: &Cluster<'_>, targets: Vec<Target>, duration: Duration) {
     let withdraw_record = async |target: Option<Target>| {
         let delay = duration.mul_f64(cluster.draw_number(0.0..1.0));
         sleep(delay).await;

@@ -19,7 +19,10 @@ use super::cluster::Cluster;
 use super::contacts::record_unreachable_ring;
 use super::listings::{add_category, export_records, list_random_records};
 use super::observer::DurableStores;
-use crate::checker::{Observation, REQUIRED_MACHINE_COUNT, ReadOutcome, WriteOutcome};
+use crate::checker::{
+    Observation, REQUIRED_MACHINE_COUNT, ReadOutcome, UNMATCHED_RETRACTION_VERSION, WriteOutcome,
+    convert_retraction,
+};
 use crate::{MachineIndex, SimulatedPeer, Simulation, WRITE_TIMEOUT};
 
 pub(super) const ARCHIVE_RECORD_COUNT: usize = 100;
@@ -331,7 +334,14 @@ async fn write_with_retries(
         });
     }
     let (mut machines, mut stores) = (BTreeSet::new(), DurableStores::default());
-    for (index, record) in records.into_iter().enumerate() {
+    for (index, mut record) in records.into_iter().enumerate() {
+        // The history has the form of a retraction that the peer has stored.
+        if let Some(unmatched) = convert_retraction(&record, UNMATCHED_RETRACTION_VERSION)
+            && (results.get(index))
+                .is_some_and(|it| it.id == RecordId::from_record_bytes(&unmatched))
+        {
+            record = unmatched;
+        }
         let (id, outcome) = (
             RecordId::from_record_bytes(&record),
             convert_write_result(results.get(index)),

@@ -154,10 +154,67 @@ fn retraction_by_another_key_has_no_effect_and_hides_nothing() {
         );
         peers[0].save_records(&retractions).await;
         wait_for_erasure(&simulation, &records).await;
-        let mut expected = vec![Record::clone(&foreign[0]), Record::clone(&retractions[0])];
-        expected.sort_by_key(Record::id);
-        let result = peers[2].peer().read_record(records[0].id()).await;
-        assert_eq!(result, Err(ReadError::Withdrawn(expected)));
+        assert_withdrawn(&peers[2], &retractions).await;
+    });
+}
+
+#[test]
+fn retractions_by_other_keys_change_no_miss_and_no_listing() {
+    run_simulation(10, async |simulation| {
+        let peers = simulation.add_peers(8).await;
+        let [records, retractions] = create_pairs(&simulation, 2);
+        peers[0].save_records(&records[..1]).await;
+        peers[0].save_records(&retractions[..1]).await;
+        let forge_retraction = |target: &VerifiedRecord| {
+            let retraction = Retraction {
+                target: target.id(),
+                successor: Some(RecordId([7; 32])),
+            };
+            VerifiedRecord::sign_retraction(
+                &simulation.create_key(),
+                target.timestamp(),
+                retraction,
+            )
+        };
+        let foreign = Vec::from_iter(records.iter().cycle().take(1200).map(forge_retraction));
+        let results = peers[0].save_records(&foreign).await;
+        for peer in &peers {
+            assert_withdrawn(peer, &retractions[..1]).await;
+            let result = peer.peer().read_record(records[1].id()).await;
+            assert_eq!(result, Err(ReadError::NotFound));
+        }
+        let stored = peers[1].peer().read_record(results[0].id).await;
+        assert_eq!(stored.as_ref(), Ok(&*foreign[0].to_unmatched_form()));
+        let expected = [Vec::new(), sort_ids(&retractions[..1])];
+        assert_eq!(list_ids(&peers[1], ListQuery::new(100)).await, expected);
+    });
+}
+
+#[test]
+fn holders_match_the_retractions_of_a_peer_that_lacks_the_targets() {
+    run_simulation(11, async |simulation| {
+        let (author, peers) = start_ring(&simulation).await;
+        let [records, retractions] = create_pairs(&simulation, 60);
+        author.save_records(&records[..30]).await;
+        peers[0].save_records(&retractions).await;
+        assert_withdrawn(&peers[0], &retractions[..30]).await;
+        let result = peers[1].peer().read_record(records[30].id()).await;
+        assert_eq!(result, Err(ReadError::NotFound));
+        let request = Vec::from_iter(records[30..].iter().map(|it| it.bytes().clone()));
+        author
+            .peer()
+            .write_records(request, ERASURE_TIMEOUT)
+            .await
+            .unwrap();
+        sleep(Duration::from_secs(120)).await;
+        assert_withdrawn(&peers[1], &retractions).await;
+        let expected = [Vec::new(), sort_ids(&retractions)];
+        assert_eq!(list_ids(&peers[1], ListQuery::new(37)).await, expected);
+        author.kill();
+        author.start().await;
+        wait_for_erasure(&simulation, &records).await;
+        let report = peers[1].peer().sync_with_peer(None).await.unwrap();
+        assert_eq!((report.records_sent, report.records_received), (0, 0));
     });
 }
 

@@ -61,22 +61,82 @@ fn store_records(disk: &SimulatedDisk, records: &[VerifiedRecord]) {
 fn only_a_retraction_by_the_author_withdraws_in_any_order_of_arrival() {
     let target = create_record(5, b"orchid");
     let real = sign_retraction(1, &target);
+    let retraction = Retraction {
+        target: target.id(),
+        successor: Some(RecordId([7; 32])),
+    };
+    let key = SecretKey::from_bytes([1; 32]);
+    let second = VerifiedRecord::sign_retraction(&key, target.timestamp(), retraction);
     let records = [
         target.clone(),
-        sign_retraction(2, &target),
-        sign_retraction(1, &real),
-        real,
+        real.clone(),
+        second.to_unmatched_form(),
+        sign_retraction(2, &target).to_unmatched_form(),
+        sign_retraction(1, &real).to_unmatched_form(),
     ];
-    let sequences = (0..256).map(|number| [0, 2, 4, 6].map(|shift| &records[number >> shift & 3]));
-    for sequence in sequences.map(|it| it.map(VerifiedRecord::clone)) {
+    for number in 0..625 {
+        let sequence = [1, 5, 25, 125].map(|divisor| records[number / divisor % 5].clone());
+        let [has_target, has_real, has_second] =
+            [0, 1, 2].map(|it| sequence.contains(&records[it]));
+        let mut expected = sequence.to_vec();
+        expected.retain(|it| *it != target || !(has_real || has_second));
+        expected.extend((has_second && (has_target || has_real)).then(|| second.clone()));
         for batch_length in [1, 2, 4] {
             let store = open_store(&SimulatedDisk::new(0), LOG_FILE_BYTES);
             for batch in sequence.chunks(batch_length) {
                 store.append_records(batch, Origin::Replica).unwrap();
             }
-            let mut expected = sequence.to_vec();
-            expected.retain(|it| *it != target || !sequence.contains(&records[3]));
             assert_holds_exactly(&store, &expected);
+        }
+    }
+}
+
+#[test]
+fn submitted_retraction_is_matched_only_by_its_target_or_a_matched_retraction() {
+    let store = open_store(&SimulatedDisk::new(0), LOG_FILE_BYTES);
+    let targets = create_distinct_records(5);
+    let real = sign_retractions(&targets);
+    let stored = [
+        targets[0].clone(),
+        real[1].clone(),
+        real[2].to_unmatched_form(),
+    ];
+    store.append_records(&stored, Origin::Replica).unwrap();
+    let mut request = real.clone();
+    request.extend([targets[3].clone(), sign_retraction(1, &real[1])]);
+    request.extend(targets.iter().map(|it| sign_retraction(2, it)));
+    store
+        .match_retractions(&mut Vec::from_iter(&mut request))
+        .unwrap();
+    request.retain(|it| !it.is_unmatched_retraction());
+    assert_eq!(
+        request,
+        [&real[0], &real[1], &real[3], &targets[3]].map(Clone::clone)
+    );
+}
+
+#[test]
+fn crash_while_matching_leaves_each_target_or_its_matched_retraction() {
+    let records = create_distinct_records(40);
+    let retractions = sign_retractions(&records[..4]);
+    let unmatched = Vec::from_iter(retractions.iter().map(VerifiedRecord::to_unmatched_form));
+    for operation_index in 0.. {
+        let disk = SimulatedDisk::new(operation_index);
+        store_records(&disk, &records);
+        let store = open_store(&disk, LOG_FILE_BYTES);
+        disk.schedule_crash(operation_index, CrashKind::PowerLoss, || {});
+        if store.append_records(&unmatched, Origin::Replica).is_ok() {
+            return assert!(operation_index > 6);
+        }
+        let store = open_store(&disk, LOG_FILE_BYTES);
+        let is_stored = |record: &VerifiedRecord| store.contains_record(&record.id().prefix());
+        assert!((0..4).all(|index| is_stored(&records[index]) || is_stored(&retractions[index])));
+        finish_maintenance(&store, &disk, || {});
+        assert_no_loss(&store);
+        for index in 0..4 {
+            let is_withdrawn = is_stored(&unmatched[index]);
+            assert_eq!(is_stored(&retractions[index]), is_withdrawn);
+            assert_eq!(has_payload(&disk, &records[index]), !is_withdrawn);
         }
     }
 }

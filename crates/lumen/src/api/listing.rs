@@ -15,7 +15,6 @@ use serde_json::value::RawValue;
 use super::error::ApiError;
 use super::extract::{accepts_media_type, parse_parameters, read_body};
 use super::reads::{encode_binary_page, encode_record_stream};
-use super::retraction_check::remove_ineffective_retractions;
 use super::{
     ApiState, DecodedRecord, DecodedRetraction, ErrorResponse, ListParameters, MAX_PAGE_RECORDS,
     OWN_AUTHOR, PARQUET_MEDIA_TYPE, RECORD_STREAM_MEDIA_TYPE, RecordPage, SharedState,
@@ -33,6 +32,7 @@ struct PageLayout {
     columns: Option<Columns>,
     copies_text: bool,
     lists_retractions: bool,
+    lists_unmatched_retractions: bool,
 }
 
 /// List one page of the network's records, in ID order.
@@ -127,6 +127,7 @@ fn parse_query(
         columns: Columns::parse(&parameters.columns)?,
         copies_text: parameters.text_copies.unwrap_or(false),
         lists_retractions: parameters.retractions.unwrap_or(false),
+        lists_unmatched_retractions: parameters.unmatched_retractions.unwrap_or(false),
     };
     Ok((query, layout))
 }
@@ -149,16 +150,25 @@ async fn read_page(
         let message = "columns do not apply to a record stream, because a signature covers the whole payload; accept JSON or Parquet";
         return Err(ApiError::InvalidRequest(message.into()));
     };
+    if layout.lists_unmatched_retractions && !is_stream {
+        let message = "unmatched_retractions applies only to a record stream";
+        return Err(ApiError::InvalidRequest(message.into()));
+    }
     let layout = Arc::new(layout);
     loop {
         let (mut page, layout) = (
             state.peer.list_records(query.clone()).await?,
             layout.clone(),
         );
-        match layout.lists_retractions {
-            true => remove_ineffective_retractions(&state.peer, &query, &mut page).await?,
-            false => page.retractions.clear(),
+        if !layout.lists_retractions {
+            page.retractions.clear();
         }
+        page.unmatched_retractions.retain(|record| {
+            let matched_id = record.id().prefix().to_other_form();
+            let search =
+                (page.retractions).binary_search_by_key(&matched_id, |it| it.id().prefix());
+            layout.lists_unmatched_retractions && search.is_err()
+        });
         let job = move || {
             let filter = layout.filter.as_ref();
             let (mut records, mut column_bytes) = (Vec::new(), 0);
@@ -179,6 +189,7 @@ async fn read_page(
             let retractions = match is_stream {
                 true => {
                     records.extend(retractions);
+                    records.extend(page.unmatched_retractions.iter().map(|record| &**record));
                     records.sort_by_key(|record| record.id());
                     Vec::new()
                 }

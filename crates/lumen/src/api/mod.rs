@@ -17,7 +17,6 @@ mod page_sessions;
 mod reads;
 mod recent_writes;
 mod regions;
-mod retraction_check;
 mod server;
 mod unknown_parameters;
 mod uploads;

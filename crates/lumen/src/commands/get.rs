@@ -45,6 +45,12 @@ pub(super) async fn run_command(
         DecodedRetraction::from_record(&record).filter(|_| !arguments.raw)
     {
         writeln!(stdout, "A retraction, which states that {retraction}.")?;
+    } else if record.is_unmatched_retraction() && !arguments.raw {
+        let (target, author, _) = record.subject();
+        writeln!(
+            stdout,
+            "A retraction, which withdraws record {target} only if its author is {author}."
+        )?;
     } else if stdout.is_terminal() {
         for line in String::from_utf8_lossy(bytes).lines() {
             writeln!(stdout, "{}", escape_control_characters(line))?;

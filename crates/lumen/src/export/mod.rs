@@ -147,8 +147,8 @@ pub async fn export_to_file(
     let mut withdrawals = Withdrawals::default();
     while let Some(mut page) = source.read_page(&mut report).await? {
         let content = encode_page(&page, query.format, columns.as_ref(), &mut report, progress)?;
-        let retractions =
-            Vec::from_iter(page.records.extract_if(.., |it| it.retraction().is_some()));
+        let retractions = page.records.extract_if(.., |it| it.retraction().is_some());
+        let retractions = Vec::from_iter(retractions.filter(|it| !it.is_unmatched_retraction()));
         if cursor_file.is_some() {
             withdrawals.add_retractions(&retractions);
         }

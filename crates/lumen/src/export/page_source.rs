@@ -7,7 +7,7 @@ use futures::{StreamExt, stream};
 use lumen_core::{IdPrefix, RING_LENGTH, Record, RecordId};
 
 use super::manifest::Manifest;
-use super::{ExportQuery, ExportReport};
+use super::{ExportFormat, ExportQuery, ExportReport};
 use crate::client::types::{DecodedRetraction, RecordPage};
 use crate::client::{Client, ClientError, retry_while_overloaded};
 use crate::ring_walk::RingWalk;
@@ -32,7 +32,8 @@ impl PageSource {
         query: &ExportQuery,
         manifest: Option<Manifest>,
     ) -> anyhow::Result<Self> {
-        let mut walk = Some(query.selection.start_walk(client));
+        let is_backup = query.format == ExportFormat::Backup;
+        let mut walk = Some(query.selection.start_walk(client, is_backup));
         if let Some(manifest) = &manifest {
             let status = client.get_status().await?;
             let archive_count = status.record_count * (RING_LENGTH / status.slice.length().max(1));

@@ -83,7 +83,7 @@ pub struct ExportSelection {
 }
 
 impl ExportSelection {
-    pub(super) fn start_walk(&self, client: &Client) -> RingWalk {
+    pub(super) fn start_walk(&self, client: &Client, is_backup: bool) -> RingWalk {
         let filter = self.filter.clone();
         let parameters = ListParameters {
             since_us: self.since_us,
@@ -94,6 +94,7 @@ impl ExportSelection {
             equalities: filter.equalities,
             ranges: filter.ranges,
             retractions: Some(true),
+            unmatched_retractions: is_backup.then_some(true),
             ..ListParameters::default()
         };
         RingWalk::new(client, Listing::Network(Box::new(parameters)))

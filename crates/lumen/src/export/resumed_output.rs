@@ -8,7 +8,7 @@ use std::io::{self, BufRead, BufReader};
 use std::iter::Peekable;
 
 use fs_err::File;
-use lumen_core::{IdPrefix, RETRACTION_VERSION, RecordId};
+use lumen_core::{IdPrefix, RecordId, Retraction};
 use lumen_store::platform::PositionedReader;
 
 use super::ExportFormat;
@@ -144,7 +144,7 @@ fn read_entries(
                 return Ok(Some(Entry {
                     id: RecordId::from_record_bytes(&entry),
                     bytes,
-                    is_retraction: entry.first() == Some(&RETRACTION_VERSION),
+                    is_retraction: Retraction::from_record_bytes(&entry).is_some(),
                 }));
             }
         }

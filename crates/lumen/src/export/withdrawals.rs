@@ -41,8 +41,8 @@ impl Withdrawals {
         }));
     }
 
-    /// Keeps the retractions of the records of `cursor`, which a quorum has confirmed. Any other may be
-    /// by a foreign key, with a target that is written later, so each export lists it again.
+    /// Keeps the retractions of the records of `cursor`. Each export lists the others again, so
+    /// that they remove their targets from the pages of holders that lag.
     pub fn retain_known_targets(&mut self, cursor: &CursorFile) -> anyhow::Result<()> {
         self.0.sort_by_key(|withdrawal| withdrawal.target);
         let mut remainder = std::mem::take(&mut self.0).into_iter().peekable();

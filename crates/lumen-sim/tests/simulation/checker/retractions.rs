@@ -1,11 +1,12 @@
 //! False and missed retractions, bytes that stay, and records that return.
 
-use lumen_core::{Retraction, SecretKey, VerifiedRecord};
+use lumen_core::{RecordId, Retraction, SecretKey, VerifiedRecord};
 use lumen_sim::checker::{Observation, Property, ReadOutcome, WriteOutcome};
 
 use super::history::{History, LOAD_END_SECONDS, PEER_COUNT, SAVE_SECONDS, get_peer_id};
 
-/// Adds a saved retraction, which every disk has at the end. Key seed 1 is the author's.
+/// Adds a saved retraction, which every disk has at the end. Key seed 1 is the author's, and only
+/// its retraction is matched.
 fn add_retraction(key_seed: u8, keeps_target: bool) -> (History, VerifiedRecord) {
     let history = History::new();
     let (key, target) = (
@@ -17,6 +18,11 @@ fn add_retraction(key_seed: u8, keeps_target: bool) -> (History, VerifiedRecord)
         successor: None,
     };
     let record = VerifiedRecord::sign_retraction(&key, target.timestamp(), retraction);
+    let record = if key_seed == 1 {
+        record
+    } else {
+        record.to_unmatched_form()
+    };
     let outcome = WriteOutcome::Saved([1, 2, 3].map(get_peer_id).into());
     let mut history = history.add_write(record.bytes(), outcome);
     (history.events).retain(|it| !matches!(it.observation, Observation::DiskInspected { .. }));
@@ -55,6 +61,46 @@ fn only_a_retraction_by_the_author_replaces_a_saved_record() {
         WriteOutcome::Refused("withdrawn".into()),
     );
     assert!((history.add_write(record.bytes(), outcome)).has_violation(Property::Admission));
+}
+
+#[test]
+fn foreign_retraction_fails_in_a_read_and_as_a_matched_record() {
+    for is_target_known in [false, true] {
+        let (history, real) = add_retraction(1, false);
+        let retraction = Retraction {
+            target: if is_target_known {
+                history.record.id()
+            } else {
+                RecordId([7; 32])
+            },
+            successor: Some(RecordId([8; 32])),
+        };
+        let key = SecretKey::from_bytes([2; 32]);
+        let foreign = VerifiedRecord::sign_retraction(&key, real.timestamp(), retraction);
+        let add_foreign = || {
+            let bytes = foreign.to_unmatched_form().bytes().clone();
+            add_retraction(1, false)
+                .0
+                .add_write(&bytes, WriteOutcome::Canceled)
+        };
+        add_foreign().assert_violations(&[]);
+        let ids = Vec::from_iter(
+            is_target_known
+                .then(|| real.id())
+                .into_iter()
+                .chain([foreign.id()]),
+        );
+        let read = Observation::Read {
+            peer_id: get_peer_id(1),
+            started_at: history.events.last().unwrap().time,
+            id: retraction.target,
+            outcome: ReadOutcome::Withdrawn(ids),
+        };
+        (add_foreign().add_event(LOAD_END_SECONDS, read))
+            .assert_violations(&[Property::Retraction]);
+        (add_foreign().add_inventory(10, 0, &[&real, &foreign]))
+            .assert_violations(&[Property::Retraction]);
+    }
 }
 
 #[test]

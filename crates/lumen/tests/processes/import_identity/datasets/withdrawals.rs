@@ -1,5 +1,7 @@
 //! `lumen withdraw` and `--replace`, and what exports, cursors and backups then have.
 
+use lumen::client::ClientError;
+use lumen::client::types::WriteStatus;
 use lumen_core::{RecordId, Retraction, VerifiedRecord};
 
 use super::*;
@@ -187,6 +189,56 @@ async fn restored_key_withdraws_and_another_key_is_never_reported() -> Result<()
     let report = importer.run_command(2, "export --cursor copy.cursor -o 2.csv");
     assert_eq!(report["withdrawn_count"], 1, "{report}");
     importer.assert_species(&["Coot", "Heron", "Ophrys"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn another_key_changes_no_miss_cursor_or_manifest_even_through_a_backup() -> Result<()> {
+    let importer = Importer::start().await?;
+    importer.assert_new_count("a.csv", TABLE, 4);
+    importer.run_command(
+        2,
+        "export --cursor copy.cursor --manifest paper.json -o 1.csv",
+    );
+    let (client, id) = (importer.cluster.get_client(1), importer.find_id("Coot"));
+    let timestamp = client.read_record(id.parse()?).await?.unwrap().timestamp();
+    importer.run_command(0, &format!("withdraw {id}"));
+    let absent_id = RecordId([7; 32]);
+    let forgeries = [id.parse()?, absent_id].map(|target| {
+        let retraction = Retraction {
+            target,
+            successor: Some(RecordId([8; 32])),
+        };
+        let key = create_author_key(9);
+        VerifiedRecord::sign_retraction(&key, timestamp, retraction)
+            .bytes()
+            .clone()
+    });
+    for result in client.write_records(&forgeries, TIMEOUT).await? {
+        assert_eq!(result.status, WriteStatus::Saved);
+    }
+    assert_eq!(
+        importer.run_command(2, "export -o all.backup")["retraction_count"],
+        3
+    );
+    importer.run_command(3, "import all.backup");
+
+    assert_eq!(client.read_record(absent_id).await?, None);
+    let Err(ClientError::Withdrawn(retractions)) = client.read_record(id.parse()?).await else {
+        panic!("record {id} is not withdrawn");
+    };
+    assert_eq!(
+        Vec::from_iter(retractions.iter().map(|it| it.successor)),
+        [None]
+    );
+    let report = importer.run_command(3, "export --from-manifest paper.json -o again.csv");
+    assert_eq!(report["retractions"], json!(retractions));
+    importer.run_command(3, "export --cursor copy.cursor -o 2.csv");
+    let list = std::fs::read_to_string(importer.directory.path().join("2.csv.withdrawn"))?;
+    assert_eq!(
+        Vec::from_iter(list.lines().skip(1)),
+        [format!("{id},,{}", retractions[0].author)]
+    );
     Ok(())
 }
 
