@@ -107,7 +107,7 @@ impl ListQuery {
 
 /// One page of a listing.
 #[derive(Clone, Debug)]
-pub struct RecordPage {
+pub struct ListingPage {
     /// Distinct records in ID order, without retractions.
     pub records: Vec<VerifiedRecord>,
     /// The matched retractions, in ID order. They pass every filter, and count as records of the page.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lumen_core::{IdPrefix, PeerId, RecordId, Timestamp, VerifiedRecord};
 
-use super::absence::{Verdict, judge_misses};
+use super::absence::{AbsenceVerdict, judge_misses};
 use super::timeline::{Interval, Timeline};
 use super::{
     CONVERGENCE_DEADLINE, Event, Observation, Property, ReadOutcome, Report, WriteOutcome,
@@ -334,7 +334,7 @@ fn describe_wrong_read(
         .map(|it| &it.id)
         .filter(|id| !returned_ids.contains(id));
     match judge_misses(timeline, missed_ids, interval, report) {
-        Some((Verdict::Wrong, missed_id)) => Some(format!(
+        Some((AbsenceVerdict::Wrong, missed_id)) => Some(format!(
             "missed saved record {missed_id:?} in a read of {id:?}"
         )),
         _ => None,

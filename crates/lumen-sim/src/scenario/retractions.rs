@@ -24,7 +24,7 @@ const SEARCH_INTERVAL: Duration = Duration::from_secs(30);
 const PATTERN_BYTES: usize = 24;
 
 /// A record to withdraw, and the peer that has taken it.
-pub(super) type Target = (Record, SimulatedPeer);
+pub(super) type RetractionTarget = (Record, SimulatedPeer);
 
 fn create_target(cluster: &Cluster<'_>) -> Record {
     let bytes = sign_payload(
@@ -36,7 +36,7 @@ fn create_target(cluster: &Cluster<'_>) -> Record {
 }
 
 /// Writes the targets that reach all their holders before the faults.
-pub(super) async fn write_archived_targets(cluster: &Cluster<'_>) -> Vec<Target> {
+pub(super) async fn write_archived_targets(cluster: &Cluster<'_>) -> Vec<RetractionTarget> {
     let write_target = async |_| {
         let (record, peer) = (create_target(cluster), cluster.choose_online_peer().await);
         write_records(cluster, &peer, vec![record.bytes().clone()]).await;
@@ -46,7 +46,11 @@ pub(super) async fn write_archived_targets(cluster: &Cluster<'_>) -> Vec<Target>
 }
 
 /// Withdraws `targets` and some new records, and forges retractions, at random times within `duration`.
-pub(super) async fn run_load(cluster: &Cluster<'_>, targets: Vec<Target>, duration: Duration) {
+pub(super) async fn run_load(
+    cluster: &Cluster<'_>,
+    targets: Vec<RetractionTarget>,
+    duration: Duration,
+) {
     let forge_retraction = async |record: Record| {
         sleep(duration.mul_f64(cluster.draw_number(0.0..1.0))).await;
         let (peer, retraction) = (
@@ -62,8 +66,12 @@ pub(super) async fn run_load(cluster: &Cluster<'_>, targets: Vec<Target>, durati
     tokio::join!(biased; withdraw_records(cluster, targets, duration), forgeries);
 }
 
-async fn withdraw_records(cluster: &Cluster<'_>, targets: Vec<Target>, duration: Duration) {
-    let withdraw_record = async |target: Option<Target>| {
+async fn withdraw_records(
+    cluster: &Cluster<'_>,
+    targets: Vec<RetractionTarget>,
+    duration: Duration,
+) {
+    let withdraw_record = async |target: Option<RetractionTarget>| {
         let delay = duration.mul_f64(cluster.draw_number(0.0..1.0));
         sleep(delay).await;
         let is_new = target.is_none();

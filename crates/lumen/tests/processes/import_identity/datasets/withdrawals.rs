@@ -178,7 +178,8 @@ async fn restored_key_withdraws_and_another_key_is_never_reported() -> Result<()
             .bytes()
             .clone(),
     );
-    save_records(client, &retractions).await?;
+    let results = client.write_records(&retractions, TIMEOUT).await?;
+    assert_eq!(results[0].status, WriteStatus::Saved);
     importer.cluster.copy_author_key(0, 4).await?;
     importer.cluster.wait_until_complete(TIMEOUT).await?;
     let id = importer.find_id("Swan");
