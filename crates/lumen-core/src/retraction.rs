@@ -65,16 +65,24 @@ pub(crate) fn compute_retraction_id(record_bytes: &[u8]) -> Option<RecordId> {
     hasher
         .update(&[RETRACTION_VERSION])
         .update(&record_bytes[1..]);
-    let mut id: [u8; 32] = hasher.finalize().into();
-    if record_bytes[0] == UNMATCHED_RETRACTION_VERSION {
-        id = id.map(|byte| !byte);
+    let mut id = RecordId(hasher.finalize().into());
+    id.0[..size_of::<Address>()].copy_from_slice(&target.address().to_be_bytes());
+    Some(match record_bytes[0] {
+        UNMATCHED_RETRACTION_VERSION => id.to_other_form(),
+        _ => id,
+    })
+}
+
+impl RecordId {
+    /// If this is the ID of a retraction, that of its other form.
+    pub fn to_other_form(mut self) -> Self {
+        (self.0[size_of::<Address>()..].iter_mut()).for_each(|byte| *byte = !*byte);
+        self
     }
-    id[..size_of::<Address>()].copy_from_slice(&target.address().to_be_bytes());
-    Some(RecordId(id))
 }
 
 impl IdPrefix {
-    /// If this is the ID of a retraction, that of its other form.
+    /// See [`RecordId::to_other_form`].
     pub fn to_other_form(self) -> Self {
         Self::from_u128(self.to_u128() ^ (u128::MAX >> Address::BITS))
     }

@@ -81,6 +81,16 @@ impl Store {
         self.catalog.read().is_write_withdrawn(id)
     }
 
+    /// Blocks. Like [`Self::read_record`], but an unmatched retraction is also found as it was submitted.
+    /// So the result is no proof of a match.
+    pub fn read_submitted_record(&self, id: &RecordId) -> Result<Option<Record>, StoreError> {
+        if let Some(record) = self.read_record(id)? {
+            return Ok(Some(record));
+        }
+        let other_form = self.read_record(&id.to_other_form())?;
+        Ok((other_form.filter(Record::is_unmatched_retraction)).map(|it| it.to_matched_form()))
+    }
+
     /// Blocks. The stored retractions of `id` in both forms, in ID order.
     pub fn read_retractions(&self, id: &RecordId) -> Result<Vec<Record>, StoreError> {
         let mut records = self.read_by_ids(self.list_candidates([id.prefix()]))?;

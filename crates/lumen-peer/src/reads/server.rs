@@ -98,7 +98,12 @@ pub(super) async fn read_local_record(
     let (mut retractions, mut is_unreadable) = (Vec::new(), false);
     // A retraction is indexed before its target is removed, so it is looked up second.
     if reads.store.contains_record(&id.prefix()) || reads.store.may_be_withdrawn(&id.prefix()) {
-        let read = move |store: &Store| (store.read_record(&id), store.read_retractions(&id));
+        let read = move |store: &Store| {
+            (
+                store.read_submitted_record(&id),
+                store.read_retractions(&id),
+            )
+        };
         let (record, result) = reads.run_store_job(read).await;
         if let Some(error) = record.as_ref().err().or(result.as_ref().err()) {
             tracing::warn!(%id, %error, "reading a record failed");

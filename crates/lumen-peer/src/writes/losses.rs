@@ -22,6 +22,10 @@ pub(crate) async fn get_write_result(
     reads: &Reads,
     id: RecordId,
 ) -> Result<Option<PeerWriteResult>, WriteError> {
+    // A retraction is also found by the ID with which it was submitted.
+    let is_own_record = |id: RecordId| writes.store.is_own_record(&id.prefix());
+    let is_unmatched = !is_own_record(id) && is_own_record(id.to_other_form());
+    let id = if is_unmatched { id.to_other_form() } else { id };
     // The store is keyed by ID prefix; reading the record compares the whole ID, and finds damage.
     let reading = writes.run_store_job(move |store| {
         let record = store.read_record(&id)?;

@@ -183,8 +183,18 @@ fn retractions_by_other_keys_change_no_miss_and_no_listing() {
             let result = peer.peer().read_record(records[1].id()).await;
             assert_eq!(result, Err(ReadError::NotFound));
         }
-        let stored = peers[1].peer().read_record(results[0].id).await;
-        assert_eq!(stored.as_ref(), Ok(&*foreign[0].to_unmatched_form()));
+        let unmatched = foreign[0].to_unmatched_form();
+        assert_eq!(results[0].id, unmatched.id());
+        for record in [&foreign[0], &unmatched] {
+            assert_eq!(
+                peers[1].peer().read_record(record.id()).await.as_ref(),
+                Ok(&**record)
+            );
+            assert_eq!(
+                get_write_status(&peers[0], record.id()).await,
+                Some(PeerWriteStatus::Saved)
+            );
+        }
         let expected = [Vec::new(), sort_ids(&retractions[..1])];
         assert_eq!(list_ids(&peers[1], ListQuery::new(100)).await, expected);
     });

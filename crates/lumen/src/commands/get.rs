@@ -6,7 +6,7 @@ use lumen_core::RecordId;
 
 use super::format::escape_control_characters;
 use super::{Context, Outcome};
-use crate::api::{DecodedRecord, DecodedRetraction};
+use crate::api::DecodedRecord;
 use crate::client::ClientError;
 
 #[derive(clap::Args)]
@@ -41,15 +41,13 @@ pub(super) async fn run_command(
             "{}",
             serde_json::to_string(&DecodedRecord::from(&*record))?
         )?;
-    } else if let Some(retraction) =
-        DecodedRetraction::from_record(&record).filter(|_| !arguments.raw)
-    {
-        writeln!(stdout, "A retraction, which states that {retraction}.")?;
-    } else if record.is_unmatched_retraction() && !arguments.raw {
-        let (target, author, _) = record.subject();
+    } else if let Some(retraction) = record.retraction().filter(|_| !arguments.raw) {
+        let (target, author) = (retraction.target, record.author());
+        let successor = (retraction.successor).map(|id| format!(" It names the successor {id}."));
         writeln!(
             stdout,
-            "A retraction, which withdraws record {target} only if its author is {author}."
+            "A retraction, which withdraws record {target} if its author is {author}.{}",
+            successor.unwrap_or_default()
         )?;
     } else if stdout.is_terminal() {
         for line in String::from_utf8_lossy(bytes).lines() {
