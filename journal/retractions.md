@@ -35,7 +35,7 @@ Such a region is now split by a hash of the IDs.
 
 **What cannot be proven.** Once the target is erased, nothing shows who its author was: the ID hashes the author together with the payload. A miss
 therefore returns every retraction with its key. Checking authorship at submission, by a read, was rejected: a backup must restore retractions whose targets
-are gone, and a million reads would cost more than the writes.
+are gone, and a million reads would cost more than the writes. [Matched retractions](matched-retractions.md) later replaced this rule.
 
 ## Quorums
 

@@ -218,10 +218,10 @@ async fn another_key_changes_no_miss_cursor_or_manifest_even_through_a_backup() 
     for result in client.write_records(&forgeries, TIMEOUT).await? {
         assert_eq!(result.status, WriteStatus::Saved);
     }
-    assert_eq!(
-        importer.run_command(2, "export -o all.backup")["retraction_count"],
-        3
-    );
+    importer.run_command(2, "export -o all.backup");
+    let backup = std::fs::read(importer.directory.path().join("all.backup"))?;
+    // The trailer counts 3 records and 3 retractions.
+    assert_eq!(backup.last_chunk(), Some(&6_u64.to_be_bytes()));
     importer.run_command(3, "import all.backup");
 
     assert_eq!(client.read_record(absent_id).await?, None);
