@@ -7,7 +7,8 @@ use futures::{StreamExt, stream};
 use lumen_core::{IdPrefix, RING_LENGTH, Record, RecordId};
 
 use super::manifest::Manifest;
-use super::{ExportFormat, ExportQuery, ExportReport};
+use super::report::ExportReport;
+use super::{ExportFormat, ExportQuery};
 use crate::client::types::{DecodedRetraction, RecordPage};
 use crate::client::{Client, ClientError, retry_while_overloaded};
 use crate::ring_walk::RingWalk;
