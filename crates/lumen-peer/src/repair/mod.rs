@@ -9,13 +9,13 @@ mod driver;
 mod gossip;
 mod leave;
 mod queue;
+mod retractions;
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 pub use leave::LeaveProgress;
-use lumen_core::{AddressRange, IdPrefix, Problem, RingMap};
+use lumen_core::{IdPrefix, Problem, RingMap};
 use lumen_quorum::Lineage;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -23,13 +23,11 @@ use tokio::sync::{Notify, RwLock};
 use tokio::time::Instant;
 
 use self::queue::{RepairQueue, RepairTask};
+use self::retractions::RetractionCheckpoint;
 use crate::placement::HANDOFF_MACHINE_COUNT;
 use crate::replication::Replication;
 use crate::services::{Services, deref_to_services};
 use crate::slice::SliceManager;
-
-/// Gossip brings a record to all holders within this time.
-const RETRACTION_SPREAD_TIME: Duration = Duration::from_mins(3);
 
 /// The state of the repair queue.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -72,8 +70,7 @@ struct RepairState {
     queue: RepairQueue,
     /// The lineages under which the holders have confirmed the own saves in this membership epoch.
     audited_lineages: RingMap<Vec<Lineage>>,
-    /// Until then, a holder may confirm a withdrawn record because it has yet to get the retraction.
-    provisional_audit_end: Instant,
+    retraction_checkpoints: RingMap<RetractionCheckpoint>,
     /// Alive while the peer is leaving.
     departure: Weak<Departure>,
 }
@@ -86,15 +83,6 @@ impl Repair {
             is_auditing: queue.is_auditing(Instant::now()),
             is_handoff_stalled: queue.is_stalled(RepairTask::Handoff),
         }
-    }
-
-    /// Makes the next audits offer the saves in `ranges` again, which fetches their retractions.
-    pub fn repeat_audit(&self, ranges: Vec<AddressRange>) {
-        let state = &mut *self.state.lock();
-        state.provisional_audit_end = Instant::now() + RETRACTION_SPREAD_TIME;
-        ranges
-            .into_iter()
-            .for_each(|range| state.audited_lineages.remove(range));
     }
 
     fn request_task(&self, task: RepairTask) {

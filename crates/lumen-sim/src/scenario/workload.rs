@@ -244,6 +244,10 @@ pub(super) async fn query_unresolved_writes(
             // A concurrent query has resolved it.
             continue;
         }
+        // The peer may have stored the unmatched form of a retraction.
+        let id = (result.map(|it| it.id))
+            .filter(|it| *it == id.to_other_form())
+            .unwrap_or(id);
         if let WriteOutcome::Saved(replica_ids) = &outcome {
             register_save(
                 cluster,
