@@ -67,7 +67,7 @@ pub(super) enum GetResponse {
     /// Like `Found`, from a store that is not complete at the address, and so can lack a retraction.
     Unconfirmed(Bytes),
     Absent(Ballot),
-    /// Like `Absent`, with the retractions of the record by any key.
+    /// Like `Absent`, with the matched retractions of the record.
     Retracted(Ballot, Vec<Bytes>),
 }
 
