@@ -111,4 +111,4 @@ After the repeat of the audit, 124 of 124 runs passed.
 
 Four planted bugs (no erasure, any key withdraws, a withdrawn record is accepted, a read omits retractions) each failed the first seed that I tried.
 
-Left open: a running peer does not learn of a retraction that another peer publishes with its key until its next start or resume, or the daily repeat of that audit. Polling would cost each author a walk of the ring every 10 minutes.
+These repeats still missed a holder that lagged for longer, and [a cursor replaced them](copies-outside-the-slice.md).

@@ -70,13 +70,11 @@ async fn recover_write(
             }
         }
         Err(ReadError::Withdrawn(retractions))
-            if retractions.iter().any(|it| it.author() == author) =>
+            if is_lost || retractions.iter().any(|it| it.author() == author) =>
         {
             Ok(PeerWriteResult::new(id, WITHDRAWN_STATUS))
         }
-        Err(ReadError::NotFound | ReadError::Withdrawn(_)) if is_lost => {
-            Ok(PeerWriteResult::new(id, PeerWriteStatus::Lost))
-        }
+        Err(ReadError::NotFound) if is_lost => Ok(PeerWriteResult::new(id, PeerWriteStatus::Lost)),
         Err(ReadError::Unavailable | ReadError::Overloaded) => Err(WriteError::StatusUnavailable),
         Ok(_) | Err(ReadError::NotFound | ReadError::Withdrawn(_)) => {
             let message = "damage on disk may have destroyed writes with their IDs, so it is unknown \

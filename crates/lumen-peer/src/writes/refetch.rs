@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use lumen_core::{IdPrefix, VerifiedRecord};
+use lumen_core::{IdPrefix, Record, VerifiedRecord};
 use lumen_store::{Store, StoreError};
 use tokio::time::{Instant, sleep};
 
@@ -22,7 +22,7 @@ const ABSENT_IDS_PER_PASS: usize = 16;
 
 enum FetchResult {
     Found(VerifiedRecord),
-    /// The network lacks the record, and has this retraction by the own author key.
+    /// The network lacks the record, and has this retraction of it.
     Withdrawn(VerifiedRecord),
     /// The holders' answers prove that the network lacks the record.
     Absent,
@@ -102,43 +102,39 @@ async fn fetch_missing_records(
     Ok(())
 }
 
-/// Uses a listing, because a read needs the whole ID, of which the store keeps only the prefix.
+/// Lists the address, because a read needs the whole ID, of which the store keeps only the prefix.
 async fn fetch_record(reads: &Reads, id: IdPrefix) -> FetchResult {
     if reads.store.is_own_record(&id) {
         return FetchResult::Inconclusive;
     }
-    let query = ListQuery {
-        cursor: id,
-        last_address: id.address(),
-        ..ListQuery::new(1)
+    let author = reads.identity.author_key.public_key();
+    // Only a record that has reached another peer can have a matched retraction.
+    let is_withdrawal = |record: &Record| {
+        (record.retraction()).is_some_and(|it| it.target.prefix() == id)
+            && (!record.is_unmatched_retraction() || record.author() == author)
     };
-    let Ok(mut page) = list_records(reads, query).await else {
-        return FetchResult::Inconclusive;
-    };
-    match page.records.pop() {
-        Some(record) if record.id().prefix() == id => FetchResult::Found(record),
-        _ if page.uncovered_ranges.is_empty() && page.next_cursor != Some(id) => {
-            fetch_retraction(reads, id).await
+    let mut next_cursor = Some(IdPrefix::from_u128(u128::from(id.address()) << 96));
+    let mut result = FetchResult::Absent;
+    while let Some(cursor) = next_cursor {
+        let query = ListQuery {
+            cursor,
+            last_address: id.address(),
+            ..ListQuery::new(RECORDS_PER_APPEND)
+        };
+        let Ok(page) = list_records(reads, query).await else {
+            return FetchResult::Inconclusive;
+        };
+        for record in [page.records, page.retractions, page.unmatched_retractions].concat() {
+            if record.id().prefix() == id {
+                return FetchResult::Found(record);
+            } else if is_withdrawal(&record) {
+                result = FetchResult::Withdrawn(record);
+            }
         }
-        _ => FetchResult::Inconclusive,
+        if !page.uncovered_ranges.is_empty() || page.next_cursor == next_cursor {
+            return FetchResult::Inconclusive;
+        }
+        next_cursor = page.next_cursor;
     }
-}
-
-async fn fetch_retraction(reads: &Reads, id: IdPrefix) -> FetchResult {
-    let query = ListQuery {
-        cursor: IdPrefix::from_u128(u128::from(id.address()) << 96),
-        last_address: id.address(),
-        author: Some(reads.identity.author_key.public_key()),
-        ..ListQuery::new(RECORDS_PER_APPEND)
-    };
-    let Ok(page) = list_records(reads, query).await else {
-        return FetchResult::Inconclusive;
-    };
-    (page.retractions.into_iter())
-        .find(|record| {
-            record
-                .retraction()
-                .is_some_and(|it| it.target.prefix() == id)
-        })
-        .map_or(FetchResult::Absent, FetchResult::Withdrawn)
+    result
 }

@@ -11,7 +11,7 @@ use super::{
     ERASURE_TIMEOUT, WITHDRAWN, assert_withdrawn, create_pairs, sign_retraction, wait_for_erasure,
 };
 use crate::catch_up::append_records;
-use crate::own_records::{add_saves, start_ring};
+use crate::own_records::{add_saves, get_write_status, start_ring};
 
 fn append_to_holders(peers: &[SimulatedPeer], records: &[VerifiedRecord]) {
     for peer in peers {
@@ -141,5 +141,57 @@ fn retractions_by_other_keys_hide_none_from_the_author() {
         );
         append_to_holders(&peers, &retractions);
         wait_for_erasure(&simulation, &records).await;
+    });
+}
+
+fn damage_record(peer: &SimulatedPeer, record: &VerifiedRecord) {
+    let log_name = "records-0000000.log";
+    let content = &peer.disk().read_files()[log_name];
+    let offset = memchr::memmem::rfind(content, &record.signature().0[0]).unwrap();
+    peer.disk().flip_bits(log_name, offset as u64, 1);
+}
+
+fn count_missing_writes(peer: &SimulatedPeer) -> usize {
+    peer.peer().store().list_missing_own_records().len()
+}
+
+#[test]
+fn damaged_saves_with_another_key_are_not_missing_after_their_withdrawal() {
+    run_simulation(8, async |simulation| {
+        let (author, peers) = start_ring(&simulation).await;
+        let [records, retractions] = create_pairs(&simulation, 10);
+        author.save_records(&records).await;
+        author.peer().set_paused(true);
+        records.iter().for_each(|it| damage_record(&author, it));
+        author.peer().scrub_store().await.unwrap();
+        assert_eq!(count_missing_writes(&author), 10);
+        peers[0].save_records(&retractions).await;
+        sleep(Duration::from_secs(120)).await;
+        author.peer().set_paused(false);
+        sleep(Duration::from_secs(300)).await;
+        assert_eq!(count_missing_writes(&author), 0);
+        for record in &records {
+            assert_eq!(
+                get_write_status(&author, record.id()).await,
+                Some(WITHDRAWN)
+            );
+        }
+    });
+}
+
+#[test]
+fn damaged_own_retractions_are_fetched_again() {
+    run_simulation(9, async |simulation| {
+        let (author, _) = start_ring(&simulation).await;
+        let [records, retractions] = create_pairs(&simulation, 10);
+        author.save_records(&records[..5]).await;
+        let results = author.save_records(&retractions).await;
+        sleep(Duration::from_secs(120)).await;
+        retractions.iter().for_each(|it| damage_record(&author, it));
+        author.peer().scrub_store().await.unwrap();
+        assert_ne!(count_missing_writes(&author), 0);
+        sleep(Duration::from_secs(300)).await;
+        assert_eq!(count_missing_writes(&author), 0);
+        assert!(results.iter().all(|it| author.has_record(it.id)));
     });
 }
