@@ -64,5 +64,5 @@ pub(super) struct RecoveryPlan {
     pub(super) withheld_at: Option<Instant>,
 }
 
-/// The response to [`VotingRequest::Recover`]; `None` while the step is running.
+/// The response to `VotingRequest::Recover`; `None` while the step is running.
 pub(super) type RecoveryStepResponse = Option<Result<(), RecoveryError>>;

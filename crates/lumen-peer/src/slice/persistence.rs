@@ -14,7 +14,7 @@ use super::resizing::UPDATE_INTERVAL;
 use crate::Environment;
 
 const FORMAT_VERSION: u16 = 5;
-/// The timers of [`Sizer`] are stored this often.
+/// The timers of `Sizer` are stored this often.
 const MAX_PERSISTENCE_INTERVAL: Duration = Duration::from_mins(5);
 
 impl PersistedState {

@@ -15,7 +15,7 @@ pub(super) struct Inode {
     /// The content that reads return.
     pub content: Arc<Vec<u8>>,
     pub durable_length: usize,
-    /// The length from [`File::allocate_space`], which takes capacity but has no content.
+    /// The length from `File::allocate_space`, which takes capacity but has no content.
     pub allocated_length: u64,
     /// The sectors whose durable content may differ from `content`, by sector index.
     pub unsynced_sectors: BTreeMap<usize, UnsyncedSector>,

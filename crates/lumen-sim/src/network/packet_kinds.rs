@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::TRAFFIC_CLASS_NAMES;
 
-/// The columns of [`PacketKinds::take_counts`]. The second hop of any packet counts as `forwarded`.
+/// The columns of `PacketKinds::take_counts`. The second hop of any packet counts as `forwarded`.
 pub const PACKET_ROLE_NAMES: [&str; 4] = ["first", "repeated", "reply", "forwarded"];
 const FRAME_NAMES: [&str; 6] = ["", "ping", "pong", "punch", "register", "registered"];
 const SEALED_HEADER_BYTES: usize = 53;
