@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use futures::future::join_all;
-use lumen_core::{Record, RecordError, VerifiedRecord, verify_batch};
+use lumen_core::{RecordError, VerifiedRecord, verify_batch};
 use lumen_store::{Origin, Store, StoreError};
 use tokio::sync::Notify;
 
@@ -48,8 +48,6 @@ pub(crate) struct IngestedRecord {
     pub record: VerifiedRecord,
     /// False if the store already had the record.
     pub is_new: bool,
-    /// The retraction that the store has instead of the record.
-    pub retraction: Option<Record>,
 }
 
 /// Decodes and verifies `records`, on all cores if they are many. Returns one result per input.
@@ -134,12 +132,8 @@ impl Ingest {
         let accepted: Vec<VerifiedRecord> = results.iter().flatten().cloned().collect();
         let mut outcomes = self.append_records(accepted, source).await?.into_iter();
         let mut add_outcome = |record| match outcomes.next().unwrap_or_default() {
-            (_, Some(_)) if source == IngestSource::Client => Err(RecordError::Withdrawn),
-            (is_new, retraction) => Ok(IngestedRecord {
-                record,
-                is_new,
-                retraction,
-            }),
+            (_, true) => Err(RecordError::Withdrawn),
+            (is_new, false) => Ok(IngestedRecord { record, is_new }),
         };
         let results = Vec::from_iter(
             results
@@ -163,12 +157,12 @@ impl Ingest {
         Ok(results)
     }
 
-    /// For each record, whether it is new, and the retraction that withdraws it.
+    /// For each record, whether it is new, and whether it is a client's and withdrawn.
     async fn append_records(
         &self,
         records: Vec<VerifiedRecord>,
         source: IngestSource,
-    ) -> Result<Vec<(bool, Option<Record>)>, StoreError> {
+    ) -> Result<Vec<(bool, bool)>, StoreError> {
         if records.is_empty() {
             return Ok(Vec::new());
         }
@@ -195,11 +189,13 @@ impl Ingest {
                     let new_count = new_flags.iter().copied().map(u64::from).sum();
                     received_count.fetch_add(new_count, Ordering::Relaxed);
                 }
-                let retractions = match new_flags.contains(&false) {
+                let retractions = match source == IngestSource::Client && new_flags.contains(&false)
+                {
                     true => store.find_retractions(&records)?,
                     false => vec![None; records.len()],
                 };
-                Ok(new_flags.into_iter().zip(retractions).collect())
+                let withdrawn_flags = retractions.iter().map(Option::is_some);
+                Ok(new_flags.into_iter().zip(withdrawn_flags).collect())
             })
             .await;
         if result.is_err() && source != IngestSource::Client {

@@ -207,6 +207,4 @@ pub struct SessionSummary {
     pub ballot: Option<Ballot>,
     /// The sender's states in the range, from before its snapshot until now.
     pub chunks: Vec<Chunk>,
-    /// In a [`Purpose::Handoff`], the retractions that the responder has instead of received records.
-    pub retractions: Vec<Bytes>,
 }

@@ -33,9 +33,6 @@ impl Session {
             result = exchange => result?,
             never = self.report_progress() => match never {},
         };
-        if !remote_summary.retractions.is_empty() {
-            Box::pin(self.ingest_retractions(remote_summary.retractions.clone())).await?;
-        }
         Ok(SessionEnd {
             own,
             remote_summary,
@@ -67,7 +64,6 @@ impl Session {
             digest: self.with_round(Round::compute_final_digest).await.ok(),
             unconfirmed_ranges: (self.unconfirmed.as_ref())
                 .map_or_else(Vec::new, |it| it.lock().list_ranges()),
-            retractions: std::mem::take(&mut self.retractions.lock()),
             ..start_summary()
         };
         self.update_send_queue(|queue| queue.add_summary(summary.clone()));

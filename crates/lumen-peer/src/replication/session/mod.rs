@@ -35,7 +35,7 @@ use super::frame::{
 };
 use super::monitor::RoundMonitor;
 use super::resources::{MAX_INGEST_BYTES, SharedResources};
-use crate::ingest::{IngestSource, verify_records};
+use crate::ingest::IngestSource;
 use crate::replication::Replication;
 
 /// Longer than the usual gossip round, and under half of a background round's stall timeout.
@@ -115,8 +115,6 @@ pub(super) struct Session {
     reservation: Mutex<reservation::SessionReservation>,
     /// The first failure among the batches, which are ingested by separate tasks.
     ingest_error: Mutex<Option<SyncError>>,
-    /// For [`SessionSummary::retractions`].
-    retractions: Mutex<Vec<Bytes>>,
 }
 
 /// How the exchange of frames ended.
@@ -174,23 +172,7 @@ impl Session {
             )
             .into(),
             ingest_error: Mutex::default(),
-            retractions: Mutex::default(),
         })
-    }
-
-    /// Stores the retractions of offered records, which no other round brings from outside the slice.
-    async fn ingest_retractions(&self, encoded: Vec<Bytes>) -> Result<(), SyncError> {
-        let replication = &self.replication;
-        let mut verified = verify_records(replication, encoded).await;
-        verified.retain(|result| {
-            let retraction = result.as_ref().ok().and_then(|record| record.retraction());
-            retraction.is_some_and(|it| replication.store.contains_record(&it.target.prefix()))
-        });
-        (replication
-            .ingest
-            .accept_records(verified, IngestSource::Sync))
-        .await?;
-        Ok(())
     }
 
     /// Tells the remote side that its frames are still being read.

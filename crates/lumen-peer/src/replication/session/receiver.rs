@@ -197,15 +197,6 @@ async fn ingest_batch(
     };
     let ingested = Vec::from_iter(results.iter().flatten());
     count_records(session, &ingested);
-    if session.purpose == Purpose::Handoff {
-        let retractions = &mut *session.retractions.lock();
-        retractions.extend(
-            ingested
-                .iter()
-                .filter_map(|it| Some(it.retraction.as_ref()?.bytes().clone())),
-        );
-        retractions.truncate(MAX_OFFER_ID_COUNT);
-    }
     let stored = Vec::from_iter(ingested.into_iter().map(get_key));
     forgery.map_or(Ok(()), Err)?;
     let refusal = results.into_iter().find_map(Result::err);

@@ -195,3 +195,28 @@ fn damaged_own_retractions_are_fetched_again() {
         assert!(results.iter().all(|it| author.has_record(it.id)));
     });
 }
+
+#[test]
+fn replicas_whose_handoff_stalls_are_erased() {
+    run_simulation(3, async |simulation| {
+        simulation.set_replication(5);
+        let peers = simulation
+            .add_configured_peers(19, |config| config.store.quota_bytes = 60_000)
+            .await;
+        let source = simulation
+            .add_configured_peers(1, |config| config.store.quota_bytes = 1_500_000)
+            .await;
+        sleep(Duration::from_secs(60)).await;
+        let (key, slice) = (simulation.create_key(), source[0].peer().get_status().slice);
+        let sign = |it: &VerifiedRecord| VerifiedRecord::sign(&key, it.timestamp(), it.payload());
+        let mut records =
+            Vec::from_iter(simulation.create_records(10, 60_000).iter().flat_map(sign));
+        records.retain(|record| !slice.contains(record.address()));
+        append_records(&source, &records);
+        sleep(Duration::from_secs(120)).await;
+        assert!(!records.is_empty() && records.iter().all(|it| source[0].has_record(it.id())));
+        let retractions = Vec::from_iter(records.iter().map(|it| sign_retraction(&key, it)));
+        append_to_holders(&peers, &retractions);
+        wait_for_erasure(&simulation, &records).await;
+    });
+}
