@@ -1,6 +1,7 @@
 //! Voter histories, which change only by merging.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::sync::{Arc, LazyLock};
 
 use lumen_core::ranges::RangeSet;
@@ -51,6 +52,21 @@ static EMPTY_HISTORY: LazyLock<History> = LazyLock::new(|| History::from_iter([]
 impl Default for History {
     fn default() -> Self {
         EMPTY_HISTORY.clone()
+    }
+}
+
+/// For logs: each configuration as its epoch and peers, with `?` after the epoch of a proposal.
+impl fmt::Display for History {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for branch in self.branches.values() {
+            for configuration in branch.iter_configurations() {
+                let mark = if branch.proposed.contains(configuration) { "?" } else { "" };
+                let peer_ids = Vec::from_iter(configuration.voters().iter().map(|it| it.peer_id));
+                write!(formatter, "{}{mark}{peer_ids:?}", configuration.epoch())?;
+            }
+            formatter.write_str(";")?;
+        }
+        Ok(())
     }
 }
 
@@ -164,6 +180,12 @@ impl FromIterator<(AddressRange, History)> for HistoryMap {
             map.insert(range, history);
         }
         map
+    }
+}
+
+impl fmt::Display for HistoryMap {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        (self.iter()).try_for_each(|(range, history)| write!(formatter, " {range:?}: {history}"))
     }
 }
 

@@ -52,6 +52,7 @@ impl Reconfiguration {
                 tracing::debug!("a probe for new voters failed");
                 return self.has_history_changed(changes);
             };
+            tracing::debug!(%proposals, "proposing new voters");
             self.services.voting.merge_histories(&proposals);
             ranges = proposals.list_ranges();
         }
@@ -60,7 +61,7 @@ impl Reconfiguration {
         self.run_phase(&mut attempt.tally, Phase::Collect).await;
         attempt.start_spread();
         let installed = self.spread_and_install(attempt).await;
-        tracing::debug!(?ranges, installed = ?installed.list_ranges(), "a change of voters ended");
+        tracing::debug!(?ranges, %installed, "a change of voters ended");
         installed.list_ranges() == ranges
     }
 

@@ -90,6 +90,10 @@ impl Voting {
 
     fn publish_missing_quorums(&self, missing_quorums: Vec<MissingQuorum>) {
         let ranges = RangeSet::from_iter(missing_quorums.iter().map(|it| it.range)).list_ranges();
+        if !ranges.is_empty() {
+            let get_histories = || self.state.lock().voter.ledger().histories().clip_to_ranges(&ranges);
+            tracing::debug!(histories = %get_histories(), "no quorum");
+        }
         *self.missing_quorums.lock() = missing_quorums;
         (self.ranges_without_quorum).send_if_modified(|it| std::mem::replace(it, ranges) != *it);
     }
