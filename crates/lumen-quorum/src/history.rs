@@ -56,11 +56,15 @@ impl Default for VoterHistory {
 }
 
 /// For logs: each configuration as its epoch and peers, with `?` after the epoch of a proposal.
-impl fmt::Display for History {
+impl fmt::Display for VoterHistory {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         for branch in self.branches.values() {
             for configuration in branch.iter_configurations() {
-                let mark = if branch.proposed.contains(configuration) { "?" } else { "" };
+                let mark = if branch.proposed.contains(configuration) {
+                    "?"
+                } else {
+                    ""
+                };
                 let peer_ids = Vec::from_iter(configuration.voters().iter().map(|it| it.peer_id));
                 write!(formatter, "{}{mark}{peer_ids:?}", configuration.epoch())?;
             }

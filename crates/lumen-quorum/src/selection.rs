@@ -7,7 +7,8 @@ use lumen_core::{PeerId, Timestamp};
 
 use crate::MAX_VOTER_COUNT;
 
-/// Full and offline voters stay while fewer voters than this would remain.
+/// Unfit voters stay while fewer voters than this would remain. Three voters have no quorum once one is
+/// lost and another restarts.
 const MIN_VOTER_COUNT: usize = 4;
 
 /// How well a peer can vote for an address, from best to worst.
@@ -24,7 +25,7 @@ pub enum Fitness {
     Surplus,
     /// It has no room.
     Full,
-    /// It is leaving for good, or its disk has failed. It stays only if no other peer can vote.
+    /// It is leaving for good, or its disk has failed. Its departure needs 4 other holders anyway.
     Leaving,
     /// It has been offline for a while.
     Offline,
@@ -72,8 +73,8 @@ pub fn choose_voters(candidates: &[Candidate]) -> Vec<&Candidate> {
         (true, Fitness::Stopping) => Some(3),
         (true, Fitness::Full) => Some(4),
         (false, Fitness::Surplus | Fitness::Full) if candidate.is_complete => Some(5),
-        (true, Fitness::Offline) => Some(6),
-        (true, Fitness::Leaving) => Some(7),
+        (true, Fitness::Leaving) => Some(6),
+        (true, Fitness::Offline) => Some(7),
         (false, _) => None,
     };
     let mut ranked = Vec::from_iter(candidates.iter().filter(|it| get_rank(it).is_some()));
@@ -113,12 +114,6 @@ pub fn choose_voters(candidates: &[Candidate]) -> Vec<&Candidate> {
         });
     }
     ranked.truncate(voter_count.clamp(MIN_VOTER_COUNT, MAX_VOTER_COUNT));
-    if ranked
-        .iter()
-        .any(|it| it.fitness <= Fitness::Full && it.is_complete)
-    {
-        ranked.retain(|candidate| candidate.fitness != Fitness::Leaving);
-    }
     if ranked.len() == 2 {
         ranked.truncate(1);
     }

@@ -194,6 +194,42 @@ fn half_of_the_voters_can_shut_down_one_after_another() {
     });
 }
 
+/// Three voters would have no quorum then.
+#[test]
+fn unfinished_departures_leave_enough_voters_for_a_loss_and_a_restart() {
+    run_simulation(5, async |simulation| {
+        let records = start_ring(&simulation, 5).await;
+        let peers = simulation.get_peers();
+        let departures = peers[3..].iter().map(|peer| {
+            peer.call_peer(async |peer| peer.leave_network(Duration::from_secs(20)).await)
+        });
+        let lose_and_restart = async {
+            sleep(Duration::from_secs(15)).await;
+            peers[..2].iter().for_each(SimulatedPeer::kill);
+            peers[1].start().await;
+        };
+        tokio::join!(biased; futures::future::join_all(departures), lose_and_restart);
+        sleep(SETTLING_DURATION).await;
+        assert_exact_reads(&simulation, &peers[2], &records).await;
+    });
+}
+
+#[test]
+fn peer_without_records_leaves_a_ring_without_a_successor() {
+    for peer_count in [3, 4] {
+        run_simulation(5, async |simulation| {
+            let peers = simulation.add_peers(peer_count).await;
+            sleep(SETTLING_DURATION).await;
+            let departure =
+                peers[1].call_peer(async |peer| peer.leave_network(Duration::from_secs(5)).await);
+            assert_eq!(departure.await, Some(Default::default()));
+            // It tells the others of its install in the background.
+            sleep(Duration::from_secs(1)).await;
+            assert!(!list_voter_ids(&simulation).contains(&peers[1].peer_id()));
+        });
+    }
+}
+
 #[test]
 fn restarted_voters_are_named_anew() {
     run_simulation(6, async |simulation| {

@@ -136,9 +136,11 @@ async fn run_proposer_loop(reconfiguration: Arc<Reconfiguration>) {
         slice_changes.mark_unchanged();
         let plan = services.voting.get_view().map(|view| {
             let lacks_room = slice.has_room_shortage(ROOM_SHORTAGE_DURATION);
+            let is_resigning = slice.is_leaving_without_records();
             let (ledger, slice) = (services.voting.get_ledger(), slice.get_slice());
-            (reconfiguration.planner.lock())
-                .plan_changes(&view, &ledger, &slice, margin, lacks_room)
+            let mut planner = reconfiguration.planner.lock();
+            planner.is_resigning = is_resigning;
+            planner.plan_changes(&view, &ledger, &slice, margin, lacks_room)
         });
         let plan = plan.unwrap_or_default();
         reconfiguration.plan_finished.notify_one();

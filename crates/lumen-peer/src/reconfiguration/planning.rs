@@ -96,6 +96,8 @@ pub(super) struct Planner {
     pub unreachable_ids: BTreeSet<PeerId>,
     /// The histories for which this peer was among the first proposers in the latest plan.
     pub watched_histories: HistoryMap,
+    /// Whether this peer is leaving without records. Only it knows that it needs no successors.
+    pub is_resigning: bool,
 }
 
 /// The configuration that the next one continues.
@@ -113,6 +115,7 @@ impl Planner {
             next_full_plan_at: Instant::now(),
             unreachable_ids: BTreeSet::new(),
             watched_histories: HistoryMap::default(),
+            is_resigning: false,
         }
     }
 
@@ -349,7 +352,10 @@ impl Planner {
             for part in split_at_boundaries(range, boundaries) {
                 let address = part.start();
                 let candidates = self.list_candidates(view, current, &peers, address);
-                let chosen = limit_departing_voters(choose_voters(&candidates), is_ring_stopping);
+                let mut chosen = choose_voters(&candidates);
+                limit_departing_voters(view, &mut chosen, is_ring_stopping);
+                let is_resigning =
+                    self.is_resigning && remove_resigning_voter(&mut chosen, ledger.peer_id());
                 let mut voters =
                     Vec::from_iter(chosen.iter().map(|it| (it.peer_id, it.machine_id.clone())));
                 voters.sort_unstable();
@@ -358,7 +364,7 @@ impl Planner {
                     .or(has_lost_vote.then_some(Duration::ZERO));
                 let holders = peers.iter().copied().zip(positions.iter().copied());
                 let holders = holders.filter(|it| !self.is_silent(view, it.0.peer_id()));
-                let rank = match is_own_duty {
+                let rank = match is_own_duty || is_resigning {
                     true => 0,
                     false => compute_rank(own_holder, &preferred_voters, holders, address),
                 };
@@ -506,16 +512,31 @@ pub(super) fn is_quorum_at_risk(view: &VoterView, history: &VoterHistory) -> boo
 }
 
 /// Drops departing voters from the end of `voters` until the others are a majority. Three voters must all
-/// return after a restart, so a ring that is stopping keeps more.
-fn limit_departing_voters(mut voters: Vec<&Candidate>, is_ring_stopping: bool) -> Vec<&Candidate> {
+/// return after a restart, so a ring that is stopping keeps more, and none of three may have failed.
+fn limit_departing_voters(view: &VoterView, voters: &mut Vec<&Candidate>, is_ring_stopping: bool) {
     let is_departing = |it: &Candidate| matches!(it.fitness, Fitness::Stopping | Fitness::Offline);
     let staying_count = voters.iter().take_while(|it| !is_departing(it)).count();
-    if staying_count >= 2 + usize::from(is_ring_stopping)
-        && voters[staying_count..].iter().all(|it| is_departing(it))
+    let departing_voters = &voters[staying_count..];
+    let is_stopping = |it: &&Candidate| {
+        (view.records.get(&it.peer_id)).is_some_and(|it| it.target_range.is_empty())
+    };
+    let allows_three = !is_ring_stopping && departing_voters.first().is_some_and(is_stopping);
+    if staying_count >= 3 - usize::from(allows_three)
+        && departing_voters.iter().all(|it| is_departing(it))
     {
         voters.truncate(2 * staying_count - 1);
     }
-    voters
+}
+
+/// Removes `own_id` from `voters` if another of them is complete. Returns whether it was among them.
+fn remove_resigning_voter(voters: &mut Vec<&Candidate>, own_id: PeerId) -> bool {
+    let is_removed =
+        voters.iter().any(|it| it.is_complete) && voters.iter().any(|it| it.peer_id == own_id);
+    voters.retain(|it| !is_removed || it.peer_id != own_id);
+    if voters.len() == 2 {
+        voters.truncate(1);
+    }
+    is_removed
 }
 
 /// The part of `range` from `address` on; all of it if `address` lies outside.

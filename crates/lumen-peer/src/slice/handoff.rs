@@ -54,6 +54,12 @@ impl SliceManager {
             || state.persisted.is_lone_founder && has_nothing_to_hand_off(self, &state)
     }
 
+    /// Whether this peer is leaving, and needs no other holder for that.
+    pub fn is_leaving_without_records(&self) -> bool {
+        let state = self.lock_state();
+        state.is_leaving && has_nothing_to_hand_off(self, &state)
+    }
+
     /// A leaving peer advertises an empty target range and a `max_slice_length` of 0, so that its
     /// neighbors take over its votes and its slice. A peer that stops leaving joins anew. Each call
     /// resizes the slice.

@@ -91,7 +91,14 @@ impl Voting {
     fn publish_missing_quorums(&self, missing_quorums: Vec<MissingQuorum>) {
         let ranges = RangeSet::from_iter(missing_quorums.iter().map(|it| it.range)).list_ranges();
         if !ranges.is_empty() {
-            let get_histories = || self.state.lock().voter.ledger().histories().clip_to_ranges(&ranges);
+            let get_histories = || {
+                self.state
+                    .lock()
+                    .voter
+                    .ledger()
+                    .histories()
+                    .clip_to_ranges(&ranges)
+            };
             tracing::debug!(histories = %get_histories(), "no quorum");
         }
         *self.missing_quorums.lock() = missing_quorums;

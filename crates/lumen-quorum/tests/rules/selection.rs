@@ -108,11 +108,19 @@ fn the_fourth_voter_is_the_surplus_holder_that_must_stay() {
 }
 
 #[test]
-fn a_leaving_voter_stays_only_if_no_other_peer_is_complete() {
+fn a_leaving_voter_stays_while_fewer_than_four_would_remain() {
     let choose = |voters, others| choose_indices(&create_candidates(voters, others));
     assert_eq!(choose(&[Leaving], &[Pending]), [0]);
     assert_eq!(choose(&[Leaving], &[Ready]), [1]);
-    assert_eq!(choose(&[Leaving, Ready, Ready, Ready], &[]), [1, 2, 3]);
+    assert_eq!(choose(&[Leaving, Ready, Ready, Ready], &[]), [0, 1, 2, 3]);
+    assert_eq!(
+        choose(&[Leaving, Ready, Ready, Ready], &[Ready]),
+        [1, 2, 3, 4]
+    );
+    assert_eq!(
+        choose(&[Offline, Leaving, Leaving, Ready, Full], &[]),
+        [1, 2, 3, 4]
+    );
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use super::cluster::Cluster;
 
 const MINUTE_US: i64 = 60_000_000;
-const MAX_SKEW_US: i64 = 4 * MINUTE_US;
+pub(super) const MAX_SKEW_US: i64 = 4 * MINUTE_US;
 const HOUR_US: i64 = 60 * MINUTE_US;
 const DAY_US: i64 = 24 * HOUR_US;
 

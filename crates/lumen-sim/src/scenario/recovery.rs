@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use lumen_core::{MAX_FUTURE_OFFSET, PeerId, RecordId, Timestamp};
 use lumen_peer::ring_recovery::RecoveryOptions;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::clock_faults::MAX_SKEW_US;
 use super::cluster::Cluster;
 use super::{listings, workload};
 use crate::SimulatedPeer;
@@ -23,12 +25,33 @@ pub(super) async fn restore_availability(cluster: &Cluster<'_>) {
     };
     if !cluster.have_all_machines_returned() {
         (cluster.simulation).record_observation(Observation::FaultsResumed);
-        if !probe_until_normal(cluster, deadline, 0).await {
+        let started_at = cluster.simulation.get_true_time();
+        if !probe_until_normal(cluster, deadline, 0).await
+            && !are_only_future_writes_pending(cluster, started_at).await
+        {
             recover_ring(cluster, &cluster.choose_online_peer().await).await;
         }
     }
     cluster.record_end_of_faults();
     probe_until_normal(cluster, deadline, LATE_PROBE_COUNT).await;
+}
+
+/// Whether answers are definite, and voters with slow clocks have had to refuse each pending write since
+/// `started_at`. No recovery helps those, and the checker judges them once they are admissible.
+async fn are_only_future_writes_pending(cluster: &Cluster<'_>, started_at: Timestamp) -> bool {
+    let limit = Timestamp(started_at.0 - MAX_SKEW_US).saturating_add(MAX_FUTURE_OFFSET);
+    let writes = cluster.client_state.borrow().unresolved_writes.clone();
+    let is_future = |(id, peer_id): (RecordId, PeerId)| {
+        let author = cluster.simulation.find_peer(peer_id);
+        let index = author
+            .filter(SimulatedPeer::is_online)
+            .map(|it| it.peer().store().get_index());
+        (index.and_then(|it| it.get(&id.prefix()))).map(|entry| { entry.timestamp } > limit)
+    };
+    let verdicts = Vec::from_iter(writes.into_iter().filter_map(is_future));
+    !verdicts.is_empty()
+        && !verdicts.contains(&false)
+        && listings::are_answers_definite(cluster).await
 }
 
 /// Probes until no write is pending and no answer is `unavailable`. Gives up after a probe just
