@@ -228,6 +228,8 @@ pub(super) enum RouterFrame<'a> {
     /// Asks for a [`Self::DialBack`] to the source of this packet.
     RequestDialBack {
         token: RouterToken,
+        /// Whether the receiver may pass the request to a third peer.
+        allows_delegation: bool,
     },
     /// Passes a [`Self::RequestDialBack`] to a third peer.
     DelegateDialBack {

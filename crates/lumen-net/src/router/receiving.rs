@@ -223,8 +223,19 @@ impl Router {
                         is_crowded,
                     );
                 }
-                (&RouterFrame::RequestDialBack { token }, Route::Direct(Link::Udp(source))) => {
-                    self.handle_dial_back_request(now, (sender_id, source), token);
+                (
+                    &RouterFrame::RequestDialBack {
+                        token,
+                        allows_delegation,
+                    },
+                    Route::Direct(Link::Udp(source)),
+                ) => {
+                    self.handle_dial_back_request(
+                        now,
+                        (sender_id, source),
+                        token,
+                        allows_delegation,
+                    );
                 }
                 (
                     &RouterFrame::RequestTcpDialBack { token },
