@@ -447,6 +447,28 @@ impl Planner {
         (self.watched_histories.iter()).any(|(_, history)| self.is_endangered(view, history))
     }
 
+    /// The first proposers of `history`, if `own_id` is a later voter that must notice their failure.
+    /// A voter is exempt if the failure of all earlier ones would end the quorum anyway.
+    pub fn list_watched_proposers(
+        &self,
+        view: &VoterView,
+        history: &VoterHistory,
+        own_id: PeerId,
+    ) -> Option<Vec<PeerId>> {
+        let current = find_current_configuration(history)?;
+        let voters = list_preferred_voters(view, current).into_iter();
+        let mut voter_ids = Vec::from_iter(voters.map(|it| it.peer_id()));
+        voter_ids.retain(|id| !self.is_silent(view, *id));
+        let rank = voter_ids.iter().position(|id| *id == own_id)?;
+        let spare_count = voter_ids
+            .len()
+            .checked_sub(current.voters().len() / 2 + 1)?;
+        voter_ids.truncate(MIN_STANDBY_RANK);
+        (MIN_STANDBY_RANK..=spare_count)
+            .contains(&rank)
+            .then_some(voter_ids)
+    }
+
     /// Whether the peer is offline or silent.
     pub fn has_failed(&self, view: &VoterView, peer_id: PeerId) -> bool {
         !view.records.contains_key(&peer_id) || self.is_silent(view, peer_id)

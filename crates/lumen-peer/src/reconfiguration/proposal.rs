@@ -82,6 +82,7 @@ impl Reconfiguration {
             if self.has_history_changed(changes) {
                 return None;
             } else if let Some(retry_epoch) = probe.find_retry_epoch() {
+                tracing::debug!(epoch, retry_epoch, "a voter has seen the epoch of a probe");
                 epoch = retry_epoch;
                 continue;
             }
@@ -151,9 +152,12 @@ impl Reconfiguration {
         loop {
             let has_configuration =
                 |change: &VoterChange| create_configuration(&probe, change).is_some();
+            // During a wait, a second proposer would reserve the epoch of the retry too.
+            if tally.is_decided() && probe.find_retry_epoch().is_some() {
+                break;
+            }
             let may_end = tally.is_decided()
-                && (probe.find_retry_epoch().is_some()
-                    || changes.iter().all(has_configuration)
+                && (changes.iter().all(has_configuration)
                     || changes
                         .iter()
                         .any(|it| it.is_endangered && has_configuration(it)));

@@ -1,4 +1,4 @@
-//! Pings the voters that this peer must replace, for a while after one of them has failed.
+//! Pings the voters that this peer must replace, or their proposers, for a while after one of them has failed.
 //!
 //! Membership needs up to 20 s for each failure, in which fast churn can use up a quorum.
 
@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lumen_core::{AddressRange, PeerId, RingMap};
+use lumen_quorum::Ledger;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Reconfiguration;
@@ -37,10 +38,20 @@ impl Checks {
     }
 
     /// Starts the checks of the ranges with a new failure, and returns the peers to ping now.
-    fn select_peers(&mut self, planner: &Planner, view: &VoterView) -> Vec<PeerId> {
+    fn select_peers(
+        &mut self,
+        planner: &Planner,
+        view: &VoterView,
+        ledger: &Ledger,
+    ) -> Vec<PeerId> {
         let previous_ids = std::mem::take(&mut self.failed_ids);
         let mut peer_ids = BTreeSet::new();
-        for (range, history) in planner.watched_histories.iter() {
+        let own_ranges = (planner.watched_histories.iter()).map(|(range, it)| (range, it, None));
+        let standby_ranges = ledger.histories().iter().filter_map(|(range, history)| {
+            let proposer_ids = planner.list_watched_proposers(view, history, ledger.peer_id())?;
+            Some((range, history, Some(proposer_ids)))
+        });
+        for (range, history, proposer_ids) in own_ranges.chain(standby_ranges) {
             let voters = history.iter_configurations().flat_map(|it| it.voters());
             let (failed_ids, other_ids): (Vec<_>, Vec<_>) =
                 (voters.map(|it| it.peer_id)).partition(|id| planner.has_failed(view, *id));
@@ -49,7 +60,7 @@ impl Checks {
             }
             self.failed_ids.extend(failed_ids);
             if self.deadlines.iter_range(range).next().is_some() {
-                peer_ids.extend(other_ids);
+                peer_ids.extend(proposer_ids.unwrap_or(other_ids));
             }
         }
         // A peer that answers again after a short partition must not be replaced.
@@ -72,7 +83,8 @@ pub(super) async fn run_check_loop(reconfiguration: Arc<Reconfiguration>) {
         }
         let next_check_at = Instant::now() + CHECK_INTERVAL;
         if let Some(view) = services.voting.get_view().filter(|it| !it.is_saturated) {
-            let mut peer_ids = checks.select_peers(&planner.lock(), &view);
+            let ledger = services.voting.get_ledger();
+            let mut peer_ids = checks.select_peers(&planner.lock(), &view, &ledger);
             peer_ids.retain(|id| *id != services.identity.peer_key.peer_id());
             let pings = peer_ids.iter().map(|id| {
                 let ping = services.membership.ping_peer(&view.records[id]);
