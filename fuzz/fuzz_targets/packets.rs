@@ -11,7 +11,7 @@ use lumen_core::PeerId;
 use lumen_fuzz::{SEPARATOR, split_parts, write_seeds};
 use lumen_net::{
     Link, MAX_PACKET_BYTES, NetworkSecret, NullCipher, PeerAddress, Received, RelayUrl, Router,
-    RouterOptions, ShortId, WIRE_VERSION,
+    RouterOptions, ShortPeerId, WIRE_VERSION,
 };
 use tokio::time::Instant;
 
@@ -102,7 +102,7 @@ fn send_packets(input: &[u8]) -> (PeerAddress, usize) {
         if flags & FORWARD_FLAG != 0 {
             let (purpose, target) = (
                 b"lumen-forward-proof-v1",
-                ShortId::from(public_peer.peer_id).0,
+                ShortPeerId::from(public_peer.peer_id).0,
             );
             let proof = compute_proof(&[purpose, &sender_id.0, &TARGET_ID.0, &target, &packet]);
             packet = [&[0x20][..], &target, &proof, &packet].concat();
@@ -145,7 +145,7 @@ fn create_seeds() -> Vec<Vec<u8>> {
         create_part(SEALED_FLAG | FORWARD_FLAG, 2, &[&[0, 0]]),
         [
             &[1, 1 << 2, 0x21][..],
-            &ShortId::from(PeerId([2; 32])).0,
+            &ShortPeerId::from(PeerId([2; 32])).0,
             &[0x40; 20],
         ]
         .concat(),

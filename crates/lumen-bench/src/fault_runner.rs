@@ -116,7 +116,7 @@ pub fn run_command(arguments: FaultsArguments) -> anyhow::Result<()> {
     result?;
     let summaries =
         (0..arguments.machine_count).map(|index| runner.get_directory(index).join(SUMMARY_FILE));
-    check::run_command(check::Arguments {
+    check::run_command(check::CheckArguments {
         summaries: summaries.collect(),
         faults: runner.faults,
         json: Some(runner.directory.join("report.json")),

@@ -26,13 +26,13 @@ enum BenchCommand {
     /// Run peers under load and faults on this host, and check their history
     Faults(fault_runner::FaultsArguments),
     /// Run one machine's peers, load and churn, and record their history
-    Machine(Box<machine::Arguments>),
+    Machine(Box<machine::MachineArguments>),
     /// List the archive that `machine --archive-records` stores: ID, author, timestamp_us and payload
     Archive(archive::GenerationArguments),
     /// Write the summary of a machine that did not finish its run
     Summarize(summary::SummaryArguments),
     /// Check the summaries of all machines against every promise, and report measurements
-    Check(check::Arguments),
+    Check(check::CheckArguments),
     /// Time a returning peer's catch-up and check every record
     CatchUp(catch_up::CatchUpArguments),
     /// Time import and export on a local cluster and check every row

@@ -42,8 +42,8 @@ pub use load::{Load, LoadPermit, Priority};
 pub use network::{Network, NetworkOptions};
 pub use router::{
     Cipher, CipherContext, ForwardingLimits, Link, MAX_DATAGRAM_BYTES, MAX_PACKET_BYTES,
-    NullCipher, PacketNonce, Received, RelayUrl, Route, Router, RouterOptions, ShortId, Transmit,
-    WIRE_VERSION,
+    NullCipher, PacketNonce, Received, RelayUrl, Route, Router, RouterOptions, ShortPeerId,
+    Transmit, WIRE_VERSION,
 };
 pub use stream::Stream;
 pub use ticket::{PeerAddressV1, Ticket, TicketError};

@@ -14,10 +14,10 @@ const DRAIN_TIME: Duration = Duration::from_secs(1);
 /// Measures the transport bytes of one stream of a connection, or of some requests and short
 /// streams in datagrams. The default counts 0.
 #[derive(Clone, Default)]
-pub struct TrafficMeter(Subject);
+pub struct TrafficMeter(TrafficSubject);
 
 #[derive(Clone, Default)]
-enum Subject {
+enum TrafficSubject {
     #[default]
     Nothing,
     Connection(Arc<TrafficBaseline>),
@@ -48,7 +48,7 @@ impl TrafficMeter {
     pub(crate) fn new(lease: &StreamLease, includes_handshake: bool) -> Self {
         let (connection, usage) = (lease.connection.clone(), lease.connection.get_usage());
         let payload = *connection.payload.lock();
-        Self(Subject::Connection(Arc::new(TrafficBaseline {
+        Self(TrafficSubject::Connection(Arc::new(TrafficBaseline {
             stream_payload: lease.payload.clone(),
             traffic: connection.transport.get_traffic(),
             payload,
@@ -61,7 +61,7 @@ impl TrafficMeter {
 
     /// A meter to pass to datagram requests and short streams.
     pub fn for_datagrams() -> Self {
-        Self(Subject::Datagrams(Arc::default()))
+        Self(TrafficSubject::Datagrams(Arc::default()))
     }
 
     /// Whether a short stream of this meter has failed because its frames did not fit.
@@ -71,13 +71,13 @@ impl TrafficMeter {
 
     pub(crate) fn get_datagram_usage(&self) -> DatagramUsage {
         match &self.0 {
-            Subject::Datagrams(usage) => *usage.lock(),
+            TrafficSubject::Datagrams(usage) => *usage.lock(),
             _ => DatagramUsage::default(),
         }
     }
 
     pub(crate) fn update_datagram_usage(&self, update: impl FnOnce(&mut DatagramUsage)) {
-        if let Subject::Datagrams(usage) = &self.0 {
+        if let TrafficSubject::Datagrams(usage) = &self.0 {
             update(&mut usage.lock());
         }
     }
@@ -85,7 +85,7 @@ impl TrafficMeter {
     /// The traffic of all streams of the connection since this one started; without one, its own.
     pub fn get_connection_traffic(&self) -> Traffic {
         match &self.0 {
-            Subject::Connection(baseline) => {
+            TrafficSubject::Connection(baseline) => {
                 baseline.connection.transport.get_traffic() - baseline.traffic
             }
             _ => self.get_datagram_usage().traffic,
@@ -96,7 +96,7 @@ impl TrafficMeter {
     /// while it has the connection to itself. Packets that several streams share cannot be told
     /// apart, so then its payload is scaled by the connection's transport bytes per payload byte.
     pub fn get_traffic(&self) -> Traffic {
-        let Subject::Connection(baseline) = &self.0 else {
+        let TrafficSubject::Connection(baseline) = &self.0 else {
             return self.get_datagram_usage().traffic;
         };
         let connection = &baseline.connection;

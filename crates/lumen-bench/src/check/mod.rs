@@ -26,7 +26,7 @@ use crate::plan::convert_unix_seconds;
 use crate::summary::read_summary;
 
 #[derive(clap::Args)]
-pub struct Arguments {
+pub struct CheckArguments {
     /// The summary file of every machine
     #[arg(required = true)]
     pub summaries: Vec<PathBuf>,
@@ -106,7 +106,7 @@ impl FromStr for Partition {
     }
 }
 
-pub fn run_command(mut arguments: Arguments) -> anyhow::Result<()> {
+pub fn run_command(mut arguments: CheckArguments) -> anyhow::Result<()> {
     let summaries = arguments.summaries.iter().map(|path| read_summary(path));
     let summaries = summaries.collect::<Result<Vec<_>, _>>()?;
     for (_, entry) in summaries.iter().flat_map(|summary| &summary.entries) {
@@ -123,7 +123,7 @@ pub fn run_command(mut arguments: Arguments) -> anyhow::Result<()> {
         }
         Ok(())
     })?;
-    let report = report::Report::new(&run, &arguments.faults, &shard_reports);
+    let report = report::RunReport::new(&run, &arguments.faults, &shard_reports);
     report.print_text();
     if let Some(path) = arguments.json {
         std::fs::write(path, serde_json::to_vec(&report)?)?;

@@ -35,7 +35,7 @@ pub(super) struct Convergence {
 
 /// The machines with an online, complete holder, over all addresses.
 #[derive(Default, Serialize)]
-pub(super) struct Coverage {
+pub(super) struct HolderCoverage {
     pub online_peer_count: usize,
     pub min_machine_count: usize,
     pub mean_machine_count: f64,
@@ -187,10 +187,10 @@ pub(super) fn measure_convergence(run: &Run) -> Convergence {
     convergence
 }
 
-pub(super) fn measure_coverage(run: &Run, time: Timestamp) -> Coverage {
-    let mut coverage = Coverage {
+pub(super) fn measure_coverage(run: &Run, time: Timestamp) -> HolderCoverage {
+    let mut coverage = HolderCoverage {
         min_machine_count: usize::MAX,
-        ..Coverage::default()
+        ..HolderCoverage::default()
     };
     // Each boundary is an address, a change in the number of holders, and their machine.
     let mut boundaries = vec![(RING_LENGTH, 0, 0)];

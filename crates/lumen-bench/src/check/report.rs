@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use super::ExternalFaults;
 use super::archive::ArchiveReport;
-use super::replicas::{self, CatchUps, Convergence, Coverage, FinalStates};
+use super::replicas::{self, CatchUps, Convergence, FinalStates, HolderCoverage};
 use super::requests::{Activity, Durations, get_start_time};
 use super::run::Run;
 use crate::history::{Entry, Usage};
@@ -19,7 +19,7 @@ const PERIOD_SECONDS: i64 = 10;
 const MAX_PRINTED_ITEM_COUNT: usize = 10;
 
 #[derive(Serialize)]
-pub(super) struct Report {
+pub(super) struct RunReport {
     pub violations: Vec<Violation>,
     pub judged_peers: JudgedPeers,
     /// Peers that ended online and unconverged before their deadline.
@@ -72,11 +72,11 @@ struct Period {
     /// Relative to the start of the load.
     start_seconds: i64,
     /// At the start of the period. Before the load, only the peer count is known.
-    coverage: Coverage,
+    coverage: HolderCoverage,
     activity: Activity,
 }
 
-impl Report {
+impl RunReport {
     pub fn new(run: &Run, faults: &ExternalFaults, shard_reports: &[checker::Report]) -> Self {
         let load_start = run.plan.get_load_start();
         let (mut outside_partitions, mut during_partitions) = <(Activity, Activity)>::default();

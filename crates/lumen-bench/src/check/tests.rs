@@ -8,7 +8,7 @@ use lumen_core::{
 };
 use lumen_sim::checker::{Inventory, ListingScope, Observation, PeerCounts, Property};
 
-use super::report::Report;
+use super::report::RunReport;
 use super::run::Run;
 use super::shards::check_shards;
 use super::{ExternalFaults, MachineSet};
@@ -185,18 +185,18 @@ impl IdealNetwork {
     }
 }
 
-fn build_report(summaries: Vec<Summary>) -> Report {
+fn build_report(summaries: Vec<Summary>) -> RunReport {
     build_report_with_faults(summaries, &ExternalFaults::default())
 }
 
-fn build_report_with_faults(summaries: Vec<Summary>, faults: &ExternalFaults) -> Report {
+fn build_report_with_faults(summaries: Vec<Summary>, faults: &ExternalFaults) -> RunReport {
     let run = Run::merge(summaries, faults).unwrap();
     let reports = check_shards(&run, |_, _| Ok(())).unwrap();
     assert!(reports.len() > 1, "the run must have several shards");
-    Report::new(&run, faults, &reports)
+    RunReport::new(&run, faults, &reports)
 }
 
-fn list_violated_properties(report: &Report) -> Vec<Property> {
+fn list_violated_properties(report: &RunReport) -> Vec<Property> {
     Vec::from_iter(report.violations.iter().map(|violation| violation.property))
 }
 

@@ -26,7 +26,7 @@ use lumen_peer::NetworkChoice;
 use lumen_sim::checker::{DiskInspector, Observation};
 
 use self::loading::{ArchiveArguments, Loader};
-use self::schedule::Schedule;
+use self::schedule::FaultSchedule;
 use crate::history::{Entry, History, SyncUsage, Usage};
 use crate::network::{
     AddressPlan, MAX_RELAY_COUNT, NetworkArguments, ShapedNetwork, Tunnel, namespace,
@@ -42,7 +42,7 @@ const HEARTBEATS_PER_USAGE_ENTRY: usize = 10;
 const SHUTDOWN_FRACTION: f64 = 1.1;
 
 #[derive(clap::Args)]
-pub struct Arguments {
+pub struct MachineArguments {
     /// This machine's index, from 0
     #[arg(long)]
     machine_index: u32,
@@ -125,7 +125,7 @@ pub struct Arguments {
     #[command(flatten)]
     archive: ArchiveArguments,
     #[command(flatten)]
-    schedule: Schedule,
+    schedule: FaultSchedule,
     #[command(flatten)]
     network: NetworkArguments,
 }
@@ -136,7 +136,7 @@ fn resolve_address(text: &str) -> anyhow::Result<SocketAddr> {
 
 /// The state that the tasks of the command share.
 struct Machine {
-    arguments: Arguments,
+    arguments: MachineArguments,
     /// `None` with `--listen`.
     network: Option<ShapedNetwork>,
     generator: RecordGenerator,
@@ -158,7 +158,7 @@ struct Machine {
     sync_usage: Cell<SyncUsage>,
 }
 
-pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+pub fn run_command(arguments: MachineArguments) -> anyhow::Result<()> {
     ensure!(
         arguments.machine_index < arguments.plan.machine_count,
         "--machine-index must be less than --machine-count"
@@ -188,7 +188,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 /// Starts this machine's part of the emulated network. The relays run on machine 0.
-fn start_network(arguments: &Arguments) -> anyhow::Result<Option<ShapedNetwork>> {
+fn start_network(arguments: &MachineArguments) -> anyhow::Result<Option<ShapedNetwork>> {
     if arguments.listen.is_some() {
         return Ok(None);
     }
@@ -220,7 +220,7 @@ fn start_network(arguments: &Arguments) -> anyhow::Result<Option<ShapedNetwork>>
 
 impl Machine {
     /// Opens the history. After a crash, records that its online peers went offline at its end.
-    fn open(arguments: Arguments, network: Option<ShapedNetwork>) -> anyhow::Result<Self> {
+    fn open(arguments: MachineArguments, network: Option<ShapedNetwork>) -> anyhow::Result<Self> {
         let (mut online_ids, mut unresolved_writes) = (BTreeSet::new(), BTreeMap::new());
         let (mut restart_count, mut last_time) = (0, Timestamp::MIN);
         let history = History::open(&arguments.history_directory, |time, entry| {
@@ -276,7 +276,7 @@ impl Machine {
     }
 
     async fn run_plan(&self) -> anyhow::Result<()> {
-        let Arguments {
+        let MachineArguments {
             machine_index,
             ref plan,
             peer_count,
@@ -341,7 +341,7 @@ impl Machine {
     }
 
     fn create_rng(&self, purpose: &str) -> rand_chacha::ChaCha8Rng {
-        let Arguments {
+        let MachineArguments {
             machine_index,
             plan,
             ..

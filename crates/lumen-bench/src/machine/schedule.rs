@@ -21,7 +21,7 @@ const WEEK_DOWNTIME: Duration = lumen_sim::MAPPING_TIMEOUT;
 #[command(
     next_help_heading = "Schedule, equal on all machines, in seconds after --start-time; each option may be repeated"
 )]
-pub struct Schedule {
+pub struct FaultSchedule {
     /// Drop the packets between MACHINES (as in 0-3,7) and the others
     #[arg(
         long = "partition",
@@ -73,7 +73,7 @@ pub(super) struct Absence {
     pub is_week: bool,
 }
 
-impl Schedule {
+impl FaultSchedule {
     pub(super) fn list_partitions(&self, plan: &Plan) -> Vec<Partition> {
         let convert = |partition: &Partition| Partition {
             interval: convert_offsets(plan, &partition.interval),
@@ -156,13 +156,13 @@ fn shuffle_peers(plan: &Plan, peer_count: u16, purpose: &str) -> Vec<usize> {
 fn returns_are_spread_over_the_survivors_and_avoid_outages() {
     use clap::{Args, FromArgMatches};
 
-    let command = Schedule::augment_args(Plan::augment_args(clap::Command::new("test")))
+    let command = FaultSchedule::augment_args(Plan::augment_args(clap::Command::new("test")))
         .args(["listen", "archive_record_count"].map(|id| clap::Arg::new(id).long(id)));
     let options = "test --machine-count=10 --start-time=0 --load=1@1 --archive_record_count=1 \
         --returns=100:200:20 --returns=400:400:80 --outage=390:999:0-2";
     let matches = command.get_matches_from(options.split_whitespace());
     let plan = Plan::from_arg_matches(&matches).unwrap();
-    let schedule = Schedule::from_arg_matches(&matches).unwrap();
+    let schedule = FaultSchedule::from_arg_matches(&matches).unwrap();
     for peer_index in 0..80 {
         let absences = schedule.list_absences(&plan, 8, peer_index);
         let mut expected_flags = vec![peer_index >= 24];

@@ -18,7 +18,7 @@ use crate::plan::{get_true_time, sleep_until};
 const FAULT_END_MARGIN: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug)]
-enum Fault {
+enum SlotFault {
     Restart,
     Replacement,
     Suspension,
@@ -143,7 +143,7 @@ impl Slot<'_> {
         while let Some((time, fault)) = self.draw_fault().filter(|(time, _)| *time < end) {
             self.observe_until(time).await?;
             let deadline = match fault {
-                Fault::Restart | Fault::Replacement => arguments.plan.get_idle_start(),
+                SlotFault::Restart | SlotFault::Replacement => arguments.plan.get_idle_start(),
                 _ => arguments
                     .plan
                     .get_load_end()
@@ -165,7 +165,7 @@ impl Slot<'_> {
             self.peer.observe_until(time).await?;
             eprintln!("{}: peer {}: Leave", time.0 / 1_000_000, self.index);
             if self.peer.leave_network().await? {
-                self.inject_fault(Fault::Replacement, end).await?;
+                self.inject_fault(SlotFault::Replacement, end).await?;
             }
         }
         if let Some(time) = self.recovery_time.take_if(|time| *time < end) {
@@ -176,16 +176,16 @@ impl Slot<'_> {
     }
 
     /// Draws the next event of a Poisson process that starts with the load. `None` at rate 0.
-    fn draw_fault(&mut self) -> Option<(Timestamp, Fault)> {
+    fn draw_fault(&mut self) -> Option<(Timestamp, SlotFault)> {
         let arguments = &self.machine.arguments;
         let (churn_percent, fault_percent) = (arguments.churn_percent, arguments.fault_percent);
         let weights = [
-            (Fault::Restart, churn_percent * 3.0),
-            (Fault::Replacement, churn_percent),
-            (Fault::Suspension, fault_percent),
-            (Fault::OldDisk, fault_percent),
-            (Fault::ErasedStore, fault_percent),
-            (Fault::FlippedBytes, fault_percent),
+            (SlotFault::Restart, churn_percent * 3.0),
+            (SlotFault::Replacement, churn_percent),
+            (SlotFault::Suspension, fault_percent),
+            (SlotFault::OldDisk, fault_percent),
+            (SlotFault::ErasedStore, fault_percent),
+            (SlotFault::FlippedBytes, fault_percent),
         ];
         let (fault, _) = weights
             .choose_weighted(&mut self.rng, |(_, weight)| *weight)
@@ -202,28 +202,28 @@ impl Slot<'_> {
     }
 
     /// Starts `fault` now. At `end`, the slot has a running peer again.
-    async fn inject_fault(&mut self, fault: Fault, end: Timestamp) -> anyhow::Result<()> {
+    async fn inject_fault(&mut self, fault: SlotFault, end: Timestamp) -> anyhow::Result<()> {
         let peer = &mut self.peer;
         match fault {
-            Fault::Suspension => {
+            SlotFault::Suspension => {
                 peer.suspend_process()?;
                 peer.change_address()?;
                 sleep_until(end).await;
                 return peer.resume_process().await;
             }
-            Fault::Restart => {
+            SlotFault::Restart => {
                 peer.kill_process()?;
                 peer.inspect_disk().await?;
                 peer.change_address()?;
                 sleep_until(end).await;
             }
-            Fault::Replacement => {
+            SlotFault::Replacement => {
                 peer.kill_process()?;
                 peer.destroy_disk()?;
                 self.week_old_files.clear();
                 peer.change_address()?;
             }
-            Fault::OldDisk => {
+            SlotFault::OldDisk => {
                 peer.kill_process()?;
                 let image = DiskImage::read_from(peer.directory())?;
                 peer.start_process().await?;
@@ -232,12 +232,12 @@ impl Slot<'_> {
                 peer.record_observation(|peer_id| Observation::DiskLost { peer_id })?;
                 image.restore_directory(peer.directory())?;
             }
-            Fault::ErasedStore => {
+            SlotFault::ErasedStore => {
                 peer.kill_process()?;
                 peer.record_observation(|peer_id| Observation::DiskLost { peer_id })?;
                 erase_store(peer.directory())?;
             }
-            Fault::FlippedBytes => {
+            SlotFault::FlippedBytes => {
                 peer.kill_process()?;
                 peer.record_observation(|peer_id| Observation::DiskDamaged { peer_id })?;
                 flip_bytes(peer.directory(), &mut self.rng)?;

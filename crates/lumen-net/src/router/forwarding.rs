@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use super::introducers::KEEP_ALIVE_INTERVAL;
 use super::packet::{
-    RouterPacket, RouterToken, ShortId, are_tokens_equal, compute_token, encode_forwarded,
+    RouterPacket, RouterToken, ShortPeerId, are_tokens_equal, compute_token, encode_forwarded,
 };
 use super::table::LruTable;
 use super::{Link, Route, Router, Transmit};
@@ -145,7 +145,7 @@ impl Forwarder {
 pub(super) fn compute_forward_proof(
     secret: &NetworkSecret,
     [sender_id, forwarder_id]: [PeerId; 2],
-    target: ShortId,
+    target: ShortPeerId,
     inner: &[u8],
 ) -> RouterToken {
     let purpose = b"lumen-forward-proof-v1";
@@ -176,7 +176,7 @@ impl Router {
         &mut self,
         now: Instant,
         (link, byte_count): (Link, usize),
-        (target, proof): (ShortId, RouterToken),
+        (target, proof): (ShortPeerId, RouterToken),
         inner: &[u8],
     ) -> Option<()> {
         let (sender_id, is_quic) = match RouterPacket::decode(inner)? {

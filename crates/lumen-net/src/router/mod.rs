@@ -38,8 +38,8 @@ pub(crate) use self::links::{AMPLIFICATION_FACTOR, is_local_address};
 #[cfg(feature = "sockets")]
 pub(crate) use self::packet::is_full_quic_packet;
 pub use self::packet::{
-    Cipher, CipherContext, MAX_DATAGRAM_BYTES, MAX_PACKET_BYTES, NullCipher, PacketNonce, ShortId,
-    WIRE_VERSION,
+    Cipher, CipherContext, MAX_DATAGRAM_BYTES, MAX_PACKET_BYTES, NullCipher, PacketNonce,
+    ShortPeerId, WIRE_VERSION,
 };
 use self::reachability::AddressMeasurement;
 #[cfg(feature = "sockets")]
@@ -119,7 +119,7 @@ pub struct Router {
     nonce_key: [u8; 32],
     started_at: Instant,
     links: LinkTable,
-    peers: LruTable<ShortId, PeerRoutes>,
+    peers: LruTable<ShortPeerId, PeerRoutes>,
     /// By the proof of a recent packet, its copies on new and on established links.
     copy_counts: LruTable<packet::RouterToken, [u8; 2]>,
     /// When a download was last asked to take another forwarder.

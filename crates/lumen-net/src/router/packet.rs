@@ -31,8 +31,8 @@ const AEAD_TAG_BYTES: usize = 16;
 pub(super) const HEADER_BYTES: usize =
     1 + size_of::<PeerId>() + size_of::<PacketNonce>() + size_of::<RouterToken>();
 pub(super) const FORWARD_OVERHEAD_BYTES: usize =
-    1 + size_of::<ShortId>() + size_of::<RouterToken>();
-pub(super) const FORWARDED_OVERHEAD_BYTES: usize = 1 + size_of::<ShortId>();
+    1 + size_of::<ShortPeerId>() + size_of::<RouterToken>();
+pub(super) const FORWARDED_OVERHEAD_BYTES: usize = 1 + size_of::<ShortPeerId>();
 pub(super) const MAX_FRAMES_BYTES: usize =
     MAX_PACKET_BYTES - FORWARD_OVERHEAD_BYTES - HEADER_BYTES - AEAD_TAG_BYTES;
 const RELAY_QUERY_BYTES: usize = HEADER_BYTES + AEAD_TAG_BYTES;
@@ -45,9 +45,9 @@ pub(super) type RouterToken = [u8; 8];
 
 /// Stands for a peer ID in forwarded packets. It is a hash, so no other ID can be made to match.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct ShortId(pub [u8; 8]);
+pub struct ShortPeerId(pub [u8; 8]);
 
-impl From<PeerId> for ShortId {
+impl From<PeerId> for ShortPeerId {
     fn from(peer_id: PeerId) -> Self {
         Self(peer_id.get_hash_prefix())
     }
@@ -131,12 +131,12 @@ pub(super) enum RouterPacket<'a> {
     },
     /// Asks the receiver to pass `inner` on.
     Forward {
-        target: ShortId,
+        target: ShortPeerId,
         proof: RouterToken,
         inner: &'a [u8],
     },
     Forwarded {
-        sender: ShortId,
+        sender: ShortPeerId,
         inner: &'a [u8],
     },
     /// Asks a relay for an empty sealed packet, which proves its key. It is as long as that answer.
@@ -177,11 +177,11 @@ impl<'a> RouterPacket<'a> {
     }
 }
 
-pub(super) fn encode_forward(target: ShortId, proof: RouterToken, inner: &[u8]) -> Vec<u8> {
+pub(super) fn encode_forward(target: ShortPeerId, proof: RouterToken, inner: &[u8]) -> Vec<u8> {
     [&[FORWARD_KIND][..], &target.0, &proof, inner].concat()
 }
 
-pub(super) fn encode_forwarded(sender: ShortId, inner: &[u8]) -> Vec<u8> {
+pub(super) fn encode_forwarded(sender: ShortPeerId, inner: &[u8]) -> Vec<u8> {
     [&[FORWARDED_KIND][..], &sender.0, inner].concat()
 }
 

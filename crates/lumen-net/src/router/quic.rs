@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use super::packet::{QUIC_LONG_HEADER_BIT, RouterFrame};
 use super::routes::AttemptBackoff;
-use super::{Link, RESPONSE_TIMEOUT, Route, Router, ShortId, Trust};
+use super::{Link, RESPONSE_TIMEOUT, Route, Router, ShortPeerId, Trust};
 use crate::{PeerAddress, Traffic};
 
 /// A connection loads its first hop for this long after its latest packet.
@@ -162,7 +162,7 @@ impl Router {
     pub fn send_quic<'a>(
         &mut self,
         now: Instant,
-        receiver: impl Into<ShortId>,
+        receiver: impl Into<ShortPeerId>,
         packets: impl IntoIterator<Item = &'a [u8], IntoIter: Clone>,
     ) -> Option<SocketAddr> {
         let peer_id = self.peers.get(&receiver.into())?.peer_id();

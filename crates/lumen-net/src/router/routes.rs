@@ -8,7 +8,7 @@ use lumen_core::PeerId;
 use tokio::time::Instant;
 
 use super::links::is_local_address;
-use super::packet::{FORWARD_OVERHEAD_BYTES, FORWARDED_OVERHEAD_BYTES, RouterFrame, ShortId};
+use super::packet::{FORWARD_OVERHEAD_BYTES, FORWARDED_OVERHEAD_BYTES, RouterFrame, ShortPeerId};
 use super::{Link, RESPONSE_TIMEOUT, Router, Trust};
 use crate::{Introducer, PeerAddress, Traffic};
 
@@ -156,7 +156,7 @@ impl Router {
     pub const ALL_ROUTES_ATTEMPT: u32 = u32::MAX;
 
     pub(super) fn get_peer(&mut self, now: Instant, peer_id: PeerId) -> &mut PeerRoutes {
-        let short_id = ShortId::from(peer_id);
+        let short_id = ShortPeerId::from(peer_id);
         let route_offset = match self.peers.get(&short_id) {
             Some(peer) if peer.peer_id() == peer_id => 0,
             _ => {
@@ -186,7 +186,7 @@ impl Router {
     }
 
     /// The route on which packets to `peer` travel; `None` unless one has recently arrived.
-    pub fn get_route(&self, now: Instant, peer: impl Into<ShortId>) -> Option<Route> {
+    pub fn get_route(&self, now: Instant, peer: impl Into<ShortPeerId>) -> Option<Route> {
         self.peers.get(&peer.into())?.get_route(now)
     }
 
@@ -199,7 +199,7 @@ impl Router {
     pub(super) fn list_current_routes(
         &self,
         now: Instant,
-        peer: ShortId,
+        peer: ShortPeerId,
     ) -> impl Iterator<Item = Route> + use<> {
         let routes = self
             .peers

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use super::driver::{QuicSegments, RouterDriver};
-use crate::ShortId;
+use crate::ShortPeerId;
 
 /// A unique local /64, whose interface identifiers are short IDs.
 const VIRTUAL_PREFIX: [u8; 8] = *b"\xfdlumen\0\0";
@@ -23,7 +23,7 @@ const VIRTUAL_PORT: u16 = 1;
 /// QUIC reserves a buffer of 1,472 bytes for each, which together hold any [`QuicSegments`].
 const MAX_RECEIVE_SEGMENTS: NonZero<usize> = NonZero::new(64).unwrap();
 
-pub(super) fn get_virtual_address(peer: impl Into<ShortId>) -> SocketAddr {
+pub(super) fn get_virtual_address(peer: impl Into<ShortPeerId>) -> SocketAddr {
     let octets = [VIRTUAL_PREFIX, peer.into().0];
     let ip = Ipv6Addr::from(std::array::from_fn::<u8, 16, _>(|index| {
         octets.as_flattened()[index]
@@ -31,9 +31,9 @@ pub(super) fn get_virtual_address(peer: impl Into<ShortId>) -> SocketAddr {
     (ip, VIRTUAL_PORT).into()
 }
 
-fn get_short_id(address: SocketAddr) -> Option<ShortId> {
+fn get_short_id(address: SocketAddr) -> Option<ShortPeerId> {
     match address {
-        SocketAddr::V6(address) => Some(ShortId(*address.ip().octets().last_chunk()?)),
+        SocketAddr::V6(address) => Some(ShortPeerId(*address.ip().octets().last_chunk()?)),
         SocketAddr::V4(_) => None,
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use lumen_core::{PeerId, SecretKey};
 use lumen_net::{
     Cipher, CipherContext, Introducer, Link, NetworkSecret, PacketNonce, PeerAddress, PeerCipher,
-    Received, RelayUrl, Route, Router, RouterOptions, ShortId,
+    Received, RelayUrl, Route, Router, RouterOptions, ShortPeerId,
 };
 use tokio::time::Instant;
 
@@ -165,7 +165,7 @@ fn forward_packet_with_a_colliding_short_id_does_not_replace_a_route() {
     forged_id.0[0] ^= 1;
     let mut inner = forger.capture_request(now, &client.address);
     inner[SENDER_ID_OFFSET..][..size_of::<PeerId>()].copy_from_slice(&forged_id.0);
-    let target = ShortId::from(forger.address.peer_id);
+    let target = ShortPeerId::from(forger.address.peer_id);
     let proof_input = [
         &b"lumen-forward-proof-v1"[..],
         &forged_id.0,

@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
 pub use leave::LeaveProgress;
-use lumen_core::{IdPrefix, Problem, RingMap};
+use lumen_core::{IdPrefix, PeerId, Problem, RingMap};
 use lumen_quorum::Lineage;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -23,8 +23,8 @@ use tokio::sync::{Notify, RwLock};
 use tokio::time::Instant;
 
 use self::queue::{RepairQueue, RepairTask};
-use self::retractions::RetractionCheckpoint;
 use crate::placement::HANDOFF_MACHINE_COUNT;
+use crate::reads::RetractionCursor;
 use crate::replication::Replication;
 use crate::services::{Services, deref_to_services};
 use crate::slice::SliceManager;
@@ -137,4 +137,12 @@ impl Drop for Departure {
             self.slice.set_leaving(false);
         }
     }
+}
+
+/// Up to `cursor`, the holder had no retraction of a save that the own write log has before `write_position`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct RetractionCheckpoint {
+    peer_id: PeerId,
+    cursor: RetractionCursor,
+    write_position: u64,
 }

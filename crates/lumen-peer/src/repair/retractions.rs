@@ -7,19 +7,11 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use lumen_core::{AddressRange, IdPrefix, PeerId, RingMap};
+use lumen_core::{AddressRange, IdPrefix, RingMap};
 
-use super::Repair;
+use super::{Repair, RetractionCheckpoint};
 use crate::membership::PeerRecord;
-use crate::reads::{RetractionCursor, fetch_retractions, poll_retractions};
-
-/// Up to `cursor`, the holder had no retraction of a save that the own write log has before `write_position`.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct RetractionCheckpoint {
-    peer_id: PeerId,
-    cursor: RetractionCursor,
-    write_position: u64,
-}
+use crate::reads::{fetch_retractions, poll_retractions};
 
 /// Withdraws those of the ascending `ids` whose retractions one of `holders` has, and returns whether
 /// each ID had a holder that answered. `write_position` is from before `ids` were listed.

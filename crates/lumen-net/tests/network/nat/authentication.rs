@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lumen_net::{Link, NetworkSecret, Route, ShortId, Transmit, WIRE_VERSION};
+use lumen_net::{Link, NetworkSecret, Route, ShortPeerId, Transmit, WIRE_VERSION};
 use tokio::time::sleep;
 
 use crate::packet_network::{HostKind, LATENCY};
@@ -63,7 +63,12 @@ async fn member_cannot_become_a_forwarder_with_quic_packets() {
     let Some(Route::Direct(link)) = member.get_route(&server) else {
         panic!("expected a direct route");
     };
-    let packet = [&[0x21][..], &ShortId::from(client.host.peer_id).0, &[0x40]].concat();
+    let packet = [
+        &[0x21][..],
+        &ShortPeerId::from(client.host.peer_id).0,
+        &[0x40],
+    ]
+    .concat();
     member.host.send_packet(Transmit { link, packet });
     sleep(4 * LATENCY).await;
     assert!(route.is_some() && server.get_route(&client) == route);
