@@ -15,7 +15,7 @@ const MAX_MEMOIZED_NAME_BYTES: usize = 256;
 
 /// What the name of a column means.
 #[derive(Clone, Copy, Debug)]
-pub struct Column {
+pub struct ColumnMeaning {
     /// Equal for `eventDate`, `event_date` and `Event Date`, but not for `♂` and `♀`, `<5` and `>5`,
     /// or `1.5` and `15`.
     pub key: u64,
@@ -24,11 +24,11 @@ pub struct Column {
     pub role: ColumnRole,
 }
 
-impl Column {
+impl ColumnMeaning {
     /// Memoized, because every row repeats its names.
     pub fn from_name(name: &str) -> Self {
         thread_local! {
-            static COLUMNS: RefCell<foldhash::HashMap<Box<str>, Column>> = RefCell::default();
+            static COLUMNS: RefCell<foldhash::HashMap<Box<str>, ColumnMeaning>> = RefCell::default();
         }
         COLUMNS.with_borrow_mut(|columns| {
             if let Some(column) = columns.get(name) {

@@ -9,7 +9,7 @@ use jiff::civil::Time;
 use jiff::tz::TimeZone;
 use lumen_query::Members;
 
-use super::columns::Column;
+use super::columns::ColumnMeaning;
 use super::json_filter::{is_nested, visit_cells};
 use super::vocabulary::{has_listed_word, is_listed, is_missing_value, split_words};
 use super::{DateOrder, QuestionKind};
@@ -19,7 +19,7 @@ use lumen_query::dates::{
 
 /// What a column contributes, in the order of the joined text.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Part {
+enum TimestampPart {
     Year,
     Month,
     Day,
@@ -37,21 +37,24 @@ const MONTH_WORDS: &str = "month m mm mon mo maand monat mois mes mese 月";
 const TIME_WORDS: &str = "time hour h hr hh tijd uur *zeit stunde heure hora ora";
 const MINUTE_WORDS: &str = "minute minutes min minuut minuto";
 /// In descending order of precedence.
-const PART_WORDS: [(Part, &str); 8] = [
-    (Part::Zone, "zone timezone tz offset"),
-    (Part::Other, "date datum fecha data"),
-    (Part::Year, YEAR_WORDS),
-    (Part::Month, MONTH_WORDS),
-    (Part::Day, "day d dy dd dag tag jour dia giorno 日"),
-    (Part::Time, TIME_WORDS),
-    (Part::Minute, MINUTE_WORDS),
-    (Part::Second, "second seconds sec seconde sekunde segundo"),
+const PART_WORDS: [(TimestampPart, &str); 8] = [
+    (TimestampPart::Zone, "zone timezone tz offset"),
+    (TimestampPart::Other, "date datum fecha data"),
+    (TimestampPart::Year, YEAR_WORDS),
+    (TimestampPart::Month, MONTH_WORDS),
+    (TimestampPart::Day, "day d dy dd dag tag jour dia giorno 日"),
+    (TimestampPart::Time, TIME_WORDS),
+    (TimestampPart::Minute, MINUTE_WORDS),
+    (
+        TimestampPart::Second,
+        "second seconds sec seconde sekunde segundo",
+    ),
 ];
 const MONTH_OR_MINUTE_WORDS: &str = "m mm";
 
 pub struct TimestampColumn {
     pub name: String,
-    part: Part,
+    part: TimestampPart,
     /// Whether any row had this column.
     pub is_found: bool,
     /// Whether its times without a colon have minutes, as `630` has and `6` has not.
@@ -76,38 +79,39 @@ pub fn parse_columns(
     let mut columns = Vec::from_iter(names.iter().flat_map(split_name).map(create_column));
     infer_remaining_parts(&mut columns);
     let has_part = |part| columns.iter().any(|column| column.part == part);
-    let is_date_part = |column: &&TimestampColumn| column.part <= Part::Other;
+    let is_date_part = |column: &&TimestampColumn| column.part <= TimestampPart::Other;
     let date_part_count = columns.iter().filter(is_date_part).count();
     let refuse = |cause| QuestionKind::Timestamps.ask(format!("--timestamp-column has {cause}"));
     // Otherwise a week or a day of the year would be parsed as the month.
-    if has_part(Part::Year) && !has_part(Part::Month) && date_part_count == 2 {
+    if has_part(TimestampPart::Year) && !has_part(TimestampPart::Month) && date_part_count == 2 {
         bail!(refuse("a year and another part of a date, but no month"));
     }
     // Otherwise the minute would be appended to the day.
-    let has_hour = has_part(Part::Time) || [2, 4].contains(&date_part_count);
+    let has_hour = has_part(TimestampPart::Time) || [2, 4].contains(&date_part_count);
     if columns.len() == 1 {
-        columns[0].part = Part::Other;
-    } else if (has_part(Part::Minute) || has_part(Part::Second)) && !has_hour {
+        columns[0].part = TimestampPart::Other;
+    } else if (has_part(TimestampPart::Minute) || has_part(TimestampPart::Second)) && !has_hour {
         bail!(refuse("a minute or a second, but no hour"));
-    } else if !has_part(Part::Year) || has_part(Part::Other) {
+    } else if !has_part(TimestampPart::Year) || has_part(TimestampPart::Other) {
         // Only a named year gives the other names their meaning, unlike in `day,time` with a whole date.
         for column in &mut columns {
-            column.part = column.part.max(Part::Other);
+            column.part = column.part.max(TimestampPart::Other);
         }
     }
     columns.sort_by_key(|column| column.part);
     Ok(columns)
 }
 
-fn infer_part(name: &str) -> Part {
+fn infer_part(name: &str) -> TimestampPart {
     let mut words = split_words(name);
     // As in `Time (hh:mm)`.
     if has_listed_word(TIME_WORDS, name) || has_listed_word(MINUTE_WORDS, name) {
         words.retain(|word| !is_listed(MONTH_OR_MINUTE_WORDS, word));
     }
-    let has_word = |(_, list): &&(Part, &str)| words.iter().any(|word| is_listed(list, word));
+    let has_word =
+        |(_, list): &&(TimestampPart, &str)| words.iter().any(|word| is_listed(list, word));
     let entry = PART_WORDS.iter().find(has_word);
-    entry.map_or(Part::Other, |(part, _)| *part)
+    entry.map_or(TimestampPart::Other, |(part, _)| *part)
 }
 
 /// Resolves the names whose part follows from the other columns.
@@ -116,18 +120,22 @@ fn infer_remaining_parts(columns: &mut [TimestampColumn]) {
         let name = columns[index].name.to_lowercase();
         let count_columns = |part| columns.iter().filter(|column| column.part == part).count();
         // As in `time,m,d,y`.
-        let is_only_month = count_columns(Part::Year) > 0
-            && count_columns(Part::Month) + count_columns(Part::Other) == 1;
-        if columns[index - 1].part == Part::Time
+        let is_only_month = count_columns(TimestampPart::Year) > 0
+            && count_columns(TimestampPart::Month) + count_columns(TimestampPart::Other) == 1;
+        if columns[index - 1].part == TimestampPart::Time
             && is_listed(MONTH_OR_MINUTE_WORDS, &name)
             && !is_only_month
         {
-            columns[index].part = Part::Minute;
+            columns[index].part = TimestampPart::Minute;
         }
     }
-    let mut missing_parts = vec![Part::Year, Part::Month, Part::Day];
+    let mut missing_parts = vec![
+        TimestampPart::Year,
+        TimestampPart::Month,
+        TimestampPart::Day,
+    ];
     missing_parts.retain(|&part| columns.iter().all(|column| column.part != part));
-    let is_unnamed = |column: &&mut TimestampColumn| column.part == Part::Other;
+    let is_unnamed = |column: &&mut TimestampColumn| column.part == TimestampPart::Other;
     let unnamed_column = columns.iter_mut().filter(is_unnamed).exactly_one();
     if let ([part], Ok(column)) = (&missing_parts[..], unnamed_column) {
         column.part = *part;
@@ -144,7 +152,9 @@ pub fn join_cells(
     let (mut has_date, mut lacks_part) = (false, false);
     // The range of `joined` that comes from the columns of the time.
     let mut time_range = None;
-    let has_minutes = columns.iter().any(|column| column.part == Part::Minute);
+    let has_minutes = columns
+        .iter()
+        .any(|column| column.part == TimestampPart::Minute);
     for (index, column) in columns.iter_mut().enumerate() {
         let cell = find_cell(cells, &column.name);
         column.is_found |= cell.is_some();
@@ -154,30 +164,31 @@ pub fn join_cells(
         let text = integer.unwrap_or(text);
         if is_missing_value(text)
             || text.eq_ignore_ascii_case("unknown")
-            || index == 0 && (has_unknown_year(text) || column.part == Part::Year && text == "0")
+            || index == 0
+                && (has_unknown_year(text) || column.part == TimestampPart::Year && text == "0")
         {
             lacks_part = true;
             continue;
         }
         has_date |= index == 0;
         // Keeps a day without a month from being parsed as the month.
-        if std::mem::take(&mut lacks_part) && column.part != Part::Zone {
+        if std::mem::take(&mut lacks_part) && column.part != TimestampPart::Zone {
             joined.push_str(" ?");
         }
         let text = strip_interval_end(text);
         let start_offset = joined.len();
         match column.part {
-            Part::Time if has_minutes => joined += &format!(" {text}"),
-            Part::Time => {
+            TimestampPart::Time if has_minutes => joined += &format!(" {text}"),
+            TimestampPart::Time => {
                 check_compact_time(column, text)?;
                 joined += &format!(" {}", normalize_time(text));
             }
-            Part::Minute | Part::Second => joined += &format!(":{text:0>2}"),
-            Part::Zone if !joined.contains(':') => joined += &format!(" 0:00 {text}"),
+            TimestampPart::Minute | TimestampPart::Second => joined += &format!(":{text:0>2}"),
+            TimestampPart::Zone if !joined.contains(':') => joined += &format!(" 0:00 {text}"),
             _ if index == 0 => joined += text,
             _ => joined += &format!(" {text}"),
         }
-        if (Part::Time..=Part::Second).contains(&column.part) {
+        if (TimestampPart::Time..=TimestampPart::Second).contains(&column.part) {
             time_range.get_or_insert(start_offset..start_offset).end = joined.len();
         }
     }
@@ -250,8 +261,8 @@ fn find_cell<'a>(cells: &[(&str, &'a str)], name: &str) -> Option<Cow<'a, str>> 
     if let Some((_, text)) = cells.iter().find(|cell| cell.0 == name) {
         return Some(Cow::Borrowed(text));
     }
-    let key = Column::from_name(name).key;
-    let has_key = |cell: &&(&str, &'a str)| Column::from_name(cell.0).key == key;
+    let key = ColumnMeaning::from_name(name).key;
+    let has_key = |cell: &&(&str, &'a str)| ColumnMeaning::from_name(cell.0).key == key;
     if let Some((_, text)) = cells.iter().filter(has_key).at_most_one().ok()? {
         return Some(Cow::Borrowed(text));
     }

@@ -11,7 +11,7 @@ use super::identity::{RowIdentity, hash_value};
 use super::published_rows::{PublishedRows, format_values};
 use super::{Comparison, ImportPlan};
 use crate::SOURCE_COLUMN;
-use crate::columns::{Column, hash_characters, is_separator};
+use crate::columns::{ColumnMeaning, hash_characters, is_separator};
 use crate::datasets::{NO_TAG, Owners};
 use lumen_query::dates::has_date_shape;
 
@@ -39,7 +39,7 @@ impl Outline {
         let members = Members::from_payload(payload).unwrap_or(Members(Vec::new()));
         let mut outline = Self::default();
         for (name, text) in members.iter_cells() {
-            let (text, column) = (text.trim(), Column::from_name(name).key);
+            let (text, column) = (text.trim(), ColumnMeaning::from_name(name).key);
             if !text.is_empty() && !ignored_columns.contains(&column) {
                 let hash = hash_cell(text);
                 outline.cells.push((hash, column));
@@ -114,7 +114,7 @@ pub fn find_similar_dataset(
     let key_columns = &comparison.file_rows.key_columns;
     // A copy still has the columns that its dataset drops.
     let mut ignored_columns = comparison.datasets.list_dropped_columns();
-    ignored_columns.push(Column::from_name(SOURCE_COLUMN).key);
+    ignored_columns.push(ColumnMeaning::from_name(SOURCE_COLUMN).key);
     let parse_row = |payload: &[u8]| Outline::from_payload(payload, key_columns, &ignored_columns);
     let outlines = Vec::from_iter(sample.values().map(|payload| parse_row(payload)));
     let mut row_indexes = vec![None; outlines.len()];

@@ -5,7 +5,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use lumen_query::{Members, get_cell_text};
 use serde_json::value::RawValue;
 
-use crate::columns::Column;
+use crate::columns::ColumnMeaning;
 use crate::{ImportOptions, SOURCE_COLUMN};
 
 /// The key of a file in which its values are present and distinct.
@@ -24,10 +24,10 @@ pub struct RowIdentity {
 }
 
 impl RowIdentity {
-    /// Both lists have values of [`Column::key`]. The digests omit `ignored_columns`.
+    /// Both lists have values of [`ColumnMeaning::key`]. The digests omit `ignored_columns`.
     pub fn from_members(members: &Members, key_columns: &[u64], ignored_columns: &[u64]) -> Self {
         let mut cells = Vec::from_iter(
-            (members.iter_cells()).map(|(name, text)| (Column::from_name(name), name, text)),
+            (members.iter_cells()).map(|(name, text)| (ColumnMeaning::from_name(name), name, text)),
         );
         cells.sort_unstable_by_key(|(column, name, _)| (column.key, *name));
         let mut row = Self::default();
@@ -54,7 +54,7 @@ impl RowIdentity {
 
     /// What the cell adds to the digest of its row.
     pub fn hash_cell(name: &str, text: &str) -> u64 {
-        hash_nested_value(Column::from_name(name).key, text, 0)
+        hash_nested_value(ColumnMeaning::from_name(name).key, text, 0)
     }
 }
 
@@ -71,9 +71,9 @@ pub struct DroppedRow {
 impl DroppedRow {
     pub fn from_payload(payload: &[u8], location: String, options: &ImportOptions) -> Option<Self> {
         let members = Members::from_payload(payload)?;
-        let mut ignored_columns = vec![Column::from_name(SOURCE_COLUMN).key];
+        let mut ignored_columns = vec![ColumnMeaning::from_name(SOURCE_COLUMN).key];
         for (name, text) in members.iter_cells() {
-            let column = Column::from_name(name);
+            let column = ColumnMeaning::from_name(name);
             ignored_columns.extend(column.role.marks_row(&text).then_some(column.key));
         }
         let key_columns = list_key_columns(options);
@@ -86,11 +86,13 @@ impl DroppedRow {
     }
 }
 
-/// The [`Column::key`] of each column of `--key`, or else of the default.
+/// The [`ColumnMeaning::key`] of each column of `--key`, or else of the default.
 pub fn list_key_columns(options: &ImportOptions) -> Vec<u64> {
     let names = options.key.iter().map(String::as_str);
     let names = names.chain(options.key.is_empty().then_some(DEFAULT_KEY_COLUMN));
-    names.map(|name| Column::from_name(name).key).collect()
+    names
+        .map(|name| ColumnMeaning::from_name(name).key)
+        .collect()
 }
 
 pub fn hash_value(value: impl Hash) -> u64 {

@@ -35,7 +35,7 @@ pub struct RecordLister<'a> {
 
 /// The records that a comparison reads.
 #[derive(Clone, Copy, PartialEq)]
-enum Scope {
+enum ComparisonScope {
     /// The own records that are in the dataset, in a sample, or equal to a row of the file.
     Selection,
     Local,
@@ -57,9 +57,9 @@ impl RecordLister<'_> {
         let min_record_count =
             MIN_RECORDS_PER_ROW_FOR_SELECTION * file_rows.identities.len() as u64;
         let mut scope = match self.client.get_status().await?.store.own_record_count {
-            _ if searches_network => Scope::Network,
-            record_count if record_count < min_record_count => Scope::Local,
-            _ => Scope::Selection,
+            _ if searches_network => ComparisonScope::Network,
+            record_count if record_count < min_record_count => ComparisonScope::Local,
+            _ => ComparisonScope::Selection,
         };
         loop {
             let (published_rows, has_remote_rows) = self.read_rows(scope).await?;
@@ -71,9 +71,10 @@ impl RecordLister<'_> {
                 || store.missing_saved_record_count > 0
                 || has_lost_writes
                 || store.unreadable_bytes > 0;
-            if is_damaged && scope != Scope::Network && options.duplicate_check.is_none() {
+            if is_damaged && scope != ComparisonScope::Network && options.duplicate_check.is_none()
+            {
                 invalidate_stamp(directory).context(STAMP_ERROR)?;
-                scope = Scope::Network;
+                scope = ComparisonScope::Network;
                 continue;
             }
             let pending_ids = match published_rows.rows.is_empty() {
@@ -82,13 +83,15 @@ impl RecordLister<'_> {
             };
             let mut plan =
                 block_in_place(|| self.comparison.pair_rows(published_rows, &pending_ids))?;
-            if scope == Scope::Selection && plan.needs_all_records {
-                scope = Scope::Local;
+            if scope == ComparisonScope::Selection && plan.needs_all_records {
+                scope = ComparisonScope::Local;
                 continue;
             }
             if has_remote_rows {
                 invalidate_stamp(directory).context(STAMP_ERROR)?;
-            } else if !options.dry_run && (scope == Scope::Network || is_stamp_valid(directory)) {
+            } else if !options.dry_run
+                && (scope == ComparisonScope::Network || is_stamp_valid(directory))
+            {
                 commit_stamp(directory).context(STAMP_ERROR)?;
             }
             plan.has_logged_omission = self.find_logged_omission(&plan).await?;
@@ -130,13 +133,13 @@ impl RecordLister<'_> {
     }
 
     /// Also returns whether the network has records of the author that are not the peer's own records.
-    async fn read_rows(&self, scope: Scope) -> anyhow::Result<(PublishedRows, bool)> {
+    async fn read_rows(&self, scope: ComparisonScope) -> anyhow::Result<(PublishedRows, bool)> {
         start_phase(self.progress, "Comparing", RING_LENGTH);
         let (file_rows, member_ids) = (&self.comparison.file_rows, &self.comparison.member_ids);
         let mut rows = PublishedRows::default();
         rows.dataset_sample_ids = self.comparison.dataset_sample_ids.clone();
         let (ids, total_count) = match scope {
-            Scope::Selection => Some(self.select_records().await?).unzip(),
+            ComparisonScope::Selection => Some(self.select_records().await?).unzip(),
             _ => (None, None),
         };
         let listing = Listing::Writes {
@@ -145,13 +148,13 @@ impl RecordLister<'_> {
         };
         let (mut own_ids, mut has_remote_rows) = (IdSet::default(), false);
         self.visit_records(Some(listing), |records| {
-            if scope == Scope::Network {
+            if scope == ComparisonScope::Network {
                 own_ids.extend(records.iter().map(|record| record.id().prefix()));
             }
             rows.add_records(&records, file_rows, member_ids);
         })
         .await?;
-        if scope == Scope::Network {
+        if scope == ComparisonScope::Network {
             self.visit_records(None, |mut records| {
                 records.retain(|record| !own_ids.contains(&record.id().prefix()));
                 has_remote_rows |= !records.is_empty();
@@ -163,7 +166,7 @@ impl RecordLister<'_> {
         Ok((rows, has_remote_rows))
     }
 
-    /// Returns the ascending IDs of [`Scope::Selection`], and the number of all rows of the author.
+    /// Returns the ascending IDs of [`ComparisonScope::Selection`], and the number of all rows of the author.
     async fn select_records(&self) -> anyhow::Result<(Vec<IdPrefix>, usize)> {
         let comparison = self.comparison;
         let read_partition = |partition| {

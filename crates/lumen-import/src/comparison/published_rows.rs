@@ -9,7 +9,7 @@ use rayon::prelude::*;
 
 use super::corrections::hash_cells;
 use super::identity::{RowIdentity, list_key_columns};
-use crate::columns::Column;
+use crate::columns::ColumnMeaning;
 use crate::datasets::{IdSet, Settings};
 use crate::{ChoiceAction, MIN_ROWS_PER_JOB, QuestionKind, SOURCE_COLUMN, ValidatedFile};
 
@@ -76,8 +76,8 @@ impl<'a> FileRows<'a> {
 
     fn index_keys(&mut self) -> Result<(), String> {
         let has_column = |name: &&String| {
-            let key = Column::from_name(name).key;
-            (self.file.details.columns.keys()).any(|name| Column::from_name(name).key == key)
+            let key = ColumnMeaning::from_name(name).key;
+            (self.file.details.columns.keys()).any(|name| ColumnMeaning::from_name(name).key == key)
         };
         if let Some(name) = (self.settings.options.key.iter()).find(|name| !has_column(name)) {
             return Err(format!("no column {name:?} is imported"));

@@ -20,10 +20,10 @@ use serde::{Deserialize, Serialize};
 pub use settings::{MISSING_ROWS, Settings, WITHDRAWN_ROWS, WITHHELD_ROWS, WithheldColumns};
 pub use withdrawn_rows::WithdrawnRows;
 
-use crate::columns::Column;
+use crate::columns::ColumnMeaning;
 use crate::files::{read_optional_file, replace_file};
 
-/// Has the [`State`].
+/// Has the [`DatasetsState`].
 const STATE_FILE: &str = "datasets-v1.json";
 const SAMPLED_DATASET_COUNT: usize = 64;
 const SAMPLED_RECORDS_PER_DATASET: usize = 8;
@@ -63,7 +63,7 @@ pub struct Dataset {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(default)]
-struct State {
+struct DatasetsState {
     /// The most recently imported is last.
     datasets: Vec<Dataset>,
     /// What the imports without a dataset have withheld.
@@ -77,7 +77,7 @@ struct State {
 pub struct Datasets {
     pub data_directory: PathBuf,
     pub record_log: RecordLog,
-    state: State,
+    state: DatasetsState,
 }
 
 impl Datasets {
@@ -87,7 +87,7 @@ impl Datasets {
         let read_state = || {
             anyhow::Ok(match read_optional_file(&path)? {
                 Some(content) => serde_json::from_slice(&content)?,
-                None => State::default(),
+                None => DatasetsState::default(),
             })
         };
         Ok(Self {
@@ -109,12 +109,12 @@ impl Datasets {
         Some(&datasets.find(|dataset| Some(dataset.tag) == tag)?.name)
     }
 
-    /// The distinct [`Column::key`] of the columns that any dataset drops.
+    /// The distinct [`ColumnMeaning::key`] of the columns that any dataset drops.
     pub fn list_dropped_columns(&self) -> Vec<u64> {
         let names = self
             .iter_datasets()
             .flat_map(|other| &other.dropped_columns);
-        let keys = names.map(|name| Column::from_name(name).key);
+        let keys = names.map(|name| ColumnMeaning::from_name(name).key);
         keys.unique().collect()
     }
 

@@ -19,13 +19,13 @@ pub const LOG_ENTRY_BYTES: usize = 24;
 pub const NO_TAG: u32 = 0;
 
 #[derive(Clone, Copy)]
-pub struct LogEntry {
+pub struct RecordLogEntry {
     pub id: IdPrefix,
     pub dataset_tag: u32,
     pub import_tag: u32,
 }
 
-impl LogEntry {
+impl RecordLogEntry {
     /// A record is signed only while it does not exist, so that voids its earlier entries.
     pub fn is_signing(&self) -> bool {
         self.import_tag != NO_TAG
@@ -67,7 +67,7 @@ impl RecordLog {
     }
 
     /// Passes each entry to `visit_entry`, the oldest first. Blocks.
-    pub fn read_entries(&self, mut visit_entry: impl FnMut(LogEntry)) -> io::Result<()> {
+    pub fn read_entries(&self, mut visit_entry: impl FnMut(RecordLogEntry)) -> io::Result<()> {
         let mut reader = match File::open(&self.0) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
             file => BufReader::with_capacity(256 << 10, file?),
@@ -79,7 +79,7 @@ impl RecordLog {
                 result => result?,
             }
             let tags = u64::from_le_bytes(tags);
-            visit_entry(LogEntry {
+            visit_entry(RecordLogEntry {
                 id: IdPrefix(id),
                 dataset_tag: tags as u32,
                 import_tag: (tags >> 32) as u32,
@@ -88,7 +88,7 @@ impl RecordLog {
     }
 
     /// The records that have an entry for which `is_selected` holds, unless a later one voids it.
-    pub fn list_ids(&self, is_selected: impl Fn(&LogEntry) -> bool) -> io::Result<IdSet> {
+    pub fn list_ids(&self, is_selected: impl Fn(&RecordLogEntry) -> bool) -> io::Result<IdSet> {
         let mut ids = IdSet::default();
         self.read_entries(|entry| {
             if is_selected(&entry) {

@@ -10,7 +10,7 @@ use lumen_core::Timestamp;
 use serde_json::{Map, Value};
 
 use super::{Dataset, Datasets, NO_TAG, NamedLines};
-use crate::columns::Column;
+use crate::columns::ColumnMeaning;
 use crate::comparison::DEFAULT_KEY_COLUMN;
 use crate::files::hash_content;
 use crate::formats::InputFile;
@@ -46,7 +46,7 @@ pub struct WithheldColumns {
 impl WithheldColumns {
     pub fn contains(&self, name: &str) -> bool {
         !self.keys.is_empty()
-            && self.keys.contains(&Column::from_name(name).key)
+            && self.keys.contains(&ColumnMeaning::from_name(name).key)
             && !self.published_names.contains(name)
     }
 }
@@ -219,7 +219,7 @@ impl Settings {
             let mut names = dataset.dropped_columns.clone();
             names.retain(|name| !added_columns.match_column(name));
             self.options.withheld_columns = WithheldColumns {
-                keys: Vec::from_iter(names.iter().map(|name| Column::from_name(name).key)),
+                keys: Vec::from_iter(names.iter().map(|name| ColumnMeaning::from_name(name).key)),
                 published_names: dataset.columns.clone(),
             };
         }
@@ -348,7 +348,7 @@ impl Settings {
     /// not name. One may be a dropped column under another name.
     pub fn ask_about_columns(&self, details: &RowDetails) -> Option<Question> {
         let (dataset, options) = (self.get_stored_dataset()?, &self.options);
-        let get_key = |name: &str| Column::from_name(name).key;
+        let get_key = |name: &str| ColumnMeaning::from_name(name).key;
         let mut keys = foldhash::HashSet::from_iter([get_key(crate::SOURCE_COLUMN)]);
         keys.extend(dataset.columns.iter().map(|name| get_key(name)));
         let mut names =

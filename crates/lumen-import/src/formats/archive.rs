@@ -9,27 +9,29 @@ use itertools::Itertools;
 use zip::ZipArchive;
 
 use super::annotations::check_omitted_note;
-use super::descriptor::{DESCRIPTOR_NAME, Field, ROW_TYPE_NAME, Table, read_descriptor};
+use super::descriptor::{
+    DESCRIPTOR_NAME, DescriptorField, DescriptorTable, ROW_TYPE_NAME, read_descriptor,
+};
 use super::layout::{SAMPLE_ROW_COUNT, infer_cell_count};
 use super::lines::LineReader;
 use super::row::Row;
 use super::table_file::TableFile;
 use super::zip_content::{get_file_name, list_entries, resolve_path};
 use super::{InputFile, check_file_size, read_prefix};
-use crate::columns::Column;
+use crate::columns::ColumnMeaning;
 use crate::privacy::find_row_mark;
 use crate::row_errors::SuspiciousRow;
 use crate::rows::{RowCollector, RowLink};
 use crate::{CORE_ID_COLUMN, PrivateRows, QuestionKind, Quotes};
 
-struct Archive<'a> {
+struct ZipReader<'a> {
     zip: ZipArchive<&'a File>,
     paths: Vec<String>,
     descriptor_path: String,
     input: &'a InputFile<'a>,
 }
 
-impl Archive<'_> {
+impl ZipReader<'_> {
     /// Finds the entry at `location`, which is relative to the descriptor.
     fn resolve_location(&self, location: &str) -> anyhow::Result<String> {
         ensure!(
@@ -46,7 +48,7 @@ impl Archive<'_> {
 
     fn open_file<'a>(
         &'a mut self,
-        table: &'a Table,
+        table: &'a DescriptorTable,
         location: &str,
     ) -> anyhow::Result<TableFile<'a>> {
         let path = self.resolve_location(location)?;
@@ -77,7 +79,7 @@ impl Archive<'_> {
     /// counts them.
     fn scan_table(
         &mut self,
-        table: &Table,
+        table: &DescriptorTable,
         mut visit_row: impl FnMut(&Row, Option<String>) -> anyhow::Result<()>,
     ) -> anyhow::Result<usize> {
         let mut row_count = 0;
@@ -93,9 +95,13 @@ impl Archive<'_> {
     }
 
     /// Whether `extension` has values, and its core rows have each of them under the same name.
-    fn repeats_core_rows(&mut self, extension: &Table, core: &Table) -> anyhow::Result<bool> {
+    fn repeats_core_rows(
+        &mut self,
+        extension: &DescriptorTable,
+        core: &DescriptorTable,
+    ) -> anyhow::Result<bool> {
         let hasher = RandomState::new();
-        let hash_values = |table: &Table, row: &Row| {
+        let hash_values = |table: &DescriptorTable, row: &Row| {
             let id = table.key_index.map(|index| row.get_text(index));
             let mut cells = name_cells(&table.fields, row);
             cells.retain(|(name, text)| {
@@ -137,14 +143,14 @@ pub fn read_archive(input: &InputFile, collector: &mut RowCollector) -> anyhow::
         ),
     };
     let mut tables = read_descriptor(zip.by_name(&descriptor_path)?).context(DESCRIPTOR_NAME)?;
-    for Table { dialect, .. } in &mut tables {
+    for DescriptorTable { dialect, .. } in &mut tables {
         match options.quotes {
             Some(Quotes::Enclosing) => dialect.quote = dialect.quote.or(Some('"')),
             Some(Quotes::Literal) => dialect.quote = None,
             None => {}
         }
     }
-    let mut archive = Archive {
+    let mut archive = ZipReader {
         zip,
         paths,
         descriptor_path,
@@ -183,8 +189,9 @@ pub fn read_archive(input: &InputFile, collector: &mut RowCollector) -> anyhow::
     }
     collector.set_table_count(file_count)?;
     let id_hasher = RandomState::new();
-    let hash_id =
-        |table: &Table, row: &Row| Some(id_hasher.hash_one(row.get_text(table.key_index?).trim()));
+    let hash_id = |table: &DescriptorTable, row: &Row| {
+        Some(id_hasher.hash_one(row.get_text(table.key_index?).trim()))
+    };
     // A mark in any extension, published or not, concerns the location in its core row.
     let mut row_counts = vec![None; tables.len()];
     let mut has_links = omission_causes[1..].contains(&None);
@@ -208,7 +215,7 @@ pub fn read_archive(input: &InputFile, collector: &mut RowCollector) -> anyhow::
             Err(_) => {}
         }
     }
-    let get_link = |table: &Table, row: &Row| {
+    let get_link = |table: &DescriptorTable, row: &Row| {
         let id = hash_id(table, row).filter(|_| has_links)?;
         match table.is_core {
             true => Some(RowLink::Core(id)),
@@ -258,8 +265,8 @@ pub fn read_archive(input: &InputFile, collector: &mut RowCollector) -> anyhow::
 
 fn read_table_file(
     mut file: TableFile,
-    table: &Table,
-    tables: &[Table],
+    table: &DescriptorTable,
+    tables: &[DescriptorTable],
     get_link: impl Fn(&Row) -> Option<RowLink>,
     collector: &mut RowCollector,
 ) -> anyhow::Result<()> {
@@ -283,8 +290,8 @@ fn read_table_file(
         collector.check_title(row.get_text(0));
     }
     let privacy_columns = file.list_privacy_columns();
-    let has_private_name = |name: &str| Column::from_name(name).role.is_private();
-    let is_private = |field: &&Field| {
+    let has_private_name = |name: &str| ColumnMeaning::from_name(name).role.is_private();
+    let is_private = |field: &&DescriptorField| {
         let header_name = file.header.get_text(field.index.unwrap_or(usize::MAX));
         has_private_name(header_name) && !has_private_name(&field.name)
     };
@@ -360,10 +367,11 @@ fn find_header_mark(columns: &[(usize, String)], row: &Row) -> Option<String> {
     find_row_mark(columns.map(|(index, name)| (name.as_str(), row.get_text(*index))))
 }
 
-fn name_cells<'a>(fields: &'a [Field], row: &'a Row) -> Vec<(&'a str, &'a str)> {
-    let name_cell = |field: &'a Field| match row.get_text(field.index.unwrap_or(usize::MAX)) {
-        "" => (&*field.name, &*field.default),
-        text => (&*field.name, text),
-    };
+fn name_cells<'a>(fields: &'a [DescriptorField], row: &'a Row) -> Vec<(&'a str, &'a str)> {
+    let name_cell =
+        |field: &'a DescriptorField| match row.get_text(field.index.unwrap_or(usize::MAX)) {
+            "" => (&*field.name, &*field.default),
+            text => (&*field.name, text),
+        };
     fields.iter().map(name_cell).collect()
 }

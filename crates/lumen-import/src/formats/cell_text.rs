@@ -4,7 +4,7 @@ use anyhow::{bail, ensure};
 use calamine::{DataRef, ExcelDateTime, ExcelDateTimeType, FillPattern, Style};
 
 use super::colors::{BLACK, Color, WHITE, is_illegible};
-use super::number_format::{NumberFormat, Section, Token, join_literals};
+use super::number_format::{FormatToken, NumberFormat, Section, join_literals};
 
 /// Spreadsheets show no more, so that 0.1 + 0.2 is 0.3.
 const SIGNIFICANT_DIGIT_COUNT: usize = 15;
@@ -114,7 +114,7 @@ impl CellFormatter {
     /// Whether `value` is illegible. `run_colors` are those of the parts of its text.
     pub fn is_invisible(&self, value: &DataRef, run_colors: &[Color]) -> bool {
         let shows_text = |section: &&Section| {
-            section.has_token(Token::Text) || section.has_token(Token::General)
+            section.has_token(FormatToken::Text) || section.has_token(FormatToken::General)
         };
         let section = match (&self.format, get_number(value)) {
             // A zero is commonly hidden to keep a table legible.
@@ -148,7 +148,7 @@ impl CellFormatter {
         let positive_section = format.select_section(1.0);
         let is_time = matches!(value, DataRef::DateTime(_));
         // The East Asian built-in formats have no code.
-        if section.tokens.iter().any(Token::is_time) || is_time && self.code == "General" {
+        if section.tokens.iter().any(FormatToken::is_time) || is_time && self.code == "General" {
             Ok((self.format_serial_date(number, section, series)?, None))
         } else if section.shows_value() {
             Ok(format_number(number, section))
@@ -172,13 +172,13 @@ impl CellFormatter {
     ) -> anyhow::Result<String> {
         let is_1904 = self.date_system == DateSystem::Excel1904;
         let days = serial + if is_1904 { SERIAL_DATE_1904_01_01 } else { 0.0 };
-        let has_part = |letter| section.has_token(Token::DateTime(letter));
-        let has_digits = section.tokens.iter().any(Token::is_digit);
-        let is_elapsed = section.has_token(Token::ElapsedTime);
+        let has_part = |letter| section.has_token(FormatToken::DateTime(letter));
+        let has_digits = section.tokens.iter().any(FormatToken::is_digit);
+        let is_elapsed = section.has_token(FormatToken::ElapsedTime);
         let has_time = has_part('h') || has_part('s') || is_elapsed;
         // As in `0.0 ha`, without quotes around the unit.
         let mut parts = section.tokens.iter().take_while(|token| !token.is_time());
-        let is_unit = !has_part('y') && parts.any(Token::is_digit);
+        let is_unit = !has_part('y') && parts.any(FormatToken::is_digit);
         let has_date = has_part('y') || has_part('d') || has_part('m') && !has_time;
         ensure!(
             SERIAL_DATE_RANGE.contains(&days) && !is_unit,
@@ -258,14 +258,14 @@ fn add_affixes(value: String, section: &Section, is_padded: bool) -> CellText {
     let displayed_value = format!("{prefix}{value}{suffix}");
     let labeled_value = displayed_value.trim().to_owned();
     let prefix = prefix.trim_start();
-    let has_token = |is_match: fn(&Token) -> bool| section.tokens.iter().any(is_match);
-    let has_digits = has_token(Token::is_digit);
+    let has_token = |is_match: fn(&FormatToken) -> bool| section.tokens.iter().any(is_match);
+    let has_digits = has_token(FormatToken::is_digit);
     let is_code_character = |next: char| next.is_alphanumeric() || "-_".contains(next);
     // Digit placeholders form a code only from an integer.
     let has_code_prefix = (prefix.contains(char::is_alphabetic)
         || has_digits && prefix.contains(char::is_numeric))
         && prefix.chars().all(is_code_character)
-        && !has_token(|token| matches!(token, Token::Notation(_) | Token::Percent))
+        && !has_token(|token| matches!(token, FormatToken::Notation(_) | FormatToken::Percent))
         && !value.starts_with('-')
         && !(value.contains('.') && has_digits);
     let may_be_unit = prefix.is_empty()
@@ -278,7 +278,7 @@ fn add_affixes(value: String, section: &Section, is_padded: bool) -> CellText {
         return (labeled_value, None);
     }
     let number = value.trim_end_matches('%').parse().unwrap_or(0.0);
-    let is_positive = !section.has_token(Token::Text) && number > 0.0;
+    let is_positive = !section.has_token(FormatToken::Text) && number > 0.0;
     let value = match prefix.trim_end() {
         sign @ ("-" | "−" | "<" | ">" | "≤" | "≥") if is_positive => format!("{sign}{value}"),
         _ => value,
@@ -289,16 +289,18 @@ fn add_affixes(value: String, section: &Section, is_padded: bool) -> CellText {
 
 /// Applies only the formats that change the meaning: percentages, and codes such as `001-234`.
 fn format_number(number: f64, section: &Section) -> CellText {
-    if section.has_token(Token::Percent) {
+    if section.has_token(FormatToken::Percent) {
         return add_affixes(format_decimal(100.0 * number) + "%", section, false);
     }
     let mut digits = format_decimal(number);
     let tokens = &section.tokens;
-    let has_notation = (tokens.iter()).any(|token| matches!(token, Token::Notation(_)));
-    let end_index = tokens.iter().rposition(Token::is_digit);
-    let start_index = tokens.iter().position(Token::is_digit).unwrap_or(0);
+    let has_notation = (tokens.iter()).any(|token| matches!(token, FormatToken::Notation(_)));
+    let end_index = tokens.iter().rposition(FormatToken::is_digit);
+    let start_index = tokens.iter().position(FormatToken::is_digit).unwrap_or(0);
     let tokens = &tokens[start_index..end_index.map_or(0, |index| index + 1)];
-    let zeros = tokens.iter().filter(|&&token| token == Token::Digit('0'));
+    let zeros = tokens
+        .iter()
+        .filter(|&&token| token == FormatToken::Digit('0'));
     // A space or an apostrophe separates thousands.
     let has_infix = join_literals(tokens)
         .contains(|character: char| !character.is_whitespace() && !"'’".contains(character));
@@ -309,10 +311,10 @@ fn format_number(number: f64, section: &Section) -> CellText {
     let mut reversed_text = String::new();
     for token in tokens.iter().rev() {
         match *token {
-            Token::Digit(placeholder) => {
+            FormatToken::Digit(placeholder) => {
                 reversed_text.extend(digits.pop().or((placeholder == '0').then_some('0')))
             }
-            Token::Literal(character) => reversed_text.push(character),
+            FormatToken::Literal(character) => reversed_text.push(character),
             _ => {}
         }
     }

@@ -18,7 +18,7 @@ const ID_NAME: &str = "id";
 /// The attribute, and the column, with the kind of an extension's rows.
 pub const ROW_TYPE_NAME: &str = "rowType";
 
-pub struct Field {
+pub struct DescriptorField {
     pub name: String,
     /// `None` for a constant.
     pub index: Option<usize>,
@@ -28,7 +28,7 @@ pub struct Field {
 }
 
 /// The core or an extension.
-pub struct Table {
+pub struct DescriptorTable {
     pub is_core: bool,
     pub row_type: String,
     /// Relative to the descriptor. There is at least one.
@@ -40,11 +40,11 @@ pub struct Table {
     pub date_format: Option<String>,
     /// The index of the `id` or `coreid` in a row.
     pub key_index: Option<usize>,
-    pub fields: Vec<Field>,
+    pub fields: Vec<DescriptorField>,
     terms: Vec<String>,
 }
 
-impl Table {
+impl DescriptorTable {
     /// Whether this extension is the uninterpreted version of one of `tables`, as GBIF names them.
     pub fn is_verbatim_version(&self, tables: &[Self]) -> bool {
         let is_verbatim = |table: &Self| {
@@ -66,7 +66,7 @@ impl Table {
 }
 
 /// Returns the core first.
-pub fn read_descriptor(source: impl Read) -> anyhow::Result<Vec<Table>> {
+pub fn read_descriptor(source: impl Read) -> anyhow::Result<Vec<DescriptorTable>> {
     let mut bytes = Vec::new();
     let mut source = source.take(MAX_DESCRIPTOR_BYTES + 1);
     source.read_to_end(&mut bytes)?;
@@ -115,7 +115,7 @@ fn find_encoding(label: &str) -> Option<&'static Encoding> {
     find_label(&label).or(find_label(alias))
 }
 
-fn parse_table(node: Node, is_core: bool) -> anyhow::Result<Table> {
+fn parse_table(node: Node, is_core: bool) -> anyhow::Result<DescriptorTable> {
     let get_attribute = |name: &str, default| {
         let mut attributes = node.attributes();
         let value = match attributes.find(|other| other.name().eq_ignore_ascii_case(name)) {
@@ -140,7 +140,7 @@ fn parse_table(node: Node, is_core: bool) -> anyhow::Result<Table> {
     let (locations, tag) = (locations.collect_vec(), node.tag_name().name());
     ensure!(!locations.is_empty(), "<{tag}> has no <location>");
     let header_line_count = get_attribute("ignoreHeaderLines", "0").trim().parse();
-    let mut table = Table {
+    let mut table = DescriptorTable {
         is_core,
         row_type: get_attribute(ROW_TYPE_NAME, ""),
         locations,
@@ -174,7 +174,7 @@ fn parse_table(node: Node, is_core: bool) -> anyhow::Result<Table> {
 }
 
 /// Names each field after the last segment of its term, or the whole term if that name is taken.
-fn parse_fields(node: Node, key_name: &str, table: &mut Table) -> anyhow::Result<()> {
+fn parse_fields(node: Node, key_name: &str, table: &mut DescriptorTable) -> anyhow::Result<()> {
     let key_element = find_elements(node, key_name).next();
     let elements = Vec::from_iter(key_element.into_iter().chain(find_elements(node, "field")));
     check_column_count(elements.len())?;
@@ -197,7 +197,7 @@ fn parse_fields(node: Node, key_name: &str, table: &mut Table) -> anyhow::Result
             true => table.key_index = index,
             false => table.terms.push(term.into()),
         }
-        table.fields.push(Field {
+        table.fields.push(DescriptorField {
             name: segment.unwrap_or(term).into(),
             index,
             default: element.attribute("default").unwrap_or_default().into(),
@@ -205,7 +205,7 @@ fn parse_fields(node: Node, key_name: &str, table: &mut Table) -> anyhow::Result
         });
     }
     if !table.is_core && !table.row_type.is_empty() {
-        table.fields.push(Field {
+        table.fields.push(DescriptorField {
             name: ROW_TYPE_NAME.into(),
             index: None,
             default: table.row_type.clone(),

@@ -13,14 +13,14 @@ use crate::{ImportOptions, QuestionKind, Quotes};
 use quoting::has_enclosing_quotes;
 
 /// The first rows of a file in one dialect.
-struct Sample {
+struct DialectSample {
     dialect: Dialect,
     layout: Layout,
     /// The error that ended the sample.
     quote_error: Option<UnbalancedQuote>,
 }
 
-impl Sample {
+impl DialectSample {
     fn splits_row(&self, row: &Row) -> bool {
         row.iter_cells()
             .any(|(text, is_quoted)| !is_quoted && text.contains(self.dialect.separator))
@@ -109,7 +109,7 @@ pub fn infer_dialect(
             Err(error) if !error.is::<UnbalancedQuote>() => return Err(error),
             _ => read_sample(dialect.remove_quote())?,
         };
-        samples.push(Sample { dialect, ..sample });
+        samples.push(DialectSample { dialect, ..sample });
     }
     let sample = choose_sample(samples)?;
     let (mut dialect, header) = (sample.dialect, sample.layout.header);
@@ -136,13 +136,13 @@ fn read_separator_declaration(input: &InputFile) -> anyhow::Result<Option<char>>
 }
 
 /// Chooses the separator whose reading excludes that of each other one that splits many rows, or asks.
-fn choose_sample(mut samples: Vec<Sample>) -> anyhow::Result<Sample> {
+fn choose_sample(mut samples: Vec<DialectSample>) -> anyhow::Result<DialectSample> {
     let split_counts = (samples.iter()).map(|sample| sample.layout.count_split_rows());
     let max_split_count = split_counts.max().unwrap_or(0);
     if max_split_count == 0 {
         return samples.pop().context("no separator applies");
     }
-    samples.retain(|Sample { layout, .. }| {
+    samples.retain(|DialectSample { layout, .. }| {
         let row_count = layout.titles.len() + 1 + layout.sample.len();
         2 * layout.count_split_rows() >= max_split_count.min(row_count)
     });
@@ -173,7 +173,7 @@ fn read_sample(
     options: &ImportOptions,
     first_line: u64,
     dialect: Dialect,
-) -> anyhow::Result<Sample> {
+) -> anyhow::Result<DialectSample> {
     let mut lines = input.read_lines_from(first_line)?;
     let mut rows = Vec::new();
     let mut quote_error = None;
@@ -185,7 +185,7 @@ fn read_sample(
             Err(error) => quote_error = Some(error.downcast()?),
         }
     }
-    Ok(Sample {
+    Ok(DialectSample {
         dialect,
         layout: Layout::from_rows(rows, options)?,
         quote_error,

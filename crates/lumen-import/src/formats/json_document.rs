@@ -11,7 +11,7 @@ use serde::de::{DeserializeSeed, Error, MapAccess, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 
 use super::lines::MAX_ROW_BYTES;
-use crate::columns::{Column, MAX_COLUMN_COUNT};
+use crate::columns::{ColumnMeaning, MAX_COLUMN_COUNT};
 use crate::privacy::has_private_mark;
 use crate::vocabulary::{has_listed_word, has_only_listed_words, is_listed, is_observation_column};
 
@@ -37,14 +37,14 @@ pub fn is_wrapper_name(path: &str) -> bool {
 }
 
 /// What [`Walker`] reports, with the names of the enclosing members, joined by periods.
-enum Event<'a> {
+enum WalkerEvent<'a> {
     /// The path and the JSON of an item of an array.
     Item(&'a str, &'a str),
     /// The path, the name and the text of a member.
     Scalar(&'a str, &'a str, &'a str),
 }
 
-type EventHandler<'a> = dyn FnMut(Event) -> anyhow::Result<()> + 'a;
+type EventHandler<'a> = dyn FnMut(WalkerEvent) -> anyhow::Result<()> + 'a;
 
 /// The shape of a document.
 #[derive(Default)]
@@ -84,13 +84,13 @@ impl DocumentOutline {
         Ok(outline)
     }
 
-    fn add_event(&mut self, event: Event) {
-        let (Event::Item(path, _) | Event::Scalar(path, ..)) = event;
+    fn add_event(&mut self, event: WalkerEvent) {
+        let (WalkerEvent::Item(path, _) | WalkerEvent::Scalar(path, ..)) = event;
         let outer_name = path.split('.').next().unwrap_or(path);
         self.has_document_member |= is_listed(DOCUMENT_NAMES, &outer_name.to_lowercase());
         let is_taxon = |name: &str| has_listed_word(TAXON_WORDS, name);
         match event {
-            Event::Item(path, json) => {
+            WalkerEvent::Item(path, json) => {
                 self.has_other_list |= json.starts_with('[');
                 if json.starts_with('"')
                     && let Ok(text) = serde_json::from_str::<String>(json)
@@ -109,7 +109,7 @@ impl DocumentOutline {
                         .is_some_and(|members| members.0.iter().any(|(name, _)| is_taxon(name)));
                 }
             }
-            Event::Scalar(path, name, text) => {
+            WalkerEvent::Scalar(path, name, text) => {
                 self.has_taxon |= is_taxon(path);
                 self.has_scalar_member |= path == name;
                 self.has_other_list |= is_wrapper_name(path);
@@ -117,7 +117,7 @@ impl DocumentOutline {
                 let is_about_response = has_only_listed_words(RESPONSE_WORDS, name);
                 self.has_observation_member |=
                     path == name && is_observation_column(name) && !is_about_response;
-                if Column::from_name(name).role.marks_row(text) {
+                if ColumnMeaning::from_name(name).role.marks_row(text) {
                     self.private_mark = Some(format!("the member {path:?} around it is {text:?}"));
                 }
             }
@@ -145,9 +145,9 @@ pub fn read_document(
         }
         return Ok(());
     }
-    let mut handle_event = |event: Event| match event {
-        Event::Item(path, json) if path == array_path.unwrap_or_default() => add_row(json),
-        Event::Scalar(path, ..) | Event::Item(path, _) if array_path.is_none() => {
+    let mut handle_event = |event: WalkerEvent| match event {
+        WalkerEvent::Item(path, json) if path == array_path.unwrap_or_default() => add_row(json),
+        WalkerEvent::Scalar(path, ..) | WalkerEvent::Item(path, _) if array_path.is_none() => {
             anyhow::bail!("the array is followed by another value, with the member {path:?}")
         }
         _ => Ok(()),
@@ -259,7 +259,7 @@ impl<'de> Visitor<'de> for &mut Walker<'_, '_> {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<(), A::Error> {
         while let Some(item) = items.next_element::<Box<RawValue>>()? {
-            let result = (self.handle_event)(Event::Item(&self.path, item.get()));
+            let result = (self.handle_event)(WalkerEvent::Item(&self.path, item.get()));
             self.finish_event(result)?;
         }
         Ok(())
@@ -267,7 +267,7 @@ impl<'de> Visitor<'de> for &mut Walker<'_, '_> {
 
     fn visit_str<E: Error>(self, text: &str) -> Result<(), E> {
         let name = self.path.get(self.name_offset..).unwrap_or_default();
-        let result = (self.handle_event)(Event::Scalar(&self.path, name, text));
+        let result = (self.handle_event)(WalkerEvent::Scalar(&self.path, name, text));
         self.finish_event(result)
     }
 

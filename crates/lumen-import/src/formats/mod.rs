@@ -142,14 +142,14 @@ impl<'a> InputFile<'a> {
             }
             check_file_size(file_bytes)?;
             self.file = match recognize_signature(&prefix)? {
-                Signature::Other => {
+                FileSignature::Other => {
                     return text_kind::infer_text_format(&prefix, collector.options);
                 }
-                Signature::Gzip => {
+                FileSignature::Gzip => {
                     let source = MultiGzDecoder::new(self.read_from_start()?);
                     copy_to_temporary_file(source).context("in the gzip file")?
                 }
-                Signature::Zip => match zip_content::inspect_zip(&self.file, collector)? {
+                FileSignature::Zip => match zip_content::inspect_zip(&self.file, collector)? {
                     ZipContent::Format(format) => return Ok(format),
                     ZipContent::ExtractedFile(file) => file,
                 },
@@ -184,7 +184,7 @@ impl<'a> InputFile<'a> {
 }
 
 /// What the first bytes of a file show.
-enum Signature {
+enum FileSignature {
     Gzip,
     Zip,
     /// Text or a backup.
@@ -205,17 +205,17 @@ fn is_backup(prefix: &[u8]) -> bool {
     ) || first_entry.is_some_and(|entry| BackupMarker::from_entry(&entry).is_some())
 }
 
-fn recognize_signature(prefix: &[u8]) -> Result<Signature, Question> {
+fn recognize_signature(prefix: &[u8]) -> Result<FileSignature, Question> {
     // Text can start with a short signature, as a column `BMI` does with that of a bitmap.
     let is_binary = prefix.iter().any(|byte| matches!(byte, 0..=8));
     let nul_count = prefix.iter().filter(|&&byte| byte == 0).count();
     let mut first_line = prefix.iter().take_while(|&&byte| byte != b'\n');
     let has_nul_bytes = nul_count > MAX_STRAY_NUL_COUNT || first_line.any(|&byte| byte == 0);
     let kind = match (prefix, infer::get(prefix).map(|kind| kind.extension())) {
-        ([b'P', b'K', 3, 4, ..] | [b'P', b'K', 5, 6, ..], _) => return Ok(Signature::Zip),
-        ([0x1f, 0x8b, ..], _) => return Ok(Signature::Gzip),
-        ([0xff, 0xfe, ..] | [0xfe, 0xff, ..], _) => return Ok(Signature::Other),
-        _ if is_backup(prefix) => return Ok(Signature::Other),
+        ([b'P', b'K', 3, 4, ..] | [b'P', b'K', 5, 6, ..], _) => return Ok(FileSignature::Zip),
+        ([0x1f, 0x8b, ..], _) => return Ok(FileSignature::Gzip),
+        ([0xff, 0xfe, ..] | [0xfe, 0xff, ..], _) => return Ok(FileSignature::Other),
+        _ if is_backup(prefix) => return Ok(FileSignature::Other),
         ([0xd0, 0xcf, 0x11, 0xe0, ..], _) => {
             "an XLS workbook, a DOC document or an Office file with a password"
         }
@@ -226,7 +226,7 @@ fn recognize_signature(prefix: &[u8]) -> Result<Signature, Question> {
         _ if has_nul_bytes => {
             "data with NUL bytes, such as a binary file or UTF-16 without a byte order mark"
         }
-        _ => return Ok(Signature::Other),
+        _ => return Ok(FileSignature::Other),
     };
     Err(refuse_content(kind))
 }

@@ -11,7 +11,7 @@ const GENERAL_SUFFIXES: [&str; 4] = ["eneral", "/通用格式", "/標準", "/표
 const LOCALIZED_DATE_CODES: &str = "aaa aaaa nn nnn nnnn g gg ggg e ee r rr bb bbbb q qq ww";
 
 #[derive(Clone, Copy, PartialEq)]
-pub enum Token {
+pub enum FormatToken {
     /// `0`, `#` or `?`.
     Digit(char),
     /// A decimal point, a thousands separator, an exponent or a fraction bar.
@@ -27,7 +27,7 @@ pub enum Token {
     Literal(char),
 }
 
-impl Token {
+impl FormatToken {
     pub fn is_digit(&self) -> bool {
         matches!(self, Self::Digit(_))
     }
@@ -40,7 +40,7 @@ impl Token {
 /// The part of a format for one class of values.
 #[derive(Default)]
 pub struct Section {
-    pub tokens: Vec<Token>,
+    pub tokens: Vec<FormatToken>,
     /// As in `[Red]` or `[Color3]`. It replaces the color of the font.
     pub color: Option<Color>,
     /// The operator and the operand, as in `[>=5]`.
@@ -50,21 +50,25 @@ pub struct Section {
 }
 
 impl Section {
-    pub fn has_token(&self, token: Token) -> bool {
+    pub fn has_token(&self, token: FormatToken) -> bool {
         self.tokens.contains(&token)
     }
 
     /// Whether the section displays anything of the cell's value.
     pub fn shows_value(&self) -> bool {
-        use Token::{Literal, Notation, Percent};
-        let is_constant = |token: &Token| matches!(token, Literal(_) | Notation(_) | Percent);
+        use FormatToken::{Literal, Notation, Percent};
+        let is_constant = |token: &FormatToken| matches!(token, Literal(_) | Notation(_) | Percent);
         !self.tokens.iter().all(is_constant)
     }
 
     /// The literal text before and after the value.
     pub fn get_affixes(&self) -> (String, String) {
-        let is_value =
-            |token: &Token| matches!(token, Token::Digit(_) | Token::General | Token::Text);
+        let is_value = |token: &FormatToken| {
+            matches!(
+                token,
+                FormatToken::Digit(_) | FormatToken::General | FormatToken::Text
+            )
+        };
         let start_index = self.tokens.iter().position(is_value).unwrap_or(0);
         let end_index = self.tokens.iter().rposition(is_value).unwrap_or(0);
         let prefix = join_literals(&self.tokens[..start_index]);
@@ -87,9 +91,9 @@ impl Section {
     }
 }
 
-pub fn join_literals(tokens: &[Token]) -> String {
+pub fn join_literals(tokens: &[FormatToken]) -> String {
     String::from_iter(tokens.iter().filter_map(|token| match token {
-        Token::Literal(character) => Some(character),
+        FormatToken::Literal(character) => Some(character),
         _ => None,
     }))
 }
@@ -114,7 +118,7 @@ impl NumberFormat {
                 }
                 '"' => {
                     let literals = characters.by_ref().take_while(|&next| next != '"');
-                    section.tokens.extend(literals.map(Token::Literal));
+                    section.tokens.extend(literals.map(FormatToken::Literal));
                     None
                 }
                 '[' => {
@@ -130,26 +134,26 @@ impl NumberFormat {
                     section.color = parse_color(&text.to_lowercase()).or(section.color);
                     let is_unit =
                         !text.is_empty() && text.chars().all(|letter| "hmsHMS".contains(letter));
-                    is_unit.then_some(Token::ElapsedTime)
+                    is_unit.then_some(FormatToken::ElapsedTime)
                 }
-                '\\' => characters.next().map(Token::Literal),
+                '\\' => characters.next().map(FormatToken::Literal),
                 // The next character is padding.
                 '_' | '*' => characters.next().and(None),
                 'g' if general_suffix.is_some() => {
                     characters = remainder[general_suffix.map_or(0, str::len)..].chars();
-                    Some(Token::General)
+                    Some(FormatToken::General)
                 }
-                'e' if remainder.starts_with(['+', '-']) => Some(Token::Notation('e')),
-                '.' | ',' | '/' => Some(Token::Notation(character)),
-                '0' | '#' | '?' => Some(Token::Digit(character)),
-                '%' => Some(Token::Percent),
-                '@' => Some(Token::Text),
-                letter @ ('y' | 'm' | 'd' | 'h' | 's') => Some(Token::DateTime(letter)),
+                'e' if remainder.starts_with(['+', '-']) => Some(FormatToken::Notation('e')),
+                '.' | ',' | '/' => Some(FormatToken::Notation(character)),
+                '0' | '#' | '?' => Some(FormatToken::Digit(character)),
+                '%' => Some(FormatToken::Percent),
+                '@' => Some(FormatToken::Text),
+                letter @ ('y' | 'm' | 'd' | 'h' | 's') => Some(FormatToken::DateTime(letter)),
                 letter @ 'a'..='z' => {
                     section.unquoted_letters.push(letter);
-                    Some(Token::Literal(character))
+                    Some(FormatToken::Literal(character))
                 }
-                _ => Some(Token::Literal(character)),
+                _ => Some(FormatToken::Literal(character)),
             };
             section.tokens.extend(token);
         }
@@ -157,7 +161,7 @@ impl NumberFormat {
         for section in &mut sections {
             // Beside digits, such letters are a unit, as in `0.0 g`.
             if !section.shows_value() && section.has_localized_date_codes() {
-                section.tokens.push(Token::DateTime('d'));
+                section.tokens.push(FormatToken::DateTime('d'));
             }
         }
         Self(sections)
@@ -166,7 +170,7 @@ impl NumberFormat {
     pub fn select_section(&self, number: f64) -> &Section {
         let mut sections = &self.0[..self.0.len().min(3)];
         if let [_, .., last] = sections
-            && last.has_token(Token::Text)
+            && last.has_token(FormatToken::Text)
         {
             sections = &sections[..sections.len() - 1];
         }
@@ -181,7 +185,7 @@ impl NumberFormat {
 
     /// `None` if text is displayed unchanged.
     pub fn get_text_section(&self) -> Option<&Section> {
-        let has_text = |section: &&Section| section.has_token(Token::Text);
+        let has_text = |section: &&Section| section.has_token(FormatToken::Text);
         self.0.get(3).or(self.0.last().filter(has_text))
     }
 }

@@ -4,7 +4,7 @@ use crate::columns::MAX_COLUMN_COUNT;
 use crate::vocabulary::is_numeric;
 
 #[derive(Clone, Copy, Debug)]
-struct Cell {
+struct RowCell {
     /// The offset in [`Row::text`] after the cell.
     end_offset: u32,
     is_quoted: bool,
@@ -18,7 +18,7 @@ pub struct Row {
     pub blank_line_count: u64,
     /// The concatenated cells. What follows the last cell belongs to the next [`Self::end_cell`].
     pub text: String,
-    cells: Vec<Cell>,
+    cells: Vec<RowCell>,
 }
 
 impl Row {
@@ -34,7 +34,7 @@ impl Row {
     /// All cells beyond the column limit become one, which bounds the memory and is refused later.
     pub fn end_cell(&mut self, is_quoted: bool) {
         self.cells.truncate(MAX_COLUMN_COUNT);
-        self.cells.push(Cell {
+        self.cells.push(RowCell {
             end_offset: self.text.len() as u32,
             is_quoted,
         });

@@ -29,7 +29,7 @@ pub struct CellAnomaly {
 }
 
 #[derive(Clone, Default)]
-struct Cell {
+struct SheetCell {
     text: String,
     anomaly: CellAnomaly,
 }
@@ -49,10 +49,10 @@ pub struct SheetReader<'a, 'file> {
     /// By style ID and column index, whether a conditional format hides cells because of that style.
     conditional_hiding: foldhash::HashMap<(usize, u32), bool>,
     /// The first cell of the next row, with its row and column index.
-    next_cell: Option<(u32, u32, Cell)>,
+    next_cell: Option<(u32, u32, SheetCell)>,
     is_at_end: bool,
     /// By first column, the last position and the content of the merged cells in the current row.
-    merged_cells: BTreeMap<u32, ((u32, u32), Cell)>,
+    merged_cells: BTreeMap<u32, ((u32, u32), SheetCell)>,
     next_row_index: u32,
     previous_row_number: u64,
 }
@@ -96,7 +96,7 @@ impl<'a, 'file> SheetReader<'a, 'file> {
         Ok(None)
     }
 
-    fn read_stored_row(&mut self) -> anyhow::Result<Option<(u32, Vec<Cell>)>> {
+    fn read_stored_row(&mut self) -> anyhow::Result<Option<(u32, Vec<SheetCell>)>> {
         self.next_cell = self.read_cell()?;
         let Some((row_index, ..)) = self.next_cell else {
             return Ok(None);
@@ -120,7 +120,7 @@ impl<'a, 'file> SheetReader<'a, 'file> {
             text_bytes +=
                 cell.text.len() + cell.anomaly.stored_text.as_ref().map_or(0, String::len);
             check_row_size(row_number, text_bytes)?;
-            cells.resize_with(column_index as usize, Cell::default);
+            cells.resize_with(column_index as usize, SheetCell::default);
             cells.push(cell);
         }
         Ok(Some((row_index, cells)))
@@ -128,7 +128,7 @@ impl<'a, 'file> SheetReader<'a, 'file> {
 
     /// Gives a merged cell its value in the first column of each of its rows, and removes the values
     /// that it covers. Returns whether any stored value of the row is displayed.
-    fn apply_merges(&mut self, row_index: u32, cells: &mut Vec<Cell>) -> anyhow::Result<bool> {
+    fn apply_merges(&mut self, row_index: u32, cells: &mut Vec<SheetCell>) -> anyhow::Result<bool> {
         let first_index = std::mem::replace(&mut self.next_row_index, row_index + 1);
         self.merged_cells.retain(|_, (end, _)| end.0 >= row_index);
         let mut displayed_count = cells.iter().filter(|cell| !cell.text.is_empty()).count();
@@ -151,7 +151,7 @@ impl<'a, 'file> SheetReader<'a, 'file> {
             );
             min_column_index = end_index;
             if !content.text.is_empty() && cells.len() <= first_index {
-                cells.resize_with(first_index + 1, Cell::default);
+                cells.resize_with(first_index + 1, SheetCell::default);
             }
             let mut displayed_cell = content.clone();
             for cell in cells.iter_mut().take(end_index).skip(first_index) {
@@ -163,7 +163,7 @@ impl<'a, 'file> SheetReader<'a, 'file> {
     }
 
     /// Reads the next cell that is not blank.
-    fn read_cell(&mut self) -> anyhow::Result<Option<(u32, u32, Cell)>> {
+    fn read_cell(&mut self) -> anyhow::Result<Option<(u32, u32, SheetCell)>> {
         while self.next_cell.is_none() && !self.is_at_end {
             let Some((cell, style_id)) = self.cells.next_cell_with_style_id()? else {
                 self.is_at_end = true;
@@ -205,7 +205,7 @@ impl<'a, 'file> SheetReader<'a, 'file> {
                 stored_text: (stored_text != text).then_some(stored_text),
             };
             if !text.trim().is_empty() {
-                self.next_cell = Some((row_index, column_index, Cell { text, anomaly }));
+                self.next_cell = Some((row_index, column_index, SheetCell { text, anomaly }));
             }
         }
         Ok(self.next_cell.take())

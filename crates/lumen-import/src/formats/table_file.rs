@@ -4,11 +4,11 @@ use anyhow::bail;
 use encoding_rs::UTF_8;
 
 use super::delimited::{UnbalancedQuote, read_any_row, read_row};
-use super::descriptor::{DESCRIPTOR_NAME, Field, Table};
+use super::descriptor::{DESCRIPTOR_NAME, DescriptorField, DescriptorTable};
 use super::lines::LineReader;
 use super::row::Row;
 use crate::Question;
-use crate::columns::Column;
+use crate::columns::ColumnMeaning;
 use crate::privacy::ColumnRole;
 use crate::vocabulary::is_numeric;
 
@@ -18,7 +18,7 @@ const MAX_IGNORED_ROW_COUNT: usize = 100;
 /// Yields the rows below the header lines.
 pub struct TableFile<'a> {
     lines: LineReader<'a>,
-    table: &'a Table,
+    table: &'a DescriptorTable,
     /// The rows that `ignoreHeaderLines` covers.
     pub ignored_rows: Vec<Row>,
     /// The ignored row with the most names of terms, or else the last. It is empty without any.
@@ -30,7 +30,7 @@ pub struct TableFile<'a> {
 }
 
 impl<'a> TableFile<'a> {
-    pub fn new(mut lines: LineReader<'a>, table: &'a Table) -> anyhow::Result<Self> {
+    pub fn new(mut lines: LineReader<'a>, table: &'a DescriptorTable) -> anyhow::Result<Self> {
         let mut ignored_rows = Vec::new();
         while lines.get_line_number() < table.header_line_count {
             match read_any_row(&mut lines, table.dialect) {
@@ -64,13 +64,13 @@ impl<'a> TableFile<'a> {
     /// can give it another name, or omit it.
     pub fn list_privacy_columns(&self) -> Vec<(usize, String)> {
         let names = self.header.iter_cells().map(|(name, _)| name.to_owned());
-        let has_role = |name: &str| Column::from_name(name).role != ColumnRole::Ordinary;
+        let has_role = |name: &str| ColumnMeaning::from_name(name).role != ColumnRole::Ordinary;
         Vec::from_iter(names.enumerate().filter(|(_, name)| has_role(name)))
     }
 
     /// Fails if the first lines show other columns or quotes than the descriptor. `first_row` is the
     /// first row below the header, and `tables` are all tables of the archive.
-    pub fn check_header(&self, first_row: &Row, tables: &[Table]) -> anyhow::Result<()> {
+    pub fn check_header(&self, first_row: &Row, tables: &[DescriptorTable]) -> anyhow::Result<()> {
         let (table, header) = (self.table, &self.header);
         let keys = Vec::from_iter(header.iter_cells().map(|(name, _)| get_term_key(name)));
         let terms = tables.iter().flat_map(iter_terms);
@@ -150,7 +150,7 @@ impl<'a> TableFile<'a> {
             );
         }
         let cell_count = self.max_cell_count;
-        let is_absent = |(index, field): &(usize, &Field)| {
+        let is_absent = |(index, field): &(usize, &DescriptorField)| {
             cell_count > 1 && *index >= cell_count && field.default.is_empty()
         };
         if let Some((index, field)) = iter_terms(self.table).find(is_absent) {
@@ -165,18 +165,18 @@ impl<'a> TableFile<'a> {
 }
 
 /// The fields that map a column to a term, with the index of that column.
-fn iter_terms(table: &Table) -> impl Iterator<Item = (usize, &Field)> {
+fn iter_terms(table: &DescriptorTable) -> impl Iterator<Item = (usize, &DescriptorField)> {
     let fields = table.fields.iter().filter(|field| !field.is_key);
     fields.filter_map(|field| Some((field.index?, field)))
 }
 
 /// Equal for `EVENT_DATE`, `dwc:eventDate` and the URI of that term.
 fn get_term_key(name: &str) -> u64 {
-    Column::from_name(name.rsplit(['/', '#', ':']).next().unwrap_or(name)).key
+    ColumnMeaning::from_name(name.rsplit(['/', '#', ':']).next().unwrap_or(name)).key
 }
 
-fn count_matching_names(row: &Row, table: &Table) -> usize {
-    let is_matching = |(index, field): &(usize, &Field)| {
+fn count_matching_names(row: &Row, table: &DescriptorTable) -> usize {
+    let is_matching = |(index, field): &(usize, &DescriptorField)| {
         get_term_key(row.get_text(*index)) == get_term_key(&field.name)
     };
     iter_terms(table).filter(is_matching).count()

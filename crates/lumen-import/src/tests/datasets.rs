@@ -14,10 +14,10 @@ use crate::datasets::{Datasets, Settings};
 use crate::signing::RowSigner;
 
 /// An observation's number, its species, and the version of its spelling.
-type Row = (u32, &'static str, u32);
+type ObservationRow = (u32, &'static str, u32);
 
 /// The first import omits this row, and no later one says so again.
-const SECRET_ROW: Row = (u32::MAX, "Orchid", 0);
+const SECRET_ROW: ObservationRow = (u32::MAX, "Orchid", 0);
 
 struct TestPeer {
     directory: tempfile::TempDir,
@@ -41,7 +41,7 @@ impl TestPeer {
     }
 
     /// The first cell, which is the same in every spelling. Without a key, several rows can be identical.
-    fn get_name(&self, &(number, species, _): &Row) -> String {
+    fn get_name(&self, &(number, species, _): &ObservationRow) -> String {
         match self.has_key {
             true => format!("{species} {number}"),
             false => species.into(),
@@ -51,7 +51,7 @@ impl TestPeer {
     /// Stores the signed records that `is_stored` selects. Returns whether that were all.
     fn import_rows(
         &mut self,
-        rows: &[Row],
+        rows: &[ObservationRow],
         arguments: &str,
         mut is_stored: impl FnMut() -> bool,
     ) -> anyhow::Result<bool> {
@@ -61,8 +61,9 @@ impl TestPeer {
         } else {
             "species"
         };
-        let format_row =
-            |row: &Row| format!("{},2024-05-01,{},oak\n", self.get_name(row), 10 + row.2);
+        let format_row = |row: &ObservationRow| {
+            format!("{},2024-05-01,{},oak\n", self.get_name(row), 10 + row.2)
+        };
         let lines = rows.iter().map(format_row).join("");
         std::fs::write(&path, format!("{first_column},date,count,nest\n{lines}"))?;
         let (options, progress) = (parse_options(arguments), ProgressBar::hidden());
@@ -158,7 +159,7 @@ fn run_sequence(seed: u64) -> anyhow::Result<usize> {
                 let arguments = if rng.random() { answers } else { "" };
                 let probability = *[1.0, 1.0, 0.5, 0.0].choose(&mut rng).unwrap();
                 let result = peer.import_rows(&rows, arguments, || rng.random_bool(probability));
-                let count_names = |rows: &[Row]| {
+                let count_names = |rows: &[ObservationRow]| {
                     let public_rows = rows.iter().filter(|row| row.0 != SECRET_ROW.0);
                     let rows = public_rows.chain(&other_rows);
                     rows.counts_by(|row| peer.get_name(row))
@@ -279,6 +280,26 @@ fn replacement_makes_the_dataset_equal_to_the_file_after_any_interruption() -> a
         correction_count > 100,
         "only {correction_count} corrections"
     );
+    Ok(())
+}
+
+#[test]
+fn row_of_an_abandoned_replacement_counts_as_withdrawn_only_with_its_retraction()
+-> anyhow::Result<()> {
+    let (swan, coot) = ((1, "Swan", 0), (2, "Coot", 0));
+    // With a key, the row is corrected. Without one, it gets a second copy.
+    for (has_key, later_rows) in [
+        (true, &[swan, (2, "Coot", 1)][..]),
+        (false, &[swan, coot, coot]),
+    ] {
+        let mut peer = TestPeer::new(has_key)?;
+        peer.import_rows(&[swan, coot], "--drop-columns nest", || true)?;
+        assert!(!peer.import_rows(&[swan], "--replace", || false)?);
+        assert!(peer.import_rows(later_rows, "--replace", || true)?);
+        assert!(peer.import_rows(&[swan], "--replace", || true)?);
+        let error = peer.import_rows(later_rows, "", || true).unwrap_err();
+        assert!(error.to_string().contains("you have withdrawn"), "{error}");
+    }
     Ok(())
 }
 

@@ -31,12 +31,12 @@ const TIMESTAMP_LIMIT: Timestamp = Timestamp(2_000_000_000_000_000);
 
 fn parse_options(arguments: &str) -> ImportOptions {
     #[derive(Parser)]
-    struct CommandLine {
+    struct TestCommandLine {
         #[command(flatten)]
         options: ImportOptions,
     }
     let arguments = ["import"].into_iter().chain(arguments.split_whitespace());
-    CommandLine::try_parse_from(arguments).unwrap().options
+    TestCommandLine::try_parse_from(arguments).unwrap().options
 }
 
 fn validate_content(content: impl AsRef<[u8]>, arguments: &str) -> anyhow::Result<ValidatedFile> {

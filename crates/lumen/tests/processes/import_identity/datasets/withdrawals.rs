@@ -160,6 +160,36 @@ async fn withdrawn_row_stays_out_of_later_imports_and_of_the_import_log() -> Res
 }
 
 #[tokio::test]
+async fn withdrawal_names_each_later_dataset_that_has_its_records() -> Result<()> {
+    let importer = Importer::start().await?;
+    importer.assert_new_count("a.csv", TABLE, 4);
+    let edited = TABLE.replace("Ophrys", "Kite");
+    importer.assert_new_count("b.csv --skip-equal-rows", &edited, 1);
+    let without_coot = TABLE.replace("Coot,2024-05-03,3,\n", "");
+    for (mut command, count) in [
+        (
+            importer.build_import("a.csv --replace --dry-run", &without_coot),
+            1,
+        ),
+        (
+            importer.build_command(0, "withdraw --dataset a --dry-run"),
+            3,
+        ),
+        (importer.build_command(0, "withdraw --dataset a"), 3),
+    ] {
+        let output = command.output()?;
+        let text = String::from_utf8([output.stdout, output.stderr].concat())?.replace('\\', "");
+        let expected = format!("The dataset \"b\" has {count} of these records too");
+        assert!(
+            output.status.success() && text.contains(&expected),
+            "{text}"
+        );
+    }
+    importer.assert_species(&["Kite"]);
+    Ok(())
+}
+
+#[tokio::test]
 async fn restored_key_withdraws_and_another_key_is_never_reported() -> Result<()> {
     let mut importer = Importer::start().await?;
     importer.assert_new_count("a.csv", TABLE, 4);
