@@ -51,6 +51,15 @@ impl ColumnMeaning {
     }
 }
 
+/// The [`ColumnMeaning::key`] of `name`.
+pub fn hash_column_name(name: impl AsRef<str>) -> u64 {
+    ColumnMeaning::from_name(name.as_ref()).key
+}
+
+pub fn get_column_role(name: &str) -> ColumnRole {
+    ColumnMeaning::from_name(name).role
+}
+
 /// Ignores case.
 pub fn hash_characters(characters: impl Iterator<Item = char>) -> u64 {
     let mut hasher = DefaultHasher::new();

@@ -9,16 +9,16 @@ use anyhow::{Context, bail, ensure};
 use fs_err::File;
 use indicatif::ProgressBar;
 use itertools::Itertools;
-use lumen_core::{IdPrefix, MAX_FUTURE_OFFSET, SecretKey, Timestamp};
+use lumen_core::{IdPrefix, MAX_FUTURE_OFFSET, MIN_RECORD_BYTES, RecordId, SecretKey, Timestamp};
 use lumen_peer::Identity;
 use lumen_store::{OsFileSystem, StateFiles, add_path_to_error};
 use parking_lot::Mutex;
 use tokio::task::block_in_place;
 
 use super::comparison::stamp::replace_valid_stamp;
-use super::comparison::{Comparison, DigestCache, RecordLister, list_pending_ids};
+use super::comparison::{AuthorRecords, Comparison, ImportPlan, PENDING_WRITES, list_write_ids};
 use super::datasets::{Datasets, Settings};
-use super::quota::{check_backup_quota, check_table_quota};
+use super::quota::check_disk_quota;
 use super::recorder::ImportRecorder;
 use super::signing::RowSigner;
 use super::submission::{Submitter, iter_batches};
@@ -30,6 +30,8 @@ use super::{
 use lumen_client::{Client, ClientError};
 
 const LOCK_FILE: &str = "import-lock";
+const INCOMPLETE_IMPORT: &str =
+    "the import is incomplete; repeating it publishes only the remaining rows";
 
 /// Validates the file at `path`, or stdin for `-`, and publishes its new rows through the peer that
 /// runs in `data_directory`. A dry run needs no peer. Needs a multi-threaded runtime.
@@ -52,51 +54,52 @@ pub async fn run_import(
         }
         _ => None,
     };
-    let import = Import {
-        data_directory,
-        recorder: recorder.as_ref(),
-        progress,
-        confirm,
-    };
-    let result = import.import_file(client, path, options).await;
-    if let Some(recorder) = recorder {
-        recorder.finish(&result).await;
-    }
-    result
-}
-
-struct Import<'a> {
-    data_directory: &'a Path,
-    /// `None` in a dry run.
-    recorder: Option<&'a ImportRecorder>,
-    progress: &'a ProgressBar,
-    confirm: Confirm<'a>,
-}
-
-impl Import<'_> {
-    async fn import_file(
-        &self,
-        client: Option<Client>,
-        path: &Path,
-        options: &ImportOptions,
-    ) -> anyhow::Result<ImportResult> {
+    let import_file = async {
         let now = Timestamp(match &client {
             Some(client) => client.get_status().await?.network_time_us,
             None => jiff::Timestamp::now().as_microsecond(),
         });
         let timestamp_limit = now.saturating_add(MAX_FUTURE_OFFSET);
         // Held from before the datasets are read, so that no other import changes them.
-        let lock = (!options.dry_run).then(|| lock_imports(self.data_directory));
-        let _lock = lock.transpose()?;
-        let datasets = block_in_place(|| Datasets::load(self.data_directory))
-            .context("nothing was published")?;
+        let _lock = lock_imports(data_directory, options.dry_run)?;
+        let datasets = block_in_place(|| Datasets::load(data_directory));
+        let datasets = datasets.context("nothing was published")?;
         let (settings, file) = block_in_place(|| {
-            Settings::validate_file(&datasets, path, options, timestamp_limit, self.progress)
+            Settings::validate_file(&datasets, path, options, timestamp_limit, progress)
         })?;
         let (mut summary, report) = match &client {
-            Some(client) => self.import_rows(client, &datasets, file, &settings).await?,
+            Some(client) => {
+                // The session starts before the listing, so no request of a killed import is stored after it.
+                let submitter = Submitter::start(client, progress, options.dry_run).await?;
+                let publisher = submitter.as_ref().zip(recorder.as_ref());
+                let (summary, report) = match file.summary.format {
+                    ImportFormat::Records => restore_backup(client, publisher, &file).await?,
+                    _ => {
+                        let comparison =
+                            block_in_place(|| Comparison::new(&file, &settings, &datasets))?;
+                        publish_rows(client, publisher, &comparison, progress, confirm).await?
+                    }
+                };
+                (summary, Some(report))
+            }
             None => (file.create_preview(None)?, None),
         };
+        // A backup from during the publication lacks rows, and its restore may skip unchanged files.
+        if !options.dry_run
+            && let Err(error) = block_in_place(|| replace_valid_stamp(data_directory))
+        {
+            tracing::warn!(%error, "cannot write the import stamp");
+        }
+        if let Some(count @ 1..) = report.map(|report| report.refused_count) {
+            let records = format_count(count, "record");
+            let note = format!("Not published, because the author has withdrawn them: {records}.");
+            summary.notes.push(note);
+        }
+        if !summary.omissions.is_empty() && !options.dry_run {
+            let (row_count, omissions) = (summary.row_count, summary.omissions.join(" "));
+            bail!("{row_count} records are published, but not all. {omissions}");
+        }
+        summary.notes.extend_from_slice(&summary.omissions);
         if summary.format != ImportFormat::Records {
             summary.notes.extend(settings.describe_dataset());
             summary.dataset = settings.dataset.map(|dataset| dataset.name);
@@ -106,123 +109,106 @@ impl Import<'_> {
             summary,
             report,
         })
+    };
+    let result = import_file.await;
+    if let Some(recorder) = recorder {
+        recorder.finish(&result).await;
     }
+    result
+}
 
-    /// Signs and saves the rows of `file` that the author has not published. Without `dry_run`, the caller
-    /// holds the import lock.
-    async fn import_rows(
-        &self,
-        client: &Client,
-        datasets: &Datasets,
-        file: ValidatedFile,
-        settings: &Settings,
-    ) -> anyhow::Result<(FileSummary, Option<ImportReport>)> {
-        let (data_directory, progress) = (self.data_directory, self.progress);
-        let options = &settings.options;
-        // The session starts before the listing, so no request of a killed import is stored after it.
-        let submitter = match options.dry_run {
-            true => None,
-            false => Some(Submitter::start(client, progress).await?),
-        };
-        let row_count = file.summary.row_count;
-        let (mut signer, mut summary, mut report) =
-            (None, file.summary.clone(), ImportReport::default());
-        let (mut pending_ids, mut replacement) = (Vec::new(), None);
-        if file.summary.format != ImportFormat::Records {
-            let key = read_author_key(data_directory)?;
-            let comparison = block_in_place(|| Comparison::new(&file, settings, datasets))?;
-            let lister = RecordLister {
-                client,
-                data_directory,
-                cache: &DigestCache::new(data_directory, key.public_key()),
-                comparison: &comparison,
-                progress,
-            };
-            let plan = lister.create_plan().await?;
-            report.new_count = plan.iter_new_indexes().count();
-            report.changed_count = plan.changed_indexes.len();
-            report.missing_count = plan.missing_count;
-            report.duplicate_count = row_count - report.new_count;
-            report.withdrawn_count = plan.withdrawals.len();
-            report.corrected_count = plan.withdrawals.iter().filter_map(|it| it.1).count();
-            pending_ids.extend(&plan.pending_ids);
-            summary = block_in_place(|| file.create_preview(Some(&plan.timestamp_offsets)))?;
-            comparison.update_notes(&plan, &mut summary.notes);
-            check_table_quota(client, &file, &plan.timestamp_offsets).await?;
-            if !plan.withdrawals.is_empty() {
-                let mut notes = comparison.describe_withdrawals(&plan);
-                notes.push(WITHDRAWAL_LIMITS.into());
-                let text = format!(
-                    "Planned: {}\n{}",
-                    report.describe_counts(),
-                    notes.join("\n")
-                );
-                match options.dry_run {
-                    true => summary.notes.extend(notes),
-                    false => ensure!(
-                        block_in_place(|| (self.confirm)(&text)),
-                        "nothing was published or withdrawn"
-                    ),
-                }
-            }
-            if !options.dry_run {
-                let now = Timestamp(client.get_status().await?.network_time_us);
-                let row_signer =
-                    block_in_place(|| RowSigner::start(&comparison, &plan, key.clone(), now))?;
-                replacement = options.replace.then_some((plan, key));
-                signer = Some(Arc::new(Mutex::new(row_signer)));
-            }
-        } else {
-            report.new_count = check_backup_quota(client, &file).await?;
-            report.duplicate_count = row_count - report.new_count;
-        }
-        if let (Some(submitter), Some(recorder)) = (submitter, self.recorder) {
-            // A backup is submitted whole, because the holders may have lost own records too.
-            let submission_count = signer.as_ref().map_or(row_count, |_| report.new_count);
-            start_phase(progress, "Saving", submission_count as u64);
-            let dataset = signer.as_ref().and(settings.dataset.as_ref());
-            let dataset = dataset.map(|dataset| dataset.name.clone());
-            let record_tag = signer.as_ref().map(|signer| signer.lock().import_tag);
-            (recorder.start_publication(&file.entries, report, dataset, record_tag)).await?;
-            let task_signer = signer.clone();
-            let create_records = move |entries: std::io::Result<_>| match &task_signer {
-                Some(signer) => signer.lock().sign_new_rows(entries?),
-                None => Ok(entries?),
-            };
-            let batches = iter_batches(BufReader::new(file.entries)).map(create_records);
-            let submission = submitter.submit_batches(batches);
-            let failure =
-                "the import is incomplete; repeating it publishes only the remaining rows";
-            submission.await.context(failure)?;
-            // A correction is on the peer's disk before a retraction names it.
-            if let (Some(signer), Some((plan, key))) = (&signer, replacement) {
-                let withdrawals = signer.lock().list_withdrawals(&plan);
-                let submission = submit_retractions(&submitter, data_directory, key, withdrawals);
-                pending_ids.extend(submission.await.context(failure)?);
-            }
-            pending_ids.extend(submitter.pending_ids.into_inner());
-            report.refused_count = submitter.refused_count.into_inner();
-            if report.refused_count > 0 {
-                let records = format_count(report.refused_count, "record");
-                summary.notes.push(format!(
-                    "Not published, because the author has withdrawn them: {records}."
-                ));
-            }
-            if let Some(signer) = signer {
-                block_in_place(|| signer.lock().finish());
-            }
-            // A backup from during the publication lacks rows, and its restore may skip unchanged files.
-            if let Err(error) = block_in_place(|| replace_valid_stamp(data_directory)) {
-                tracing::warn!(%error, "cannot write the import stamp");
-            }
-        }
-        report.pending_count = count_pending_records(client, &pending_ids).await?;
-        if !summary.omissions.is_empty() && !options.dry_run {
-            let omissions = summary.omissions.join(" ");
-            bail!("{row_count} records are published, but not all. {omissions}");
-        }
-        summary.notes.extend_from_slice(&summary.omissions);
-        Ok((summary, Some(report)))
+/// `None` in a dry run. Otherwise the caller holds the import lock.
+type Publisher<'a> = Option<(&'a Submitter<'a>, &'a ImportRecorder)>;
+
+/// Submits the whole backup, because the holders may have lost own records too.
+async fn restore_backup(
+    client: &Client,
+    publisher: Publisher<'_>,
+    file: &ValidatedFile,
+) -> anyhow::Result<(FileSummary, ImportReport)> {
+    let mut own_ids = list_write_ids(client, Default::default()).await?;
+    let measure_record = |record: &[u8]| {
+        let id = RecordId::from_record_bytes(record).prefix();
+        own_ids.insert(id).then_some(record.len())
+    };
+    let mut report = ImportReport::default();
+    report.new_count = check_disk_quota(client, file, measure_record).await?;
+    report.duplicate_count = file.summary.row_count - report.new_count;
+    if let Some((submitter, recorder)) = publisher {
+        start_phase(submitter.progress, "Saving", file.summary.row_count as u64);
+        recorder.start_publication(file, report, None, None).await?;
+        let batches = iter_batches(BufReader::new(file.entries.try_clone()?));
+        let submission = submitter.submit_batches(batches.map(|records| Ok(records?)));
+        submission.await.context(INCOMPLETE_IMPORT)?;
+        submitter.update_report(&mut report, Vec::new()).await?;
+    }
+    Ok((file.summary.clone(), report))
+}
+
+/// Signs and saves the rows that the author has not published, and the retractions of `--replace`.
+async fn publish_rows(
+    client: &Client,
+    publisher: Publisher<'_>,
+    comparison: &Comparison<'_>,
+    progress: &ProgressBar,
+    confirm: Confirm<'_>,
+) -> anyhow::Result<(FileSummary, ImportReport)> {
+    let (file, data_directory) = (comparison.file, &*comparison.datasets.data_directory);
+    let key = read_author_key(data_directory)?;
+    let records = AuthorRecords(client, key.public_key(), progress);
+    let plan = comparison.create_plan(&records).await?;
+    let mut report = count_rows(&plan);
+    let mut summary = block_in_place(|| file.create_preview(Some(&plan.timestamp_offsets)))?;
+    comparison.update_notes(&plan, &mut summary.notes);
+    let mut offsets = plan.timestamp_offsets.iter();
+    let measure_row = |payload: &[u8]| offsets.next()?.map(|_| payload.len() + MIN_RECORD_BYTES);
+    check_disk_quota(client, file, measure_row).await?;
+    let mut notes = block_in_place(|| comparison.describe_withdrawals(&plan))?;
+    notes.extend((!notes.is_empty()).then(|| WITHDRAWAL_LIMITS.into()));
+    let Some((submitter, recorder)) = publisher else {
+        summary.notes.extend(notes);
+        report.pending_count = count_pending_records(client, &plan.pending_ids).await?;
+        return Ok((summary, report));
+    };
+    let text = format!(
+        "Planned: {}\n{}",
+        report.describe_counts(),
+        notes.join("\n")
+    );
+    let is_confirmed = notes.is_empty() || block_in_place(|| confirm(&text));
+    ensure!(is_confirmed, "nothing was published or withdrawn");
+    let now = Timestamp(client.get_status().await?.network_time_us);
+    let signer = block_in_place(|| RowSigner::start(comparison, &plan, key.clone(), now))?;
+    start_phase(progress, "Saving", report.new_count as u64);
+    let name = (comparison.settings.dataset.as_ref()).map(|dataset| dataset.name.clone());
+    (recorder.start_publication(file, report, name, Some(signer.import_tag))).await?;
+    let signer = Arc::new(Mutex::new(signer));
+    let task_signer = signer.clone();
+    let batches = iter_batches(BufReader::new(file.entries.try_clone()?))
+        .map(move |payloads| task_signer.lock().sign_new_rows(payloads?));
+    let submission = submitter.submit_batches(batches).await;
+    submission.context(INCOMPLETE_IMPORT)?;
+    // A correction is on the peer's disk before a retraction names it.
+    let withdrawals = signer.lock().list_withdrawals(&plan);
+    let mut pending_ids = plan.pending_ids;
+    if comparison.settings.options.replace {
+        let submission = submit_retractions(submitter, data_directory, key, withdrawals);
+        pending_ids.extend(submission.await.context(INCOMPLETE_IMPORT)?);
+    }
+    block_in_place(|| signer.lock().finish());
+    submitter.update_report(&mut report, pending_ids).await?;
+    Ok((summary, report))
+}
+
+fn count_rows(plan: &ImportPlan) -> ImportReport {
+    ImportReport {
+        new_count: plan.new_indexes.len(),
+        duplicate_count: plan.timestamp_offsets.len() - plan.new_indexes.len(),
+        changed_count: plan.changed_indexes.len(),
+        missing_count: plan.missing_count,
+        withdrawn_count: plan.withdrawals.len(),
+        corrected_count: plan.withdrawals.iter().filter_map(|it| it.1).count(),
+        ..ImportReport::default()
     }
 }
 
@@ -234,7 +220,7 @@ pub(super) async fn count_pending_records(
     if ids.is_empty() {
         return Ok(0);
     }
-    let pending_ids = list_pending_ids(client).await?;
+    let pending_ids = list_write_ids(client, PENDING_WRITES).await?;
     // The listing also omits a record that is lost or unreadable.
     let status = client.get_status().await?;
     let is_damaged = status.lost_write_count > 0
@@ -259,25 +245,25 @@ impl Drop for ImportLock {
     }
 }
 
-pub(super) fn lock_imports(data_directory: &Path) -> anyhow::Result<ImportLock> {
-    let file = File::create(data_directory.join(LOCK_FILE))?;
+/// A dry run needs no lock.
+pub(super) fn lock_imports(directory: &Path, dry_run: bool) -> anyhow::Result<Option<ImportLock>> {
+    if dry_run {
+        return Ok(None);
+    }
+    let file = File::create(directory.join(LOCK_FILE))?;
     match file.try_lock() {
-        Err(TryLockError::WouldBlock) => {
-            bail!("another import is running on this peer: wait until it ends")
-        }
-        Err(TryLockError::Error(error)) => {
-            Err(add_path_to_error(error, "lock", file.path()).into())
-        }
-        Ok(()) => Ok(ImportLock(file)),
+        Err(TryLockError::Error(error)) => bail!(add_path_to_error(error, "lock", file.path())),
+        Err(_) => bail!("another import is running on this peer: wait until it ends"),
+        Ok(()) => Ok(Some(ImportLock(file))),
     }
 }
 
 #[test]
 fn lock_is_released_although_a_copy_of_its_descriptor_is_open() -> anyhow::Result<()> {
     let directory = tempfile::tempdir()?;
-    let lock = lock_imports(directory.path())?;
+    let lock = lock_imports(directory.path(), false)?.unwrap();
     let _copy = lock.0.try_clone()?;
-    assert!(lock_imports(directory.path()).is_err());
+    assert!(lock_imports(directory.path(), false).is_err());
     drop(lock);
-    lock_imports(directory.path()).map(drop)
+    lock_imports(directory.path(), false).map(drop)
 }

@@ -12,7 +12,7 @@ use tokio::task::block_in_place;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::files::hash_content;
-use crate::{ImportOptions, ImportReport, ImportResult};
+use crate::{ImportOptions, ImportReport, ImportResult, ValidatedFile};
 use lumen_client::import_log::{
     ImportOutcome, ImportProgress, ImportSource, ImportUpdate, PublicationPlan,
 };
@@ -67,11 +67,10 @@ impl ImportRecorder {
     }
 
     /// Call this before the first record is submitted, once the progress bar counts published rows.
-    /// `entries` has the file's rows, and is left at its start. The imports whose rows are the first
-    /// of them are continued.
+    /// The imports whose rows are the first of `file` are continued.
     pub async fn start_publication(
         &self,
-        entries: &File,
+        file: &ValidatedFile,
         report: ImportReport,
         dataset: Option<String>,
         record_tag: Option<u32>,
@@ -83,13 +82,13 @@ impl ImportRecorder {
             if let Some(plan) = &entry.progress.plan
                 && let earlier_count = plan.new_count + plan.duplicate_count
                 && earlier_count < row_count
-                && block_in_place(|| hash_rows(entries, earlier_count))? == plan.rows_digest
+                && block_in_place(|| hash_rows(&file.entries, earlier_count))? == plan.rows_digest
             {
                 extended_ids.push(entry.id);
             }
         }
         let plan = PublicationPlan {
-            rows_digest: block_in_place(|| hash_rows(entries, row_count))?,
+            rows_digest: block_in_place(|| hash_rows(&file.entries, row_count))?,
             new_count: report.new_count as u64,
             duplicate_count: report.duplicate_count as u64,
             dataset,

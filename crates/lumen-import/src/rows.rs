@@ -9,7 +9,7 @@ use itertools::Itertools;
 use lumen_core::{MAX_PAYLOAD_BYTES, RecordError, Timestamp};
 use lumen_query::{Members, encode_object};
 
-use super::columns::{ColumnMeaning, MAX_COLUMN_COUNT, check_column_count, check_column_names};
+use super::columns::{MAX_COLUMN_COUNT, check_column_count, check_column_names, get_column_role};
 use super::comparison::DroppedRow;
 use super::coordinates::CoordinateFilter;
 use super::datasets::hash_texts;
@@ -90,8 +90,7 @@ impl<'a> RowCollector<'a> {
 
     pub fn start_table(&mut self, name: &str) {
         self.locations.start_table(name);
-        let is_marked =
-            ColumnMeaning::from_name(name).role.is_private() || has_annotation_mark(name);
+        let is_marked = get_column_role(name).is_private() || has_annotation_mark(name);
         self.table_mark = is_marked.then(|| format!("its table is named {name:?}"));
     }
 

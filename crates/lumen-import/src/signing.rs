@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use anyhow::Context;
 use bytes::Bytes;
-use lumen_core::{RecordId, SecretKey, Timestamp, VerifiedRecord};
+use lumen_core::{RecordId, Retraction, SecretKey, Timestamp, VerifiedRecord};
 use rayon::prelude::*;
 
 use crate::MIN_ROWS_PER_JOB;
@@ -41,22 +41,28 @@ impl RowSigner {
         now: Timestamp,
     ) -> anyhow::Result<Self> {
         let started_at = Instant::now();
-        let file_rows = &comparison.file_rows;
-        let (file, settings) = (file_rows.file, file_rows.settings);
-        let file_digests = file_rows.hash_file();
-        let mut dataset = settings.update_dataset(file, !file_rows.keys.is_empty(), now);
-        file_rows.update_private_rows(&mut dataset);
+        let (file, settings) = (comparison.file, comparison.settings);
+        let file_digests = comparison.hash_file();
+        let mut dataset = settings.update_dataset(file, !comparison.keys.is_empty(), now);
+        comparison.update_private_rows(&mut dataset);
         let (dataset_tag, import_tag) = (dataset.tag, rand::random_range(NO_TAG + 1..=u32::MAX));
         (dataset.replacement_tags).extend(settings.options.replace.then_some(import_tag));
         let mut datasets = comparison.datasets.clone();
-        let latest_digests = plan.iter_new_indexes().next().map(|_| file_digests);
+        let latest_digests = plan.new_indexes.first().map(|_| file_digests);
         (datasets.record_import(dataset, &plan.adopted_ids, latest_digests))
             .and_then(|()| Ok(comparison.update_withdrawn_rows(plan)?))
             .context("nothing was published: cannot store the dataset")?;
         let offsets = plan.timestamp_offsets.iter().enumerate();
         let rows = offsets.map(|(index, offset)| {
             let timestamp = file.timestamps.get(index).copied().flatten();
-            offset.map(|offset| (index, file_rows.identities[index].digest, timestamp, offset))
+            offset.map(|offset| {
+                (
+                    index,
+                    comparison.identities[index].digest,
+                    timestamp,
+                    offset,
+                )
+            })
         });
         Ok(Self {
             import_tag,
@@ -100,12 +106,10 @@ impl RowSigner {
 
     /// Call this once every new row of `plan` is signed.
     pub fn list_withdrawals(&self, plan: &ImportPlan) -> Vec<Withdrawal> {
-        let withdrawals = plan.withdrawals.iter().map(|(row, successor)| Withdrawal {
-            target: row.record_id,
-            timestamp: row.timestamp,
-            successor: successor.and_then(|index| self.record_ids[index]),
-        });
-        withdrawals.collect()
+        Vec::from_iter(plan.withdrawals.iter().map(|(row, index)| {
+            let (target, successor) = (row.record_id, index.and_then(|it| self.record_ids[it]));
+            (row.timestamp, Retraction { target, successor })
+        }))
     }
 
     /// Call this once every record and retraction is on the peer's disk. Blocks.

@@ -4,9 +4,9 @@ use std::io::{self, BufRead};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::ensure;
+use anyhow::{Result, ensure};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{TryStreamExt, stream};
 use indicatif::ProgressBar;
 use itertools::Itertools;
 use lumen_core::{IdPrefix, MIN_RECORD_BYTES};
@@ -15,11 +15,13 @@ use lumen_peer::writes::WriteTimeout;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
+use crate::ImportReport;
+use crate::publication::count_pending_records;
 use lumen_client::record_file::read_entry;
 use lumen_client::types::{WriteSession, WriteStatus};
 use lumen_client::{Client, ClientError, retry_while_overloaded};
 
-pub(super) const BATCH_BYTES: usize = 2 << 20;
+const BATCH_BYTES: usize = 2 << 20;
 /// Batches double from this size, so that the peer saves one while the next is signed.
 const FIRST_BATCH_BYTES: usize = 256 << 10;
 const CONCURRENT_BATCH_COUNT: usize = 4;
@@ -38,20 +40,23 @@ const DISK_SPACE_TIMEOUT: Duration = Duration::from_secs(120);
 const COMPACTION_TIMEOUT: Duration = Duration::from_secs(15);
 const DISK_SPACE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Appends the entries for one request to `batch`, which stays empty at the end of the file.
-pub(super) fn read_batch(
-    reader: &mut impl BufRead,
-    batch: &mut Vec<Bytes>,
-    max_bytes: usize,
-) -> io::Result<()> {
-    let mut batch_bytes = 0;
-    while batch_bytes < max_bytes
-        && let Some(entry) = read_entry(reader)?
-    {
-        batch_bytes += entry.len() + MIN_RECORD_BYTES;
-        batch.push(entry);
-    }
-    Ok(())
+/// The entries of a file in batches of growing size. An error follows the entries before it.
+pub(super) fn iter_batches(
+    mut reader: impl BufRead,
+) -> impl Iterator<Item = io::Result<Vec<Bytes>>> {
+    let mut entries = std::iter::from_fn(move || read_entry(&mut reader).transpose()).peekable();
+    let sizes = std::iter::successors(Some(FIRST_BATCH_BYTES), |it| Some(BATCH_BYTES.min(2 * it)));
+    sizes.map_while(move |max_bytes| {
+        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+        while let Some(Ok(entry)) = entries.next_if(|it| it.is_ok() && batch_bytes < max_bytes) {
+            batch_bytes += entry.len() + MIN_RECORD_BYTES;
+            batch.push(entry);
+        }
+        match batch.is_empty() {
+            true => entries.next()?.err().map(Err),
+            false => Some(Ok(batch)),
+        }
+    })
 }
 
 /// Submits the batches of one import or withdrawal.
@@ -60,60 +65,63 @@ pub(super) struct Submitter<'a> {
     session: WriteSession,
     pub progress: &'a ProgressBar,
     /// The number of records that were refused as withdrawn.
-    pub refused_count: AtomicUsize,
+    refused_count: AtomicUsize,
     /// The records that were pending at the end of their batch.
-    pub pending_ids: Mutex<Vec<IdPrefix>>,
-}
-
-/// The entries of a file in batches of growing size.
-pub(super) fn iter_batches(
-    mut entries: impl BufRead,
-) -> impl Iterator<Item = io::Result<Vec<Bytes>>> {
-    let sizes = std::iter::successors(Some(FIRST_BATCH_BYTES), |it| Some(BATCH_BYTES.min(2 * it)));
-    sizes.map_while(move |max_bytes| {
-        let mut batch = Vec::new();
-        let result = read_batch(&mut entries, &mut batch, max_bytes);
-        (result.is_err() || !batch.is_empty()).then(|| result.map(|()| batch))
-    })
+    pending_ids: Mutex<Vec<IdPrefix>>,
 }
 
 impl<'a> Submitter<'a> {
-    /// Starts a write session, so that no request of a killed import is stored later.
-    pub async fn start(client: &'a Client, progress: &'a ProgressBar) -> Result<Self, ClientError> {
-        Ok(Self {
+    /// Starts a write session, so that no request of a killed import is stored later. `None` for a dry run.
+    pub async fn start(
+        client: &'a Client,
+        progress: &'a ProgressBar,
+        dry_run: bool,
+    ) -> Result<Option<Self>> {
+        if dry_run {
+            return Ok(None);
+        }
+        Ok(Some(Self {
             client,
             session: client.start_write_session().await?,
             progress,
             refused_count: AtomicUsize::new(0),
             pending_ids: Mutex::default(),
-        })
+        }))
+    }
+
+    /// Call this after the last batch. `pending_ids` are further records of the import that were pending.
+    pub async fn update_report(
+        &self,
+        report: &mut ImportReport,
+        mut pending_ids: Vec<IdPrefix>,
+    ) -> Result<()> {
+        pending_ids.append(&mut self.pending_ids.lock());
+        report.refused_count = self.refused_count.load(Ordering::Relaxed);
+        report.pending_count = count_pending_records(self.client, &pending_ids).await?;
+        Ok(())
     }
 
     /// Submits the records of `batches`, which are created on a blocking thread.
     pub async fn submit_batches(
         &self,
-        batches: impl Iterator<Item = anyhow::Result<Vec<Bytes>>> + Send + 'static,
-    ) -> anyhow::Result<()> {
+        batches: impl Iterator<Item = Result<Vec<Bytes>>> + Send + 'static,
+    ) -> Result<()> {
         let (sender, mut receiver) = mpsc::channel(1);
         let producer = tokio::task::spawn_blocking(move || {
-            for batch in batches {
-                if sender.blocking_send(batch?).is_err() {
-                    break;
-                }
-            }
-            anyhow::Ok(())
+            // The receiver is dropped after the first failure.
+            batches
+                .into_iter()
+                .all(|batch| sender.blocking_send(batch).is_ok())
         });
         let submit = |records| self.submit_within_quota(records);
-        let batches = stream::poll_fn(move |context| receiver.poll_recv(context)).map(Ok);
-        batches
-            .try_for_each_concurrent(CONCURRENT_BATCH_COUNT, submit)
-            .await?;
-        producer.await?
+        let batches = stream::poll_fn(move |context| receiver.poll_recv(context));
+        (batches.try_for_each_concurrent(CONCURRENT_BATCH_COUNT, submit)).await?;
+        Ok(producer.await.map(drop)?)
     }
 
     /// A peer hands replicas off to make room for own records only once it has stored some of these. So
     /// a batch that exceeds the free part of the quota is submitted in parts.
-    async fn submit_within_quota(&self, records: Vec<Bytes>) -> anyhow::Result<()> {
+    async fn submit_within_quota(&self, records: Vec<Bytes>) -> Result<()> {
         let client = self.client;
         let mut remainder = &records[..];
         let mut part_length = remainder.len();
@@ -137,11 +145,9 @@ impl<'a> Submitter<'a> {
                     if own_record_count.replace(count) != Some(count) {
                         stored_at = Instant::now();
                     }
-                    let can_hand_off =
-                        count_reachable_machines(client).await? > REQUIRED_MACHINE_COUNT;
-                    let timeout = match can_hand_off {
-                        true => DISK_SPACE_TIMEOUT,
-                        false => COMPACTION_TIMEOUT,
+                    let timeout = match count_reachable_machines(client).await? {
+                        ..=REQUIRED_MACHINE_COUNT => COMPACTION_TIMEOUT,
+                        _ => DISK_SPACE_TIMEOUT,
                     };
                     if stored_at.elapsed() > timeout {
                         return Err(error);
@@ -153,7 +159,7 @@ impl<'a> Submitter<'a> {
         Ok(())
     }
 
-    async fn submit_batch(&self, records: &[Bytes]) -> anyhow::Result<()> {
+    async fn submit_batch(&self, records: &[Bytes]) -> Result<()> {
         let (client, session, pending_ids) = (self.client, Some(self.session), &self.pending_ids);
         let timeout = if count_reachable_machines(client).await? >= REQUIRED_MACHINE_COUNT {
             SAVE_TIMEOUT
@@ -182,11 +188,10 @@ impl<'a> Submitter<'a> {
         };
         for result in results {
             if let Some(error) = result.error {
+                let (id, message) = (result.id, error.message);
                 ensure!(
                     error.code == "withdrawn",
-                    "record {} is refused: {}",
-                    result.id,
-                    error.message
+                    "record {id} is refused: {message}"
                 );
                 self.refused_count.fetch_add(1, Ordering::Relaxed);
             }
@@ -199,7 +204,7 @@ impl<'a> Submitter<'a> {
     }
 }
 
-async fn wait_for_machine_shortage(client: &Client) -> anyhow::Result<()> {
+async fn wait_for_machine_shortage(client: &Client) -> Result<()> {
     loop {
         tokio::time::sleep(MACHINE_CHECK_INTERVAL).await;
         if count_reachable_machines(client).await? < REQUIRED_MACHINE_COUNT {
@@ -209,7 +214,7 @@ async fn wait_for_machine_shortage(client: &Client) -> anyhow::Result<()> {
 }
 
 /// Includes the peer's own machine.
-async fn count_reachable_machines(client: &Client) -> anyhow::Result<usize> {
+async fn count_reachable_machines(client: &Client) -> Result<usize> {
     let (status, neighbors) = tokio::try_join!(client.get_status(), client.list_peers())?;
     let peers = neighbors.peers.iter().filter(|_| !status.is_paused);
     let machine_ids = peers.map(|peer| &peer.machine_id);

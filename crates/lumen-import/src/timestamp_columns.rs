@@ -9,7 +9,7 @@ use jiff::civil::Time;
 use jiff::tz::TimeZone;
 use lumen_query::Members;
 
-use super::columns::ColumnMeaning;
+use super::columns::hash_column_name;
 use super::json_filter::{is_nested, visit_cells};
 use super::vocabulary::{has_listed_word, is_listed, is_missing_value, split_words};
 use super::{DateOrder, QuestionKind};
@@ -261,8 +261,8 @@ fn find_cell<'a>(cells: &[(&str, &'a str)], name: &str) -> Option<Cow<'a, str>> 
     if let Some((_, text)) = cells.iter().find(|cell| cell.0 == name) {
         return Some(Cow::Borrowed(text));
     }
-    let key = ColumnMeaning::from_name(name).key;
-    let has_key = |cell: &&(&str, &'a str)| ColumnMeaning::from_name(cell.0).key == key;
+    let key = hash_column_name(name);
+    let has_key = |cell: &&(&str, &'a str)| hash_column_name(cell.0) == key;
     if let Some((_, text)) = cells.iter().filter(has_key).at_most_one().ok()? {
         return Some(Cow::Borrowed(text));
     }

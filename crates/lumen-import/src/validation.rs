@@ -64,21 +64,31 @@ impl ValidatedFile {
         (&self.entries).rewind()
     }
 
-    /// Applies `convert` in parallel to each row's index and payload, and visits the results in order.
-    pub(super) fn map_payloads<T: Send>(
+    /// Applies `convert` in parallel to the index and the cells of each row whose index is selected.
+    pub(super) fn map_rows<T: Send>(
         &self,
-        convert: impl Fn(usize, &[u8]) -> Option<T> + Sync,
-        mut visit: impl FnMut(T),
-    ) -> io::Result<()> {
-        let mut first_index = 0;
+        is_selected: impl Fn(usize) -> bool + Sync,
+        convert: impl Fn(usize, &Members) -> Option<T> + Sync,
+    ) -> io::Result<Vec<T>> {
+        let (mut results, mut end_index) = (Vec::new(), 0);
         self.read_batches(|payloads| {
-            let rows = payloads.par_iter().with_min_len(MIN_ROWS_PER_JOB);
-            let convert_row =
-                |(index, payload): (usize, &Bytes)| convert(first_index + index, payload);
-            let results: Vec<_> = rows.enumerate().filter_map(convert_row).collect();
-            results.into_iter().for_each(&mut visit);
-            first_index += payloads.len();
-        })
+            let indexes = end_index..end_index + payloads.len();
+            end_index = indexes.end;
+            let rows = indexes
+                .into_par_iter()
+                .zip(payloads)
+                .with_min_len(MIN_ROWS_PER_JOB);
+            results.par_extend(
+                rows.filter(|row| is_selected(row.0))
+                    .filter_map(|(index, row)| {
+                        convert(
+                            index,
+                            &Members::from_payload(row).expect("the payload is validated"),
+                        )
+                    }),
+            );
+        })?;
+        Ok(results)
     }
 
     /// `row_indexes` are ascending.

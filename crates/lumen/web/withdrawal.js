@@ -35,10 +35,10 @@ export async function startWithdrawal(request, container, handleSuccess = () => 
     const pending = report.pending_count > 0 ? " That is still pending: keep the peer running until the others have it." : "";
     return [createNotice(pending ? "pending" : "saved", `${formatQuantity(report.withdrawn_count, "record")} withdrawn.${pending}`)];
   });
-  await runStep(true, ({ withdrawn_count: count, shared_count: sharedCount }) => {
+  await runStep(true, ({ withdrawn_count: count, shared_count: sharedCount, notes }) => {
     const subject = `${formatQuantity(count, "record")}${request.dataset ? ` of “${request.dataset}”` : ""}`;
     const shared = sharedCount > 0 ? ` ${formatCount(sharedCount)} stay, because an earlier dataset has them too.` : "";
     const buttons = [createButton({}, "Cancel", () => container.replaceChildren()), createButton({ class: "primary" }, `Withdraw ${subject}`, withdraw)];
-    return [createNotice("error", WITHDRAWAL_LIMITS + shared), createElement("div", { class: "row" }, buttons)];
+    return [createNotice("error", [WITHDRAWAL_LIMITS + shared, ...notes].join(" ")), createElement("div", { class: "row" }, buttons)];
   });
 }

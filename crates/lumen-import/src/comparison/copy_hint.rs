@@ -11,7 +11,7 @@ use super::identity::{RowIdentity, hash_value};
 use super::published_rows::{PublishedRows, format_values};
 use super::{Comparison, ImportPlan};
 use crate::SOURCE_COLUMN;
-use crate::columns::{ColumnMeaning, hash_characters, is_separator};
+use crate::columns::{hash_characters, hash_column_name, is_separator};
 use crate::datasets::{NO_TAG, Owners};
 use lumen_query::dates::has_date_shape;
 
@@ -35,11 +35,10 @@ struct Outline {
 }
 
 impl Outline {
-    fn from_payload(payload: &[u8], key_columns: &[u64], ignored_columns: &[u64]) -> Self {
-        let members = Members::from_payload(payload).unwrap_or(Members(Vec::new()));
+    fn from_members(members: &Members, key_columns: &[u64], ignored_columns: &[u64]) -> Self {
         let mut outline = Self::default();
         for (name, text) in members.iter_cells() {
-            let (text, column) = (text.trim(), ColumnMeaning::from_name(name).key);
+            let (text, column) = (text.trim(), hash_column_name(name));
             if !text.is_empty() && !ignored_columns.contains(&column) {
                 let hash = hash_cell(text);
                 outline.cells.push((hash, column));
@@ -48,7 +47,7 @@ impl Outline {
             }
         }
         outline.cells.sort_unstable();
-        outline.key = RowIdentity::from_members(&members, key_columns, &[]).key;
+        outline.key = RowIdentity::from_members(members, key_columns, &[]).key;
         outline
     }
 
@@ -107,28 +106,27 @@ pub fn find_similar_dataset(
     for id in &plan.adopted_ids {
         sample.remove(id);
     }
-    let new_count = plan.iter_new_indexes().count();
+    let new_count = plan.new_indexes.len();
     if sample.is_empty() || new_count == 0 {
         return Ok(None);
     }
-    let key_columns = &comparison.file_rows.key_columns;
+    let key_columns = &comparison.key_columns;
     // A copy still has the columns that its dataset drops.
     let mut ignored_columns = comparison.datasets.list_dropped_columns();
-    ignored_columns.push(ColumnMeaning::from_name(SOURCE_COLUMN).key);
-    let parse_row = |payload: &[u8]| Outline::from_payload(payload, key_columns, &ignored_columns);
-    let outlines = Vec::from_iter(sample.values().map(|payload| parse_row(payload)));
-    let mut row_indexes = vec![None; outlines.len()];
-    let find_matches = |row_index: usize, payload: &[u8]| {
-        let row = plan.timestamp_offsets[row_index].map(|_| parse_row(payload))?;
+    ignored_columns.push(hash_column_name(SOURCE_COLUMN));
+    let parse_row = |row: &Members| Outline::from_members(row, key_columns, &ignored_columns);
+    let sampled_rows = sample.values().filter_map(|it| Members::from_payload(it));
+    let outlines = Vec::from_iter(sampled_rows.map(|row| parse_row(&row)));
+    let find_matches = |row_index: usize, members: &Members| {
+        let row = parse_row(members);
         let indexes = outlines.iter().positions(|other| row.resembles(other));
-        Some((row_index, indexes.collect_vec())).filter(|(_, indexes)| !indexes.is_empty())
+        Some(indexes.map(|index| (index, row_index)).collect_vec()).filter(|it| !it.is_empty())
     };
-    let file = comparison.file_rows.file;
-    file.map_payloads(find_matches, |(row_index, indexes)| {
-        for index in indexes {
-            row_indexes[index].get_or_insert(row_index);
-        }
-    })?;
+    let matches = (comparison.file).map_rows(|index| plan.is_new(index), find_matches)?;
+    let mut row_indexes = vec![None; outlines.len()];
+    for (index, row_index) in matches.into_iter().flatten() {
+        row_indexes[index].get_or_insert(row_index);
+    }
     let mut samples_by_tag = BTreeMap::<_, Vec<_>>::new();
     for ((id, payload), row_index) in sample.into_iter().zip(row_indexes) {
         let tag = owners.get(id).copied().filter(|&tag| tag != NO_TAG);

@@ -17,19 +17,15 @@ const MAX_CANDIDATES_PER_CELL: usize = 32;
 
 /// The ascending hashes of the cells that are not blank.
 pub fn hash_cells(members: &Members) -> Vec<u32> {
-    let cells = members
-        .iter_cells()
-        .filter(|(_, text)| !text.trim().is_empty());
+    let cells = members.iter_cells().filter(|it| !it.1.trim().is_empty());
     let hashes = cells.map(|(name, text)| RowIdentity::hash_cell(name, &text) as u32);
     hashes.sorted_unstable().collect()
 }
 
 /// `None` if the rows differ in too many cells, or in most of them.
 fn count_changed_cells(old_cells: &[u32], new_cells: &[u32]) -> Option<usize> {
-    let shared_count = old_cells
-        .iter()
-        .filter(|it| new_cells.binary_search(it).is_ok())
-        .count();
+    let is_shared = |cell: &&u32| new_cells.binary_search(cell).is_ok();
+    let shared_count = old_cells.iter().filter(is_shared).count();
     let changed_count = old_cells.len().max(new_cells.len()) - shared_count;
     (changed_count <= MAX_CHANGED_CELL_COUNT.min(shared_count)).then_some(changed_count)
 }
@@ -52,37 +48,20 @@ pub fn find_corrections(
         let matches = &remainder[..remainder.partition_point(|it| it.0 == *cell)];
         (matches.len() <= MAX_CANDIDATES_PER_CELL).then_some(matches)
     };
-    let find_closest_rows = |row_index: usize, payload: &[u8]| {
-        let cells = hash_cells(&Members::from_payload(
-            Some(payload).filter(|_| is_candidate(row_index))?,
-        )?);
+    let find_closest_rows = |row_index: usize, members: &Members| {
+        let cells = hash_cells(members);
         // A close row has one of any cells that outnumber the changed ones.
-        let lists = cells
-            .iter()
-            .filter_map(find_postings)
-            .take(MAX_CHANGED_CELL_COUNT + 1);
-        let old_indexes = lists
-            .flatten()
-            .map(|it| it.1 as usize)
-            .sorted_unstable()
-            .dedup();
-        let pairs = old_indexes
+        let lists = cells.iter().filter_map(find_postings);
+        let candidates = lists.take(MAX_CHANGED_CELL_COUNT + 1).flatten();
+        let pairs = (candidates.map(|it| it.1 as usize).sorted_unstable().dedup())
             .filter_map(|it| Some((count_changed_cells(old_rows[it], &cells)?, row_index, it)));
         let closest = pairs.min_set_by_key(|pair| pair.0);
-        closest
-            .iter()
-            .map(|pair| old_rows[pair.2])
-            .all_equal()
-            .then_some(closest)
+        (closest.iter().map(|pair| old_rows[pair.2]).all_equal()).then_some(closest)
     };
-    let mut pairs = Vec::new();
-    file.map_payloads(find_closest_rows, |closest| pairs.extend(closest))?;
-    pairs.sort_unstable();
-    let (mut successors, mut is_paired) = (
-        vec![None; old_rows.len()],
-        vec![false; file.summary.row_count],
-    );
-    for (_, row_index, old_index) in pairs {
+    let pairs = file.map_rows(is_candidate, find_closest_rows)?;
+    let mut successors = vec![None; old_rows.len()];
+    let mut is_paired = vec![false; file.summary.row_count];
+    for (_, row_index, old_index) in pairs.into_iter().flatten().sorted_unstable() {
         if successors[old_index].is_none() && !std::mem::replace(&mut is_paired[row_index], true) {
             successors[old_index] = Some(row_index);
         }

@@ -10,22 +10,21 @@ use std::io::{self, BufReader, Read, Seek, Write};
 use std::path::{Path, PathBuf};
 
 use fs_err::File;
-use lumen_client::ring_walk::{Listing, RingWalk, get_first_id};
+use lumen_client::ring_walk::{RingWalk, get_first_id};
 use lumen_client::types::{IdSum, WriteListParameters};
 use lumen_client::{Client, retry_while_overloaded};
-use lumen_core::{Address, IdPrefix, PublicKey, RING_LENGTH, Record};
+use lumen_core::{Address, PublicKey, RING_LENGTH, Record};
 use lumen_query::Members;
 use lumen_store::platform;
 use rayon::prelude::*;
 use tokio::task::block_in_place;
 
 use super::identity::{RowIdentity, hash_value};
-use super::listing::list_write_ids;
+use super::listing::{list_write_ids, select_writes};
 use crate::MIN_ROWS_PER_JOB;
+use crate::files::{IdEntry, decode_id_entry, encode_id_entries};
 
 pub const PARTITION_COUNT: u64 = 16;
-/// An ID prefix and a little-endian digest.
-pub const CACHE_ENTRY_BYTES: usize = 24;
 const PARTITION_LENGTH: u64 = RING_LENGTH / PARTITION_COUNT;
 /// Raise the number after any change to the format or to a digest. That invalidates all blocks.
 const HASH_CONTEXT: &str = "lumen import cache 16";
@@ -33,13 +32,10 @@ const HASH_CONTEXT: &str = "lumen import cache 16";
 pub const NO_DIGEST: u64 = 0;
 pub const RETRACTION_DIGEST: u64 = 1;
 
-/// An ID and its digest.
-pub type CacheEntry = (IdPrefix, u64);
-
 #[derive(Clone)]
 pub struct DigestCache {
     data_directory: PathBuf,
-    pub author: PublicKey,
+    author: PublicKey,
     /// Makes the blocks of another author or hash function invalid.
     hash_key: [u8; blake3::KEY_LEN],
 }
@@ -54,8 +50,8 @@ impl DigestCache {
     }
 
     /// Appends `entries`, unless the disk refuses them.
-    pub fn add_entries(&self, entries: &mut [CacheEntry]) {
-        let get_partition = |(id, _): &CacheEntry| u64::from(id.address()) / PARTITION_LENGTH;
+    pub fn add_entries(&self, entries: &mut [IdEntry]) {
+        let get_partition = |(id, _): &IdEntry| u64::from(id.address()) / PARTITION_LENGTH;
         entries.sort_unstable();
         for block in entries.chunk_by(|left, right| get_partition(left) == get_partition(right)) {
             if let Err(error) = self.append_block(get_partition(&block[0]), block) {
@@ -70,7 +66,7 @@ impl DigestCache {
         &self,
         client: &Client,
         partition: u64,
-    ) -> anyhow::Result<Vec<CacheEntry>> {
+    ) -> anyhow::Result<Vec<IdEntry>> {
         let parameters = WriteListParameters {
             cursor: Some(get_first_id((partition * PARTITION_LENGTH) as Address)),
             last_address: Some(((partition + 1) * PARTITION_LENGTH - 1) as Address),
@@ -91,13 +87,7 @@ impl DigestCache {
                     && block.iter().all(|(id, _)| remaining_ids.remove(id))
             })
         });
-        let mut uncached_ids = Vec::from_iter(remaining_ids);
-        uncached_ids.sort_unstable();
-        let listing = Listing::Writes {
-            ids: Some(uncached_ids.into()),
-            pending: false,
-        };
-        let mut walk = RingWalk::new(client, listing);
+        let mut walk = RingWalk::new(client, select_writes(Some(remaining_ids), false));
         while let Some(page) = walk.read_page().await? {
             block_in_place(|| {
                 let records = page.records.par_iter().with_min_len(MIN_ROWS_PER_JOB);
@@ -109,7 +99,7 @@ impl DigestCache {
         Ok(entries)
     }
 
-    fn create_entry(&self, record: &Record) -> CacheEntry {
+    fn create_entry(&self, record: &Record) -> IdEntry {
         let payload = (record.author() == self.author).then(|| record.payload());
         let members = payload.and_then(Members::from_payload);
         let digest = members.map(|members| RowIdentity::from_members(&members, &[], &[]).digest);
@@ -122,8 +112,8 @@ impl DigestCache {
     fn read_blocks(
         &self,
         partition: u64,
-        mut accept_block: impl FnMut(&[CacheEntry]) -> bool,
-    ) -> Vec<CacheEntry> {
+        mut accept_block: impl FnMut(&[IdEntry]) -> bool,
+    ) -> Vec<IdEntry> {
         let mut entries = Vec::new();
         let result = self.open_file(partition).and_then(|file| {
             let file_bytes = file.metadata()?.len();
@@ -145,11 +135,8 @@ impl DigestCache {
         entries
     }
 
-    fn append_block(&self, partition: u64, block: &[CacheEntry]) -> io::Result<()> {
-        let mut body = Vec::with_capacity(block.len() * CACHE_ENTRY_BYTES);
-        for (id, digest) in block {
-            body.extend(id.0.into_iter().chain(digest.to_le_bytes()));
-        }
+    fn append_block(&self, partition: u64, block: &[IdEntry]) -> io::Result<()> {
+        let body = encode_id_entries(block.iter().copied());
         let hash = blake3::keyed_hash(&self.hash_key, &body);
         // One write, so that the blocks of concurrent dry runs do not interleave.
         let length = (body.len() as u32).to_be_bytes();
@@ -158,7 +145,7 @@ impl DigestCache {
     }
 
     /// `None` at the end of the file, and for a block that is incomplete, damaged or unreadable.
-    fn read_block(&self, reader: &mut impl Read) -> Option<Vec<CacheEntry>> {
+    fn read_block(&self, reader: &mut impl Read) -> Option<Vec<IdEntry>> {
         let (mut length, mut hash, mut body) = ([0; 4], [0; blake3::OUT_LEN], Vec::new());
         reader.read_exact(&mut length).ok()?;
         reader.read_exact(&mut hash).ok()?;
@@ -167,11 +154,7 @@ impl DigestCache {
         if blake3::keyed_hash(&self.hash_key, &body) != hash {
             return None;
         }
-        let decode_entry = |entry: &[u8; CACHE_ENTRY_BYTES]| {
-            let id = IdPrefix(*entry.first_chunk()?);
-            Some((id, u64::from_le_bytes(*entry.last_chunk()?)))
-        };
-        body.as_chunks().0.iter().map(decode_entry).collect()
+        Some(body.as_chunks().0.iter().map(decode_id_entry).collect())
     }
 
     /// Not in a subdirectory, because the disk quota would not count it.

@@ -7,9 +7,9 @@
 use std::io;
 use std::path::Path;
 
+use super::Comparison;
 use super::identity::{RowIdentity, hash_value};
-use super::{Comparison, FileRows};
-use crate::files::{read_optional_file, replace_file};
+use crate::files::{read_words, replace_file};
 
 const HISTORY_FILE: &str = "import-history-v1";
 const MAX_DIGEST_COUNT: usize = 1 << 16;
@@ -21,16 +21,10 @@ pub enum EarlierVersion {
     SamePath,
 }
 
-/// The oldest is first.
-fn read_history(data_directory: &Path) -> io::Result<Vec<u64>> {
-    let content = read_optional_file(&data_directory.join(HISTORY_FILE))?.unwrap_or_default();
-    let digests = content.as_chunks().0.iter().copied();
-    Ok(digests.map(u64::from_be_bytes).collect())
-}
-
-/// Durably adds a result of [`FileRows::hash_file`].
+/// Durably adds a result of [`Comparison::hash_file`]. The oldest digest is first.
 pub fn extend_history(data_directory: &Path, digests: &[u64]) -> io::Result<()> {
-    let mut history = read_history(data_directory)?;
+    let path = data_directory.join(HISTORY_FILE);
+    let mut history = read_words(&path, u64::from_be_bytes)?;
     if history.ends_with(digests) {
         return Ok(());
     }
@@ -38,7 +32,7 @@ pub fn extend_history(data_directory: &Path, digests: &[u64]) -> io::Result<()> 
     history.extend(digests);
     history.drain(..history.len().saturating_sub(MAX_DIGEST_COUNT));
     let content = Vec::from_iter(history.into_iter().flat_map(u64::to_be_bytes));
-    replace_file(&data_directory.join(HISTORY_FILE), &content)
+    replace_file(&path, &content)
 }
 
 impl Comparison<'_> {
@@ -48,16 +42,16 @@ impl Comparison<'_> {
         &self,
         published_indexes: &[usize],
     ) -> io::Result<Option<EarlierVersion>> {
-        let mut history =
-            foldhash::HashSet::from_iter(read_history(&self.datasets.data_directory)?);
+        let path = self.datasets.data_directory.join(HISTORY_FILE);
+        let mut history = foldhash::HashSet::from_iter(read_words(&path, u64::from_be_bytes)?);
         history.extend(self.datasets.get_latest_file_digests());
-        let rows = &self.file_rows.identities;
+        let rows = &self.identities;
         let published_rows = published_indexes.iter().map(|&index| &rows[index]);
         let prefix_digests = rows.iter().scan(0, |digest, row| {
             *digest = add_row(*digest, row);
             Some(*digest)
         });
-        let find_version = |digest| match history.contains(&self.file_rows.add_path(digest)) {
+        let find_version = |digest| match history.contains(&self.add_path(digest)) {
             true => EarlierVersion::SamePath,
             false => EarlierVersion::OtherPath,
         };
@@ -67,9 +61,7 @@ impl Comparison<'_> {
             .filter(|digest| history.contains(digest));
         Ok(digests.map(find_version).max())
     }
-}
 
-impl FileRows<'_> {
     /// The entries of the file in the history: without and with its path.
     pub fn hash_file(&self) -> [u64; 2] {
         let digest = self.identities.iter().fold(0, add_row);

@@ -5,7 +5,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use lumen_query::{Members, get_cell_text};
 use serde_json::value::RawValue;
 
-use crate::columns::ColumnMeaning;
+use crate::columns::{ColumnMeaning, hash_column_name};
 use crate::{ImportOptions, SOURCE_COLUMN};
 
 /// The key of a file in which its values are present and distinct.
@@ -24,7 +24,7 @@ pub struct RowIdentity {
 }
 
 impl RowIdentity {
-    /// Both lists have values of [`ColumnMeaning::key`]. The digests omit `ignored_columns`.
+    /// Both lists have values of [`hash_column_name`]. The digests omit `ignored_columns`.
     pub fn from_members(members: &Members, key_columns: &[u64], ignored_columns: &[u64]) -> Self {
         let mut cells = Vec::from_iter(
             (members.iter_cells()).map(|(name, text)| (ColumnMeaning::from_name(name), name, text)),
@@ -54,7 +54,7 @@ impl RowIdentity {
 
     /// What the cell adds to the digest of its row.
     pub fn hash_cell(name: &str, text: &str) -> u64 {
-        hash_nested_value(ColumnMeaning::from_name(name).key, text, 0)
+        hash_nested_value(hash_column_name(name), text, 0)
     }
 }
 
@@ -71,7 +71,7 @@ pub struct DroppedRow {
 impl DroppedRow {
     pub fn from_payload(payload: &[u8], location: String, options: &ImportOptions) -> Option<Self> {
         let members = Members::from_payload(payload)?;
-        let mut ignored_columns = vec![ColumnMeaning::from_name(SOURCE_COLUMN).key];
+        let mut ignored_columns = vec![hash_column_name(SOURCE_COLUMN)];
         for (name, text) in members.iter_cells() {
             let column = ColumnMeaning::from_name(name);
             ignored_columns.extend(column.role.marks_row(&text).then_some(column.key));
@@ -86,13 +86,11 @@ impl DroppedRow {
     }
 }
 
-/// The [`ColumnMeaning::key`] of each column of `--key`, or else of the default.
+/// The [`hash_column_name`] of each column of `--key`, or else of the default.
 pub fn list_key_columns(options: &ImportOptions) -> Vec<u64> {
     let names = options.key.iter().map(String::as_str);
     let names = names.chain(options.key.is_empty().then_some(DEFAULT_KEY_COLUMN));
-    names
-        .map(|name| ColumnMeaning::from_name(name).key)
-        .collect()
+    names.map(hash_column_name).collect()
 }
 
 pub fn hash_value(value: impl Hash) -> u64 {

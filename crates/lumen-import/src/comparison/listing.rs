@@ -2,14 +2,15 @@
 
 use std::path::Path;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, Result, bail};
 use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
+use itertools::Itertools;
 use lumen_client::data_directory::is_author_key_imported;
 use lumen_client::ring_walk::{Listing, RingWalk};
 use lumen_client::types::{ListParameters, WriteListParameters};
 use lumen_client::{Client, ClientError, retry_while_overloaded};
-use lumen_core::{IdPrefix, PublicKey, RING_LENGTH, Record};
+use lumen_core::{PublicKey, RING_LENGTH, Record};
 use tokio::task::block_in_place;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -24,83 +25,119 @@ use crate::{DuplicateCheck, QuestionKind, start_phase};
 const MIN_RECORDS_PER_ROW_FOR_SELECTION: u64 = 2;
 const CONCURRENT_PARTITION_COUNT: usize = 4;
 const STAMP_ERROR: &str = "nothing was published: cannot update the import stamp";
+const UNCOVERED_ERROR: &str = "nothing was published, because the author's earlier records cannot all be listed. \
+    Retry later, or pass --duplicate-check local if no other peer has imported these rows";
+pub const PENDING_WRITES: WriteListParameters = WriteListParameters {
+    cursor: None,
+    last_address: None,
+    pending: true,
+};
 
-pub struct RecordLister<'a> {
-    pub client: &'a Client,
-    pub data_directory: &'a Path,
-    pub cache: &'a DigestCache,
-    pub comparison: &'a Comparison<'a>,
-    pub progress: &'a ProgressBar,
-}
-
-/// The records that a comparison reads.
-#[derive(Clone, Copy, PartialEq)]
-enum ComparisonScope {
-    /// The own records that are in the dataset, in a sample, or equal to a row of the file.
-    Selection,
+/// The records that a listing reads.
+#[derive(Clone, PartialEq)]
+pub enum RecordScope {
+    /// These own records of the peer.
+    Selection(IdSet),
+    /// The own records that are not saved.
+    Pending,
+    /// All own records.
     Local,
     Network,
 }
 
-impl RecordLister<'_> {
+/// Lists the records and retractions of one author, and shows the progress.
+pub struct AuthorRecords<'a>(pub &'a Client, pub PublicKey, pub &'a ProgressBar);
+
+impl AuthorRecords<'_> {
+    /// `visit_page` may block.
+    pub async fn visit_pages(
+        &self,
+        scope: RecordScope,
+        mut visit_page: impl FnMut(Vec<Record>),
+    ) -> Result<()> {
+        let &Self(client, author, progress) = self;
+        let (phase, listing) = match scope {
+            RecordScope::Selection(ids) => ("Reading", select_writes(Some(ids), false)),
+            RecordScope::Pending => ("Reading", select_writes(None, true)),
+            RecordScope::Local => ("Reading", select_writes(None, false)),
+            RecordScope::Network => {
+                let mut parameters = Box::<ListParameters>::default();
+                (parameters.author, parameters.retractions) = (Some(author), Some(true));
+                ("Searching the network", Listing::Network(parameters))
+            }
+        };
+        start_phase(progress, phase, RING_LENGTH);
+        let mut walk = RingWalk::new(client, listing);
+        while let Some(mut page) = walk.read_page().await? {
+            if let Some(range) = page.uncovered_ranges.first() {
+                bail!(ClientError::Uncovered(*range));
+            }
+            let position = page.next_cursor.map(|cursor| cursor.address().into());
+            progress.set_position(position.unwrap_or(RING_LENGTH));
+            page.records.retain(|record| record.author() == author);
+            block_in_place(|| visit_page(page.records));
+        }
+        Ok(())
+    }
+}
+
+/// Without `ids`, it selects all own records.
+pub(super) fn select_writes(ids: Option<IdSet>, pending: bool) -> Listing {
+    let ids = ids.map(|ids| ids.into_iter().sorted_unstable().collect());
+    Listing::Writes { ids, pending }
+}
+
+impl Comparison<'_> {
     /// Without `dry_run`, the caller must hold the import lock.
-    pub async fn create_plan(&self) -> anyhow::Result<ImportPlan> {
-        let (directory, file_rows) = (self.data_directory, &self.comparison.file_rows);
-        let options = &file_rows.settings.options;
+    pub async fn create_plan(&self, records: &AuthorRecords<'_>) -> Result<ImportPlan> {
+        let (client, directory) = (records.0, &*self.datasets.data_directory);
+        let options = &self.settings.options;
         if !options.dry_run {
             prepare_stamp(directory).context(STAMP_ERROR)?;
         }
-        let searches_network = match options.duplicate_check {
+        let mut searches_network = match options.duplicate_check {
             Some(scope) => scope == DuplicateCheck::Network,
             None => needs_network_search(directory)?,
         };
-        let min_record_count =
-            MIN_RECORDS_PER_ROW_FOR_SELECTION * file_rows.identities.len() as u64;
-        let mut scope = match self.client.get_status().await?.store.own_record_count {
-            _ if searches_network => ComparisonScope::Network,
-            record_count if record_count < min_record_count => ComparisonScope::Local,
-            _ => ComparisonScope::Selection,
-        };
+        let min_record_count = MIN_RECORDS_PER_ROW_FOR_SELECTION * self.identities.len() as u64;
+        let mut selects = client.get_status().await?.store.own_record_count >= min_record_count;
         loop {
-            let (published_rows, has_remote_rows) = self.read_rows(scope).await?;
+            selects &= !searches_network;
+            let (rows, has_remote_rows) =
+                self.read_rows(records, selects, searches_network).await?;
             // The peer omits a damaged record, and this listing may have been the first to read it.
-            let status = self.client.get_status().await?;
+            let status = client.get_status().await?;
             let store = &status.store;
             let has_lost_writes = status.lost_write_count > 0 || status.has_uncounted_loss;
             let is_damaged = store.damaged_record_count > 0
                 || store.missing_saved_record_count > 0
                 || has_lost_writes
                 || store.unreadable_bytes > 0;
-            if is_damaged && scope != ComparisonScope::Network && options.duplicate_check.is_none()
-            {
+            if is_damaged && !searches_network && options.duplicate_check.is_none() {
                 invalidate_stamp(directory).context(STAMP_ERROR)?;
-                scope = ComparisonScope::Network;
+                searches_network = true;
                 continue;
             }
-            let pending_ids = match published_rows.rows.is_empty() {
+            let pending_ids = match rows.rows.is_empty() {
                 true => IdSet::default(),
-                false => list_pending_ids(self.client).await?,
+                false => list_write_ids(client, PENDING_WRITES).await?,
             };
-            let mut plan =
-                block_in_place(|| self.comparison.pair_rows(published_rows, &pending_ids))?;
-            if scope == ComparisonScope::Selection && plan.needs_all_records {
-                scope = ComparisonScope::Local;
+            let mut plan = block_in_place(|| self.pair_rows(rows, &pending_ids))?;
+            if std::mem::take(&mut selects) && plan.needs_all_records {
                 continue;
             }
             if has_remote_rows {
                 invalidate_stamp(directory).context(STAMP_ERROR)?;
-            } else if !options.dry_run
-                && (scope == ComparisonScope::Network || is_stamp_valid(directory))
-            {
+            } else if !options.dry_run && (searches_network || is_stamp_valid(directory)) {
                 commit_stamp(directory).context(STAMP_ERROR)?;
             }
-            plan.has_logged_omission = self.find_logged_omission(&plan).await?;
-            block_in_place(|| self.comparison.check_plan(&plan))?;
+            plan.has_logged_omission = self.find_logged_omission(client, &plan).await?;
+            block_in_place(|| self.check_plan(&plan))?;
             // No listing has a pending record while it is unreadable, but it is sent once the disk returns it.
             if store.unreadable_bytes > 0
                 && (has_lost_writes || store.missing_pending_record_count > 0)
                 && options.duplicate_check.is_none()
-                && plan.iter_new_indexes().next().is_some()
+                && !plan.new_indexes.is_empty()
             {
                 let message = "nothing was published: pending records cannot be read from the disk, and may be rows of this file. \
                                Repair the disk first, or else those rows are published twice if it becomes readable";
@@ -113,18 +150,18 @@ impl RecordLister<'_> {
     }
 
     /// The log of recent imports has their options, also those of an earlier release.
-    async fn find_logged_omission(&self, plan: &ImportPlan) -> anyhow::Result<bool> {
+    async fn find_logged_omission(&self, client: &Client, plan: &ImportPlan) -> Result<bool> {
         let row_count = plan.unlogged_rows.len() as u64;
         if row_count == 0 {
             return Ok(false);
         }
-        let list = retry_while_overloaded(|| self.client.list_imports()).await?;
+        let list = retry_while_overloaded(|| client.list_imports()).await?;
         Ok(list.imports.iter().any(|entry| {
             let (source, Some(earlier)) = (&entry.source, &entry.progress.plan) else {
                 return false;
             };
             // Only an earlier release logs no tag. Its file may have moved since.
-            let is_same_file = self.comparison.file_rows.file.path == Path::new(&source.file_name)
+            let is_same_file = self.file.path == Path::new(&source.file_name)
                 || earlier.record_tag.is_none()
                     && earlier.new_count + earlier.duplicate_count == row_count;
             let has_option = |name| source.options.contains_key(name);
@@ -133,144 +170,91 @@ impl RecordLister<'_> {
     }
 
     /// Also returns whether the network has records of the author that are not the peer's own records.
-    async fn read_rows(&self, scope: ComparisonScope) -> anyhow::Result<(PublishedRows, bool)> {
-        start_phase(self.progress, "Comparing", RING_LENGTH);
-        let (file_rows, member_ids) = (&self.comparison.file_rows, &self.comparison.member_ids);
-        let mut rows = PublishedRows::default();
-        rows.dataset_sample_ids = self.comparison.dataset_sample_ids.clone();
-        let (ids, total_count) = match scope {
-            ComparisonScope::Selection => Some(self.select_records().await?).unzip(),
-            _ => (None, None),
+    async fn read_rows(
+        &self,
+        records: &AuthorRecords<'_>,
+        selects: bool,
+        searches_network: bool,
+    ) -> Result<(PublishedRows, bool)> {
+        let (scope, total_count) = match selects {
+            true => self.select_records(records).await?,
+            false => (RecordScope::Local, 0),
         };
-        let listing = Listing::Writes {
-            pending: false,
-            ids: ids.map(Into::into),
+        let (mut rows, mut own_ids) = (PublishedRows::default(), IdSet::default());
+        let add_page = |page: Vec<Record>| {
+            own_ids.extend(
+                page.iter()
+                    .filter(|_| searches_network)
+                    .map(|it| it.id().prefix()),
+            );
+            rows.add_records(&page, self);
         };
-        let (mut own_ids, mut has_remote_rows) = (IdSet::default(), false);
-        self.visit_records(Some(listing), |records| {
-            if scope == ComparisonScope::Network {
-                own_ids.extend(records.iter().map(|record| record.id().prefix()));
-            }
-            rows.add_records(&records, file_rows, member_ids);
-        })
-        .await?;
-        if scope == ComparisonScope::Network {
-            self.visit_records(None, |mut records| {
-                records.retain(|record| !own_ids.contains(&record.id().prefix()));
-                has_remote_rows |= !records.is_empty();
-                rows.add_records(&records, file_rows, member_ids);
-            })
-            .await?;
+        records.visit_pages(scope, add_page).await?;
+        let mut has_remote_rows = false;
+        let add_page = |mut page: Vec<Record>| {
+            page.retain(|record| !own_ids.contains(&record.id().prefix()));
+            has_remote_rows |= !page.is_empty();
+            rows.add_records(&page, self);
+        };
+        if searches_network
+            && let Err(error) = records.visit_pages(RecordScope::Network, add_page).await
+        {
+            let is_uncovered = matches!(error.downcast_ref(), Some(ClientError::Uncovered(_)));
+            return Err(if is_uncovered {
+                error.context(UNCOVERED_ERROR)
+            } else {
+                error
+            });
         }
-        rows.total_count = total_count.unwrap_or(rows.total_count);
+        rows.total_count = if selects {
+            total_count
+        } else {
+            rows.total_count
+        };
         Ok((rows, has_remote_rows))
     }
 
-    /// Returns the ascending IDs of [`ComparisonScope::Selection`], and the number of all rows of the author.
-    async fn select_records(&self) -> anyhow::Result<(Vec<IdPrefix>, usize)> {
-        let comparison = self.comparison;
+    /// Selects the own records that are in the dataset, in a sample, or equal to a row of the file.
+    /// Also returns the number of all rows of the author.
+    async fn select_records(&self, records: &AuthorRecords<'_>) -> Result<(RecordScope, usize)> {
+        let &AuthorRecords(client, author, progress) = records;
+        start_phase(progress, "Comparing", PARTITION_COUNT);
+        let cache = DigestCache::new(&self.datasets.data_directory, author);
         let read_partition = |partition| {
-            let (cache, client) = (self.cache.clone(), self.client.clone());
+            let (cache, client) = (cache.clone(), client.clone());
             let task = async move { cache.read_partition(&client, partition).await };
             AbortOnDropHandle::new(tokio::spawn(task))
         };
         let mut partitions = stream::iter(0..PARTITION_COUNT)
             .map(read_partition)
             .buffered(CONCURRENT_PARTITION_COUNT);
-        let (mut ids, mut total_count) = (Vec::new(), 0);
+        let (mut ids, mut total_count) = (&self.member_ids | &self.dataset_sample_ids, 0);
         while let Some(result) = partitions.next().await {
             let mut entries = result??;
             let retractions = entries.extract_if(.., |(_, digest)| *digest == RETRACTION_DIGEST);
             ids.extend(retractions.map(|(id, _)| id));
             entries.retain(|(_, digest)| *digest != NO_DIGEST);
-            if comparison.may_ask_about_copy() && total_count < SAMPLE_RECORD_COUNT {
+            if self.may_ask_about_copy() && total_count < SAMPLE_RECORD_COUNT {
                 entries.sort_unstable();
                 let sample = entries.iter().take(SAMPLE_RECORD_COUNT - total_count);
                 ids.extend(sample.map(|(id, _)| *id));
             }
             total_count += entries.len();
-            entries.retain(|(_, digest)| comparison.file_rows.digests.contains(digest));
+            entries.retain(|(_, digest)| self.digests.contains(digest));
             ids.extend(entries.iter().map(|(id, _)| *id));
-            self.progress.inc(RING_LENGTH / PARTITION_COUNT);
+            progress.inc(1);
         }
-        ids.extend(&comparison.member_ids);
-        ids.extend(&comparison.dataset_sample_ids);
-        ids.sort_unstable();
-        ids.dedup();
-        Ok((ids, total_count))
-    }
-
-    async fn visit_records(
-        &self,
-        listing: Option<Listing>,
-        visit_page: impl FnMut(Vec<Record>),
-    ) -> anyhow::Result<()> {
-        let result = visit_author_records(
-            self.client,
-            self.cache.author,
-            listing,
-            self.progress,
-            visit_page,
-        )
-        .await;
-        result.map_err(|error| match error.downcast_ref() {
-            Some(ClientError::Uncovered(_)) => error.context(
-                "nothing was published, because the author's earlier records cannot all be listed. \
-                 Retry later, or pass --duplicate-check local if no other peer has imported these rows",
-            ),
-            _ => error,
-        })
+        Ok((RecordScope::Selection(ids), total_count))
     }
 }
 
 /// Whether the author may have records that the peer in `data_directory` lacks.
-pub fn needs_network_search(data_directory: &Path) -> anyhow::Result<bool> {
+pub fn needs_network_search(data_directory: &Path) -> Result<bool> {
     Ok(is_author_key_imported(data_directory)? || !is_stamp_valid(data_directory))
 }
 
-/// Passes each page of the records and retractions of `author` to `visit_page`, which may block. They are
-/// those of the peer's `listing`, or else those of the network.
-pub async fn visit_author_records(
-    client: &Client,
-    author: PublicKey,
-    listing: Option<Listing>,
-    progress: &ProgressBar,
-    mut visit_page: impl FnMut(Vec<Record>),
-) -> anyhow::Result<()> {
-    let listing = listing.unwrap_or_else(|| {
-        start_phase(progress, "Searching the network", RING_LENGTH);
-        Listing::Network(Box::new(ListParameters {
-            author: Some(author),
-            retractions: Some(true),
-            ..ListParameters::default()
-        }))
-    });
-    let mut walk = RingWalk::new(client, listing);
-    while let Some(mut page) = walk.read_page().await? {
-        if let Some(range) = page.uncovered_ranges.first() {
-            bail!(ClientError::Uncovered(*range));
-        }
-        let position = page.next_cursor.map(|cursor| cursor.address().into());
-        progress.set_position(position.unwrap_or(RING_LENGTH));
-        page.records.retain(|record| record.author() == author);
-        block_in_place(|| visit_page(page.records));
-    }
-    Ok(())
-}
-
-pub async fn list_pending_ids(client: &Client) -> anyhow::Result<IdSet> {
-    let parameters = WriteListParameters {
-        pending: true,
-        ..Default::default()
-    };
-    list_write_ids(client, parameters).await
-}
-
 /// All pages from the cursor of `parameters` on.
-pub async fn list_write_ids(
-    client: &Client,
-    mut parameters: WriteListParameters,
-) -> anyhow::Result<IdSet> {
+pub async fn list_write_ids(client: &Client, mut parameters: WriteListParameters) -> Result<IdSet> {
     let mut ids = IdSet::default();
     loop {
         let page = retry_while_overloaded(|| client.list_write_ids(&parameters)).await?;

@@ -3,6 +3,7 @@
 use std::io;
 
 use anyhow::bail;
+use itertools::Itertools;
 use lumen_query::Members;
 
 use super::copy_hint::SimilarDataset;
@@ -20,25 +21,19 @@ const MAX_COINCIDENT_UNDATED_ROWS: usize = 100;
 impl Comparison<'_> {
     /// Blocks.
     pub fn check_plan(&self, plan: &ImportPlan) -> anyhow::Result<()> {
-        let (file, settings) = (self.file_rows.file, self.file_rows.settings);
-        let has_new_rows = plan.iter_new_indexes().next().is_some();
-        let private_count = settings.get_stored_dataset().map_or(0, |dataset| {
-            self.file_rows.find_missing_private_rows(dataset).len()
-        });
-        let question = (settings
-            .ask_about_columns(&file.details)
-            .filter(|_| has_new_rows))
-        .or(self.ask_about_equal_rows(plan)?)
-        .or(self.ask_about_copy(plan))
-        .or(self.ask_about_withheld_rows(plan))
-        .or(self.ask_about_withdrawn_rows(plan))
-        .or(self.ask_about_unknown_withdrawals(plan))
-        .or(self.ask_about_included_rows(plan))
-        .or(self.ask_about_included_values(plan))
-        .or(self.ask_about_changes(plan)?)
-        .or(settings
-            .ask_about_omitted_rows(private_count)
-            .filter(|_| has_new_rows));
+        let (settings, has_new_rows) = (self.settings, !plan.new_indexes.is_empty());
+        let dataset = settings.get_stored_dataset();
+        let private_count = dataset.map_or(0, |it| self.find_missing_private_rows(it).len());
+        let question = (settings.ask_about_columns(&self.file.details))
+            .filter(|_| has_new_rows)
+            .or(self.ask_about_equal_rows(plan)?)
+            .or(self.ask_about_copy(plan))
+            .or(self.ask_about_withheld_rows(plan))
+            .or(self.ask_about_withdrawn_rows(plan))
+            .or(self.ask_about_included_rows(plan))
+            .or(self.ask_about_included_values(plan))
+            .or(self.ask_about_changes(plan)?)
+            .or((settings.ask_about_omitted_rows(private_count)).filter(|_| has_new_rows));
         let Some(mut question) = question else {
             return Ok(());
         };
@@ -53,7 +48,7 @@ impl Comparison<'_> {
     pub fn update_notes(&self, plan: &ImportPlan, notes: &mut Vec<String>) {
         if let Some(note) = self.describe_exposed_rows(plan) {
             let format_note = |count| format!("Dropped: {}.", format_count(count, "private row"));
-            let dropped_count = self.file_rows.file.details.dropped_rows.len();
+            let dropped_count = self.file.details.dropped_rows.len();
             let withheld_count = dropped_count - plan.exposed_indexes.len();
             notes.retain(|note| *note != format_note(dropped_count));
             notes.extend((withheld_count > 0).then(|| format_note(withheld_count)));
@@ -65,77 +60,62 @@ impl Comparison<'_> {
         }
         if plan.missing_count > 0 {
             let rows = format_count(plan.missing_count, "published row");
-            let remedy = match self.file_rows.settings.options.replace {
+            let remedy = match self.settings.options.replace {
                 true => "An earlier dataset has them too.",
                 false => "To withdraw them, pass --replace.",
             };
-            let note =
-                format!("Not in the file, but still public: {rows} of the dataset. {remedy}");
-            notes.push(note);
+            notes.push(format!(
+                "Not in the file, but still public: {rows} of the dataset. {remedy}"
+            ));
         }
-        if self.file_rows.settings.options.replace && !plan.unlogged_rows.is_empty() {
+        if self.settings.options.replace && !plan.unlogged_rows.is_empty() {
             notes.push("Some rows were published before this peer had the dataset. It cannot tell which others were, so withdraw those by their IDs.".into());
         }
     }
 
-    /// One sentence for each cause of a withdrawal, with examples.
-    pub fn describe_withdrawals(&self, plan: &ImportPlan) -> Vec<String> {
-        let (mut corrected_indexes, mut private_rows, mut missing_count) =
-            (Vec::new(), Vec::new(), 0);
-        for (row, successor) in &plan.withdrawals {
-            match (successor, row.dropped_index) {
-                (Some(index), _) => corrected_indexes.push(*index),
-                (None, Some(index)) => private_rows.push(index as usize),
-                (None, None) => missing_count += 1,
-            }
-        }
-        corrected_indexes.sort_unstable();
-        private_rows.sort_unstable();
-        let dropped_rows = &self.file_rows.file.details.dropped_rows;
-        let locations = private_rows
-            .iter()
-            .map(|&index| dropped_rows[index].location.clone());
-        let examples = plan.missing_examples.iter();
-        [
-            (
-                "corrected",
-                corrected_indexes.len(),
-                self.describe_rows(&corrected_indexes),
-            ),
+    /// One sentence for each cause of a withdrawal, with examples, and for each other dataset that it affects.
+    pub fn describe_withdrawals(&self, plan: &ImportPlan) -> io::Result<Vec<String>> {
+        let corrected = Vec::from_iter(plan.withdrawals.iter().filter_map(|it| it.1).sorted());
+        let others = plan.withdrawals.iter().filter(|it| it.1.is_none());
+        let private = others.filter_map(|it| Some(it.0.dropped_index? as usize));
+        let private = Vec::from_iter(private.sorted());
+        let missing_count = plan.withdrawals.len() - corrected.len() - private.len();
+        let missing_rows = format_examples(missing_count, plan.missing_examples.iter().cloned());
+        let mut notes = Vec::new();
+        for (cause, count, rows) in [
+            ("corrected", corrected.len(), self.describe_rows(&corrected)),
             (
                 "now private",
-                private_rows.len(),
-                format_examples(private_rows.len(), locations),
+                private.len(),
+                self.describe_dropped_rows(&private),
             ),
-            (
-                "not in the file",
-                missing_count,
-                format_examples(missing_count, examples.cloned()),
-            ),
-        ]
-        .into_iter()
-        .filter(|(_, count, _)| *count > 0)
-        .map(|(cause, _, rows)| {
-            format!(
-                "To withdraw as {cause}: {}.",
-                rows.trim_end_matches(" (...)")
-            )
-        })
-        .collect()
+            ("not in the file", missing_count, missing_rows),
+        ] {
+            let rows = rows.trim_end_matches(" (...)");
+            notes.extend((count > 0).then(|| format!("To withdraw as {cause}: {rows}.")));
+        }
+        let ids = plan.withdrawals.iter().map(|it| it.0.get_id());
+        let tag = Some(self.settings.get_dataset_tag());
+        Ok([notes, self.datasets.describe_shared_records(ids, tag)?].concat())
     }
 
     fn describe_exposed_rows(&self, plan: &ImportPlan) -> Option<String> {
-        let dropped_rows = &self.file_rows.file.details.dropped_rows;
-        let locations =
-            (plan.exposed_indexes.iter()).map(|&index| dropped_rows[index].location.clone());
-        let rows = format_examples(plan.exposed_indexes.len(), locations);
-        let note =
-            format!("Marked private, but already public until --replace withdraws them: {rows}");
-        (!plan.exposed_indexes.is_empty()).then_some(note)
+        let rows = self.describe_dropped_rows(&plan.exposed_indexes);
+        (!plan.exposed_indexes.is_empty()).then(|| {
+            format!("Marked private, but already public until --replace withdraws them: {rows}")
+        })
+    }
+
+    fn describe_dropped_rows(&self, indexes: &[usize]) -> String {
+        let rows = &self.file.details.dropped_rows;
+        format_examples(
+            indexes.len(),
+            indexes.iter().map(|&it| rows[it].location.clone()),
+        )
     }
 
     pub(super) fn describe_rows(&self, indexes: &[usize]) -> String {
-        let locations = &self.file_rows.file.locations;
+        let locations = &self.file.locations;
         let examples = indexes.iter().map(|&index| locations.describe_row(index));
         format_examples(indexes.len(), examples)
     }
@@ -143,8 +123,8 @@ impl Comparison<'_> {
     /// Every respelling, rounding or renaming adds a row and removes one. With a key it only changes
     /// a row, as does another file with the same keys, and success would conceal that it is not published.
     fn ask_about_changes(&self, plan: &ImportPlan) -> io::Result<Option<Question>> {
-        let (file, settings) = (self.file_rows.file, self.file_rows.settings);
-        let new_indexes = Vec::from_iter(plan.iter_new_indexes());
+        let (file, settings) = (self.file, self.settings);
+        let new_indexes = &plan.new_indexes;
         let lacking_count = plan.missing_count + plan.changed_indexes.len();
         let is_subset = new_indexes.is_empty() && plan.changed_indexes.is_empty();
         if settings.options.append || settings.options.replace || is_subset || lacking_count == 0 {
@@ -170,7 +150,7 @@ impl Comparison<'_> {
         if !plan.changed_indexes.is_empty() {
             message += &format!("\nChanged: {}", self.describe_rows(&plan.changed_indexes));
         }
-        let label = match self.file_rows.keys.is_empty() {
+        let label = match self.keys.is_empty() {
             true => {
                 "Publish the new rows, although an edited or re-saved row is then published twice"
             }
@@ -184,7 +164,7 @@ impl Comparison<'_> {
             question = question.with_choice(label, "replace", true);
         }
         question = question.with_choice(label, "append", true);
-        if self.file_rows.keys.is_empty() {
+        if self.keys.is_empty() {
             let label = "Compare by the columns that identify a row";
             question = question.with_input(label, "key", "COLUMN,...");
         }
@@ -198,20 +178,18 @@ impl Comparison<'_> {
             return None;
         }
         let name = self.datasets.find_name(*tag);
-        let original = name.map_or("published rows".into(), |name| {
-            format!("the dataset {name:?}")
-        });
-        let row = self.file_rows.file.locations.describe_row(*row_index);
+        let original = name.map_or("published rows".into(), |it| format!("the dataset {it:?}"));
+        let row = self.file.locations.describe_row(*row_index);
         let message = format!(
             "this may be a re-saved copy of {original}, which would be published twice: {row} resembles {values}"
         );
         let mut question = QuestionKind::PublishedRows.ask(message);
         if let Some(name) = name {
             question = question.with_choice("Compare it with that dataset", "dataset", name);
-        } else if !self.file_rows.keys.is_empty() && !self.file_rows.settings.options.replace {
+        } else if !self.keys.is_empty() && !self.settings.options.replace {
             question = question.with_choice("Publish only the rows with new keys", "append", true);
         }
-        let action = match &self.file_rows.settings.dataset {
+        let action = match &self.settings.dataset {
             Some(dataset) => ChoiceAction::Set(dataset.name.as_str().into()),
             None => ChoiceAction::Enter("NAME".into()),
         };
@@ -220,7 +198,7 @@ impl Comparison<'_> {
 
     /// Two days' or two observers' files can have an equal row, and skipping it would lose an observation.
     fn ask_about_equal_rows(&self, plan: &ImportPlan) -> io::Result<Option<Question>> {
-        let (file, settings) = (self.file_rows.file, self.file_rows.settings);
+        let (file, settings) = (self.file, self.settings);
         if settings.options.skip_equal_rows || plan.equal_rows.is_empty() {
             return Ok(None);
         }
@@ -258,35 +236,30 @@ impl Comparison<'_> {
 
     /// Says why the rows that equal records without a dataset may be other observations.
     fn find_coincidence(&self, plan: &ImportPlan) -> io::Result<Option<&'static str>> {
-        let (file, identities) = (self.file_rows.file, &self.file_rows.identities);
+        let (file, identities) = (self.file, &self.identities);
         let is_whole_file = plan.equal_rows.len() == identities.len();
         // An earlier import of an archive may have had more of its tables.
-        if !self.file_rows.keys.is_empty()
-            || is_whole_file && file.summary.format == ImportFormat::Dwca
-        {
+        if !self.keys.is_empty() || is_whole_file && file.summary.format == ImportFormat::Dwca {
             return Ok(None);
         }
         let mut published_indexes = Vec::from_iter(0..identities.len());
-        published_indexes.retain(|&index| plan.timestamp_offsets[index].is_none());
+        published_indexes.retain(|&index| !plan.is_new(index));
         let version = self.find_earlier_version(&published_indexes)?;
         let max_count = match has_date(&file.read_payloads(&[plan.equal_rows[0].0])?[0]) {
             true => MAX_COINCIDENT_DATED_ROWS,
             false if is_whole_file => MAX_COINCIDENT_UNDATED_ROWS,
             false => usize::MAX,
         };
+        let is_evident =
+            plan.equal_rows.len() > max_count || file.details.columns.contains_key(SOURCE_COLUMN);
+        let cause =
+            "that row came from a file with another path, and so few rows can be equal by chance";
         Ok(match version {
             Some(EarlierVersion::SamePath) => None,
             None if !plan.has_all_published_rows => {
                 Some("this is not an earlier file, with or without added rows")
             }
-            _ if plan.equal_rows.len() > max_count
-                || file.details.columns.contains_key(SOURCE_COLUMN) =>
-            {
-                None
-            }
-            _ => Some(
-                "that row came from a file with another path, and so few rows can be equal by chance",
-            ),
+            _ => (!is_evident).then_some(cause),
         })
     }
 }

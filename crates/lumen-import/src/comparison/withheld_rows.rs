@@ -2,23 +2,20 @@
 
 use std::collections::BTreeSet;
 
-use super::identity::RowIdentity;
-use super::{Comparison, FileRows, ImportPlan};
-use crate::datasets::{Dataset, IdSet, MISSING_ROWS, WITHDRAWN_ROWS, WITHHELD_ROWS, WithdrawnRows};
+use super::{Comparison, ImportPlan, RowIdentity};
+use crate::datasets::{
+    Dataset, MISSING_ROWS, RowHashes, WITHDRAWN_ROWS, WITHHELD_ROWS, WithdrawnRows,
+};
 use crate::{Question, QuestionKind, SOURCE_COLUMN, format_count, format_names};
 
-impl FileRows<'_> {
+impl Comparison<'_> {
     /// For each dropped private row: the hash of its cells, its digest without its mark, and its key.
     fn iter_private_rows(&self) -> impl Iterator<Item = Vec<u64>> {
         let source = self.settings.options.source.as_deref();
         let source_digest = source.map_or(0, |name| RowIdentity::hash_cell(SOURCE_COLUMN, name));
         self.file.details.dropped_rows.iter().map(move |row| {
             let digest = row.identity.digest.wrapping_add(source_digest);
-            Vec::from_iter(
-                [row.content_hash, digest]
-                    .into_iter()
-                    .chain(row.identity.key),
-            )
+            [&[row.content_hash, digest], row.identity.key.as_slice()].concat()
         })
     }
 
@@ -49,92 +46,66 @@ impl FileRows<'_> {
         }
         dataset.private_rows.extend(self.hash_private_rows());
     }
-}
 
-impl Comparison<'_> {
-    fn hash_row(&self, index: usize) -> impl Iterator<Item = u64> {
-        let (row, tag) = (
-            self.file_rows.identities[index],
-            self.file_rows.settings.get_dataset_tag(),
-        );
-        WithdrawnRows::hash_row(row.digest, row.key, tag)
+    pub(super) fn hash_row(&self, index: usize) -> RowHashes {
+        let row = self.identities[index];
+        WithdrawnRows::hash_row(row.digest, row.key, self.settings.get_dataset_tag())
     }
 
     /// `lumen withdraw` leaves the row in the file, and an older version of the file has it again.
-    pub(super) fn ask_about_withdrawn_rows(&self, plan: &ImportPlan) -> Option<Question> {
-        let (settings, hashes) = (self.file_rows.settings, &self.withdrawn_rows.hashes);
-        let is_withdrawn = |&index: &usize| self.hash_row(index).any(|hash| hashes.contains(&hash));
-        let indexes = Vec::from_iter(plan.iter_new_indexes().filter(is_withdrawn));
-        let message = format!(
-            "you have withdrawn {} that this import would publish again",
-            self.describe_rows(&indexes)
-        );
-        let question = QuestionKind::PrivateData
-            .ask(message)
-            .with_input(
-                "Delete them from the file, or omit them",
-                "skip_lines",
-                "LINE,...",
-            )
-            .with_choice(
-                "Publish them",
-                "forget",
-                settings.extend_forget_list(WITHDRAWN_ROWS),
-            );
-        (!indexes.is_empty() && !settings.is_forgotten(WITHDRAWN_ROWS)).then_some(question)
-    }
-
-    pub(super) fn find_unknown_targets(&self, ids: &IdSet) -> Vec<u64> {
-        let hashes = ids.iter().copied().map(WithdrawnRows::hash_target);
-        hashes
-            .filter(|hash| !self.withdrawn_rows.hashes.contains(hash))
-            .collect()
-    }
-
     /// After a restore of the key or of a disk, any new row may be one that was withdrawn.
-    pub(super) fn ask_about_unknown_withdrawals(&self, plan: &ImportPlan) -> Option<Question> {
-        let (settings, target_count) = (self.file_rows.settings, plan.unknown_target_hashes.len());
-        if target_count == 0 || settings.is_forgotten(WITHDRAWN_ROWS) {
+    pub(super) fn ask_about_withdrawn_rows(&self, plan: &ImportPlan) -> Option<Question> {
+        let (message, label) = if self.settings.is_forgotten(WITHDRAWN_ROWS) {
             return None;
-        }
-        let indexes = Vec::from_iter(plan.iter_new_indexes());
-        let message = format!(
-            "your key has withdrawn {} that this peer does not remember, so this import may publish such a row again among {}",
-            format_count(target_count, "record"),
-            self.describe_rows(&indexes)
+        } else if !plan.withdrawn_indexes.is_empty() {
+            let rows = self.describe_rows(&plan.withdrawn_indexes);
+            (
+                format!("you have withdrawn {rows} that this import would publish again"),
+                "Publish them",
+            )
+        } else if !plan.unknown_target_ids.is_empty() && !plan.new_indexes.is_empty() {
+            let records = format_count(plan.unknown_target_ids.len(), "record");
+            let rows = self.describe_rows(&plan.new_indexes);
+            let message = format!(
+                "your key has withdrawn {records} that this peer does not remember, so this import may publish such a row again among {rows}"
+            );
+            (
+                message,
+                "Publish the new rows, once each withdrawn row is omitted or deleted",
+            )
+        } else {
+            return None;
+        };
+        let question = (QuestionKind::PrivateData.ask(message)).with_input(
+            "Delete the withdrawn rows from the file, or omit them",
+            "skip_lines",
+            "LINE,...",
         );
-        let label = "Publish the new rows, once each withdrawn row is omitted or deleted";
-        let question = QuestionKind::PrivateData
-            .ask(message)
-            .with_input("Omit the withdrawn rows", "skip_lines", "LINE,...")
-            .with_choice(label, "forget", settings.extend_forget_list(WITHDRAWN_ROWS));
-        (!indexes.is_empty()).then_some(question)
+        Some(question.with_choice(
+            label,
+            "forget",
+            self.settings.extend_forget_list(WITHDRAWN_ROWS),
+        ))
     }
 
     /// Durably forgets the rows that `plan` publishes, and remembers those that it withdraws.
     pub fn update_withdrawn_rows(&self, plan: &ImportPlan) -> std::io::Result<()> {
-        let settings = self.file_rows.settings;
-        if plan.withdrawals.is_empty() && !settings.is_forgotten(WITHDRAWN_ROWS) {
+        let is_forgotten = self.settings.is_forgotten(WITHDRAWN_ROWS);
+        if plan.withdrawals.is_empty() && !is_forgotten {
             return Ok(());
         }
-        let mut rows = self.withdrawn_rows.clone();
-        for hash in plan
-            .iter_new_indexes()
-            .flat_map(|index| self.hash_row(index))
-        {
-            rows.hashes.remove(&hash);
-        }
-        if settings.is_forgotten(WITHDRAWN_ROWS) {
-            rows.hashes.extend(&plan.unknown_target_hashes);
+        let (mut rows, tag) = (self.withdrawn_rows.clone(), self.settings.get_dataset_tag());
+        let hashes = plan
+            .withdrawn_indexes
+            .iter()
+            .flat_map(|&it| self.hash_row(it));
+        rows.forget_hashes(&hashes.collect());
+        for id in plan.unknown_target_ids.iter().filter(|_| is_forgotten) {
+            rows.insert_record(*id, RowHashes::default());
         }
         for (row, successor) in &plan.withdrawals {
-            rows.hashes.insert(WithdrawnRows::hash_target(row.get_id()));
             let key = row.key.filter(|_| successor.is_none());
-            rows.hashes.extend(WithdrawnRows::hash_row(
-                row.digest,
-                key,
-                settings.get_dataset_tag(),
-            ));
+            rows.insert_record(row.get_id(), WithdrawnRows::hash_row(row.digest, key, tag));
         }
         rows.save()
     }
@@ -142,7 +113,7 @@ impl Comparison<'_> {
     /// A mark is lost with its column, or when a workbook is saved as CSV. A copy under another name,
     /// or on stdin, does not have the options of its dataset.
     pub(super) fn ask_about_withheld_rows(&self, plan: &ImportPlan) -> Option<Question> {
-        let (details, settings) = (&self.file_rows.file.details, self.file_rows.settings);
+        let (details, settings) = (&self.file.details, self.settings);
         let foreign_indexes = &details.named_lines.foreign_indexes;
         if settings.is_forgotten(WITHHELD_ROWS) {
             return None;
@@ -153,14 +124,14 @@ impl Comparison<'_> {
             true => Vec::from_iter(self.datasets.iter_datasets()),
             false => Vec::from_iter(settings.get_stored_dataset()),
         };
-        let marked_hashes = self.file_rows.hash_private_rows();
+        let marked_hashes = self.hash_private_rows();
         let has_lost_mark = |hash: u64| {
             let mut datasets = datasets.iter();
             datasets.any(|dataset| dataset.private_rows.contains(&hash))
                 && !marked_hashes.contains(&hash)
         };
-        let indexes = Vec::from_iter(plan.iter_new_indexes().filter(|index| {
-            let row = self.file_rows.identities[*index];
+        let indexes = Vec::from_iter(plan.new_indexes.iter().copied().filter(|index| {
+            let row = self.identities[*index];
             // A row that has a mark is new only with `--private-rows include`.
             (has_lost_mark(row.digest) || row.key.is_some_and(has_lost_mark))
                 && details.private_indexes.binary_search(index).is_err()
@@ -185,7 +156,7 @@ impl Comparison<'_> {
     /// The new rows that an import with unknown options has seemingly read without publishing them:
     /// those above its last row, or all if it omitted lines or the file is older than its records.
     fn find_passed_rows(&self, plan: &ImportPlan) -> Vec<usize> {
-        let (file, options) = (self.file_rows.file, &self.file_rows.settings.options);
+        let (file, options) = (self.file, &self.settings.options);
         let is_answered = !options.skip_lines.is_empty() || options.last_line.is_some();
         let Some(&(last_index, _)) = plan.unlogged_rows.iter().max().filter(|_| !is_answered)
         else {
@@ -193,7 +164,7 @@ impl Comparison<'_> {
         };
         let first_time = plan.unlogged_rows.iter().map(|row| row.1).min();
         let is_unchanged = file.modified_at.is_some() && file.modified_at < first_time;
-        let mut indexes = Vec::from_iter(plan.iter_new_indexes());
+        let mut indexes = plan.new_indexes.clone();
         // Another file can have a few equal rows.
         let is_version =
             indexes.partition_point(|&index| index < last_index) <= plan.unlogged_rows.len();
@@ -205,23 +176,20 @@ impl Comparison<'_> {
     /// An earlier `--private-columns include` was an answer about whole columns, and about the
     /// other private values of that time.
     pub(super) fn ask_about_included_values(&self, plan: &ImportPlan) -> Option<Question> {
-        let (file, settings) = (self.file_rows.file, self.file_rows.settings);
+        let (file, settings) = (self.file, self.settings);
         let is_reused = settings.is_reused("private_columns");
         let dataset = settings.get_stored_dataset().filter(|_| is_reused)?;
         let (mut names, mut indexes) = (Vec::new(), BTreeSet::new());
         for ((name, is_whole), row_indexes) in &file.details.private_cells {
-            let is_new = |index: &&usize| plan.timestamp_offsets[**index].is_some();
-            let new_indexes = Vec::from_iter(row_indexes.iter().filter(is_new));
+            let new_indexes = Vec::from_iter(row_indexes.iter().filter(|it| plan.is_new(**it)));
             let is_covered = *is_whole && dataset.included_columns.contains(name);
             if !is_covered && !new_indexes.is_empty() {
                 names.push(name);
                 indexes.extend(new_indexes);
             }
         }
-        let (columns, rows) = (
-            format_names(&names),
-            self.describe_rows(&Vec::from_iter(indexes)),
-        );
+        let columns = format_names(&names);
+        let rows = self.describe_rows(&Vec::from_iter(indexes));
         let message = format!(
             "an earlier import included private values, but those in {columns} are new: {rows}"
         );
@@ -234,18 +202,13 @@ impl Comparison<'_> {
 
     /// An earlier `--private-rows include` was an answer about the rows of that time.
     pub(super) fn ask_about_included_rows(&self, plan: &ImportPlan) -> Option<Question> {
-        let mut indexes = self.file_rows.file.details.private_indexes.clone();
-        indexes.retain(|&index| plan.timestamp_offsets[index].is_some());
-        (self.file_rows.settings.is_reused("private_rows") && !indexes.is_empty()).then(|| {
-            let message = format!(
-                "an earlier import included private rows, but these are new and marked private: {}",
-                self.describe_rows(&indexes)
-            );
-            let label = "Publish them too, with their locations";
-            QuestionKind::PrivateData
-                .ask(message)
-                .with_choice("Publish the file without them", "private_rows", "drop")
-                .with_choice(label, "private_rows", "include")
-        })
+        let mut indexes = self.file.details.private_indexes.clone();
+        indexes.retain(|&index| plan.is_new(index));
+        let rows = self.describe_rows(&indexes);
+        let question = QuestionKind::PrivateData
+            .ask(format!("an earlier import included private rows, but these are new and marked private: {rows}"))
+            .with_choice("Publish the file without them", "private_rows", "drop")
+            .with_choice("Publish them too, with their locations", "private_rows", "include");
+        (self.settings.is_reused("private_rows") && !indexes.is_empty()).then_some(question)
     }
 }

@@ -14,13 +14,13 @@ use itertools::Itertools;
 use lumen_client::import_log::{DatasetList, DatasetSummary};
 use lumen_core::IdPrefix;
 pub use named_lines::{NamedLines, hash_texts};
+pub use record_log::NO_TAG;
 use record_log::RecordLog;
-pub use record_log::{LOG_ENTRY_BYTES, NO_TAG};
 use serde::{Deserialize, Serialize};
 pub use settings::{MISSING_ROWS, Settings, WITHDRAWN_ROWS, WITHHELD_ROWS, WithheldColumns};
-pub use withdrawn_rows::WithdrawnRows;
+pub use withdrawn_rows::{RowHashes, WithdrawnRows};
 
-use crate::columns::ColumnMeaning;
+use crate::columns::hash_column_name;
 use crate::files::{read_optional_file, replace_file};
 
 /// Has the [`DatasetsState`].
@@ -98,10 +98,7 @@ impl Datasets {
     }
 
     pub fn find_dataset(&self, name: &str) -> Option<&Dataset> {
-        self.state
-            .datasets
-            .iter()
-            .find(|dataset| dataset.name == name)
+        self.state.datasets.iter().find(|it| it.name == name)
     }
 
     pub fn find_name(&self, tag: Option<u32>) -> Option<&str> {
@@ -109,13 +106,10 @@ impl Datasets {
         Some(&datasets.find(|dataset| Some(dataset.tag) == tag)?.name)
     }
 
-    /// The distinct [`ColumnMeaning::key`] of the columns that any dataset drops.
+    /// The distinct [`hash_column_name`] of the columns that any dataset drops.
     pub fn list_dropped_columns(&self) -> Vec<u64> {
-        let names = self
-            .iter_datasets()
-            .flat_map(|other| &other.dropped_columns);
-        let keys = names.map(|name| ColumnMeaning::from_name(name).key);
-        keys.unique().collect()
+        let names = self.iter_datasets().flat_map(|it| &it.dropped_columns);
+        names.map(hash_column_name).unique().collect()
     }
 
     /// The last one stands for all imports without a dataset.
@@ -184,6 +178,34 @@ impl Datasets {
         Ok(owners)
     }
 
+    /// One sentence for each dataset but `tag` that has some of the records `ids`, which are withdrawn.
+    pub fn describe_shared_records(
+        &self,
+        ids: impl Iterator<Item = IdPrefix>,
+        tag: Option<u32>,
+    ) -> io::Result<Vec<String>> {
+        let (ids, mut tags) = (IdSet::from_iter(ids), foldhash::HashMap::default());
+        self.record_log.read_entries(|entry| {
+            if entry.is_signing() && !tags.is_empty() {
+                tags.remove(&entry.id);
+            }
+            if tag.is_some_and(|tag| tag != entry.dataset_tag) && ids.contains(&entry.id) {
+                tags.entry(entry.id)
+                    .or_insert(BTreeSet::new())
+                    .insert(entry.dataset_tag);
+            }
+        })?;
+        let counts = tags.into_values().flatten().counts();
+        Ok(Vec::from_iter(self.state.datasets.iter().filter_map(
+            |it| {
+                let (name, count) = (&it.name, counts.get(&it.tag)?);
+                Some(format!(
+                    "The dataset {name:?} has {count} of these records too, and loses them."
+                ))
+            },
+        )))
+    }
+
     /// The lowest IDs of each recent dataset.
     pub fn sample_records(&self) -> io::Result<IdSet> {
         let datasets = self.state.datasets.iter().rev().take(SAMPLED_DATASET_COUNT);
@@ -226,7 +248,7 @@ pub fn list_datasets(
         record_count: record_counts.get(&dataset.tag).copied().unwrap_or(0) as u64,
         imported_at_us: dataset.imported_at_us,
         omitted_row_count: dataset.skipped_rows.len() as u64,
-        options: Settings::list_reusable_options(&dataset),
+        options: dataset.list_reusable_options(),
         columns: Vec::from_iter(dataset.columns),
         dropped_columns: Vec::from_iter(dataset.dropped_columns),
         name: dataset.name,

@@ -12,9 +12,9 @@ use lumen_core::IdPrefix;
 use lumen_store::platform;
 
 use super::IdSet;
+use crate::files::{ID_ENTRY_BYTES, decode_id_entry, encode_id_entries};
 
 const LOG_FILE: &str = "dataset-records-v1";
-pub const LOG_ENTRY_BYTES: usize = 24;
 /// The dataset of an import without one, and the import of a record that joined a dataset later.
 pub const NO_TAG: u32 = 0;
 
@@ -47,15 +47,15 @@ impl RecordLog {
         dataset_tag: u32,
         import_tag: u32,
     ) -> io::Result<()> {
-        let tags = (u64::from(import_tag) << 32 | u64::from(dataset_tag)).to_le_bytes();
-        let content = Vec::from_iter(ids.into_iter().flat_map(|id| id.0.into_iter().chain(tags)));
+        let tags = u64::from(import_tag) << 32 | u64::from(dataset_tag);
+        let content = encode_id_entries(ids.into_iter().map(|id| (id, tags)));
         if content.is_empty() {
             return Ok(());
         }
         let mut file = platform::open_private_file(&self.0, File::options().append(true))?;
         let file_bytes = file.metadata()?.len();
         // A crash can leave a part of an entry.
-        let partial_bytes = file_bytes % LOG_ENTRY_BYTES as u64;
+        let partial_bytes = file_bytes % ID_ENTRY_BYTES as u64;
         if partial_bytes > 0 {
             platform::truncate_appended_file(&file, file_bytes - partial_bytes)?;
         }
@@ -72,15 +72,15 @@ impl RecordLog {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
             file => BufReader::with_capacity(256 << 10, file?),
         };
-        let (mut id, mut tags) = ([0; 16], [0; 8]);
+        let mut entry = [0; ID_ENTRY_BYTES];
         loop {
-            match (reader.read_exact(&mut id)).and_then(|()| reader.read_exact(&mut tags)) {
+            match reader.read_exact(&mut entry) {
                 Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(()),
                 result => result?,
             }
-            let tags = u64::from_le_bytes(tags);
+            let (id, tags) = decode_id_entry(&entry);
             visit_entry(RecordLogEntry {
-                id: IdPrefix(id),
+                id,
                 dataset_tag: tags as u32,
                 import_tag: (tags >> 32) as u32,
             });

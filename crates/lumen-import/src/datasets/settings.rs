@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use indicatif::ProgressBar;
 use itertools::Itertools;
 use lumen_core::Timestamp;
 use serde_json::{Map, Value};
 
 use super::{Dataset, Datasets, NO_TAG, NamedLines};
-use crate::columns::ColumnMeaning;
+use crate::columns::hash_column_name;
 use crate::comparison::DEFAULT_KEY_COLUMN;
 use crate::files::hash_content;
 use crate::formats::InputFile;
@@ -19,8 +19,8 @@ use crate::rows::RowCollector;
 use crate::validation::RowDetails;
 use crate::vocabulary::is_listed;
 use crate::{
-    ChoiceAction, ImportOptions, Question, QuestionKind, ValidatedFile, format_count, format_names,
-    format_options,
+    ChoiceAction, ImportOptions, Question, QuestionKind, SOURCE_COLUMN, ValidatedFile,
+    format_count, format_names, format_options,
 };
 
 /// A dataset remembers these by their values.
@@ -46,8 +46,21 @@ pub struct WithheldColumns {
 impl WithheldColumns {
     pub fn contains(&self, name: &str) -> bool {
         !self.keys.is_empty()
-            && self.keys.contains(&ColumnMeaning::from_name(name).key)
+            && self.keys.contains(&hash_column_name(name))
             && !self.published_names.contains(name)
+    }
+}
+
+impl Dataset {
+    /// The options that its next import reuses.
+    pub(super) fn list_reusable_options(&self) -> Map<String, Value> {
+        let mut options = self.options.clone();
+        options.retain(|name, _| is_listed(REUSED_OPTIONS, name));
+        options
+    }
+
+    pub fn parse_options(&self) -> serde_json::Result<ImportOptions> {
+        serde_json::from_value(self.list_reusable_options().into())
     }
 }
 
@@ -110,34 +123,29 @@ impl Settings {
         input: &InputFile,
         options: &ImportOptions,
     ) -> anyhow::Result<Self> {
-        let known_names =
-            format!("{REUSED_OPTIONS} {MISSING_ROWS} {WITHHELD_ROWS} {WITHDRAWN_ROWS}")
-                .replace('_', "-");
-        let forgotten_names =
-            Vec::from_iter(options.forget.iter().map(|name| name.replace('_', "-")));
-        if let Some(name) = forgotten_names
-            .iter()
-            .find(|name| !is_listed(&known_names, name))
-        {
-            let names = known_names.replace(' ', ", ");
-            let cause = format!("names {name:?}, but its values are {names}");
+        let names = format!("{REUSED_OPTIONS} {MISSING_ROWS} {WITHHELD_ROWS} {WITHDRAWN_ROWS}");
+        let names = names.replace('_', "-");
+        let forgotten_names = Vec::from_iter(options.forget.iter().map(|it| it.replace('_', "-")));
+        if let Some(name) = forgotten_names.iter().find(|it| !is_listed(&names, it)) {
+            let cause = format!(
+                "names {name:?}, but its values are {}",
+                names.replace(' ', ", ")
+            );
             bail!(Question::for_inapplicable_option("forget", &cause));
         }
-        let name = options
-            .dataset
-            .clone()
-            .or(derive_dataset_name(input.path, options));
-        if name.is_none() && (options.keep_equal_rows || options.replace) {
-            let option = if options.replace {
-                "replace"
-            } else {
-                "keep_equal_rows"
-            };
-            let cause = "needs a dataset. Pass --dataset";
-            bail!(Question::for_inapplicable_option(option, cause));
+        let name = (options.dataset.clone()).or(derive_dataset_name(input.path, options));
+        let given_options = options.to_map();
+        for option in ["replace", "keep_equal_rows"] {
+            let question =
+                Question::for_inapplicable_option(option, "needs a dataset. Pass --dataset");
+            ensure!(
+                name.is_some() || !given_options.contains_key(option),
+                question
+            );
         }
         let stored_dataset = name.as_ref().and_then(|name| datasets.find_dataset(name));
-        let mut reused_options = stored_dataset.map_or_else(Map::new, Self::list_reusable_options);
+        let mut reused_options =
+            stored_dataset.map_or_else(Map::new, Dataset::list_reusable_options);
         let get_line = |name| reused_options.get(name)?.as_u64();
         let is_after =
             |line: Option<u64>, last_line: Option<u64>| last_line.is_some() && line > last_line;
@@ -149,7 +157,6 @@ impl Settings {
                 QuestionKind::Layout.ask("an earlier import read another table of this file");
             bail!(question.with_input("Name the dataset of this table", "dataset", "NAME"));
         }
-        let given_options = options.to_map();
         reused_options.retain(|name, _| {
             !given_options.contains_key(name) && !forgotten_names.contains(&name.replace('_', "-"))
         });
@@ -164,12 +171,12 @@ impl Settings {
                 "the previous import omitted everything after line {line}, and the file has changed since"
             );
             let names = [&options.forget[..], &["last-line".into()]].concat();
-            let question = QuestionKind::Layout.ask(message).with_input(
-                "Name the last line to import",
-                "last_line",
-                "LINE",
+            bail!(
+                QuestionKind::Layout
+                    .ask(message)
+                    .with_input("Name the last line to import", "last_line", "LINE")
+                    .with_choice("Import every line", "forget", names)
             );
-            bail!(question.with_choice("Import every line", "forget", names));
         }
         let create_dataset = |name| Dataset {
             name,
@@ -187,17 +194,6 @@ impl Settings {
         })
     }
 
-    /// The options that the next import of `dataset` reuses.
-    pub fn parse_reusable_options(dataset: &Dataset) -> serde_json::Result<ImportOptions> {
-        serde_json::from_value(Self::list_reusable_options(dataset).into())
-    }
-
-    pub(super) fn list_reusable_options(dataset: &Dataset) -> Map<String, Value> {
-        let mut options = dataset.options.clone();
-        options.retain(|name, _| is_listed(REUSED_OPTIONS, name));
-        options
-    }
-
     fn merge_options(
         &mut self,
         datasets: &Datasets,
@@ -207,19 +203,14 @@ impl Settings {
         options.extend(self.reused_options.clone());
         self.options = serde_json::from_value(options.into())?;
         let tag = self.dataset.as_ref().map(|dataset| dataset.tag);
-        for other in datasets
-            .iter_datasets()
-            .filter(|other| Some(other.tag) != tag)
-        {
-            let hashes = &mut self.options.foreign_skipped_rows;
-            hashes.extend(&other.skipped_rows);
-        }
+        let others = datasets.iter_datasets().filter(|it| Some(it.tag) != tag);
+        (self.options.foreign_skipped_rows).extend(others.flat_map(|it| &it.skipped_rows));
         if let Some(dataset) = &self.dataset {
             let mut added_columns = DropList::from_values(&given_options.add_columns);
             let mut names = dataset.dropped_columns.clone();
             names.retain(|name| !added_columns.match_column(name));
             self.options.withheld_columns = WithheldColumns {
-                keys: Vec::from_iter(names.iter().map(|name| ColumnMeaning::from_name(name).key)),
+                keys: names.iter().map(hash_column_name).collect(),
                 published_names: dataset.columns.clone(),
             };
         }
@@ -348,18 +339,22 @@ impl Settings {
     /// not name. One may be a dropped column under another name.
     pub fn ask_about_columns(&self, details: &RowDetails) -> Option<Question> {
         let (dataset, options) = (self.get_stored_dataset()?, &self.options);
-        let get_key = |name: &str| ColumnMeaning::from_name(name).key;
-        let mut keys = foldhash::HashSet::from_iter([get_key(crate::SOURCE_COLUMN)]);
-        keys.extend(dataset.columns.iter().map(|name| get_key(name)));
-        let mut names =
-            Vec::from_iter(details.columns.keys().filter(|name| details.columns[*name]));
+        let known_names = dataset
+            .columns
+            .iter()
+            .map(String::as_str)
+            .chain([SOURCE_COLUMN]);
+        let keys = foldhash::HashSet::from_iter(known_names.map(hash_column_name));
+        let mut names = Vec::from_iter(details.columns.keys().filter(|it| details.columns[*it]));
         // Nested names can be data, as in a map of counts, so they matter only beside a dropped one.
         if !dataset.dropped_columns.is_empty() {
             let is_nested = |name: &&String| !details.columns.contains_key(*name);
             names.extend(details.member_names.iter().filter(is_nested));
         }
         let mut added_columns = DropList::from_values(&options.add_columns);
-        names.retain(|name| !keys.contains(&get_key(name)) && !added_columns.match_column(name));
+        names.retain(|name| {
+            !keys.contains(&hash_column_name(name)) && !added_columns.match_column(name)
+        });
         let message = format!(
             "the dataset {:?} has not seen {} of the file: {}",
             dataset.name,
@@ -391,13 +386,10 @@ impl Settings {
 
     /// An omitted row that was edited looks new. The file lacks `private_count` dropped private rows.
     pub fn ask_about_omitted_rows(&self, private_count: usize) -> Option<Question> {
-        let is_resolved = self.are_missing_rows_resolved();
-        let row_count = private_count
-            + if is_resolved {
-                0
-            } else {
-                self.missing_rows.len()
-            };
+        let row_count = match self.are_missing_rows_resolved() {
+            true => private_count,
+            false => private_count + self.missing_rows.len(),
+        };
         let message = format!(
             "the file no longer has {} that an earlier import omitted. Such a row may have been edited, and be among the new rows",
             format_count(row_count, "row")
@@ -423,11 +415,7 @@ impl Settings {
             dataset.options.insert("key".into(), key);
         }
         let mut added_columns = DropList::from_values(&self.options.add_columns);
-        let names = file
-            .details
-            .columns
-            .keys()
-            .chain(&file.details.member_names);
+        let names = (file.details.columns.keys()).chain(&file.details.member_names);
         let is_accepted =
             |name: &&String| !self.is_dataset_stored || added_columns.match_column(name);
         dataset.columns.extend(names.filter(is_accepted).cloned());
@@ -463,8 +451,7 @@ fn derive_dataset_name(path: &Path, options: &ImportOptions) -> Option<String> {
     let mut path = options.file_name.as_deref().or(local_path)?;
     if path
         .extension()
-        .unwrap_or_default()
-        .eq_ignore_ascii_case("gz")
+        .is_some_and(|it| it.eq_ignore_ascii_case("gz"))
     {
         path = path.file_stem()?.as_ref();
     }

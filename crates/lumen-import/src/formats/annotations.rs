@@ -8,7 +8,7 @@ use itertools::Itertools;
 use super::layout::{Layout, has_column_names};
 use super::row::Row;
 use super::row_shape::ObservationShape;
-use crate::columns::ColumnMeaning;
+use crate::columns::get_column_role;
 use crate::format_excerpt;
 use crate::privacy::{has_annotation_mark, has_explicit_mark, has_private_mark, is_marked_name};
 use crate::row_errors::SuspiciousRow;
@@ -265,5 +265,5 @@ fn find_marked_pair(row: &Row) -> Option<String> {
 
 /// Whether `value` is a mark because of `name`.
 fn is_marked_pair(name: &str, value: &str) -> bool {
-    ColumnMeaning::from_name(name).role.marks_row(value) && !has_annotation_mark(value)
+    get_column_role(name).marks_row(value) && !has_annotation_mark(value)
 }

@@ -18,7 +18,7 @@ use super::row::Row;
 use super::table_file::TableFile;
 use super::zip_content::{get_file_name, list_entries, resolve_path};
 use super::{InputFile, check_file_size, read_prefix};
-use crate::columns::ColumnMeaning;
+use crate::columns::get_column_role;
 use crate::privacy::find_row_mark;
 use crate::row_errors::SuspiciousRow;
 use crate::rows::{RowCollector, RowLink};
@@ -290,7 +290,7 @@ fn read_table_file(
         collector.check_title(row.get_text(0));
     }
     let privacy_columns = file.list_privacy_columns();
-    let has_private_name = |name: &str| ColumnMeaning::from_name(name).role.is_private();
+    let has_private_name = |name: &str| get_column_role(name).is_private();
     let is_private = |field: &&DescriptorField| {
         let header_name = file.header.get_text(field.index.unwrap_or(usize::MAX));
         has_private_name(header_name) && !has_private_name(&field.name)

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 
 use super::InputFile;
 use crate::rows::RowCollector;
-use crate::submission::{BATCH_BYTES, read_batch};
+use crate::submission::iter_batches;
 use lumen_client::backup_marker::{BACKUP_VERSION, BackupMarker};
 
 const RECORDS_PER_VERIFICATION_JOB: usize = 512;
@@ -59,8 +59,8 @@ struct MarkerValidator {
     /// The records since the header that has no trailer yet.
     open_record_count: Option<u64>,
     has_mismatch: bool,
-    has_incomplete_export: bool,
-    has_incomplete_increment: bool,
+    incomplete_export: Option<&'static str>,
+    incomplete_increment: Option<&'static str>,
 }
 
 impl MarkerValidator {
@@ -75,8 +75,10 @@ impl MarkerValidator {
                 self.open_record_count.replace(0).is_some()
             }
             BackupMarker::Incomplete { has_cursor } => {
-                self.has_incomplete_export |= !has_cursor;
-                self.has_incomplete_increment |= has_cursor;
+                match has_cursor {
+                    true => self.incomplete_increment = Some(INCOMPLETE_INCREMENT),
+                    false => self.incomplete_export = Some(INCOMPLETE_EXPORT),
+                }
                 self.open_record_count.is_none()
             }
             BackupMarker::Trailer { record_count } => {
@@ -92,18 +94,15 @@ impl MarkerValidator {
 }
 
 pub fn read_backup(input: &InputFile, collector: &mut RowCollector) -> anyhow::Result<()> {
-    let mut reader = BufReader::new(input.read_from_start()?);
+    let reader = BufReader::new(input.read_from_start()?);
     let (mut record_number, mut future_record_count) = (1_u64, 0_u64);
     let (mut last_id, mut is_sorted) = (None, true);
     let mut addresses = AddressStatistics::default();
     let mut markers = MarkerValidator::default();
-    loop {
-        let mut batch = Vec::new();
-        let read_result = read_batch(&mut reader, &mut batch, BATCH_BYTES);
+    for batch in iter_batches(reader) {
+        let batch = batch.with_context(|| format!("record {record_number}"))?;
         let jobs = batch.par_chunks(RECORDS_PER_VERIFICATION_JOB);
-        let results: Vec<_> = jobs
-            .flat_map_iter(|records| verify_batch(records.to_vec()))
-            .collect();
+        let results: Vec<_> = (jobs.flat_map_iter(|it| verify_batch(it.to_vec()))).collect();
         for (entry, result) in batch.iter().zip(results) {
             if let Some(marker) = BackupMarker::from_entry(entry) {
                 markers.add_marker(marker)?;
@@ -119,10 +118,6 @@ pub fn read_backup(input: &InputFile, collector: &mut RowCollector) -> anyhow::R
                 Err(_) => future_record_count += 1,
             }
         }
-        read_result.with_context(|| format!("record {record_number}"))?;
-        if batch.is_empty() {
-            break;
-        }
     }
     let summary = &mut collector.summary;
     if future_record_count > 0 {
@@ -136,16 +131,8 @@ pub fn read_backup(input: &InputFile, collector: &mut RowCollector) -> anyhow::R
         ));
     }
     let (omissions, notes) = (&mut summary.omissions, &mut summary.notes);
-    omissions.extend(
-        markers
-            .has_incomplete_export
-            .then(|| INCOMPLETE_EXPORT.into()),
-    );
-    notes.extend(
-        markers
-            .has_incomplete_increment
-            .then(|| INCOMPLETE_INCREMENT.into()),
-    );
+    omissions.extend(markers.incomplete_export.map(String::from));
+    notes.extend(markers.incomplete_increment.map(String::from));
     if markers.has_marker {
         omissions.extend(markers.is_truncated().then(|| TRUNCATED_BACKUP.into()));
     } else if let Some(last_id) = last_id.filter(|_| is_sorted && addresses.is_truncated()) {

@@ -11,7 +11,7 @@ use serde::de::{DeserializeSeed, Error, MapAccess, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 
 use super::lines::MAX_ROW_BYTES;
-use crate::columns::{ColumnMeaning, MAX_COLUMN_COUNT};
+use crate::columns::{MAX_COLUMN_COUNT, get_column_role};
 use crate::privacy::has_private_mark;
 use crate::vocabulary::{has_listed_word, has_only_listed_words, is_listed, is_observation_column};
 
@@ -117,7 +117,7 @@ impl DocumentOutline {
                 let is_about_response = has_only_listed_words(RESPONSE_WORDS, name);
                 self.has_observation_member |=
                     path == name && is_observation_column(name) && !is_about_response;
-                if ColumnMeaning::from_name(name).role.marks_row(text) {
+                if get_column_role(name).marks_row(text) {
                     self.private_mark = Some(format!("the member {path:?} around it is {text:?}"));
                 }
             }

@@ -8,7 +8,7 @@ use super::descriptor::{DESCRIPTOR_NAME, DescriptorField, DescriptorTable};
 use super::lines::LineReader;
 use super::row::Row;
 use crate::Question;
-use crate::columns::ColumnMeaning;
+use crate::columns::{get_column_role, hash_column_name};
 use crate::privacy::ColumnRole;
 use crate::vocabulary::is_numeric;
 
@@ -64,7 +64,7 @@ impl<'a> TableFile<'a> {
     /// can give it another name, or omit it.
     pub fn list_privacy_columns(&self) -> Vec<(usize, String)> {
         let names = self.header.iter_cells().map(|(name, _)| name.to_owned());
-        let has_role = |name: &str| ColumnMeaning::from_name(name).role != ColumnRole::Ordinary;
+        let has_role = |name: &str| get_column_role(name) != ColumnRole::Ordinary;
         Vec::from_iter(names.enumerate().filter(|(_, name)| has_role(name)))
     }
 
@@ -172,7 +172,7 @@ fn iter_terms(table: &DescriptorTable) -> impl Iterator<Item = (usize, &Descript
 
 /// Equal for `EVENT_DATE`, `dwc:eventDate` and the URI of that term.
 fn get_term_key(name: &str) -> u64 {
-    ColumnMeaning::from_name(name.rsplit(['/', '#', ':']).next().unwrap_or(name)).key
+    hash_column_name(name.rsplit(['/', '#', ':']).next().unwrap_or(name))
 }
 
 fn count_matching_names(row: &Row, table: &DescriptorTable) -> usize {

@@ -18,7 +18,7 @@ use super::sheet_scan::{read_workbook_properties, scan_sheet};
 use super::table::read_table;
 use super::zip_content::find_entry;
 use super::{InputFile, check_file_size};
-use crate::columns::ColumnMeaning;
+use crate::columns::get_column_role;
 use crate::privacy::{ColumnRole, DropList, has_explicit_mark};
 use crate::rows::RowCollector;
 use crate::vocabulary::is_listed;
@@ -230,7 +230,7 @@ fn read_sheet(mut reader: SheetReader, collector: &mut RowCollector) -> anyhow::
     let drops_private = options.private_columns == Some(PrivateColumns::Drop);
     for index in 0..layout.header.get_width() {
         let name = get_column_name(&layout, index);
-        roles.push(ColumnMeaning::from_name(name).role);
+        roles.push(get_column_role(name));
         let is_private = roles[index].is_private() || collector.privacy.is_hidden(name);
         is_column_dropped.push(drop_list.match_column(name) || is_private && drops_private);
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::columns::{ColumnMeaning, MAX_COLUMN_COUNT};
+use crate::columns::{MAX_COLUMN_COUNT, hash_column_name};
 use crate::{Question, QuestionKind, format_names};
 
 const OPTION_NAME: &str = "drop_columns";
@@ -38,7 +38,7 @@ impl DropList {
             DropEntry {
                 text: text.into(),
                 exact_name: quoted_text.map(|text| text.replace("\"\"", "\"")),
-                key: ColumnMeaning::from_name(text).key,
+                key: hash_column_name(text),
                 matched_names: BTreeSet::new(),
             }
         };
@@ -62,11 +62,8 @@ impl DropList {
     }
 
     fn match_name(&mut self, name: &str) -> bool {
-        let keys = Vec::from_iter(
-            name.split(',')
-                .map(|part| ColumnMeaning::from_name(part).key),
-        );
-        let whole_key = [ColumnMeaning::from_name(name).key];
+        let keys = Vec::from_iter(name.split(',').map(hash_column_name));
+        let whole_key = [hash_column_name(name)];
         let mut is_matched = false;
         for index in 0..self.0.len() {
             let starts_with = |keys: &[u64]| {

@@ -3,7 +3,7 @@
 use super::contacts::{has_contact_details, is_dialable_number};
 use super::phrases::{has_private_mark, has_private_word};
 use crate::booleans::parse_boolean;
-use crate::columns::ColumnMeaning;
+use crate::columns::get_column_role;
 use crate::vocabulary::{has_listed_word, is_listed, is_missing_value, is_numeric, separate_words};
 
 /// Matched against the concatenated words of a name.
@@ -286,7 +286,7 @@ fn iter_embedded_cells(text: &str) -> impl Iterator<Item = (ColumnRole, &str)> {
             && !name.contains(char::is_numeric)
             && !value.contains([':', '='])
             && name.split_whitespace().count() <= 2;
-        let role = is_name.then(|| ColumnMeaning::from_name(name).role)?;
+        let role = is_name.then(|| get_column_role(name))?;
         let value = value.trim_matches([' ', '"', '\'']);
         let is_relevant =
             ![ColumnRole::Ordinary, ColumnRole::Land, ColumnRole::Weather].contains(&role);

@@ -9,7 +9,7 @@ use std::hash::BuildHasher;
 
 use indexmap::IndexMap;
 
-use super::columns::{ColumnMeaning, MAX_COLUMN_COUNT};
+use super::columns::{MAX_COLUMN_COUNT, get_column_role};
 use super::json_filter::Value;
 use super::{
     ImportOptions, PrivateColumns, PrivateRows, Question, QuestionKind, format_count, format_names,
@@ -27,8 +27,7 @@ const PUBLIC_CELL_CACHE_LENGTH: usize = 4096;
 /// Describes the first of `cells` that makes their row private.
 pub fn find_row_mark<'a>(cells: impl IntoIterator<Item = (&'a str, &'a str)>) -> Option<String> {
     let mut cells = cells.into_iter().filter(|(_, text)| !text.is_empty());
-    let (name, text) =
-        cells.find(|(name, text)| ColumnMeaning::from_name(name).role.marks_row(text))?;
+    let (name, text) = cells.find(|(name, text)| get_column_role(name).marks_row(text))?;
     Some(format!("column {name:?} is {}", format_excerpt(text)))
 }
 
@@ -41,7 +40,7 @@ pub fn has_annotation_mark(text: &str) -> bool {
 
 /// Whether `name`, of a table or a group of columns, has a private mark.
 pub fn is_marked_name(name: &str) -> bool {
-    let role = ColumnMeaning::from_name(name).role;
+    let role = get_column_role(name);
     role.is_private() && role != ColumnRole::Contact || has_private_mark(name)
 }
 
@@ -129,7 +128,7 @@ impl<'a> PrivacyFilter<'a> {
 
     fn inspect_cell(&mut self, findings: &mut RowFindings, name: &str, value: Value) -> bool {
         let is_hidden = self.is_hidden(name);
-        let role = ColumnMeaning::from_name(name).role;
+        let role = get_column_role(name);
         if let Value::Text(text) = value
             && findings.mark.is_none()
         {
@@ -248,7 +247,7 @@ impl<'a> PrivacyFilter<'a> {
             )),
             None => {
                 for (name, (location, is_whole)) in columns {
-                    let cause = match ColumnMeaning::from_name(name).role {
+                    let cause = match get_column_role(name) {
                         ColumnRole::Contact => "has contact details",
                         role if role.is_private() => "has a value, and is marked private",
                         _ if !is_whole => "has contact details or another private value",

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use itertools::Itertools;
-use lumen_core::{Record, RecordId, SecretKey};
+use lumen_core::{Record, RecordId, SecretKey, VerifiedRecord};
 use lumen_query::Members;
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
@@ -72,7 +72,7 @@ impl TestPeer {
             Settings::validate_file(&datasets, &path, &options, TIMESTAMP_LIMIT, &progress)?;
         let comparison = Comparison::new(&file, &settings, &datasets)?;
         let mut published_rows = PublishedRows::default();
-        published_rows.add_records(&self.records, &comparison.file_rows, &comparison.member_ids);
+        published_rows.add_records(&self.records, &comparison);
         let plan = comparison.pair_rows(published_rows, &Default::default())?;
         comparison.check_plan(&plan)?;
         self.now.0 += 1_000_000_000;
@@ -93,8 +93,9 @@ impl TestPeer {
             }
         }
         let withdrawals = is_complete.then(|| signer.list_withdrawals(&plan));
-        for withdrawal in withdrawals.into_iter().flatten() {
-            let retraction = withdrawal.sign_retraction(&key).into_record();
+        for (timestamp, retraction) in withdrawals.into_iter().flatten() {
+            let retraction =
+                VerifiedRecord::sign_retraction(&key, timestamp, retraction).into_record();
             if is_stored() {
                 self.records.retain(|record| !retraction.withdraws(record));
                 self.records.push(retraction);

@@ -43,6 +43,9 @@ pub(super) async fn run_command(
             );
         }
         if request.dry_run {
+            for note in &report.notes {
+                text += &format!("\n{}", escape_control_characters(note));
+            }
             text += &format!("\n{WITHDRAWAL_LIMITS}\nDry run: nothing was withdrawn.");
         }
         text
