@@ -4,6 +4,7 @@ use lumen_query::Members;
 use serde_json::value::RawValue;
 
 use super::json_filter::{MAX_NESTING_DEPTH, is_nested, visit_cells};
+use super::row_errors::RowExamples;
 use super::vocabulary::{is_listed, split_words};
 use super::{InvalidCoordinates, Question, QuestionKind, format_count};
 
@@ -17,28 +18,23 @@ const QUALIFIER_WORDS: &str = "decimal dec dd deg degree degrees gps wgs geo pub
 const LENGTH_WORDS: &str = "long longitud";
 const MAX_LATITUDE: f64 = 90.0;
 const MAX_LONGITUDE: f64 = 180.0;
-const MAX_NAMED_ROW_COUNT: usize = 5;
 
 #[derive(Default)]
 pub struct CoordinateFilter {
     /// The limit in degrees of each column that has had a number beyond [`MAX_LATITUDE`].
     limits: foldhash::HashMap<String, f64>,
-    invalid_row_count: usize,
-    first_invalid_rows: Vec<String>,
+    invalid_rows: RowExamples,
 }
 
 impl CoordinateFilter {
     /// Returns whether the row with `cells` has no invalid coordinate.
     pub fn check_row(&mut self, cells: &[(&str, &str)], describe_row: impl Fn() -> String) -> bool {
-        let Some(cause) = self.find_invalid_cell(cells, MAX_NESTING_DEPTH) else {
-            return true;
+        let cause = self.find_invalid_cell(cells, MAX_NESTING_DEPTH);
+        let add_row = |cause| {
+            self.invalid_rows
+                .add_row(|| format!("{}: {cause}", describe_row()))
         };
-        self.invalid_row_count += 1;
-        if self.first_invalid_rows.len() < MAX_NAMED_ROW_COUNT {
-            let message = format!("{}: {cause}", describe_row());
-            self.first_invalid_rows.push(message);
-        }
-        false
+        cause.map(add_row).is_none()
     }
 
     /// Searches `depth` levels of JSON below `cells` too.
@@ -60,10 +56,10 @@ impl CoordinateFilter {
                 Some(&limit) => limit,
                 None => *(self.limits.entry(name.into())).or_insert(infer_limit(name, cells)),
             };
-            let digits = limit
-                .is_finite()
-                .then_some(digits.trim_end_matches([' ', '°']))?;
-            let degrees: f64 = digits.replace(',', ".").parse().ok()?;
+            let digits = digits.trim_end_matches([' ', '°']);
+            let degrees: f64 = (limit.is_finite().then(|| digits.replace(',', ".")))?
+                .parse()
+                .ok()?;
             (degrees > limit).then(|| format!(
                 "column {name:?} is {text:.60}, which is not between -{limit} and {limit} degrees"
             ))
@@ -99,19 +95,16 @@ impl CoordinateFilter {
         &self,
         choice: Option<InvalidCoordinates>,
     ) -> Result<Option<String>, Question> {
-        let rows = format_count(self.invalid_row_count, "row") + " with an invalid coordinate";
+        let rows = format_count(self.invalid_rows.count, "row") + " with an invalid coordinate";
+        let examples = self.invalid_rows.descriptions.join("\n");
         match choice {
-            _ if self.invalid_row_count == 0 => Ok(None),
+            _ if self.invalid_rows.count == 0 => Ok(None),
             Some(InvalidCoordinates::Skip) => Ok(Some(format!("Skipped: {rows}."))),
             Some(InvalidCoordinates::Publish) => Ok(Some(format!("Included: {rows}."))),
-            None => {
-                let examples = self.first_invalid_rows.join("\n");
-                let question =
-                    QuestionKind::InvalidRows.ask(format!("{examples}\nThe file has {rows}"));
-                Err(question
-                    .with_choice("Omit these rows", "invalid_coordinates", "skip")
-                    .with_choice("Publish them unchanged", "invalid_coordinates", "publish"))
-            }
+            None => Err(QuestionKind::InvalidRows
+                .ask(format!("{examples}\nThe file has {rows}"))
+                .with_choice("Omit these rows", "invalid_coordinates", "skip")
+                .with_choice("Publish them unchanged", "invalid_coordinates", "publish")),
         }
     }
 }

@@ -36,13 +36,13 @@ pub struct ImportOptions {
     pub invalid_coordinates: Option<InvalidCoordinates>,
     /// What to do with text that a workbook's number format adds to a value, as in 7 g
     #[arg(long, value_name = "ACTION")]
-    pub cell_labels: Option<CellLabels>,
+    pub cell_labels: Option<Inclusion>,
     /// What to do with private or hidden columns and with contact details; by default the import asks
     #[arg(long, value_name = "ACTION")]
-    pub private_columns: Option<PrivateColumns>,
+    pub private_columns: Option<Inclusion>,
     /// What to do with rows that are marked private or are hidden; by default the import asks
     #[arg(long, value_name = "ACTION")]
-    pub private_rows: Option<PrivateRows>,
+    pub private_rows: Option<Inclusion>,
     /// Publish the rows without these columns
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     pub drop_columns: Vec<String>,
@@ -142,10 +142,8 @@ impl ImportOptions {
         let refuse = Question::for_inapplicable_option;
         for (option, value) in &self.to_map() {
             if !format.supports_option(option, value) {
-                return Err(refuse(
-                    option,
-                    &format!("does not apply to {}", format.describe()),
-                ));
+                let cause = format!("does not apply to {}", format.describe());
+                return Err(refuse(option, &cause));
             }
             if self.timestamp_column.is_empty()
                 && ["date_order", "time_zone", "undated_rows"].contains(&option.as_str())
@@ -155,9 +153,8 @@ impl ImportOptions {
                 let label = "Name the column with the dates";
                 return Err(question.with_input(label, "timestamp_column", "NAME"));
             }
-            if ["dataset", "source"].contains(&option.as_str())
-                && value.as_str().map(str::trim) == Some("")
-            {
+            let is_blank = value.as_str().map(str::trim) == Some("");
+            if is_blank && ["dataset", "source"].contains(&option.as_str()) {
                 return Err(refuse(option, "is blank"));
             }
         }
@@ -263,33 +260,13 @@ pub enum InvalidCoordinates {
     Publish,
 }
 
-/// The treatment of text that a number format displays before or after a value.
+/// The treatment of private data, or of text that a number format adds to a value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
-pub enum CellLabels {
-    /// Publish only the value, as in 7
+pub enum Inclusion {
+    /// Do not publish it
     Drop,
-    /// Publish the value with the text, as in 7 g
-    Include,
-}
-
-/// The treatment of rows that are marked private or are hidden.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
-#[serde(rename_all = "kebab-case")]
-pub enum PrivateRows {
-    /// Do not publish them
-    Drop,
-    /// Publish them for everyone to read
-    Include,
-}
-
-/// The treatment of private or hidden columns, and of contact details.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
-#[serde(rename_all = "kebab-case")]
-pub enum PrivateColumns {
-    /// Publish the rows without them
-    Drop,
-    /// Publish them for everyone to read
+    /// Publish it for everyone to read
     Include,
 }
 

@@ -91,16 +91,15 @@ impl Question {
 
     /// Converts any error of [`run_import`](super::run_import). The message includes its context.
     pub fn from_error(error: &anyhow::Error) -> Self {
-        let mut result = QuestionKind::Other.ask("");
-        let describe_cause =
-            |cause: &(dyn std::error::Error + 'static)| match cause.downcast_ref::<Self>() {
-                Some(question) => {
-                    result = question.clone();
-                    question.message.clone()
-                }
-                None => cause.to_string(),
-            };
-        result.message = error.chain().map(describe_cause).join(": ");
+        let question = error.chain().find_map(|cause| cause.downcast_ref::<Self>());
+        let mut result = question.cloned().unwrap_or(QuestionKind::Other.ask(""));
+        let causes = error
+            .chain()
+            .take_while(|cause| !cause.is::<Self>())
+            .map(ToString::to_string);
+        result.message = causes
+            .chain(question.map(|it| it.message.clone()))
+            .join(": ");
         result
     }
 
@@ -151,9 +150,8 @@ impl fmt::Display for Question {
                 ChoiceAction::Set(Value::Bool(_)) => format!("pass {flag}"),
                 // A table's name can contain a comma.
                 ChoiceAction::Set(Value::Array(names)) if choice.option == "table" => {
-                    let separator = format!(" {flag} ");
-                    let arguments = names.iter().map(format_argument).join(&separator);
-                    format!("pass {flag} {arguments}")
+                    let arguments = names.iter().map(format_argument);
+                    format!("pass {flag} {}", arguments.format(&format!(" {flag} ")))
                 }
                 ChoiceAction::Set(value) => format!("pass {flag} {}", format_argument(value)),
                 ChoiceAction::Enter(placeholder) => format!("pass {flag} {placeholder}"),

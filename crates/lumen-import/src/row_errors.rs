@@ -5,10 +5,26 @@ use anyhow::ensure;
 use super::locations::RowLocations;
 use super::{ImportOptions, Question, QuestionKind, format_names};
 
+/// The rows that a question names, unless they are invalid.
+const MAX_NAMED_ROW_COUNT: usize = 5;
 /// The validation ends at this many invalid rows, and a message names no more.
 const MAX_ERROR_COUNT: usize = 10;
 /// It ends at this many suspicious rows, so that one choice can cover all those of a long file.
 const MAX_SUSPICIOUS_ROW_COUNT: usize = 500;
+
+/// Counts rows of one kind, and describes the first of them.
+#[derive(Default)]
+pub struct RowExamples {
+    pub count: usize,
+    pub descriptions: Vec<String>,
+}
+
+impl RowExamples {
+    pub fn add_row(&mut self, describe_row: impl FnOnce() -> String) {
+        self.count += 1;
+        (self.descriptions).extend((self.count <= MAX_NAMED_ROW_COUNT).then(describe_row));
+    }
+}
 
 /// The error for a row that may not be an observation, which `--keep-lines` overrides.
 #[derive(Debug, thiserror::Error)]
@@ -51,12 +67,10 @@ impl RowErrors {
 
     /// Fails if the validation should not continue.
     pub fn add_error(&mut self, line_number: u64, error: &anyhow::Error) -> anyhow::Result<()> {
-        match error.downcast_ref() {
-            None => self.invalid_count += 1,
-            Some(SuspiciousRow(SuspiciousRow::OTHER_HEADER)) => {
-                self.other_header_line = self.other_header_line.or(Some(line_number))
-            }
-            Some(_) => {}
+        let suspicion = error.downcast_ref().map(|it: &SuspiciousRow| it.0);
+        self.invalid_count += usize::from(suspicion.is_none());
+        if suspicion == Some(SuspiciousRow::OTHER_HEADER) {
+            self.other_header_line.get_or_insert(line_number);
         }
         self.line_numbers.push(line_number);
         if self.messages.len() < MAX_ERROR_COUNT {

@@ -22,17 +22,13 @@ use super::selection::Selection;
 use super::timestamps::TimestampCollector;
 use super::validation::RowDetails;
 use super::{
-    FileSummary, ImportFormat, ImportOptions, InvalidCoordinates, PrivateColumns, Question,
+    FileSummary, ImportFormat, ImportOptions, Inclusion, InvalidCoordinates, Question,
     SOURCE_COLUMN, TableSummary, ValidatedFile,
 };
 use lumen_client::record_file::write_entry;
 
-/// The relation of the next row to others in a Darwin Core Archive, by the hash of a core row's ID.
-#[derive(Clone, Copy)]
-pub enum RowLink {
-    Core(u64),
-    Extension(u64),
-}
+/// In a Darwin Core Archive: the hash of a core row's ID, and whether the row is that one or extends it.
+pub type RowLink = (u64, bool);
 
 pub struct RowCollector<'a> {
     pub options: &'a ImportOptions,
@@ -201,22 +197,17 @@ impl<'a> RowCollector<'a> {
         let text = self.timestamps.join_cells(cells)?;
         let outer_mark = self.row_mark.take().or_else(|| self.table_mark.clone());
         *mark = mark.take().or(outer_mark);
-        let link = self.row_link.take();
-        let (Some(RowLink::Core(id)) | Some(RowLink::Extension(id))) = link else {
+        let Some((id, is_core)) = self.row_link.take() else {
             return Ok(text);
         };
         let core_row = self.core_rows.get(&id);
         if mark.is_none() && matches!(core_row, Some((_, true))) {
             *mark = Some("its core row or one of that row's extension rows is private".into());
         }
-        match (link, core_row) {
-            (Some(RowLink::Extension(_)), Some(row)) if text.is_empty() => {
-                return Ok(row.0.to_string());
-            }
-            (Some(RowLink::Core(_)), _) if mark.is_some() || !text.is_empty() => {
-                self.core_rows.insert(id, (text[..].into(), mark.is_some()));
-            }
-            _ => {}
+        if let Some((core_text, _)) = core_row.filter(|_| !is_core && text.is_empty()) {
+            return Ok(core_text.to_string());
+        } else if is_core && (mark.is_some() || !text.is_empty()) {
+            self.core_rows.insert(id, (text[..].into(), mark.is_some()));
         }
         Ok(text)
     }
@@ -272,10 +263,8 @@ impl<'a> RowCollector<'a> {
         check_column_count(details.columns.len())?;
         self.locations.line_numbers.push(line_number);
         let row_index = self.summary.row_count;
-        details
-            .private_indexes
-            .extend(findings.mark.map(|_| row_index));
-        if options.private_columns == Some(PrivateColumns::Include) {
+        (details.private_indexes).extend(findings.mark.map(|_| row_index));
+        if options.private_columns == Some(Inclusion::Include) {
             for column in findings.private_cells {
                 let indexes = details.private_cells.entry(column).or_default();
                 indexes.push(row_index);
@@ -300,10 +289,8 @@ impl<'a> RowCollector<'a> {
         let (options, locations, summary) = (self.options, self.locations, &mut self.summary);
         if !self.errors.is_empty() {
             let (error, has_lines) = (read_result.err(), summary.format.has_lines());
-            bail!(
-                self.errors
-                    .into_question(error, options, &locations, has_lines)
-            );
+            let question = (self.errors).into_question(error, options, &locations, has_lines);
+            bail!(question);
         }
         read_result?;
         let mut table_names = locations.iter_tables().map(|(name, _)| name).collect_vec();

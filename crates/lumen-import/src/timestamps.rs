@@ -5,6 +5,7 @@ use jiff::tz::TimeZone;
 use lumen_core::Timestamp;
 
 use super::locations::RowLocations;
+use super::row_errors::RowExamples;
 use super::timestamp_columns::{TimestampColumn, join_cells, parse_columns};
 use super::vocabulary::has_listed_word;
 use super::{
@@ -32,8 +33,7 @@ pub struct TimestampCollector<'a> {
     pub date_format: Option<String>,
     /// The first cell whose value depends on the order.
     ambiguous_cell: Option<String>,
-    undated_count: usize,
-    first_undated_row: Option<String>,
+    undated_rows: RowExamples,
 }
 
 impl<'a> TimestampCollector<'a> {
@@ -51,8 +51,7 @@ impl<'a> TimestampCollector<'a> {
             interpretations,
             date_format: None,
             ambiguous_cell: None,
-            undated_count: 0,
-            first_undated_row: None,
+            undated_rows: RowExamples::default(),
         })
     }
 
@@ -100,28 +99,21 @@ impl<'a> TimestampCollector<'a> {
             return Ok(true);
         }
         if text.is_empty() {
-            self.undated_count += 1;
-            self.first_undated_row.get_or_insert_with(describe_row);
-            if self.options.undated_rows == Some(UndatedRows::Skip) {
-                return Ok(false);
-            }
-            for (_, timestamps) in &mut self.interpretations {
+            self.undated_rows.add_row(describe_row);
+            let is_kept = self.options.undated_rows != Some(UndatedRows::Skip);
+            for (_, timestamps) in self.interpretations.iter_mut().filter(|_| is_kept) {
                 timestamps.push(None);
             }
-            return Ok(true);
+            return Ok(is_kept);
         }
         let mut values =
             DATE_ORDERS.map(|order| parse_unambiguous_timestamp(text, order, &self.time_zone));
         // Such a date is valid in its order, so it is no evidence for the other order.
-        let orders = self.interpretations.iter().map(|(order, _)| *order);
-        let errors = orders
-            .clone()
-            .filter_map(|order| values[order as usize].err());
-        let has_valid_order = errors.clone().count() < orders.len();
+        let results = self.interpretations.iter().map(|it| values[it.0 as usize]);
+        let has_valid_order = results.clone().any(|result| result.is_ok());
         let describe_cell = || format!("{}: {text:?}", describe_columns(&self.columns));
-        if let Some(error) = errors
-            .into_iter()
-            .find(|&error| error != DateError::Malformed)
+        if let Some(error) =
+            (results.filter_map(Result::err)).find(|it| *it != DateError::Malformed)
         {
             ensure!(!has_valid_order, ask_for_order(&describe_cell()));
             values = [Err(error); 2];
@@ -148,10 +140,8 @@ impl<'a> TimestampCollector<'a> {
             bail!("{} {cause}", describe_cell());
         }
         self.interpretations.retain_mut(|(order, timestamps)| {
-            let value = values[*order as usize]
-                .ok()
-                .map(|time| Timestamp(time.as_microsecond()));
-            timestamps.push(value);
+            let value = values[*order as usize].ok();
+            timestamps.push(value.map(|time| Timestamp(time.as_microsecond())));
             value.is_some()
         });
         if values[0] != values[1] && self.ambiguous_cell.is_none() {
@@ -178,29 +168,25 @@ impl<'a> TimestampCollector<'a> {
     /// Returns the note for the preview.
     pub fn describe_source(&self) -> String {
         if self.columns.is_empty() {
-            let note = "Timestamps: the time of publication, not of the observation.";
-            return match &self.date_column {
-                Some(name) => {
-                    format!("{note} To use the dates in {name:?}, pass --timestamp-column.")
-                }
-                None => note.into(),
-            };
+            let advice = |name| format!(" To use the dates in {name:?}, pass --timestamp-column.");
+            let advice = self.date_column.as_ref().map(advice).unwrap_or_default();
+            return format!("Timestamps: the time of publication, not of the observation.{advice}");
         }
         let order = match self.interpretations[0].0 {
             _ if self.ambiguous_cell.is_none() => "",
             DateOrder::MonthFirst => ", month first",
             DateOrder::DayFirst => ", day first",
         };
-        let undated_rows = format_count(self.undated_count, "undated row");
+        let undated_rows = format_count(self.undated_rows.count, "undated row");
         let remark = match self.options.undated_rows {
-            _ if self.undated_count == 0 => String::new(),
+            _ if self.undated_rows.count == 0 => String::new(),
             Some(UndatedRows::Skip) => format!(" Skipped: {undated_rows}."),
             _ => format!(" The time of publication applies to {undated_rows}."),
         };
         let zone = self.options.time_zone.as_deref().unwrap_or("UTC");
+        let columns = describe_columns(&self.columns);
         format!(
-            "Timestamps: from {}{order}, in {zone} unless a value has its own zone.{remark}",
-            describe_columns(&self.columns)
+            "Timestamps: from {columns}{order}, in {zone} unless a value has its own zone.{remark}"
         )
     }
 
@@ -219,13 +205,22 @@ impl<'a> TimestampCollector<'a> {
             );
             bail!(ask(message).with_input("Use another column", "timestamp_column", "NAME"));
         }
-        if let (Some(row), None) = (self.first_undated_row, self.options.undated_rows) {
-            let count = self.undated_count;
-            let message = format!("{row}: {columns}: there is no date (such rows: {count})");
-            let question =
-                ask(message).with_choice("Omit the undated rows", "undated_rows", "skip");
-            let label = "Give them the time of publication";
-            bail!(question.with_choice(label, "undated_rows", "signing-time"));
+        if let ([row, ..], None) = (
+            &self.undated_rows.descriptions[..],
+            self.options.undated_rows,
+        ) {
+            let count = self.undated_rows.count;
+            bail!(
+                ask(format!(
+                    "{row}: {columns}: there is no date (such rows: {count})"
+                ))
+                .with_choice("Omit the undated rows", "undated_rows", "skip")
+                .with_choice(
+                    "Give them the time of publication",
+                    "undated_rows",
+                    "signing-time"
+                )
+            );
         }
         if let (Some(cell), 2) = (self.ambiguous_cell, self.interpretations.len()) {
             bail!(ask_for_order(&cell));

@@ -32,6 +32,13 @@ pub fn has_only_listed_words(list: &str, text: &str) -> bool {
 
 /// The same words in one text, with one space before and after each.
 pub fn separate_words(text: &str) -> String {
+    // Text from a word processor or a web page can have zero-width characters inside a word.
+    let is_zero_width = |it| {
+        matches!(
+            it,
+            '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{2060}' | '\u{feff}'
+        )
+    };
     let is_kept = |&character: &char| !is_combining_mark(character) && !is_zero_width(character);
     let characters: Vec<char> = match text.is_ascii() {
         true => text.bytes().map(char::from).collect(),
@@ -40,8 +47,7 @@ pub fn separate_words(text: &str) -> String {
     let is_lowercase = |index| {
         characters
             .get(index)
-            .copied()
-            .is_some_and(char::is_lowercase)
+            .is_some_and(|it: &char| it.is_lowercase())
     };
     let mut words = String::with_capacity(text.len() + 8);
     words.push(' ');
@@ -58,14 +64,6 @@ pub fn separate_words(text: &str) -> String {
         }
     }
     words
-}
-
-/// Text from a word processor or a web page can have these inside a word.
-fn is_zero_width(character: char) -> bool {
-    matches!(
-        character,
-        '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{2060}' | '\u{feff}'
-    )
 }
 
 pub fn is_listed(list: &str, word: &str) -> bool {

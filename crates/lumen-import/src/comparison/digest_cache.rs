@@ -3,17 +3,17 @@
 //! An ID determines its digest, so no entry can become stale. The cache never says which records
 //! exist, and an entry that is lost is computed again. That is why it needs no fsync and no lock.
 //!
-//! Each file covers one partition of the ring. It is a sequence of blocks, each preceded by its
-//! length as a big-endian u32 and its keyed BLAKE3 hash.
+//! Each file covers one partition of the ring. An entry has its ID under a mask that depends on its
+//! digest and on the author, so a damaged or foreign entry has the ID of no record.
 
-use std::io::{self, BufReader, Read, Seek, Write};
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use fs_err::File;
 use lumen_client::ring_walk::{RingWalk, get_first_id};
 use lumen_client::types::{IdSum, WriteListParameters};
 use lumen_client::{Client, retry_while_overloaded};
-use lumen_core::{Address, PublicKey, RING_LENGTH, Record};
+use lumen_core::{Address, IdPrefix, PublicKey, RING_LENGTH, Record};
 use lumen_query::Members;
 use lumen_store::platform;
 use rayon::prelude::*;
@@ -22,12 +22,13 @@ use tokio::task::block_in_place;
 use super::identity::{RowIdentity, hash_value};
 use super::listing::{list_write_ids, select_writes};
 use crate::MIN_ROWS_PER_JOB;
-use crate::files::{IdEntry, decode_id_entry, encode_id_entries};
+use crate::files::{ID_ENTRY_BYTES, IdEntry, decode_id_entry, encode_id_entries};
 
 pub const PARTITION_COUNT: u64 = 16;
 const PARTITION_LENGTH: u64 = RING_LENGTH / PARTITION_COUNT;
-/// Raise the number after any change to the format or to a digest. That invalidates all blocks.
-const HASH_CONTEXT: &str = "lumen import cache 16";
+/// Raise the number after any change to the format or to a digest. That invalidates all entries.
+const HASH_CONTEXT: &str = "lumen import cache 17";
+const MASK_FACTOR: u128 = 0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835;
 /// The digest of a record that is no row of the author.
 pub const NO_DIGEST: u64 = 0;
 pub const RETRACTION_DIGEST: u64 = 1;
@@ -36,8 +37,7 @@ pub const RETRACTION_DIGEST: u64 = 1;
 pub struct DigestCache {
     data_directory: PathBuf,
     author: PublicKey,
-    /// Makes the blocks of another author or hash function invalid.
-    hash_key: [u8; blake3::KEY_LEN],
+    mask_key: u64,
 }
 
 impl DigestCache {
@@ -45,7 +45,7 @@ impl DigestCache {
         Self {
             data_directory: data_directory.into(),
             author,
-            hash_key: blake3::derive_key(HASH_CONTEXT, &hash_value(author).to_le_bytes()),
+            mask_key: hash_value((HASH_CONTEXT, author)),
         }
     }
 
@@ -54,9 +54,7 @@ impl DigestCache {
         let get_partition = |(id, _): &IdEntry| u64::from(id.address()) / PARTITION_LENGTH;
         entries.sort_unstable();
         for block in entries.chunk_by(|left, right| get_partition(left) == get_partition(right)) {
-            if let Err(error) = self.append_block(get_partition(&block[0]), block) {
-                tracing::debug!(%error, "cannot append to the import cache");
-            }
+            self.write_entries(get_partition(&block[0]), block, false);
         }
     }
 
@@ -73,20 +71,21 @@ impl DigestCache {
             pending: false,
         };
         let expected_sum = retry_while_overloaded(|| client.sum_write_ids(&parameters)).await?;
-        let entries = block_in_place(|| self.read_blocks(partition, |_| true));
+        let content = block_in_place(|| fs_err::read(self.get_path(partition))).unwrap_or_default();
+        let stored_entries = content.as_chunks().0.iter().map(decode_id_entry);
+        let mut entries = Vec::from_iter(stored_entries.map(|entry| self.toggle_mask(entry)));
         let mut cached_sum = IdSum::default();
         cached_sum.extend(entries.iter().map(|(id, _)| *id));
-        if cached_sum == expected_sum {
+        let is_aligned = content.len() == entries.len() * ID_ENTRY_BYTES;
+        if cached_sum == expected_sum && is_aligned {
             return Ok(entries);
         }
         let mut remaining_ids = list_write_ids(client, parameters).await?;
         // An interrupted import leaves entries of records that it signed but never stored.
-        let mut entries = block_in_place(|| {
-            self.read_blocks(partition, |block| {
-                block.iter().all(|(id, _)| remaining_ids.contains(id))
-                    && block.iter().all(|(id, _)| remaining_ids.remove(id))
-            })
-        });
+        entries.retain(|(id, _)| remaining_ids.remove(id));
+        if content.len() != entries.len() * ID_ENTRY_BYTES {
+            block_in_place(|| self.write_entries(partition, &entries, true));
+        }
         let mut walk = RingWalk::new(client, select_writes(Some(remaining_ids), false));
         while let Some(page) = walk.read_page().await? {
             block_in_place(|| {
@@ -107,59 +106,30 @@ impl DigestCache {
         (record.id().prefix(), digest.unwrap_or(NO_DIGEST))
     }
 
-    /// Truncates the file at the first block that is invalid or not accepted, so that later appends
-    /// can be read. Returns the entries before it.
-    fn read_blocks(
-        &self,
-        partition: u64,
-        mut accept_block: impl FnMut(&[IdEntry]) -> bool,
-    ) -> Vec<IdEntry> {
-        let mut entries = Vec::new();
-        let result = self.open_file(partition).and_then(|file| {
-            let file_bytes = file.metadata()?.len();
-            let (mut reader, mut accepted_bytes) = (BufReader::new(&file), 0);
-            while let Some(block) =
-                (self.read_block(&mut reader)).filter(|block| accept_block(block))
-            {
-                entries.extend(block);
-                accepted_bytes = reader.stream_position()?;
-            }
-            if accepted_bytes < file_bytes {
-                platform::truncate_appended_file(&file, accepted_bytes)?;
-            }
-            Ok(())
-        });
-        if let Err(error) = result {
-            tracing::debug!(%error, "cannot read or truncate the import cache");
-        }
-        entries
+    /// The factor is odd, so two digests never give the same mask.
+    fn toggle_mask(&self, (id, digest): IdEntry) -> IdEntry {
+        let mask = u128::from(digest ^ self.mask_key).wrapping_mul(MASK_FACTOR);
+        (IdPrefix::from_u128(id.to_u128() ^ mask), digest)
     }
 
-    fn append_block(&self, partition: u64, block: &[IdEntry]) -> io::Result<()> {
-        let body = encode_id_entries(block.iter().copied());
-        let hash = blake3::keyed_hash(&self.hash_key, &body);
-        // One write, so that the blocks of concurrent dry runs do not interleave.
-        let length = (body.len() as u32).to_be_bytes();
-        let content = [&length[..], hash.as_bytes(), &body].concat();
-        self.open_file(partition)?.write_all(&content)
-    }
-
-    /// `None` at the end of the file, and for a block that is incomplete, damaged or unreadable.
-    fn read_block(&self, reader: &mut impl Read) -> Option<Vec<IdEntry>> {
-        let (mut length, mut hash, mut body) = ([0; 4], [0; blake3::OUT_LEN], Vec::new());
-        reader.read_exact(&mut length).ok()?;
-        reader.read_exact(&mut hash).ok()?;
-        let length = u32::from_be_bytes(length).into();
-        reader.take(length).read_to_end(&mut body).ok()?;
-        if blake3::keyed_hash(&self.hash_key, &body) != hash {
-            return None;
+    /// Appends in one write, so that the entries of concurrent dry runs do not interleave.
+    fn write_entries(&self, partition: u64, entries: &[IdEntry], replaces_content: bool) {
+        let content = encode_id_entries(entries.iter().map(|&entry| self.toggle_mask(entry)));
+        let write_file = || -> io::Result<()> {
+            let path = self.get_path(partition);
+            let mut file = platform::open_private_file(&path, File::options().append(true))?;
+            if replaces_content {
+                platform::truncate_appended_file(&file, 0)?;
+            }
+            file.write_all(&content)
+        };
+        if let Err(error) = write_file() {
+            tracing::debug!(%error, "cannot write the import cache");
         }
-        Some(body.as_chunks().0.iter().map(decode_id_entry).collect())
     }
 
     /// Not in a subdirectory, because the disk quota would not count it.
-    fn open_file(&self, partition: u64) -> io::Result<File> {
-        let path = (self.data_directory).join(format!("import-cache-{partition:x}"));
-        platform::open_private_file(&path, File::options().read(true).append(true))
+    fn get_path(&self, partition: u64) -> PathBuf {
+        (self.data_directory).join(format!("import-cache-{partition:x}"))
     }
 }

@@ -9,9 +9,7 @@ use itertools::Itertools;
 use zip::ZipArchive;
 
 use super::annotations::check_omitted_note;
-use super::descriptor::{
-    DESCRIPTOR_NAME, DescriptorField, DescriptorTable, ROW_TYPE_NAME, read_descriptor,
-};
+use super::descriptor::{DESCRIPTOR_NAME, DescriptorField, DescriptorTable, read_descriptor};
 use super::layout::{SAMPLE_ROW_COUNT, infer_cell_count};
 use super::lines::LineReader;
 use super::row::Row;
@@ -22,7 +20,7 @@ use crate::columns::get_column_role;
 use crate::privacy::find_row_mark;
 use crate::row_errors::SuspiciousRow;
 use crate::rows::{RowCollector, RowLink};
-use crate::{CORE_ID_COLUMN, PrivateRows, QuestionKind, Quotes};
+use crate::{Inclusion, QuestionKind, Quotes};
 
 struct ZipReader<'a> {
     zip: ZipArchive<&'a File>,
@@ -53,21 +51,19 @@ impl ZipReader<'_> {
     ) -> anyhow::Result<TableFile<'a>> {
         let path = self.resolve_location(location)?;
         // The name UTF-16 has no byte order. That shows in the first character, which is usually ASCII.
-        let encoding = match table.encoding == UTF_16LE
-            && read_prefix(self.zip.by_name(&path)?)?.starts_with(&[0])
-        {
-            true => UTF_16BE,
-            false => table.encoding,
+        let is_big_endian =
+            table.encoding == UTF_16LE && read_prefix(self.zip.by_name(&path)?)?.starts_with(&[0]);
+        let encoding = if is_big_endian {
+            UTF_16BE
+        } else {
+            table.encoding
         };
         let mut terminator = Some(table.line_terminator);
         // With another terminator than the declared one, the header would extend over data rows.
         if table.header_line_count > 0 {
             let mut lines = LineReader::new(self.zip.by_name(&path)?, encoding, None);
-            let header = lines
-                .read_line()
-                .with_context(|| describe_entry(location))?;
-            terminator =
-                terminator.filter(|text| header.is_some_and(|(_, line)| line.ends_with(text)));
+            let header = lines.read_line().context(describe_entry(location))?;
+            terminator.take_if(|text| header.is_none_or(|(_, line)| !line.ends_with(*text)));
         }
         let entry = self.zip.by_name(&path)?;
         check_file_size(entry.size())?;
@@ -93,38 +89,6 @@ impl ZipReader<'_> {
         }
         Ok(row_count)
     }
-
-    /// Whether `extension` has values, and its core rows have each of them under the same name.
-    fn repeats_core_rows(
-        &mut self,
-        extension: &DescriptorTable,
-        core: &DescriptorTable,
-    ) -> anyhow::Result<bool> {
-        let hasher = RandomState::new();
-        let hash_values = |table: &DescriptorTable, row: &Row| {
-            let id = table.key_index.map(|index| row.get_text(index));
-            let mut cells = name_cells(&table.fields, row);
-            cells.retain(|(name, text)| {
-                !text.is_empty() && ![CORE_ID_COLUMN, ROW_TYPE_NAME].contains(name)
-            });
-            Vec::from_iter(cells.iter().map(|cell| hasher.hash_one((id, cell))))
-        };
-        let mut unmatched_hashes = foldhash::HashSet::default();
-        self.scan_table(extension, |row, _| {
-            unmatched_hashes.extend(hash_values(extension, row));
-            Ok(())
-        })?;
-        if unmatched_hashes.is_empty() {
-            return Ok(false);
-        }
-        self.scan_table(core, |row, _| {
-            for hash in hash_values(core, row) {
-                unmatched_hashes.remove(&hash);
-            }
-            Ok(())
-        })?;
-        Ok(unmatched_hashes.is_empty())
-    }
 }
 
 fn describe_entry(location: &str) -> String {
@@ -135,13 +99,12 @@ pub fn read_archive(input: &InputFile, collector: &mut RowCollector) -> anyhow::
     let mut zip = ZipArchive::new(&input.file)?;
     let (paths, options) = (list_entries(&zip)?, collector.options);
     let is_descriptor = |path: &&String| get_file_name(path) == DESCRIPTOR_NAME;
-    let descriptor_path = match paths.iter().filter(is_descriptor).exactly_one() {
-        Ok(path) => path.clone(),
-        Err(paths) => bail!(
-            "a Darwin Core Archive has one {DESCRIPTOR_NAME}, but this ZIP archive has {}",
-            paths.count()
-        ),
-    };
+    let descriptor_paths = Vec::from_iter(paths.iter().filter(is_descriptor).cloned());
+    let (count, descriptor_path) = (descriptor_paths.len(), descriptor_paths.concat());
+    ensure!(
+        count == 1,
+        "a Darwin Core Archive has one {DESCRIPTOR_NAME}, but this ZIP archive has {count}"
+    );
     let mut tables = read_descriptor(zip.by_name(&descriptor_path)?).context(DESCRIPTOR_NAME)?;
     for DescriptorTable { dialect, .. } in &mut tables {
         match options.quotes {
@@ -160,20 +123,24 @@ pub fn read_archive(input: &InputFile, collector: &mut RowCollector) -> anyhow::
     let selected_names = collector.selection.find_selected_tables(&names);
     let (mut omission_causes, mut file_count, mut total_bytes) = (Vec::new(), 0, 0_u64);
     for (table, name) in tables.iter().zip(&names) {
-        let mut is_repeat = || {
-            // A table that cannot be compared stays selected, so that reading it reports the error.
-            table.is_verbatim_version(&tables)
-                || table.may_repeat_core(&tables[0])
-                    && archive
-                        .repeats_core_rows(table, &tables[0])
-                        .unwrap_or(false)
-        };
         let cause = if !selected_names.is_empty() {
             (!selected_names.contains(name)).then_some("--table does not name it")
         } else if table.is_core || options.core_only {
             (!table.is_core).then_some("of --core-only")
         } else {
-            is_repeat().then_some("it repeats the rows of another table. --table can select it")
+            let is_verbatim = table.is_verbatim_version(&tables);
+            if !is_verbatim && !table.row_type.is_empty() && table.row_type == tables[0].row_type {
+                let message = format!(
+                    "{name:?} in the archive has the rowType of the core, so it may repeat its rows"
+                );
+                bail!(
+                    QuestionKind::Layout
+                        .ask(message)
+                        .with_choice("Import only the core", "core_only", true)
+                        .with_choice("Import every table", "table", names.clone())
+                );
+            }
+            is_verbatim.then_some("it repeats the rows of another table. --table can select it")
         };
         omission_causes.push(cause);
         file_count += cause.map_or(table.locations.len(), |_| 0);
@@ -216,11 +183,7 @@ pub fn read_archive(input: &InputFile, collector: &mut RowCollector) -> anyhow::
         }
     }
     let get_link = |table: &DescriptorTable, row: &Row| {
-        let id = hash_id(table, row).filter(|_| has_links)?;
-        match table.is_core {
-            true => Some(RowLink::Core(id)),
-            false => Some(RowLink::Extension(id)),
-        }
+        Some((hash_id(table, row).filter(|_| has_links)?, table.is_core))
     };
     for ((table, mut row_count), cause) in tables.iter().zip(row_counts).zip(omission_causes) {
         collector.timestamps.date_format =
@@ -248,17 +211,11 @@ pub fn read_archive(input: &InputFile, collector: &mut RowCollector) -> anyhow::
     }
     // Reading a selected table has reported its own errors.
     if let Some((name, error)) = scan_failure
-        && collector.options.private_rows != Some(PrivateRows::Include)
+        && collector.options.private_rows != Some(Inclusion::Include)
     {
-        let message = format!(
-            "{name:?} in the archive cannot be searched for private marks on the core rows: {error:#}"
-        );
-        let question = QuestionKind::PrivateData.ask(message);
-        bail!(question.with_choice(
-            "Publish every row, private or not",
-            "private_rows",
-            "include"
-        ));
+        bail!(QuestionKind::PrivateData
+            .ask(format!("{name:?} in the archive cannot be searched for private marks on the core rows: {error:#}"))
+            .with_choice("Publish every row, private or not", "private_rows", "include"));
     }
     Ok(())
 }
@@ -270,20 +227,14 @@ fn read_table_file(
     get_link: impl Fn(&Row) -> Option<RowLink>,
     collector: &mut RowCollector,
 ) -> anyhow::Result<()> {
-    let mut sample = Vec::new();
-    while sample.len() < SAMPLE_ROW_COUNT
-        && sample.last().is_none_or(Result::is_ok)
-        && let Some(result) = file.read_row().transpose()
-    {
-        sample.push(result);
-    }
+    let results = std::iter::from_fn(|| file.read_row().transpose()).take(SAMPLE_ROW_COUNT);
+    let mut sample = Vec::from_iter(results.take_while_inclusive(Result::is_ok));
     let sampled_rows = sample.iter().flatten();
     let Some(first_row) = sampled_rows.clone().next() else {
         return sample.pop().transpose().map(drop);
     };
     if collector.options.quotes.is_none() {
-        file.check_quotes(&file.header)
-            .and(file.check_quotes(first_row))?;
+        (file.check_quotes(&file.header)).and(file.check_quotes(first_row))?;
     }
     file.check_header(first_row, tables)?;
     for row in file.ignored_rows.iter().filter(|row| row.get_width() == 1) {

@@ -2,31 +2,29 @@
 //! of conditional formats and of parts of a text. An unknown color counts as illegible.
 
 use std::collections::HashMap;
-use std::io::{BufReader, Read};
+use std::mem::take;
 use std::sync::Arc;
 
-use quick_xml::events::{BytesStart, Event};
-use roxmltree::Document;
+use anyhow::ensure;
+use quick_xml::events::BytesStart;
 
 use super::number_format::NumberFormat;
-use super::sheet_scan::parse_attribute;
+use super::sheet_scan::{CellRange, MAX_ITEM_COUNT, TOO_MANY_ITEMS, parse_range};
+use super::xml::{XmlEvent, parse_attribute};
+use crate::vocabulary::is_listed;
 
 /// The red, green and blue channels. `None` is an unknown color.
 pub type Color = Option<[u8; 3]>;
 
 pub const BLACK: Color = Some([0; 3]);
 pub const WHITE: Color = Some([u8::MAX; 3]);
-/// The first colors of the indexed palette, which has them twice.
-pub const NAMED_COLORS: [(&str, Color); 8] = [
-    ("black", BLACK),
-    ("white", WHITE),
-    ("red", Some([255, 0, 0])),
-    ("green", Some([0, 255, 0])),
-    ("blue", Some([0, 0, 255])),
-    ("yellow", Some([255, 255, 0])),
-    ("magenta", Some([255, 0, 255])),
-    ("cyan", Some([0, 255, 255])),
+/// The first colors of the indexed palette, which has them twice, and their names.
+pub const INDEXED_COLORS: [u32; 8] = [
+    0, 0xffffff, 0xff0000, 0xff00, 0xff, 0xffff00, 0xff00ff, 0xffff,
 ];
+pub const COLOR_NAMES: &str = "black white red green blue yellow magenta cyan";
+/// The conditions that select no observed value.
+const PLACEHOLDER_CONDITIONS: &str = "containsErrors containsBlanks";
 /// The elements of a theme's colors, by the value of the attribute `theme`.
 const THEME_NAMES: &str =
     "lt1 dk1 lt2 dk2 accent1 accent2 accent3 accent4 accent5 accent6 hlink folHlink";
@@ -38,12 +36,13 @@ const SCALE_STEP_COUNT: u8 = 8;
 const MAX_SCALE_COLOR_COUNT: usize = 3;
 
 pub fn is_illegible(text_color: Color, background_color: Color) -> bool {
-    text_color
-        .zip(background_color)
-        .is_none_or(|(left, right)| {
-            std::iter::zip(left, right)
-                .all(|(left, right)| left.abs_diff(right) <= MAX_ILLEGIBLE_DIFFERENCE)
-        })
+    let is_close = |(left, right): (u8, u8)| left.abs_diff(right) <= MAX_ILLEGIBLE_DIFFERENCE;
+    (text_color.zip(background_color)).is_none_or(|it| std::iter::zip(it.0, it.1).all(is_close))
+}
+
+/// Ignores the alpha channel.
+pub fn split_channels(color: u32) -> [u8; 3] {
+    [16, 8, 0].map(|shift| (color >> shift) as u8)
 }
 
 /// What a conditional format replaces.
@@ -57,148 +56,157 @@ pub struct ConditionalStyle {
 impl ConditionalStyle {
     /// Whether it hides the value of a cell with the given colors.
     pub fn hides_cell(&self, text_color: Color, background_color: Color) -> bool {
-        self.hides_value
-            || is_illegible(
-                self.text_color.unwrap_or(text_color),
-                self.background_color.unwrap_or(background_color),
-            )
+        let background_color = self.background_color.unwrap_or(background_color);
+        self.hides_value || is_illegible(self.text_color.unwrap_or(text_color), background_color)
     }
 }
 
-/// Takes the XML elements of a conditional format, in the styles or in a sheet, and collects each look
-/// that it can give a cell.
+/// Takes the XML of the theme, the styles and the shared strings, and then that of each sheet.
 #[derive(Default)]
-pub struct StyleScanner {
-    /// The last opened child of the format, such as `font`.
-    part_name: String,
+pub struct ColorScanner {
+    theme_colors: HashMap<String, Color>,
+    /// The styles that rules refer to by index.
+    shared_styles: Vec<ConditionalStyle>,
+    /// The colors of the runs of each shared string that has any.
+    string_colors: HashMap<u32, Arc<[Color]>>,
+    string_count: u32,
+    /// The color of the current run, and those of the earlier runs of its string that are not blank.
+    run_color: Option<Color>,
+    run_colors: Vec<Color>,
+    /// What the current rule has of its own: a style, and the colors of a scale or a bar.
     style: ConditionalStyle,
-    /// The colors of a scale or a bar.
     scale_colors: Vec<Color>,
+    is_placeholder_rule: bool,
+    /// The current list of ranges, and each look that its rules can give a cell.
+    references: String,
+    rule_styles: Vec<ConditionalStyle>,
+    pub conditional_formats: Vec<(CellRange, ConditionalStyle)>,
 }
 
-impl StyleScanner {
-    pub fn add_element(&mut self, element: &BytesStart, palette: &Palette) {
+impl ColorScanner {
+    pub fn add_event(&mut self, parent: &str, name: &str, event: XmlEvent) -> anyhow::Result<()> {
+        match (name, event) {
+            ("c" | "v" | "row", _) => return Ok(()),
+            ("srgbClr" | "sysClr", XmlEvent::Start(element)) => {
+                let text =
+                    parse_attribute(element, "lastClr")?.or(parse_attribute(element, "val")?);
+                let name = parent.rsplit('/').next().unwrap_or_default().into();
+                self.theme_colors
+                    .entry(name)
+                    .or_insert(parse_hex_color(text));
+            }
+            ("color", XmlEvent::Start(element)) if parent.ends_with("/rPr") => {
+                self.run_color = Some(self.resolve_color(element))
+            }
+            ("t", XmlEvent::Text(text)) if !text.is_empty() => {
+                self.run_colors.extend(self.run_color.take())
+            }
+            ("r", XmlEvent::End) => self.run_color = None,
+            ("si", XmlEvent::End) => {
+                let entry = self.take_run_colors(None).map(|it| (self.string_count, it));
+                self.string_colors.extend(entry);
+                self.string_count += 1;
+            }
+            ("dxf", XmlEvent::End) if parent.ends_with("/dxfs") => {
+                self.shared_styles.push(take(&mut self.style))
+            }
+            ("conditionalFormatting", XmlEvent::Start(element)) => {
+                self.references = parse_attribute(element, "sqref")?.unwrap_or_default()
+            }
+            // A rule that refers to another sheet contains its style, and precedes its ranges.
+            ("sqref", XmlEvent::Text(text)) => self.references += text,
+            ("cfRule", XmlEvent::Start(element)) => {
+                let condition: String = parse_attribute(element, "type")?.unwrap_or_default();
+                self.is_placeholder_rule = is_listed(PLACEHOLDER_CONDITIONS, &condition);
+                let index = parse_attribute(element, "dxfId")?.unwrap_or(usize::MAX);
+                self.style = self.shared_styles.get(index).copied().unwrap_or_default();
+            }
+            ("cfRule", XmlEvent::End) => self.finish_rule(),
+            ("conditionalFormatting", XmlEvent::End) => {
+                let (styles, formats) =
+                    (take(&mut self.rule_styles), &mut self.conditional_formats);
+                for text in self.references.split_whitespace() {
+                    formats.extend(styles.iter().map(|&style| (parse_range(text), style)));
+                    ensure!(formats.len() <= MAX_ITEM_COUNT, TOO_MANY_ITEMS);
+                }
+            }
+            (_, XmlEvent::Start(element))
+                if parent.contains("/dxf") || parent.contains("/cfRule") =>
+            {
+                self.add_style_element(parent, name, element)
+            }
+            _ => {}
+        }
+        let item_count = self.rule_styles.len() + self.references.len() + self.run_colors.len();
+        ensure!(item_count <= MAX_ITEM_COUNT, TOO_MANY_ITEMS);
+        Ok(())
+    }
+
+    /// Ends a string, unless it is the shared one at `shared_index`.
+    pub fn take_run_colors(&mut self, shared_index: Option<u32>) -> Option<Arc<[Color]>> {
+        match shared_index {
+            Some(index) => self.string_colors.get(&index).cloned(),
+            None => (!self.run_colors.is_empty()).then(|| take(&mut self.run_colors).into()),
+        }
+    }
+
+    fn add_style_element(&mut self, parent: &str, name: &str, element: &BytesStart) {
         let get_attribute = |name| parse_attribute::<String>(element, name).ok().flatten();
-        let (style, name) = (&mut self.style, element.local_name());
-        style.hides_value |= matches!(get_attribute("showValue").as_deref(), Some("0" | "false"));
         // The automatic colors, 64 and 65 of the palette, replace nothing.
         let is_automatic = get_attribute("auto").is_some()
             || matches!(get_attribute("indexed").as_deref(), Some("64" | "65"));
-        let color = (!is_automatic).then(|| palette.resolve_color(element));
-        match (name.as_ref(), self.part_name.as_str()) {
-            (name @ ("font" | "fill" | "border" | "colorScale" | "dataBar"), _) => {
-                self.part_name = name.into()
-            }
-            ("color", "font") => style.text_color = color,
-            ("bgColor", "fill") => style.background_color = color.or(style.background_color),
-            ("fgColor" | "color", "fill") => {
+        let color = (!is_automatic).then(|| self.resolve_color(element));
+        let (style, is_fill) = (&mut self.style, parent.contains("/fill"));
+        style.hides_value |= matches!(get_attribute("showValue").as_deref(), Some("0" | "false"));
+        match name {
+            "color" if parent.ends_with("/font") => style.text_color = color,
+            "bgColor" if is_fill => style.background_color = color.or(style.background_color),
+            "fgColor" | "color" if is_fill => {
                 style.background_color = style.background_color.or(color)
             }
-            ("color" | "fillColor", "colorScale" | "dataBar")
-                if self.scale_colors.len() < MAX_SCALE_COLOR_COUNT =>
-            {
-                self.scale_colors.extend(color)
+            "color" | "fillColor" if !parent.contains("/dxf") => {
+                self.scale_colors.extend(color);
+                self.scale_colors.truncate(MAX_SCALE_COLOR_COUNT);
             }
-            ("numFmt", _) => {
-                let format =
-                    NumberFormat::from_code(&get_attribute("formatCode").unwrap_or_default());
-                style.hides_value |= !format.select_section(1.0).shows_value();
+            "numFmt" => {
+                let code = get_attribute("formatCode").unwrap_or_default();
+                style.hides_value |= !NumberFormat::from_code(&code)
+                    .select_section(1.0)
+                    .shows_value();
             }
             _ => {}
         }
     }
 
-    pub fn into_styles(self) -> Vec<ConditionalStyle> {
-        let Self {
-            style,
-            mut scale_colors,
-            ..
-        } = self;
-        for pair in scale_colors.clone().windows(2) {
-            let fractions =
-                (1..SCALE_STEP_COUNT).map(|step| f64::from(step) / f64::from(SCALE_STEP_COUNT));
-            scale_colors.extend(fractions.map(|fraction| mix_colors(pair[0], pair[1], fraction)));
+    fn finish_rule(&mut self) {
+        let (mut style, mut colors) = (take(&mut self.style), take(&mut self.scale_colors));
+        if self.is_placeholder_rule {
+            return;
         }
-        let apply_color = |color| ConditionalStyle {
-            background_color: Some(color),
-            ..style
-        };
-        let mut styles = Vec::from_iter(scale_colors.into_iter().map(apply_color));
-        styles.extend((style != ConditionalStyle::default()).then_some(style));
-        styles
-    }
-}
-
-fn mix_colors(start: Color, end: Color, fraction: f64) -> Color {
-    let [start, end] = [start?, end?].map(|channels| channels.map(f64::from));
-    Some([0, 1, 2].map(|index| (start[index] + (end[index] - start[index]) * fraction) as u8))
-}
-
-/// The colors of a workbook that a sheet refers to by index.
-#[derive(Default)]
-pub struct Palette {
-    theme_colors: Vec<Color>,
-    pub conditional_styles: Vec<ConditionalStyle>,
-    /// The colors of the parts of each shared string that has any.
-    pub string_colors: HashMap<u32, Arc<[Color]>>,
-}
-
-impl Palette {
-    pub fn from_theme(theme_xml: &str) -> Self {
-        let theme = Document::parse(theme_xml).ok();
-        let find_theme_color = |name| {
-            let mut nodes = theme.as_ref()?.descendants();
-            let node = nodes.find(|node| node.tag_name().name() == name)?;
-            let color = node.first_element_child()?;
-            parse_hex_color(color.attribute("lastClr").or(color.attribute("val"))?)
-        };
-        let mut theme_colors = Vec::from_iter(THEME_NAMES.split(' ').map(find_theme_color));
-        (theme_colors[0], theme_colors[1]) = (theme_colors[0].or(WHITE), theme_colors[1].or(BLACK));
-        Self {
-            theme_colors,
-            ..Self::default()
+        (self.rule_styles).extend((style != ConditionalStyle::default()).then_some(style));
+        for pair in colors.clone().windows(2) {
+            let fractions = (1..SCALE_STEP_COUNT).map(|it| it as f64 / SCALE_STEP_COUNT as f64);
+            colors.extend(fractions.map(|fraction| mix_colors(pair[0], pair[1], fraction)));
         }
-    }
-
-    /// `source` has the styles or the shared strings.
-    pub fn scan_part(&mut self, source: impl Read) -> anyhow::Result<()> {
-        let mut reader = quick_xml::Reader::from_reader(BufReader::new(source));
-        reader.config_mut().expand_empty_elements = true;
-        let (mut buffer, mut runs, mut index) = (Vec::new(), RunScanner::default(), 0);
-        let mut format = None;
-        loop {
-            buffer.clear();
-            match (reader.read_event_into(&mut buffer)?, &mut format) {
-                (Event::Eof, _) => return Ok(()),
-                (Event::Start(element), None) if element.local_name().as_ref() == "dxf" => {
-                    format = Some(StyleScanner::default())
-                }
-                (Event::Start(element), Some(scanner)) => scanner.add_element(&element, self),
-                (Event::End(element), Some(scanner)) if element.local_name().as_ref() == "dxf" => {
-                    self.conditional_styles.push(scanner.style);
-                    format = None;
-                }
-                (Event::End(element), _) if element.local_name().as_ref() == "si" => {
-                    let colors = runs.take_colors();
-                    self.string_colors
-                        .extend(colors.map(|colors| (index, colors)));
-                    index += 1;
-                }
-                (event, _) => runs.add_event(&event, self),
-            }
+        for color in colors {
+            style.background_color = Some(color);
+            self.rule_styles.push(style);
         }
     }
 
     /// `element` has the attributes of a color.
     fn resolve_color(&self, element: &BytesStart) -> Color {
         let get_index = |name| parse_attribute::<usize>(element, name).ok().flatten();
-        let hex_text: Option<String> = parse_attribute(element, "rgb").ok()?;
-        let color = match (hex_text, get_index("theme"), get_index("indexed")) {
-            (Some(text), _, _) => parse_hex_color(&text),
-            (_, Some(index), _) => *self.theme_colors.get(index)?,
-            (_, _, Some(index @ ..16)) => NAMED_COLORS[index % NAMED_COLORS.len()].1,
+        let text = parse_attribute(element, "rgb").ok()?;
+        let color = match (get_index("theme"), get_index("indexed")) {
+            _ if text.is_some() => parse_hex_color(text),
+            (Some(index), _) => {
+                let color = self.theme_colors.get(THEME_NAMES.split(' ').nth(index)?);
+                *color.or([WHITE, BLACK].get(index))?
+            }
+            (_, Some(index @ ..16)) => Some(split_channels(INDEXED_COLORS[index % 8])),
             // The automatic color, and that of a comment's text.
-            (_, _, None | Some(64 | 81)) => BLACK,
+            (_, None | Some(64 | 81)) => BLACK,
             _ => None,
         };
         // This approximates the change in luminance that ECMA-376 defines.
@@ -207,36 +215,11 @@ impl Palette {
     }
 }
 
-fn parse_hex_color(text: &str) -> Color {
-    let [_alpha, channels @ ..] = u32::from_str_radix(text, 16).ok()?.to_be_bytes();
-    Some(channels)
+fn mix_colors(start: Color, end: Color, fraction: f64) -> Color {
+    let [start, end] = [start?, end?].map(|channels| channels.map(f64::from));
+    Some([0, 1, 2].map(|index| (start[index] + (end[index] - start[index]) * fraction) as u8))
 }
 
-/// Takes the XML events of strings, and collects the colors of their runs that are not blank.
-#[derive(Default)]
-pub struct RunScanner {
-    run_color: Option<Color>,
-    colors: Vec<Color>,
-}
-
-impl RunScanner {
-    pub fn add_event(&mut self, event: &Event, palette: &Palette) {
-        match event {
-            Event::Start(element) | Event::Empty(element)
-                if element.local_name().as_ref() == "color" =>
-            {
-                self.run_color = Some(palette.resolve_color(element));
-            }
-            Event::End(element) if element.local_name().as_ref() == "r" => self.run_color = None,
-            Event::Text(text) if self.run_color.is_some() && !text.as_ref().trim().is_empty() => {
-                self.colors.extend(self.run_color.take());
-            }
-            _ => {}
-        }
-    }
-
-    /// Ends a string.
-    pub fn take_colors(&mut self) -> Option<Arc<[Color]>> {
-        (!self.colors.is_empty()).then(|| std::mem::take(&mut self.colors).into())
-    }
+fn parse_hex_color(text: Option<String>) -> Color {
+    u32::from_str_radix(&text?, 16).ok().map(split_channels)
 }

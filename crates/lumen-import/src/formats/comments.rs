@@ -1,24 +1,20 @@
 //! Finds the comments, notes and text boxes of a sheet that say that something is private, and the
 //! totals rows of its tables.
 
-use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::Read;
 
-use anyhow::{Context, ensure};
-use roxmltree::Node;
+use anyhow::Context;
+use roxmltree::{Document, Node};
 use zip::ZipArchive;
 
 use super::sheet_scan::{SheetScan, parse_range, parse_reference};
+use super::workbook::check_entry_size;
 use super::zip_content::{find_entry, resolve_path};
 use crate::format_excerpt;
 use crate::privacy::has_annotation_mark;
 
 /// The XML is parsed in memory.
 const MAX_COMMENT_BYTES: u64 = 32 << 20;
-
-/// A description of each comment with a mark, by the row and column index of its cell.
-pub type MarkedComments = BTreeMap<(u32, u32), String>;
 
 /// Returns a scan that has only these.
 pub fn find_sheet_annotations(
@@ -27,24 +23,20 @@ pub fn find_sheet_annotations(
 ) -> anyhow::Result<SheetScan> {
     let (directory, name) = sheet_path.rsplit_once('/').unwrap_or_default();
     let mut scan = SheetScan::default();
-    let Some(relationships) = read_entry(archive, &format!("{directory}/_rels/{name}.rels"))?
-    else {
-        return Ok(scan);
-    };
-    for relationship in roxmltree::Document::parse(&relationships)?.descendants() {
+    let relationships = read_entry(archive, &format!("{directory}/_rels/{name}.rels"))?;
+    for relationship in Document::parse(relationships.as_deref().unwrap_or("<a/>"))?.descendants() {
         let kind = relationship.attribute("Type").unwrap_or_default();
-        let Some((_, kind @ ("comments" | "threadedComment" | "drawing" | "table"))) =
-            kind.rsplit_once('/')
-        else {
+        let kind = kind.rsplit('/').next().unwrap_or_default();
+        if !["comments", "threadedComment", "drawing", "table"].contains(&kind) {
             continue;
-        };
+        }
         let path = resolve_path(directory, relationship.attribute("Target").unwrap_or(""));
         let content = match read_entry(archive, &path)? {
             // Some libraries refer to a drawing in every sheet, and write none.
             None if kind == "drawing" => continue,
             content => content.with_context(|| format!("the workbook lacks {path:?}"))?,
         };
-        for node in roxmltree::Document::parse(&content)?.descendants() {
+        for node in Document::parse(&content)?.descendants() {
             add_annotation(node, &mut scan)?;
         }
     }
@@ -81,13 +73,7 @@ pub fn read_entry(archive: &mut ZipArchive<&File>, path: &str) -> anyhow::Result
     let Some(index) = find_entry(archive, path) else {
         return Ok(None);
     };
-    let mut entry = archive.by_index(index)?;
-    ensure!(
-        entry.size() <= MAX_COMMENT_BYTES,
-        "{path:?} in the workbook exceeds the maximum of {} MiB. Save the sheet as CSV",
-        MAX_COMMENT_BYTES >> 20
-    );
-    let mut content = String::new();
-    entry.read_to_string(&mut content)?;
-    Ok(Some(content))
+    let entry = archive.by_index(index)?;
+    check_entry_size(path, entry.size(), MAX_COMMENT_BYTES)?;
+    Ok(Some(std::io::read_to_string(entry)?))
 }

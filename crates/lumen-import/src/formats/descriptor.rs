@@ -41,7 +41,6 @@ pub struct DescriptorTable {
     /// The index of the `id` or `coreid` in a row.
     pub key_index: Option<usize>,
     pub fields: Vec<DescriptorField>,
-    terms: Vec<String>,
 }
 
 impl DescriptorTable {
@@ -57,21 +56,17 @@ impl DescriptorTable {
         self.locations[0].eq_ignore_ascii_case("verbatim.txt")
             || is_verbatim(self) && tables.iter().any(is_interpreted_version)
     }
-
-    /// Whether the declarations allow that this extension repeats `core`. Only its rows can show it.
-    pub fn may_repeat_core(&self, core: &Self) -> bool {
-        !self.row_type.is_empty() && self.row_type == core.row_type
-            || self.terms.len() > 1 && self.terms.iter().all(|term| core.terms.contains(term))
-    }
 }
 
 /// Returns the core first.
 pub fn read_descriptor(source: impl Read) -> anyhow::Result<Vec<DescriptorTable>> {
     let mut bytes = Vec::new();
-    let mut source = source.take(MAX_DESCRIPTOR_BYTES + 1);
-    source.read_to_end(&mut bytes)?;
+    let byte_count = source
+        .take(MAX_DESCRIPTOR_BYTES + 1)
+        .read_to_end(&mut bytes)?;
+    let is_bounded = byte_count as u64 <= MAX_DESCRIPTOR_BYTES;
     ensure!(
-        bytes.len() as u64 <= MAX_DESCRIPTOR_BYTES,
+        is_bounded,
         "the file exceeds the maximum of {MAX_DESCRIPTOR_BYTES} bytes"
     );
     let encoding = match quick_xml::Reader::from_reader(&bytes[..]).read_event() {
@@ -166,7 +161,6 @@ fn parse_table(node: Node, is_core: bool) -> anyhow::Result<DescriptorTable> {
         date_format: Some(get_attribute("dateFormat", "")).filter(|format| !format.is_empty()),
         key_index: None,
         fields: Vec::new(),
-        terms: Vec::new(),
     };
     let key_name = if is_core { ID_NAME } else { CORE_ID_COLUMN };
     parse_fields(node, key_name, &mut table)?;
@@ -193,10 +187,7 @@ fn parse_fields(node: Node, key_name: &str, table: &mut DescriptorTable) -> anyh
         let Ok(index) = index.transpose() else {
             bail!("the index of {term:?} is not a number")
         };
-        match is_key {
-            true => table.key_index = index,
-            false => table.terms.push(term.into()),
-        }
+        table.key_index = if is_key { index } else { table.key_index };
         table.fields.push(DescriptorField {
             name: segment.unwrap_or(term).into(),
             index,

@@ -15,26 +15,23 @@ pub fn read_json(input: &InputFile, collector: &mut RowCollector) -> anyhow::Res
     if options.format == Some(ImportFormat::Jsonl) && options.table.is_empty() {
         return read_json_lines(input, collector);
     }
-    let outline =
-        match DocumentOutline::from_text(input.read_lines_from(1)?, !options.table.is_empty()) {
-            // Its errors name each invalid line.
-            Err(_) if is_line_based && options.table.is_empty() => {
-                return read_json_lines(input, collector);
-            }
-            outline => outline?,
-        };
-    let selection = &mut collector.selection;
-    let paths = selection.find_selected_tables(&outline.array_paths);
+    let has_table = !options.table.is_empty();
+    let outline = match DocumentOutline::from_text(input.read_lines_from(1)?, has_table) {
+        // Its errors name each invalid line.
+        Err(_) if is_line_based && !has_table => return read_json_lines(input, collector),
+        outline => outline?,
+    };
+    let paths = (collector.selection).find_selected_tables(&outline.array_paths);
     if paths.is_empty() {
         check_for_wrapper(&outline, is_line_based, collector)?;
         if is_line_based {
             return read_json_lines(input, collector);
         }
     } else {
-        collector.summary.notes.push(format!(
-            "Only the items of {} are published, without the members around them.",
-            format_names(&paths)
-        ));
+        let names = format_names(&paths);
+        let note =
+            format!("Only the items of {names} are published, without the members around them.");
+        collector.summary.notes.push(note);
     }
     collector.summary.format = ImportFormat::Json;
     options.check_applicability(ImportFormat::Json)?;
@@ -71,18 +68,12 @@ fn check_for_wrapper(
 ) -> anyhow::Result<()> {
     let paths = &outline.array_paths;
     let has_wrapper_name = paths.iter().any(|path| is_wrapper_name(path));
-    let is_wrapper = match outline.is_single_object {
-        true => {
-            has_wrapper_name
-                || !outline.has_observation_member
-                || !is_line_based
-                || outline.has_taxon_in_item && !outline.has_taxon
-        }
-        false => has_wrapper_name && !outline.has_observation_member,
-    };
+    // A file with one object may be one observation with a list, and the user must say so.
+    let is_wrapper =
+        outline.is_single_object || has_wrapper_name && !outline.has_observation_member;
     let question = if is_wrapper && !paths.is_empty() {
         let message = format!(
-            "the JSON object is a wrapper, such as an API response or GeoJSON, with rows in {}",
+            "the JSON object may be a wrapper, such as an API response or GeoJSON, with rows in {}",
             format_names(paths)
         );
         collector.selection.ask_for_table(message, paths)
@@ -96,30 +87,28 @@ fn check_for_wrapper(
         return Ok(());
     };
     match is_line_based {
-        true => bail!(question.with_choice("Publish each line as one record", "format", "jsonl")),
+        true => bail!(offer_json_lines(question)),
         false => bail!(question),
     }
+}
+
+fn offer_json_lines(question: Question) -> Question {
+    question.with_choice("Publish each line as one record", "format", "jsonl")
 }
 
 /// Refuses a wrapper among the rows, as a script writes that collects the pages of an API.
 fn check_item(json: &str) -> Result<(), Question> {
     let mut arrays = json.split('[').skip(1);
-    let has_object_array = arrays.any(|items| items.trim_start().starts_with('{'));
     // The caller reports invalid JSON with its location.
-    let Some(Ok(outline)) =
-        has_object_array.then(|| DocumentOutline::from_text(json.as_bytes(), false))
-    else {
-        return Ok(());
-    };
-    let mut paths = outline.array_paths.iter();
-    match paths.find(|path| is_wrapper_name(path)) {
-        Some(path) if !outline.has_observation_member && !outline.has_taxon => {
-            Err(refuse_content(&format!(
-                "a list of wrappers, such as the pages of an API response, with rows in {path:?}"
-            )))
-        }
-        _ => Ok(()),
+    if arrays.any(|items| items.trim_start().starts_with('{'))
+        && let Ok(outline) = DocumentOutline::from_text(json.as_bytes(), false)
+        && !outline.has_observation_member
+        && let Some(path) = outline.array_paths.iter().find(|it| is_wrapper_name(it))
+    {
+        let kind = "a list of wrappers, such as the pages of an API response";
+        return Err(refuse_content(&format!("{kind}, with rows in {path:?}")));
     }
+    Ok(())
 }
 
 fn read_json_lines(input: &InputFile, collector: &mut RowCollector) -> anyhow::Result<()> {
@@ -129,24 +118,22 @@ fn read_json_lines(input: &InputFile, collector: &mut RowCollector) -> anyhow::R
         if !line.starts_with('{') {
             check_omitted_note(line_number, line, collector);
         }
-        if collector.options.is_past_end(line_number) && !line.is_empty() {
-            break;
-        }
+        let options = collector.options;
         if line.is_empty() {
             collector.selection.match_lines(line_number, line_number);
             continue;
-        }
-        let options = collector.options;
-        if options.format != Some(ImportFormat::Jsonl) && !options.skip_lines.contains(&line_number)
+        } else if options.is_past_end(line_number) {
+            break;
+        } else if options.format != Some(ImportFormat::Jsonl)
+            && !options.skip_lines.contains(&line_number)
         {
-            check_item(line).map_err(|question| {
-                question.with_choice("Publish each line as one record", "format", "jsonl")
-            })?;
+            check_item(line).map_err(offer_json_lines)?;
         }
         collector.check_row(line_number, 0, [line], |collector| {
             let members: Members = serde_json::from_str(line).map_err(|error| {
                 let column = error.column().max(1);
-anyhow!("expected one complete JSON object per line, but parsing fails at column {column}")})?;
+                anyhow!("expected one complete JSON object per line, but parsing fails at column {column}")
+            })?;
             collector.add_json_row(line_number, line, &members)
         })?;
     }

@@ -5,7 +5,6 @@ use std::fmt;
 use std::io::{self, BufReader, Read};
 
 use anyhow::Context;
-use lumen_query::Members;
 use serde::Deserializer;
 use serde::de::{DeserializeSeed, Error, MapAccess, SeqAccess, Visitor};
 use serde_json::value::RawValue;
@@ -55,15 +54,12 @@ pub struct DocumentOutline {
     pub is_single_object: bool,
     /// Whether the outer object has a member that is no object or array.
     pub has_scalar_member: bool,
-    /// Whether such a member has a usual column name.
+    /// Whether such a member has a usual column name, or any member of it names a taxon.
     pub has_observation_member: bool,
     /// Whether it has a list that is no array of objects, or a member that refers to one.
     pub has_other_list: bool,
     /// Whether it has one of [`DOCUMENT_NAMES`].
     pub has_document_member: bool,
-    /// Whether a member outside the arrays names a taxon, and whether one of an item does.
-    pub has_taxon: bool,
-    pub has_taxon_in_item: bool,
     /// A member outside the arrays that marks the document as private.
     pub private_mark: Option<String>,
 }
@@ -76,11 +72,10 @@ impl DocumentOutline {
         if !starts_with_object(&mut source)? {
             return Ok(outline);
         }
-        let is_single_value = walk_values(source, reads_all_values, &mut |event| {
+        outline.is_single_object = walk_values(source, reads_all_values, &mut |event| {
             outline.add_event(event);
             Ok(())
         })?;
-        outline.is_single_object = is_single_value;
         Ok(outline)
     }
 
@@ -88,7 +83,8 @@ impl DocumentOutline {
         let (WalkerEvent::Item(path, _) | WalkerEvent::Scalar(path, ..)) = event;
         let outer_name = path.split('.').next().unwrap_or(path);
         self.has_document_member |= is_listed(DOCUMENT_NAMES, &outer_name.to_lowercase());
-        let is_taxon = |name: &str| has_listed_word(TAXON_WORDS, name);
+        self.has_observation_member |=
+            has_listed_word(TAXON_WORDS, outer_name) && outer_name != path;
         match event {
             WalkerEvent::Item(path, json) => {
                 self.has_other_list |= json.starts_with('[');
@@ -104,13 +100,9 @@ impl DocumentOutline {
                     && !paths.iter().any(|known_path| known_path == path)
                 {
                     paths.push(path.into());
-                    let members = Members::from_payload(json.as_bytes());
-                    self.has_taxon_in_item |= members
-                        .is_some_and(|members| members.0.iter().any(|(name, _)| is_taxon(name)));
                 }
             }
             WalkerEvent::Scalar(path, name, text) => {
-                self.has_taxon |= is_taxon(path);
                 self.has_scalar_member |= path == name;
                 self.has_other_list |= is_wrapper_name(path);
                 self.has_observation_member |= (path, text) == ("type", "Feature");
@@ -194,11 +186,10 @@ fn create_deserializer(
     impl<R: Read> Read for BoundedReader<'_, R> {
         fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
             let length = self.0.read(buffer)?;
-            let Some(remaining_bytes) = self.1.get().checked_sub(length) else {
-                let message = format!("a value exceeds the maximum of {MAX_ITEM_BYTES} bytes");
-                return Err(io::Error::other(message));
-            };
-            self.1.set(remaining_bytes);
+            let message = || format!("a value exceeds the maximum of {MAX_ITEM_BYTES} bytes");
+            let remainder = self.1.get().checked_sub(length);
+            self.1
+                .set(remainder.ok_or_else(|| io::Error::other(message()))?);
             Ok(length)
         }
     }
@@ -220,11 +211,8 @@ struct Walker<'a, 'handler> {
 impl Walker<'_, '_> {
     fn finish_event<E: Error>(&mut self, result: anyhow::Result<()>) -> Result<(), E> {
         self.remaining_bytes.set(MAX_ITEM_BYTES);
-        let stop = |error| {
-            self.handler_error = Some(error);
-            E::custom("stopped")
-        };
-        result.map_err(stop)
+        self.handler_error = result.err();
+        (self.handler_error.as_ref()).map_or(Ok(()), |_| Err(E::custom("stopped")))
     }
 }
 
@@ -234,6 +222,14 @@ impl<'de> DeserializeSeed<'de> for &mut Walker<'_, '_> {
     fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<(), D::Error> {
         deserializer.deserialize_any(self)
     }
+}
+
+macro_rules! visit_as_text {
+    ($($method:ident: $type:ty),*) => {$(
+        fn $method<E: Error>(self, value: $type) -> Result<(), E> {
+            self.visit_str(&value.to_string())
+        }
+    )*};
 }
 
 impl<'de> Visitor<'de> for &mut Walker<'_, '_> {
@@ -271,21 +267,7 @@ impl<'de> Visitor<'de> for &mut Walker<'_, '_> {
         self.finish_event(result)
     }
 
-    fn visit_bool<E: Error>(self, value: bool) -> Result<(), E> {
-        self.visit_str(&value.to_string())
-    }
-
-    fn visit_i64<E: Error>(self, value: i64) -> Result<(), E> {
-        self.visit_str(&value.to_string())
-    }
-
-    fn visit_u64<E: Error>(self, value: u64) -> Result<(), E> {
-        self.visit_str(&value.to_string())
-    }
-
-    fn visit_f64<E: Error>(self, value: f64) -> Result<(), E> {
-        self.visit_str(&value.to_string())
-    }
+    visit_as_text!(visit_bool: bool, visit_i64: i64, visit_u64: u64, visit_f64: f64);
 
     fn visit_unit<E: Error>(self) -> Result<(), E> {
         self.visit_str("")

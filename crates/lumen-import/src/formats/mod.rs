@@ -25,6 +25,7 @@ mod table;
 mod table_file;
 mod text_kind;
 mod workbook;
+mod xml;
 mod zip_content;
 
 use std::fs::File;
@@ -41,13 +42,13 @@ use super::{ImportFormat, ImportOptions, Question, QuestionKind, ValidatedFile, 
 use lines::LineReader;
 use lumen_client::backup_marker::BackupMarker;
 use lumen_client::record_file::read_entry;
-use zip_content::ZipContent;
 
 /// The largest file of rows, after decompression. A backup in a regular file has no limit.
 const MAX_FILE_BYTES: u64 = 4 << 30;
 const MAX_COMPRESSION_DEPTH: usize = 2;
 /// The start of a file, which shows its kind.
 const PREFIX_BYTES: u64 = 8 << 10;
+const GZIP_SIGNATURE: &[u8] = &[0x1f, 0x8b];
 
 /// Database exports have a few NUL bytes in their cells. Random data has 32 in a prefix.
 const MAX_STRAY_NUL_COUNT: usize = 8;
@@ -141,19 +142,15 @@ impl<'a> InputFile<'a> {
                 return Ok(ImportFormat::Records);
             }
             check_file_size(file_bytes)?;
-            self.file = match recognize_signature(&prefix)? {
-                FileSignature::Other => {
-                    return text_kind::infer_text_format(&prefix, collector.options);
-                }
-                FileSignature::Gzip => {
-                    let source = MultiGzDecoder::new(self.read_from_start()?);
-                    copy_to_temporary_file(source).context("in the gzip file")?
-                }
-                FileSignature::Zip => match zip_content::inspect_zip(&self.file, collector)? {
-                    ZipContent::Format(format) => return Ok(format),
-                    ZipContent::ExtractedFile(file) => file,
-                },
-            };
+            check_signature(&prefix)?;
+            if prefix.starts_with(GZIP_SIGNATURE) {
+                let source = MultiGzDecoder::new(self.read_from_start()?);
+                self.file = copy_to_temporary_file(source).context("in the gzip file")?;
+            } else if !is_zip(&prefix) {
+                return text_kind::infer_text_format(&prefix, collector.options);
+            } else if let Some(format) = zip_content::inspect_zip(&mut self.file, collector)? {
+                return Ok(format);
+            }
         }
         bail!("the file is compressed more than {MAX_COMPRESSION_DEPTH} times. Decompress it first")
     }
@@ -174,21 +171,9 @@ impl<'a> InputFile<'a> {
     /// Invalidates all earlier readers, because they share the file's offset.
     fn read_lines_from(&self, line_number: u64) -> anyhow::Result<LineReader<'_>> {
         let mut lines = LineReader::new(self.read_from_start()?, encoding_rs::UTF_8, None);
-        for _ in 1..line_number {
-            if lines.read_line()?.is_none() {
-                break;
-            }
-        }
+        while lines.get_line_number() + 1 < line_number && lines.read_line()?.is_some() {}
         Ok(lines)
     }
-}
-
-/// What the first bytes of a file show.
-enum FileSignature {
-    Gzip,
-    Zip,
-    /// Text or a backup.
-    Other,
 }
 
 fn read_prefix(source: impl Read) -> io::Result<Vec<u8>> {
@@ -199,23 +184,29 @@ fn read_prefix(source: impl Read) -> io::Result<Vec<u8>> {
 
 fn is_backup(prefix: &[u8]) -> bool {
     let first_entry = read_entry(&mut &prefix[..]).ok().flatten();
-    matches!(
+    let is_record = matches!(
         prefix,
         [0, 0 | 1, _, _, RECORD_VERSION | RETRACTION_VERSION, ..]
-    ) || first_entry.is_some_and(|entry| BackupMarker::from_entry(&entry).is_some())
+    );
+    is_record || first_entry.is_some_and(|entry| BackupMarker::from_entry(&entry).is_some())
 }
 
-fn recognize_signature(prefix: &[u8]) -> Result<FileSignature, Question> {
+fn is_zip(prefix: &[u8]) -> bool {
+    matches!(prefix, [b'P', b'K', 3, 4, ..] | [b'P', b'K', 5, 6, ..])
+}
+
+/// Refuses a file whose first bytes show that it is no text, backup or compressed file.
+fn check_signature(prefix: &[u8]) -> Result<(), Question> {
     // Text can start with a short signature, as a column `BMI` does with that of a bitmap.
     let is_binary = prefix.iter().any(|byte| matches!(byte, 0..=8));
     let nul_count = prefix.iter().filter(|&&byte| byte == 0).count();
     let mut first_line = prefix.iter().take_while(|&&byte| byte != b'\n');
     let has_nul_bytes = nul_count > MAX_STRAY_NUL_COUNT || first_line.any(|&byte| byte == 0);
     let kind = match (prefix, infer::get(prefix).map(|kind| kind.extension())) {
-        ([b'P', b'K', 3, 4, ..] | [b'P', b'K', 5, 6, ..], _) => return Ok(FileSignature::Zip),
-        ([0x1f, 0x8b, ..], _) => return Ok(FileSignature::Gzip),
-        ([0xff, 0xfe, ..] | [0xfe, 0xff, ..], _) => return Ok(FileSignature::Other),
-        _ if is_backup(prefix) => return Ok(FileSignature::Other),
+        ([0xff, 0xfe, ..] | [0xfe, 0xff, ..], _) => return Ok(()),
+        _ if is_zip(prefix) || prefix.starts_with(GZIP_SIGNATURE) || is_backup(prefix) => {
+            return Ok(());
+        }
         ([0xd0, 0xcf, 0x11, 0xe0, ..], _) => {
             "an XLS workbook, a DOC document or an Office file with a password"
         }
@@ -226,7 +217,7 @@ fn recognize_signature(prefix: &[u8]) -> Result<FileSignature, Question> {
         _ if has_nul_bytes => {
             "data with NUL bytes, such as a binary file or UTF-16 without a byte order mark"
         }
-        _ => return Ok(FileSignature::Other),
+        _ => return Ok(()),
     };
     Err(refuse_content(kind))
 }
@@ -250,7 +241,7 @@ fn check_file_size(file_bytes: u64) -> anyhow::Result<()> {
 /// Refuses unsupported content before it copies the bulk.
 fn copy_to_temporary_file(mut source: impl Read) -> anyhow::Result<File> {
     let prefix = read_prefix(&mut source)?;
-    recognize_signature(&prefix)?;
+    check_signature(&prefix)?;
     let mut copy = io::BufWriter::with_capacity(256 << 10, tempfile::tempfile()?);
     copy.write_all(&prefix)?;
     check_file_size(prefix.len() as u64 + io::copy(&mut source.take(MAX_FILE_BYTES), &mut copy)?)?;

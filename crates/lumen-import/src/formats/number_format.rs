@@ -2,7 +2,9 @@
 
 use std::cmp::Ordering;
 
-use super::colors::{Color, NAMED_COLORS};
+use FormatToken::*;
+
+use super::colors::{COLOR_NAMES, Color, INDEXED_COLORS, split_channels};
 use crate::vocabulary::is_listed;
 
 /// What follows the `G` of the general format in English, Chinese, Japanese and Korean.
@@ -56,19 +58,13 @@ impl Section {
 
     /// Whether the section displays anything of the cell's value.
     pub fn shows_value(&self) -> bool {
-        use FormatToken::{Literal, Notation, Percent};
         let is_constant = |token: &FormatToken| matches!(token, Literal(_) | Notation(_) | Percent);
         !self.tokens.iter().all(is_constant)
     }
 
     /// The literal text before and after the value.
     pub fn get_affixes(&self) -> (String, String) {
-        let is_value = |token: &FormatToken| {
-            matches!(
-                token,
-                FormatToken::Digit(_) | FormatToken::General | FormatToken::Text
-            )
-        };
+        let is_value = |token: &FormatToken| matches!(token, Digit(_) | General | Text);
         let start_index = self.tokens.iter().position(is_value).unwrap_or(0);
         let end_index = self.tokens.iter().rposition(is_value).unwrap_or(0);
         let prefix = join_literals(&self.tokens[..start_index]);
@@ -93,7 +89,7 @@ impl Section {
 
 pub fn join_literals(tokens: &[FormatToken]) -> String {
     String::from_iter(tokens.iter().filter_map(|token| match token {
-        FormatToken::Literal(character) => Some(character),
+        Literal(character) => Some(character),
         _ => None,
     }))
 }
@@ -118,12 +114,11 @@ impl NumberFormat {
                 }
                 '"' => {
                     let literals = characters.by_ref().take_while(|&next| next != '"');
-                    section.tokens.extend(literals.map(FormatToken::Literal));
+                    section.tokens.extend(literals.map(Literal));
                     None
                 }
                 '[' => {
-                    let text =
-                        String::from_iter(characters.by_ref().take_while(|&next| next != ']'));
+                    let text = String::from_iter(characters.by_ref().take_while(|&it| it != ']'));
                     let operand = text.trim_start_matches(['<', '=', '>']);
                     let operator = &text[..text.len() - operand.len()];
                     if !operator.is_empty()
@@ -132,28 +127,27 @@ impl NumberFormat {
                         section.condition = Some((operator.into(), operand));
                     }
                     section.color = parse_color(&text.to_lowercase()).or(section.color);
-                    let is_unit =
-                        !text.is_empty() && text.chars().all(|letter| "hmsHMS".contains(letter));
-                    is_unit.then_some(FormatToken::ElapsedTime)
+                    let is_unit = !text.is_empty() && text.chars().all(|it| "hmsHMS".contains(it));
+                    is_unit.then_some(ElapsedTime)
                 }
-                '\\' => characters.next().map(FormatToken::Literal),
+                '\\' => characters.next().map(Literal),
                 // The next character is padding.
                 '_' | '*' => characters.next().and(None),
                 'g' if general_suffix.is_some() => {
                     characters = remainder[general_suffix.map_or(0, str::len)..].chars();
-                    Some(FormatToken::General)
+                    Some(General)
                 }
-                'e' if remainder.starts_with(['+', '-']) => Some(FormatToken::Notation('e')),
-                '.' | ',' | '/' => Some(FormatToken::Notation(character)),
-                '0' | '#' | '?' => Some(FormatToken::Digit(character)),
-                '%' => Some(FormatToken::Percent),
-                '@' => Some(FormatToken::Text),
-                letter @ ('y' | 'm' | 'd' | 'h' | 's') => Some(FormatToken::DateTime(letter)),
+                'e' if remainder.starts_with(['+', '-']) => Some(Notation('e')),
+                '.' | ',' | '/' => Some(Notation(character)),
+                '0' | '#' | '?' => Some(Digit(character)),
+                '%' => Some(Percent),
+                '@' => Some(Text),
+                letter @ ('y' | 'm' | 'd' | 'h' | 's') => Some(DateTime(letter)),
                 letter @ 'a'..='z' => {
                     section.unquoted_letters.push(letter);
-                    Some(FormatToken::Literal(character))
+                    Some(Literal(character))
                 }
-                _ => Some(FormatToken::Literal(character)),
+                _ => Some(Literal(character)),
             };
             section.tokens.extend(token);
         }
@@ -161,7 +155,7 @@ impl NumberFormat {
         for section in &mut sections {
             // Beside digits, such letters are a unit, as in `0.0 g`.
             if !section.shows_value() && section.has_localized_date_codes() {
-                section.tokens.push(FormatToken::DateTime('d'));
+                section.tokens.push(DateTime('d'));
             }
         }
         Self(sections)
@@ -170,7 +164,7 @@ impl NumberFormat {
     pub fn select_section(&self, number: f64) -> &Section {
         let mut sections = &self.0[..self.0.len().min(3)];
         if let [_, .., last] = sections
-            && last.has_token(FormatToken::Text)
+            && last.has_token(Text)
         {
             sections = &sections[..sections.len() - 1];
         }
@@ -185,16 +179,16 @@ impl NumberFormat {
 
     /// `None` if text is displayed unchanged.
     pub fn get_text_section(&self) -> Option<&Section> {
-        let has_text = |section: &&Section| section.has_token(FormatToken::Text);
+        let has_text = |section: &&Section| section.has_token(Text);
         self.0.get(3).or(self.0.last().filter(has_text))
     }
 }
 
 /// Parses `red` and `color 3`. The colors beyond the named ones are unknown.
 fn parse_color(text: &str) -> Option<Color> {
-    let Some(number) = text.strip_prefix("color") else {
-        return Some(NAMED_COLORS.iter().find(|(name, _)| *name == text)?.1);
+    let index = match text.strip_prefix("color") {
+        Some(number) => number.trim().parse::<usize>().ok()?.wrapping_sub(1),
+        None => COLOR_NAMES.split(' ').position(|name| name == text)?,
     };
-    let index = number.trim().parse::<usize>().ok()?.wrapping_sub(1);
-    Some(NAMED_COLORS.get(index).and_then(|(_, color)| *color))
+    Some(INDEXED_COLORS.get(index).copied().map(split_channels))
 }

@@ -41,7 +41,7 @@ struct Profile {
     spaced_count: usize,
     /// The rows with fewer cells than the header.
     short_count: usize,
-    min_value_count: usize,
+    min_value_count: Option<usize>,
 }
 
 impl Profile {
@@ -54,49 +54,11 @@ impl Profile {
                 column.text_count += 1;
             }
         }
-        if self.row_count == 0 || row.count_values() < self.min_value_count {
-            self.min_value_count = row.count_values();
-        }
+        let min_count = self.min_value_count.unwrap_or(usize::MAX);
+        self.min_value_count = Some(min_count.min(row.count_values()));
         self.row_count += 1;
         self.spaced_count += usize::from(row.blank_line_count > 0);
         self.short_count += usize::from(row.get_cell_count() < header_width);
-    }
-
-    /// Whether a value of `row` is of another type than its column, or `row` fits the columns too if
-    /// two adjacent cells are joined.
-    fn may_have_shifted_values(&self, row: &Row) -> bool {
-        let texts = Vec::from_iter(row.iter_cells().take(row.get_width()).map(|cell| cell.0));
-        let get_column = |index: usize| self.columns.get(index).copied().unwrap_or_default();
-        // The values in the column of the type of `text`, and those of the other type.
-        let count_types = |index: usize, text: &str| {
-            let column = get_column(index);
-            match is_numeric(text) {
-                _ if is_missing_value(text) => (1, 0),
-                true => (column.number_count, column.text_count),
-                false => (column.text_count, column.number_count),
-            }
-        };
-        let can_join = |index: usize| {
-            let (left, right) = (texts[index - 1], texts[index]);
-            let is_value = get_column(index - 1).text_count > 0
-                || !is_numeric(left)
-                || right.is_empty()
-                || right.starts_with(' ')
-                || left.trim().parse::<i64>().is_ok() && right.starts_with(char::is_numeric);
-            // As in `Heron,3`, unless the column of the last value can be blank.
-            let is_word_and_number = left.ends_with(char::is_alphabetic)
-                && !right.starts_with(' ')
-                && is_numeric(right)
-                && get_column(texts.len() - 1).number_count == self.row_count;
-            is_value
-                && !is_word_and_number
-                && (index + 1..texts.len())
-                    .all(|index| !matches!(count_types(index - 1, texts[index]), (0, 1..)))
-        };
-        // Each further surplus cell could shift the values by one more column.
-        row.get_cell_count() > self.columns.len() + 1
-            || (0..texts.len()).any(|index| count_types(index, texts[index]).0 == 0)
-            || (1..texts.len()).any(can_join)
     }
 
     /// Counts the cells of `row` that have text in a column of numbers.
@@ -110,69 +72,13 @@ impl Profile {
     }
 }
 
-/// How a row differs from the earlier ones.
-struct Deviation<'a> {
-    first_value: &'a str,
-    value_count: usize,
-    has_numbers: bool,
-    misplaced_count: usize,
-    /// Whether it has fewer values than each of them.
-    is_sparser: bool,
-    /// Whether it follows a blank line, unlike most of them.
-    starts_block: bool,
-    /// Whether a blank line or the end follows it.
-    ends_block: bool,
-}
-
-impl Deviation<'_> {
-    fn is_other_header(&self, row: &Row) -> bool {
-        let is_name = |value: &str| !value.contains(' ') && is_observation_column(value);
-        let has_names =
-            has_column_names(row) || self.starts_block && row.iter_values().any(is_name);
-        let other_evidence = usize::from(self.starts_block) + usize::from(has_names);
-        !self.has_numbers && self.value_count > 1 && self.misplaced_count + other_evidence >= 2
-    }
-
-    fn is_total(&self, row: &Row, profile: &Profile) -> bool {
-        let is_at_boundary = self.starts_block || self.ends_block;
-        let has_labels = |column: &ColumnProfile| column.text_count == profile.row_count;
-        match row
-            .iter_values()
-            .filter(|value| !is_numeric(value))
-            .at_most_one()
-        {
-            _ if !self.has_numbers => false,
-            Ok(Some(label)) => {
-                (is_at_boundary || self.is_sparser) && has_listed_word(SUMMARY_WORDS, label)
-            }
-            Ok(None) => is_at_boundary && self.is_sparser && profile.columns.iter().any(has_labels),
-            Err(_) => false,
-        }
-    }
-
-    fn is_note(&self, is_dense: bool, width: usize) -> bool {
-        let text = self.first_value;
-        let has_note_text = || {
-            text.starts_with(['#', '*', '©', '(', '/'])
-                || text.contains(": ")
-                || text.ends_with(':')
-                || self.value_count == 1 && text.split_whitespace().count() >= MIN_WORDS_IN_NOTE
-                || is_listed(
-                    NOTE_WORDS,
-                    split_words(text).first().map_or("", |word| word),
-                )
-        };
-        if self.value_count == 1 && width > 1 {
-            return is_dense
-                || self.starts_block && self.is_sparser
-                || self.misplaced_count > 0
-                || has_note_text();
-        }
-        let is_unusual = self.is_sparser || self.misplaced_count > 0;
-        (self.starts_block && (is_unusual || self.ends_block) || self.ends_block && is_unusual)
-            && self.value_count <= MAX_VALUES_IN_NOTE
-            && has_note_text()
-    }
+fn has_note_text(row: &Row) -> bool {
+    let text = row.get_first_value();
+    text.starts_with(['#', '*', '©', '(', '/'])
+        || text.contains(": ")
+        || text.ends_with(':')
+        || row.count_values() == 1 && text.split_whitespace().count() >= MIN_WORDS_IN_NOTE
+        || (split_words(text).first()).is_some_and(|word| is_listed(NOTE_WORDS, word))
 }
 
 pub struct RowClassifier {
@@ -185,8 +91,6 @@ pub struct RowClassifier {
     /// The sampled rows after the first one, which is judged by them.
     later_rows: Option<Profile>,
     earlier_rows: Profile,
-    /// The sampled rows with `cell_count` cells.
-    regular_rows: Profile,
     total_labels: foldhash::HashSet<&'static str>,
     totals: ColumnTotals,
     follows_other_header: bool,
@@ -200,14 +104,9 @@ impl RowClassifier {
         let mut value_counts = layout.sample.iter().map(Row::count_values);
         let dense_count = value_counts.clone().filter(|&count| count > 1).count();
         let cell_count = infer_cell_count(layout.sample.iter(), layout.header.get_cell_count());
-        let (mut later_rows, mut regular_rows) = (Profile::default(), Profile::default());
-        for (index, row) in layout.sample.iter().enumerate() {
-            if index > 0 {
-                later_rows.add_row(row, width);
-            }
-            if row.get_cell_count() == cell_count {
-                regular_rows.add_row(row, width);
-            }
+        let mut later_rows = Profile::default();
+        for row in layout.sample.iter().skip(1) {
+            later_rows.add_row(row, width);
         }
         let is_sparse = |count| (2..MIN_VALUES_IN_DENSE_ROW).contains(&count);
         Self {
@@ -216,7 +115,6 @@ impl RowClassifier {
             cell_count,
             total_labels: TOTAL_LABELS.split(' ').collect(),
             totals: ColumnTotals::new(&layout.sample, width),
-            regular_rows,
             separator,
             later_rows: Some(later_rows),
             earlier_rows: Profile::default(),
@@ -281,43 +179,47 @@ impl RowClassifier {
 
     fn describe_deviation(&self, row: &Row, next_row: Option<&Row>) -> Option<&'static str> {
         let profile = &self.earlier_rows;
+        // A blank line matters only if most rows have none above them.
         let is_compact = 2 * profile.spaced_count < profile.row_count;
         let starts_block = is_compact && row.blank_line_count > 0;
-        let ends_block =
-            next_row.is_none_or(|next_row| is_compact && next_row.blank_line_count > 0);
-        let value_count = row.count_values();
-        let is_sparser = value_count < profile.min_value_count;
+        let ends_block = next_row.is_none_or(|it| is_compact && it.blank_line_count > 0);
+        let (is_at_boundary, value_count) = (starts_block || ends_block, row.count_values());
+        let is_sparser = Some(value_count) < profile.min_value_count;
         let has_numbers = row.has_numbers();
-        let misplaced_count = match has_numbers && !starts_block && !ends_block {
+        let misplaced_count = match has_numbers && !is_at_boundary {
             true => 0,
             false => profile.count_misplaced_texts(row),
         };
-        if !(starts_block || ends_block || is_sparser || misplaced_count > 0 || value_count == 1) {
+        let is_unusual = is_sparser || misplaced_count > 0;
+        if !(is_at_boundary || is_unusual || value_count == 1) || value_count == 0 {
             return None;
         }
-        let deviation = Deviation {
-            first_value: row.iter_values().next()?,
-            value_count,
-            has_numbers,
-            misplaced_count,
-            is_sparser,
-            starts_block,
-            ends_block,
+        let is_name = |value: &str| !value.contains(' ') && is_observation_column(value);
+        let has_names = has_column_names(row) || starts_block && row.iter_values().any(is_name);
+        let header_evidence = misplaced_count + usize::from(starts_block) + usize::from(has_names);
+        let has_labels = |column: &ColumnProfile| column.text_count == profile.row_count;
+        let is_total = match row.iter_values().filter(|it| !is_numeric(it)).at_most_one() {
+            Ok(Some(it)) => (is_at_boundary || is_sparser) && has_listed_word(SUMMARY_WORDS, it),
+            Ok(None) => is_at_boundary && is_sparser && profile.columns.iter().any(has_labels),
+            Err(_) => false,
         };
-        let is_first_short_row = self.separator.is_some()
-            && profile.short_count == 0
-            && row.get_cell_count() < self.width;
-        if deviation.is_other_header(row) {
+        let is_note = if value_count == 1 && self.width > 1 {
+            self.is_dense || starts_block && is_sparser || misplaced_count > 0 || has_note_text(row)
+        } else {
+            (is_at_boundary && is_unusual || starts_block && ends_block)
+                && value_count <= MAX_VALUES_IN_NOTE
+                && has_note_text(row)
+        };
+        let is_first_short_row = profile.short_count == 0 && row.get_cell_count() < self.width;
+        if !has_numbers && value_count > 1 && header_evidence >= 2 {
             Some(SuspiciousRow::OTHER_HEADER)
-        } else if deviation.is_total(row, profile)
-            || (starts_block || ends_block) && self.totals.is_summary(row, is_sparser)
+        } else if has_numbers && is_total
+            || is_at_boundary && self.totals.is_summary(row, is_sparser)
         {
             Some("a total")
-        } else if deviation.is_note(self.is_dense, self.width) || starts_block && is_first_short_row
-        {
-            Some(SuspiciousRow::NOTE)
         } else {
-            None
+            let starts_short_rows = starts_block && is_first_short_row && self.separator.is_some();
+            (is_note || starts_short_rows).then_some(SuspiciousRow::NOTE)
         }
     }
 
@@ -335,10 +237,7 @@ impl RowClassifier {
             self.earlier_rows.short_count == 0 && self.earlier_rows.row_count > 0;
         let is_complete_with =
             |other| other != separator && row.text.matches(other).count() + 1 >= self.width;
-        if row.get_cell_count() > self.cell_count
-            && row.get_width() <= self.width
-            && self.regular_rows.may_have_shifted_values(row)
-        {
+        if row.get_cell_count() > self.cell_count && row.get_width() <= self.width {
             Some(SuspiciousRow::SURPLUS_CELL)
         } else if row.get_cell_count() < self.width && SEPARATORS.into_iter().any(is_complete_with)
         {

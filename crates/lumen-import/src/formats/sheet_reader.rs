@@ -7,7 +7,7 @@ use std::io::BufReader;
 use anyhow::ensure;
 use calamine::XlsxCellReader;
 
-use super::cell_text::{CellFormatter, DateSystem, TimeSeries, format_stored_value};
+use super::cell_text::{CellFormatter, DateSystem, format_stored_value};
 use super::colors::{BLACK, WHITE};
 use super::lines::MAX_ROW_BYTES;
 use super::row::Row;
@@ -97,22 +97,15 @@ impl<'a, 'file> SheetReader<'a, 'file> {
     }
 
     fn read_stored_row(&mut self) -> anyhow::Result<Option<(u32, Vec<SheetCell>)>> {
-        self.next_cell = self.read_cell()?;
+        self.read_next_cell()?;
         let Some((row_index, ..)) = self.next_cell else {
             return Ok(None);
         };
-        ensure!(
-            (self.next_row_index..u32::MAX).contains(&row_index),
-            "the rows are not in order"
-        );
+        let is_in_order = (self.next_row_index..u32::MAX).contains(&row_index);
+        ensure!(is_in_order, "the rows are not in order");
         let row_number = u64::from(row_index) + 1;
         let (mut cells, mut text_bytes) = (Vec::new(), 0);
-        while let Some(next_cell) = self.read_cell()? {
-            if next_cell.0 != row_index {
-                self.next_cell = Some(next_cell);
-                break;
-            }
-            let (_, column_index, cell) = next_cell;
+        while let Some((_, column_index, cell)) = self.next_cell.take_if(|it| it.0 == row_index) {
             ensure!(
                 (cells.len()..MAX_COLUMN_COUNT).contains(&(column_index as usize)),
                 "row {row_number} has cells out of order, or beyond the maximum of {MAX_COLUMN_COUNT} columns"
@@ -122,6 +115,7 @@ impl<'a, 'file> SheetReader<'a, 'file> {
             check_row_size(row_number, text_bytes)?;
             cells.resize_with(column_index as usize, SheetCell::default);
             cells.push(cell);
+            self.read_next_cell()?;
         }
         Ok(Some((row_index, cells)))
     }
@@ -162,17 +156,15 @@ impl<'a, 'file> SheetReader<'a, 'file> {
         Ok(displayed_count > 0)
     }
 
-    /// Reads the next cell that is not blank.
-    fn read_cell(&mut self) -> anyhow::Result<Option<(u32, u32, SheetCell)>> {
+    /// Fills `next_cell` with a cell that is not blank, unless the sheet has ended.
+    fn read_next_cell(&mut self) -> anyhow::Result<()> {
         while self.next_cell.is_none() && !self.is_at_end {
             let Some((cell, style_id)) = self.cells.next_cell_with_style_id()? else {
                 self.is_at_end = true;
                 break;
             };
             let styles = self.cells.styles();
-            let formatter = self
-                .formatters
-                .entry(style_id.min(styles.len()))
+            let formatter = (self.formatters.entry(style_id.min(styles.len())))
                 .or_insert_with(|| CellFormatter::new(styles.get(style_id), self.date_system));
             let (value, position) = (cell.get_value(), cell.get_position());
             let (row_index, column_index) = position;
@@ -180,12 +172,10 @@ impl<'a, 'file> SheetReader<'a, 'file> {
             if stored_text.trim().is_empty() {
                 continue;
             }
-            let series = self.scan.time_series.get(&column_index);
-            let ((text, labeled_text), error) =
-                match formatter.format_value(value, series.unwrap_or(&TimeSeries::default())) {
-                    Ok(texts) => (texts, None),
-                    Err(error) => ((stored_text.clone(), None), Some(error.to_string())),
-                };
+            let ((text, labeled_text), error) = match formatter.format_value(value) {
+                Ok(texts) => (texts, None),
+                Err(error) => ((stored_text.clone(), None), Some(error.to_string())),
+            };
             // A format that hides a cell without a style makes its whole column private instead.
             let can_be_hidden = || {
                 self.scan.conditional_formats.iter().any(|(range, style)| {
@@ -208,7 +198,7 @@ impl<'a, 'file> SheetReader<'a, 'file> {
                 self.next_cell = Some((row_index, column_index, SheetCell { text, anomaly }));
             }
         }
-        Ok(self.next_cell.take())
+        Ok(())
     }
 }
 

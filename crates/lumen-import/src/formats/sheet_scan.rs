@@ -3,36 +3,32 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::File;
-use std::io::{BufReader, Read};
+use std::io::Read;
 use std::ops::RangeInclusive;
-use std::str::FromStr;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
-use quick_xml::events::{BytesStart, Event};
+use quick_xml::events::BytesStart;
 use roxmltree::{Document, Node};
 use zip::ZipArchive;
 
-use super::cell_text::{DateSystem, TimeSeries};
-use super::colors::{Color, ConditionalStyle, Palette, RunScanner, StyleScanner};
-use super::comments::{MarkedComments, read_entry};
+use super::cell_text::DateSystem;
+use super::colors::{Color, ColorScanner, ConditionalStyle};
+use super::comments::read_entry;
 use super::descriptor::find_elements;
-use super::lines::MAX_ROW_BYTES;
 use super::workbook::WORKBOOK_PATH;
+use super::xml::{XmlEvent, parse_attribute, walk_xml};
 use super::zip_content::resolve_path;
 use crate::privacy::has_annotation_mark;
 use crate::vocabulary::is_listed;
 
 const RELATIONSHIPS_PATH: &str = "xl/_rels/workbook.xml.rels";
-const THEME_PATH: &str = "xl/theme/theme1.xml";
 const AGGREGATE_FUNCTIONS: &str = "SUM* SUBTOTAL *AGGREGATE AVERAGE* MEDIAN COUNT*";
-/// The conditions that select no observed value.
-const PLACEHOLDER_CONDITIONS: &str = "containsErrors containsBlanks";
 /// The rows of a sheet in Excel. It also bounds the hidden and merged ranges.
 pub const MAX_ROW_COUNT: u32 = 1 << 20;
 /// Bounds the memory of a scan.
-const MAX_ITEM_COUNT: usize = 4 << 20;
-const TOO_MANY_ITEMS: &str = "the sheet has too many merged cells, colors or formats";
+pub const MAX_ITEM_COUNT: usize = 4 << 20;
+pub const TOO_MANY_ITEMS: &str = "the sheet has too many merged cells, colors or formats";
 /// No text is legible in a lower row, in points, or in a narrower column, in characters.
 const MIN_ROW_HEIGHT: f64 = 2.0;
 const MIN_COLUMN_WIDTH: f64 = 0.75;
@@ -54,8 +50,6 @@ pub struct SheetScan {
     pub conditional_formats: Vec<(CellRange, ConditionalStyle)>,
     /// The totals rows of tables, and the rows with a formula that aggregates its own column.
     pub total_rows: BTreeSet<u32>,
-    /// By column.
-    pub time_series: foldhash::HashMap<u32, TimeSeries>,
     pub hidden_rows: BTreeSet<u32>,
     /// The last row and column of each merged cell, by its first.
     pub merged_ranges: BTreeMap<(u32, u32), (u32, u32)>,
@@ -63,26 +57,23 @@ pub struct SheetScan {
     pub sheet_mark: Option<String>,
     /// By row and column.
     pub run_colors: HashMap<(u32, u32), Arc<[Color]>>,
-    pub marked_comments: MarkedComments,
+    /// A description of each comment with a mark, by the row and column of its cell.
+    pub marked_comments: BTreeMap<(u32, u32), String>,
     /// The rows that have a marked comment, but no value.
     pub blank_marked_rows: BTreeSet<u32>,
 }
 
 pub struct WorkbookProperties {
-    /// By the path of an entry, the one that the cell reader expects: it resolves no `.` or `..`.
-    pub path_aliases: Vec<(String, String)>,
     /// The entry of each sheet, by its name.
     pub sheet_paths: HashMap<String, String>,
     pub date_system: DateSystem,
     /// Set by libraries that do not evaluate formulas, and store 0 as each result.
     pub needs_recalculation: bool,
-    pub palette: Palette,
 }
 
 pub fn read_workbook_properties(
     archive: &mut ZipArchive<&File>,
 ) -> anyhow::Result<WorkbookProperties> {
-    let palette = Palette::from_theme(&read_entry(archive, THEME_PATH)?.unwrap_or_default());
     let mut read_entry =
         |path| read_entry(archive, path)?.with_context(|| format!("it lacks {path:?}"));
     let (workbook, relationships) = (read_entry(WORKBOOK_PATH)?, read_entry(RELATIONSHIPS_PATH)?);
@@ -92,20 +83,15 @@ pub fn read_workbook_properties(
         let id = sheet.attributes().find(|other| other.name() == "id")?;
         let mut nodes = relationships.descendants();
         let relationship = nodes.find(|node| node.attribute("Id") == Some(id.value()))?;
-        let path = resolve_path("xl", relationship.attribute("Target")?);
-        Some((sheet.attribute("name")?.to_owned(), path))
+        Some((
+            sheet.attribute("name")?.into(),
+            resolve_path("xl", relationship.attribute("Target")?),
+        ))
     };
     let find_elements = |name| find_elements(workbook.root(), name);
     let get_property = |element, name| find_elements(element).find_map(|node| node.attribute(name));
     let is_set = |element, name| matches!(get_property(element, name), Some("1" | "true"));
-    let targets = (relationships.descendants()).filter_map(|node| node.attribute("Target"));
-    let path_aliases = targets.filter_map(|target| {
-        let alias = (target.strip_prefix('/')).map_or_else(|| format!("xl/{target}"), String::from);
-        Some((resolve_path("xl", target), alias))
-            .filter(|(path, alias)| path != alias && target.contains("./"))
-    });
     Ok(WorkbookProperties {
-        path_aliases: path_aliases.collect(),
         sheet_paths: find_elements("sheet").filter_map(find_path).collect(),
         date_system: match get_property("fileVersion", "appName") {
             _ if is_set("workbookPr", "date1904") => DateSystem::Excel1904,
@@ -114,215 +100,117 @@ pub fn read_workbook_properties(
             _ => DateSystem::Unknown1900,
         },
         needs_recalculation: is_set("calcPr", "fullCalcOnLoad"),
-        palette,
     })
 }
 
-/// Also refuses an oversized XML token, which the cell reader would hold in memory.
+/// What the XML of the current cell has shown.
+#[derive(Default)]
+struct CellState {
+    is_shared_string: bool,
+    shared_index: Option<u32>,
+    /// Whether an empty result of its formula is valid.
+    is_text: bool,
+    lacks_result: bool,
+    has_value: bool,
+}
+
+/// Adds to `scan`, which has the annotations of the sheet.
 pub fn scan_sheet(
     source: impl Read,
     mut scan: SheetScan,
-    properties: &WorkbookProperties,
+    needs_recalculation: bool,
+    colors: &mut ColorScanner,
 ) -> anyhow::Result<SheetScan> {
-    let (palette, needs_recalculation) = (&properties.palette, properties.needs_recalculation);
-    let mut reader =
-        quick_xml::Reader::from_reader(BufReader::with_capacity(64 << 10, source).take(0));
-    reader.config_mut().expand_empty_elements = true;
     scan.blank_marked_rows = scan.marked_comments.keys().map(|cell| cell.0).collect();
-    let (mut is_shared_string, mut is_in_formula, mut is_in_page_header) = (false, false, false);
-    let (mut buffer, mut follows_start) = (Vec::new(), false);
-    let (mut runs, mut column_number, mut shared_index) = (RunScanner::default(), 0_u32, None);
-    let mut format_reader: Option<ConditionalFormatReader> = None;
-    let (mut value_count, mut has_value) = (0, false);
-    let (mut row_number, mut lacks_result, mut is_text) = (0, false, false);
-    loop {
-        buffer.clear();
-        reader.get_mut().set_limit(MAX_ROW_BYTES as u64);
-        let event = reader.read_event_into(&mut buffer);
-        ensure!(
-            reader.get_ref().limit() > 0,
-            "row {row_number} has a cell beyond the maximum of {MAX_ROW_BYTES} bytes"
-        );
-        let event = event?;
-        if let Some(reader) = format_reader.take()
-            && !matches!(event, Event::Eof)
-        {
-            format_reader = reader.add_event(&event, palette, &mut scan)?;
-            continue;
-        }
-        let has_content = !std::mem::replace(&mut follows_start, matches!(event, Event::Start(_)));
-        runs.add_event(&event, palette);
+    let (mut row_number, mut column_number, mut value_count) = (0, 0_u32, 0);
+    let mut cell = CellState::default();
+    let result = walk_xml(source, |parent, name, event| {
+        colors.add_event(parent, name, event)?;
         let position = (row_number.max(1) - 1, column_number.max(1) - 1);
-        let item_count =
-            scan.merged_ranges.len() + scan.run_colors.len() + scan.hidden_columns.len();
-        ensure!(item_count <= MAX_ITEM_COUNT, TOO_MANY_ITEMS);
-        match event {
-            Event::Start(element) => match element.local_name().as_ref() {
-                "c" => {
-                    column_number = column_number.saturating_add(1);
-                    if let Some(reference) = element.try_get_attribute("r")? {
-                        column_number = parse_reference(&reference.value)?.1 + 1;
-                    }
-                    is_text = !needs_recalculation && element.attributes_raw().contains("\"str\"");
-                    is_shared_string = element.attributes_raw().contains("\"s\"");
-                }
-                "f" => (is_in_formula, lacks_result) = (true, !is_text),
-                "headerFooter" => is_in_page_header = true,
-                "row" => {
-                    (value_count, column_number) = (0, 0);
-                    row_number = parse_attribute(&element, "r")?.unwrap_or(row_number + 1);
-                    ensure!(
-                        (1..=MAX_ROW_COUNT).contains(&row_number),
-                        "the sheet exceeds the maximum of {MAX_ROW_COUNT} rows"
-                    );
-                    if is_hidden(&element, "ht", MIN_ROW_HEIGHT)? {
-                        scan.hidden_rows.insert(row_number - 1);
-                    }
-                }
-                "col" if is_hidden(&element, "width", MIN_COLUMN_WIDTH)? => {
-                    let first: u32 = parse_attribute(&element, "min")?.unwrap_or(1);
-                    let last: u32 = parse_attribute(&element, "max")?.unwrap_or(1);
-                    let range = first.saturating_sub(1)..=last.saturating_sub(1);
-                    scan.hidden_columns.push(range);
-                }
-                "conditionalFormatting" => {
-                    format_reader = Some(ConditionalFormatReader::new(&element)?)
-                }
-                "mergeCell" => {
-                    let range: String = parse_attribute(&element, "ref")?.unwrap_or_default();
-                    if let Some((start, end)) = range.split_once(':') {
-                        let (start, end) = (parse_reference(start)?, parse_reference(end)?);
-                        let first = (start.0.min(end.0), start.1.min(end.1));
-                        let last = (start.0.max(end.0), start.1.max(end.1));
-                        scan.merged_ranges.insert(first, last);
-                    }
-                }
-                _ => {}
-            },
-            Event::End(element) => match element.local_name().as_ref() {
-                "f" => is_in_formula = false,
-                "headerFooter" => is_in_page_header = false,
-                "row" => is_shared_string = false,
-                "v" | "t" => has_value |= has_content,
-                "c" if lacks_result => bail!(
-                    "row {row_number} has a formula without a result. Open the workbook in a spreadsheet program, recalculate all formulas and save it"
-                ),
-                "c" if std::mem::take(&mut has_value) => {
-                    let colors = match shared_index.take() {
-                        Some(index) => palette.string_colors.get(&index).cloned(),
-                        None => runs.take_colors(),
-                    };
-                    scan.run_colors
-                        .extend(colors.map(|colors| (position, colors)));
-                    value_count += 1;
-                    scan.has_values = true;
-                    scan.blank_marked_rows.remove(&position.0);
-                    scan.table_row_count += usize::from(value_count == 2);
-                }
-                _ => {}
-            },
-            Event::Text(text) if is_in_formula && is_column_total(text.as_ref(), position.1) => {
+        match (name, event) {
+            ("row", XmlEvent::Start(element)) if parent.ends_with("/sheetData") => {
+                (value_count, column_number) = (0, 0);
+                row_number = parse_attribute(element, "r")?.unwrap_or(row_number + 1);
+                let is_valid = (1..=MAX_ROW_COUNT).contains(&row_number);
+                ensure!(
+                    is_valid,
+                    "the sheet exceeds the maximum of {MAX_ROW_COUNT} rows"
+                );
+                let is_hidden = is_hidden(element, "ht", MIN_ROW_HEIGHT)?;
+                scan.hidden_rows.extend(is_hidden.then_some(row_number - 1));
+            }
+            ("c", XmlEvent::Start(element)) => {
+                column_number = match element.try_get_attribute("r")? {
+                    Some(reference) => parse_reference(&reference.value)?.1 + 1,
+                    None => column_number.saturating_add(1),
+                };
+                cell.is_text = !needs_recalculation && element.attributes_raw().contains("\"str\"");
+                cell.is_shared_string = element.attributes_raw().contains("\"s\"");
+            }
+            ("f", XmlEvent::Start(_)) if parent.ends_with("/c") => {
+                cell.lacks_result = !cell.is_text
+            }
+            ("f", XmlEvent::Text(text))
+                if parent.ends_with("/c") && is_column_total(text, position.1) =>
+            {
                 scan.total_rows.insert(position.0);
             }
-            Event::Text(text) if !is_in_formula && !text.as_ref().trim().is_empty() => {
-                let text = text.as_ref().trim();
-                if text.contains('.')
-                    && let Ok(serial) = text.parse()
-                {
-                    let series = scan.time_series.entry(position.1);
-                    series.or_default().add_serial_date(serial);
+            ("v" | "t", XmlEvent::Text(text)) => {
+                cell.has_value = true;
+                cell.lacks_result &= text.is_empty() || needs_recalculation && text == "0";
+                if cell.is_shared_string && !text.is_empty() {
+                    // The cell reader would take the first string.
+                    cell.shared_index = text.parse().ok().filter(|_| !text.starts_with('+'));
+                    ensure!(
+                        cell.shared_index.is_some(),
+                        "row {row_number} has the invalid shared string index {text:?}"
+                    );
                 }
-                lacks_result &= needs_recalculation && text == "0";
-                // The cell reader would take the first string.
-                ensure!(
-                    !is_shared_string || text.parse::<u32>().is_ok() && !text.starts_with('+'),
-                    "row {row_number} has the invalid shared string index {text:?}"
-                );
-                shared_index = is_shared_string.then(|| text.parse::<u32>().ok()).flatten();
-                // Each `&` ends the event, and the letter after it is a formatting code.
+            }
+            ("c", XmlEvent::End) if cell.lacks_result => bail!(
+                "row {row_number} has a formula without a result. Open the workbook in a spreadsheet program, recalculate all formulas and save it"
+            ),
+            ("c", XmlEvent::End) if cell.has_value => {
+                let run_colors = colors.take_run_colors(std::mem::take(&mut cell).shared_index);
+                scan.run_colors.extend(run_colors.map(|it| (position, it)));
+                value_count += 1;
+                scan.has_values = true;
+                scan.blank_marked_rows.remove(&position.0);
+                scan.table_row_count += usize::from(value_count == 2);
+            }
+            ("col", XmlEvent::Start(element)) if is_hidden(element, "width", MIN_COLUMN_WIDTH)? => {
+                let first: u32 = parse_attribute(element, "min")?.unwrap_or(1);
+                let last: u32 = parse_attribute(element, "max")?.unwrap_or(1);
+                (scan.hidden_columns).push(first.max(1) - 1..=last.max(1) - 1);
+            }
+            ("mergeCell", XmlEvent::Start(element)) => {
+                let range: String = parse_attribute(element, "ref")?.unwrap_or_default();
+                if let Some((start, end)) = range.split_once(':') {
+                    let (start, end) = (parse_reference(start)?, parse_reference(end)?);
+                    let first = (start.0.min(end.0), start.1.min(end.1));
+                    (scan.merged_ranges).insert(first, (start.0.max(end.0), start.1.max(end.1)));
+                }
+            }
+            (_, XmlEvent::Text(text)) if parent.ends_with("/headerFooter") => {
+                // Each `&` ends the text, and a formatting code follows it: a letter, or a color.
                 let code = if text.starts_with('K') {
                     "KRRGGBB"
                 } else {
                     "C"
                 };
                 let texts = [text, text.get(code.len()..).unwrap_or_default()];
-                if is_in_page_header && texts.into_iter().any(has_annotation_mark) {
+                if texts.into_iter().any(has_annotation_mark) {
                     scan.sheet_mark = Some("the print header or footer has a mark".into());
                 }
             }
-            Event::Eof => return Ok(scan),
             _ => {}
         }
-    }
-}
-
-/// Reads the rules for one list of ranges. A rule that refers to another sheet is in an extension of
-/// the file format, where it contains its style and precedes its ranges.
-#[derive(Default)]
-struct ConditionalFormatReader {
-    references: String,
-    is_in_references: bool,
-    /// `None` in a rule for placeholders.
-    rule: Option<StyleScanner>,
-    styles: Vec<ConditionalStyle>,
-}
-
-impl ConditionalFormatReader {
-    fn new(element: &BytesStart) -> anyhow::Result<Self> {
-        let references = parse_attribute(element, "sqref")?.unwrap_or_default();
-        Ok(Self {
-            references,
-            ..Self::default()
-        })
-    }
-
-    /// After the last event, adds the formats to `scan` and returns `None`.
-    fn add_event(
-        mut self,
-        event: &Event,
-        palette: &Palette,
-        scan: &mut SheetScan,
-    ) -> anyhow::Result<Option<Self>> {
-        match event {
-            Event::Start(element) if element.local_name().as_ref() == "cfRule" => {
-                let condition: String = parse_attribute(element, "type")?.unwrap_or_default();
-                if !is_listed(PLACEHOLDER_CONDITIONS, &condition) {
-                    let index = parse_attribute(element, "dxfId")?.unwrap_or(usize::MAX);
-                    self.styles.extend(palette.conditional_styles.get(index));
-                    self.rule = Some(StyleScanner::default());
-                }
-            }
-            Event::Start(element) => {
-                self.is_in_references = element.local_name().as_ref() == "sqref";
-                if let Some(rule) = &mut self.rule {
-                    rule.add_element(element, palette);
-                }
-            }
-            Event::Text(text) if self.is_in_references => self.references += text.as_ref(),
-            Event::End(element) if element.local_name().as_ref() == "cfRule" => {
-                self.styles.extend(
-                    self.rule
-                        .take()
-                        .into_iter()
-                        .flat_map(StyleScanner::into_styles),
-                );
-            }
-            Event::End(element) if element.local_name().as_ref() == "conditionalFormatting" => {
-                for text in self.references.split_whitespace() {
-                    let formats = &mut scan.conditional_formats;
-                    formats.extend(self.styles.iter().map(|&style| (parse_range(text), style)));
-                    ensure!(formats.len() <= MAX_ITEM_COUNT, TOO_MANY_ITEMS);
-                }
-                return Ok(None);
-            }
-            _ => {}
-        }
-        ensure!(
-            self.styles.len() + self.references.len() <= MAX_ITEM_COUNT,
-            TOO_MANY_ITEMS
-        );
-        Ok(Some(self))
-    }
+        let count = scan.merged_ranges.len() + scan.run_colors.len() + scan.hidden_columns.len();
+        ensure!(count <= MAX_ITEM_COUNT, TOO_MANY_ITEMS);
+        Ok(())
+    });
+    scan.conditional_formats = std::mem::take(&mut colors.conditional_formats);
+    result.map(|()| scan)
 }
 
 /// Whether `formula` aggregates a range in its own column, unlike a running total or the sum of a row.
@@ -342,16 +230,6 @@ fn is_hidden(element: &BytesStart, size_name: &str, min_size: f64) -> anyhow::Re
         || parse_attribute::<f64>(element, size_name)?.is_some_and(|size| size < min_size))
 }
 
-pub fn parse_attribute<T: FromStr>(element: &BytesStart, name: &str) -> anyhow::Result<Option<T>> {
-    match element
-        .try_get_attribute(name)?
-        .map(|text| text.value.parse())
-    {
-        Some(Err(_)) => bail!("the attribute {name} is invalid"),
-        result => Ok(result.and_then(Result::ok)),
-    }
-}
-
 /// Converts `B3` to the row 2 and the column 1.
 pub fn parse_reference(reference: &str) -> anyhow::Result<(u32, u32)> {
     let prefix = reference.bytes().take(3);
@@ -360,10 +238,8 @@ pub fn parse_reference(reference: &str) -> anyhow::Result<(u32, u32)> {
     let Ok(row_number) = reference[letters.clone().count()..].parse::<u32>() else {
         bail!("the cell reference {reference:?} is invalid");
     };
-    Ok((
-        row_number.max(1) - 1,
-        letters.fold(0, add_letter).max(1) - 1,
-    ))
+    let column_number = letters.fold(0, add_letter);
+    Ok((row_number.max(1) - 1, column_number.max(1) - 1))
 }
 
 /// An absent or invalid row or column, as in `B:C`, stands for all of them.

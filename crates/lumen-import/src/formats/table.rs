@@ -27,10 +27,15 @@ pub fn read_delimited_table(input: &InputFile, collector: &mut RowCollector) -> 
     while lines.get_line_number() + 1 < header_line {
         let line_number = lines.get_line_number() + 1;
         // A title need not have valid quotes. The distance bounds how often the file is reread.
-        let title = match header_line - line_number <= SAMPLE_ROW_COUNT as u64 {
-            true => read_any_row(&mut lines, dialect),
-            false => read_any_row(&mut lines, dialect.remove_quote()),
-        };
+        let is_near = header_line - line_number <= SAMPLE_ROW_COUNT as u64;
+        let title = read_any_row(
+            &mut lines,
+            if is_near {
+                dialect
+            } else {
+                dialect.remove_quote()
+            },
+        );
         let title = match title {
             Ok(title) if lines.get_line_number() < header_line => title,
             _ => {
@@ -91,13 +96,9 @@ pub fn read_table(
         if collector.options.is_past_end(line_number) {
             continue;
         }
-        if suspicion.is_some() && collector.options.skip_lines.contains(&line_number) {
-            collector
-                .details
-                .named_lines
-                .suspicious_lines
-                .push(line_number);
-        }
+        let is_skipped = collector.options.skip_lines.contains(&line_number);
+        let suspicious_lines = &mut collector.details.named_lines.suspicious_lines;
+        suspicious_lines.extend(suspicion.filter(|_| is_skipped).map(|_| line_number));
         let texts = row.iter_texts();
         collector.check_row(line_number, row.blank_line_count, texts, |collector| {
             if let Some(description) = suspicion {

@@ -1,88 +1,103 @@
 //! Reads the sheets of an XLSX workbook as the text that a CSV file of them would have.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, HashMap};
-use std::fs::File;
+use std::collections::BTreeMap;
 use std::io::{self, BufReader};
 
 use anyhow::{Context, bail, ensure};
 use calamine::{Reader, SheetType, SheetVisible, Xlsx};
-use zip::{ZipArchive, ZipWriter};
+use zip::ZipArchive;
 
 use super::annotations::TitleScanner;
+use super::colors::ColorScanner;
 use super::comments::find_sheet_annotations;
 use super::layout::{Layout, SAMPLE_ROW_COUNT};
 use super::sheet_marks::{apply_sheet_marks, get_column_name};
 use super::sheet_reader::{SheetReader, SheetRow};
-use super::sheet_scan::{read_workbook_properties, scan_sheet};
+use super::sheet_scan::{SheetScan, read_workbook_properties, scan_sheet};
 use super::table::read_table;
+use super::xml::{XmlEvent, walk_xml};
 use super::zip_content::find_entry;
 use super::{InputFile, check_file_size};
 use crate::columns::get_column_role;
 use crate::privacy::{ColumnRole, DropList, has_explicit_mark};
 use crate::rows::RowCollector;
 use crate::vocabulary::is_listed;
-use crate::{CellLabels, PrivateColumns, QuestionKind, format_excerpt, format_names};
+use crate::{Inclusion, QuestionKind, format_excerpt, format_names};
 
 pub const WORKBOOK_PATH: &str = "xl/workbook.xml";
 const DAMAGED_WORKBOOK: &str = "the workbook is damaged";
-const STYLES_PATH: &str = "xl/styles.xml";
-const SHARED_STRINGS_PATH: &str = "xl/sharedStrings.xml";
+const UNREADABLE_SHEET: &str =
+    "cannot open a sheet. Save the workbook again in a spreadsheet program";
+const COLOR_PATHS: [&str; 3] = [
+    "xl/theme/theme1.xml",
+    "xl/styles.xml",
+    "xl/sharedStrings.xml",
+];
 /// The cell reader keeps the shared strings, the styles and the list of sheets in memory.
 const MAX_SHARED_STRING_BYTES: u64 = 128 << 20;
 const MAX_METADATA_BYTES: u64 = 8 << 20;
 
 pub fn read_workbook(input: &InputFile, collector: &mut RowCollector) -> anyhow::Result<()> {
     let mut archive = ZipArchive::new(&input.file)?;
-    check_entry_sizes(&mut archive)?;
-    // The ZIP reader verifies the checksum of an entry at its end, before which the cell reader stops.
+    let mut total_bytes = 0u64;
     for index in 0..archive.len() {
-        io::copy(&mut archive.by_index(index)?, &mut io::sink()).context(DAMAGED_WORKBOOK)?;
+        let mut entry = archive.by_index(index)?;
+        let path = entry.name()?.to_lowercase();
+        let max_bytes = match path.rsplit('/').next().unwrap_or_default() {
+            "sharedstrings.xml" => MAX_SHARED_STRING_BYTES,
+            name if is_listed("styles* workbook* theme* .rels*", name) => MAX_METADATA_BYTES,
+            _ => u64::MAX,
+        };
+        // The ZIP reader refuses an entry that exceeds its declared size.
+        check_entry_size(&path, entry.size(), max_bytes)?;
+        total_bytes = total_bytes.saturating_add(entry.size());
+        check_file_size(total_bytes)?;
+        // It verifies the checksum at the end, before which the cell reader stops.
+        io::copy(&mut entry, &mut io::sink()).context(DAMAGED_WORKBOOK)?;
     }
-    let mut properties = read_workbook_properties(&mut archive).context(DAMAGED_WORKBOOK)?;
-    for path in [STYLES_PATH, SHARED_STRINGS_PATH] {
+    let properties = read_workbook_properties(&mut archive).context(DAMAGED_WORKBOOK)?;
+    let mut colors = ColorScanner::default();
+    for path in COLOR_PATHS {
         if let Some(index) = find_entry(&archive, path) {
-            let result = properties.palette.scan_part(archive.by_index(index)?);
-            result.context(DAMAGED_WORKBOOK)?;
+            let add_event =
+                |parent: &_, name: &_, event: XmlEvent| colors.add_event(parent, name, event);
+            walk_xml(archive.by_index(index)?, add_event).context(DAMAGED_WORKBOOK)?;
         }
     }
     // Both readers share the file's offset, so all scans precede the cell reader.
-    let mut scans = HashMap::new();
+    let mut scans = BTreeMap::new();
     for (name, path) in &properties.sheet_paths {
-        let scan = find_sheet_annotations(&mut archive, path)
-            .context("cannot read its comments or text boxes");
-        let index = find_entry(&archive, path)
-            .with_context(|| format!("the workbook is damaged: it lacks {path:?}"))?;
-        let entry = archive.by_index(index)?;
-        let source = input.track_entry(entry.size(), entry);
-        let scan = scan.and_then(|scan| scan_sheet(source, scan, &properties));
-        scans.insert(name.clone(), scan);
+        let scan = find_sheet_annotations(&mut archive, path);
+        let scan = scan.context("cannot read its comments or text boxes");
+        let index = find_entry(&archive, path);
+        let entry =
+            archive.by_index(index.context(format!("{DAMAGED_WORKBOOK}: it lacks {path:?}"))?)?;
+        let (source, is_stale) = (
+            input.track_entry(entry.size(), entry),
+            properties.needs_recalculation,
+        );
+        scans.insert(
+            name,
+            scan.and_then(|it| scan_sheet(source, it, is_stale, &mut colors)),
+        );
     }
-    let copy = copy_with_aliases(&mut archive, &properties.path_aliases)?;
-    let file = copy.as_ref().unwrap_or(&input.file);
-    let mut workbook = Xlsx::new(BufReader::new(file)).context(DAMAGED_WORKBOOK)?;
-    let [
-        mut names,
-        mut visible_names,
-        mut note_names,
-        mut default_names,
-    ] = [const { Vec::new() }; 4];
-    for sheet in workbook.sheets_metadata() {
-        let Some(scan) = scans
-            .get(&sheet.name)
-            .filter(|_| sheet.typ == SheetType::WorkSheet)
-        else {
-            continue;
-        };
-        let has_values = scan.as_ref().map_or(true, |scan| scan.has_values);
-        let has_table = scan.as_ref().map_or(true, |scan| scan.table_row_count > 1);
-        names.extend(has_values.then(|| sheet.name.clone()));
-        if sheet.visible == SheetVisible::Visible {
-            visible_names.extend(has_values.then(|| sheet.name.clone()));
-            default_names.extend(has_table.then(|| sheet.name.clone()));
-            note_names.extend((!has_table).then(|| sheet.name.clone()));
-        }
-    }
+    let mut workbook = Xlsx::new(BufReader::new(&input.file)).context(DAMAGED_WORKBOOK)?;
+    let mut sheets = workbook.sheets_metadata().to_vec();
+    sheets.retain(|sheet| sheet.typ == SheetType::WorkSheet && scans.contains_key(&sheet.name));
+    // A sheet that cannot be scanned stays selectable, so that reading it reports the error.
+    let list_sheets = |is_listed: fn(bool, &SheetScan) -> bool, with_errors: bool| {
+        let matches = sheets.iter().filter(|sheet| match &scans[&sheet.name] {
+            Ok(scan) => is_listed(sheet.visible == SheetVisible::Visible, scan),
+            Err(_) => with_errors || sheet.visible == SheetVisible::Visible,
+        });
+        Vec::from_iter(matches.map(|sheet| sheet.name.clone()))
+    };
+    let names = list_sheets(|_, scan| scan.has_values, true);
+    let visible_names = list_sheets(|is_visible, scan| is_visible && scan.has_values, false);
+    let mut note_names = list_sheets(|is_visible, it| is_visible && it.table_row_count < 2, false);
+    let mut default_names =
+        list_sheets(|is_visible, it| is_visible && it.table_row_count > 1, false);
     if default_names.is_empty() {
         default_names.clone_from(&visible_names);
     }
@@ -119,53 +134,22 @@ pub fn read_workbook(input: &InputFile, collector: &mut RowCollector) -> anyhow:
         if let Some(mark) = scan.sheet_mark.as_ref().or(workbook_mark.as_ref()) {
             collector.table_mark = Some(mark.clone());
         }
-        let cells = workbook.worksheet_cells_reader(name)?;
+        let cells = workbook
+            .worksheet_cells_reader(name)
+            .context(UNREADABLE_SHEET)?;
         let rows = SheetReader::new(cells, &scan, properties.date_system);
         read_sheet(rows, collector).with_context(describe_sheet)?;
     }
     Ok(())
 }
 
-/// A temporary archive that also has each entry under its alias. `None` if no entry has one.
-fn copy_with_aliases(
-    archive: &mut ZipArchive<&File>,
-    path_aliases: &[(String, String)],
-) -> anyhow::Result<Option<File>> {
-    let aliases = BTreeMap::from_iter(
-        (path_aliases.iter()).filter_map(|(path, alias)| Some((find_entry(archive, path)?, alias))),
+pub fn check_entry_size(path: &str, entry_bytes: u64, max_bytes: u64) -> anyhow::Result<()> {
+    let limit = max_bytes >> 20;
+    ensure!(
+        entry_bytes <= max_bytes,
+        "{path:?} in the workbook exceeds the maximum of {limit} MiB. Save the sheet as CSV"
     );
-    if aliases.is_empty() {
-        return Ok(None);
-    }
-    let mut writer = ZipWriter::new(tempfile::tempfile()?);
-    for index in 0..archive.len() {
-        writer.raw_copy_file(archive.by_index_raw(index)?)?;
-        if let Some(alias) = aliases.get(&index) {
-            writer.raw_copy_file_rename(archive.by_index_raw(index)?, alias)?;
-        }
-    }
-    Ok(Some(writer.finish()?))
-}
-
-/// The ZIP reader refuses an entry that exceeds its declared size.
-fn check_entry_sizes(archive: &mut ZipArchive<&File>) -> anyhow::Result<()> {
-    let mut total_bytes = 0u64;
-    for index in 0..archive.len() {
-        let entry = archive.by_index(index)?;
-        let path = entry.name()?.to_lowercase();
-        let max_bytes = match path.rsplit('/').next().unwrap_or_default() {
-            "sharedstrings.xml" => MAX_SHARED_STRING_BYTES,
-            name if is_listed("styles* workbook* theme* .rels*", name) => MAX_METADATA_BYTES,
-            _ => u64::MAX,
-        };
-        ensure!(
-            entry.size() <= max_bytes,
-            "{path:?} in the workbook exceeds the maximum of {} MiB. Save the sheet as CSV",
-            max_bytes >> 20
-        );
-        total_bytes = total_bytes.saturating_add(entry.size());
-    }
-    check_file_size(total_bytes)
+    Ok(())
 }
 
 fn select_sheets(
@@ -201,8 +185,8 @@ fn find_marked_note(mut reader: SheetReader) -> anyhow::Result<Option<String>> {
 fn read_sheet(mut reader: SheetReader, collector: &mut RowCollector) -> anyhow::Result<()> {
     let (options, scan) = (collector.options, reader.scan);
     let mut rows = std::iter::from_fn(|| reader.read_row().transpose());
-    let (mut titles, mut first_rows, mut sample) =
-        (TitleScanner::default(), Vec::new(), Vec::new());
+    let mut titles = TitleScanner::default();
+    let (mut first_rows, mut sample) = (Vec::new(), Vec::new());
     while sample.len() < SAMPLE_ROW_COUNT
         && let Some(sheet_row) = rows.next().transpose()?
     {
@@ -226,33 +210,27 @@ fn read_sheet(mut reader: SheetReader, collector: &mut RowCollector) -> anyhow::
         |row_number: u64| Some(comment_marks.get(&(row_number as u32 - 1))?.to_string());
     titles.mark_column_groups(&layout.header, collector);
     let mut drop_list = DropList::from_values(&options.drop_columns);
-    let (mut roles, mut is_column_dropped) = (Vec::new(), Vec::new());
-    let drops_private = options.private_columns == Some(PrivateColumns::Drop);
-    for index in 0..layout.header.get_width() {
+    let drops_private = options.private_columns == Some(Inclusion::Drop);
+    let is_column_dropped = Vec::from_iter((0..layout.header.get_width()).map(|index| {
         let name = get_column_name(&layout, index);
-        roles.push(get_column_role(name));
-        let is_private = roles[index].is_private() || collector.privacy.is_hidden(name);
-        is_column_dropped.push(drop_list.match_column(name) || is_private && drops_private);
-    }
+        let is_private = get_column_role(name).is_private() || collector.privacy.is_hidden(name);
+        drop_list.match_column(name) || is_private && drops_private
+    }));
     let mut footer_mark = None;
     let cell_marks = RefCell::new(BTreeMap::new());
     let check_cells = |sheet_row: anyhow::Result<SheetRow>| {
         let SheetRow { mut row, anomalies } = sheet_row?;
         let row_number = row.line_number;
         if options.is_past_end(row_number) || options.skip_lines.contains(&row_number) {
-            if row.get_width() == 1
-                && let Some(mark) = get_comment_mark(row_number)
-            {
-                footer_mark = Some(mark);
-            }
+            let mark = get_comment_mark(row_number).filter(|_| row.get_width() == 1);
+            footer_mark = mark.or(footer_mark.take());
             return Ok(row);
         }
         for (index, anomaly) in anomalies {
             let name = get_column_name(&layout, index);
             // A format can display a flag as a label in any language, so the stored value counts too.
             if let Some(text) = &anomaly.stored_text {
-                let role = roles.get(index).copied().unwrap_or(ColumnRole::Ordinary);
-                let label = row.get_text(index);
+                let (role, label) = (get_column_role(name), row.get_text(index));
                 if role.marks_row(text) {
                     let mark = format!("column {name:?} stores {}", format_excerpt(text));
                     cell_marks.borrow_mut().insert(row_number, mark);
@@ -276,19 +254,13 @@ fn read_sheet(mut reader: SheetReader, collector: &mut RowCollector) -> anyhow::
                 cell_marks.borrow_mut().insert(row_number, mark);
             }
             match (anomaly.labeled_text, options.cell_labels) {
-                (Some(text), Some(CellLabels::Include)) => row = row.replace_text(index, &text),
+                (Some(text), Some(Inclusion::Include)) => row = row.replace_text(index, &text),
                 (Some(text), None) => {
                     let value = row.get_text(index);
-                    let message = format!(
-                        "row {row_number}, column {name:?}: the number format displays {value:?} as {text:?}"
-                    );
-                    let label = "Publish such cells with their labels or units";
-                    let question = QuestionKind::Layout.ask(message).with_choice(
-                        label,
-                        "cell_labels",
-                        "include",
-                    );
-                    bail!(question.with_choice("Publish only their values", "cell_labels", "drop"));
+                    bail!(QuestionKind::Layout
+                        .ask(format!("row {row_number}, column {name:?}: the number format displays {value:?} as {text:?}"))
+                        .with_choice("Publish such cells as they are displayed", "cell_labels", "include")
+                        .with_choice("Publish only their values", "cell_labels", "drop"));
                 }
                 _ => {}
             }

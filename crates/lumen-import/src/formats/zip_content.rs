@@ -2,7 +2,7 @@
 
 use std::fs::File;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, Result, bail};
 use zip::ZipArchive;
 
 use super::descriptor::DESCRIPTOR_NAME;
@@ -28,13 +28,8 @@ const OTHER_KINDS: [(&str, &str); 5] = [
 /// These identify a format only in an archive without a table.
 const MAP_KINDS: [(&str, &str); 2] = [("*.kml", "a KMZ file"), ("*.shp", "a shapefile")];
 
-pub enum ZipContent {
-    Format(ImportFormat),
-    ExtractedFile(File),
-}
-
 /// Without directories, hidden files and the metadata of macOS.
-pub fn list_entries(archive: &ZipArchive<&File>) -> anyhow::Result<Vec<String>> {
+pub fn list_entries(archive: &ZipArchive<&File>) -> Result<Vec<String>> {
     let mut paths = Vec::new();
     for path in archive.file_names() {
         let path = path?;
@@ -54,16 +49,9 @@ pub fn get_file_name(path: &str) -> String {
 
 /// `target` is absolute, or relative to `directory`. The result has no empty, `.` or `..` segment.
 pub fn resolve_path(directory: &str, target: &str) -> String {
-    let directory = if target.starts_with('/') {
-        ""
-    } else {
-        directory
-    };
-    let mut segments = Vec::new();
-    for segment in [directory, target]
-        .iter()
-        .flat_map(|path| path.split(['/', '\\']))
-    {
+    let directory = Some(directory).filter(|_| !target.starts_with('/'));
+    let (paths, mut segments) = (directory.into_iter().chain([target]), Vec::new());
+    for segment in paths.flat_map(|path| path.split(['/', '\\'])) {
         match segment {
             "" | "." => {}
             ".." => drop(segments.pop()),
@@ -86,20 +74,21 @@ fn is_table_path(path: &str) -> bool {
     is_listed(TABLE_NAMES, &name) && !is_listed(METADATA_NAMES, &name)
 }
 
-pub fn inspect_zip(file: &File, collector: &mut RowCollector) -> anyhow::Result<ZipContent> {
-    let mut archive = ZipArchive::new(file).context("the ZIP archive is damaged")?;
+/// Without a result, it has replaced `file` by the table in it.
+pub fn inspect_zip(file: &mut File, collector: &mut RowCollector) -> Result<Option<ImportFormat>> {
+    let mut archive = ZipArchive::new(&*file).context("the ZIP archive is damaged")?;
     let mut paths = list_entries(&archive)?;
     let file_names = Vec::from_iter(paths.iter().map(|path| get_file_name(path)));
     let has_entry = |list| file_names.iter().any(|name| is_listed(list, name));
     if find_entry(&archive, WORKBOOK_PATH).is_some() {
-        return Ok(ZipContent::Format(ImportFormat::Xlsx));
+        return Ok(Some(ImportFormat::Xlsx));
     } else if let Some((_, kind)) = OTHER_KINDS.iter().find(|(names, _)| has_entry(names))
         // OpenDocument files have a `meta.xml` too.
         && (!has_entry(DESCRIPTOR_NAME) || has_entry("mimetype"))
     {
         bail!(refuse_content(kind));
     } else if has_entry(DESCRIPTOR_NAME) {
-        return Ok(ZipContent::Format(ImportFormat::Dwca));
+        return Ok(Some(ImportFormat::Dwca));
     }
     let map_kind = MAP_KINDS.iter().find(|(names, _)| has_entry(names));
     paths.retain(|path| is_table_path(path));
@@ -121,6 +110,6 @@ pub fn inspect_zip(file: &File, collector: &mut RowCollector) -> anyhow::Result<
     check_file_size(entry.size())?;
     let note = format!("Only {path:?} of the ZIP archive is read.");
     collector.summary.notes.push(note);
-    let file = copy_to_temporary_file(entry).with_context(|| format!("{path:?} in the archive"))?;
-    Ok(ZipContent::ExtractedFile(file))
+    *file = copy_to_temporary_file(entry).with_context(|| format!("{path:?} in the archive"))?;
+    Ok(None)
 }

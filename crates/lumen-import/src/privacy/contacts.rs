@@ -4,20 +4,14 @@ use std::borrow::Cow;
 use std::sync::LazyLock;
 
 use aho_corasick::AhoCorasick;
+use itertools::Itertools;
 use unicode_normalization::UnicodeNormalization;
 
-use crate::json_filter::{JsonFilter, Value, is_nested};
+use crate::json_filter::is_nested;
 use crate::vocabulary::{has_listed_word, has_only_listed_words, is_listed, split_words};
 
-const DISGUISES: [(&str, &str); 7] = [
-    ("[", "("),
-    ("]", ")"),
-    (" (at) ", "@"),
-    ("(at)", "@"),
-    (" @ ", "@"),
-    ("%40", "@"),
-    (" (dot) ", "."),
-];
+/// These stand for `@` once all brackets are round.
+const DISGUISES: [&str; 4] = [" (at) ", "(at)", " @ ", "%40"];
 /// As in `icon@2x.png`.
 const FILE_EXTENSIONS: &str = "png jpg jpeg gif webp svg tif tiff wav";
 /// After one of these, any long number is a telephone number.
@@ -52,16 +46,9 @@ pub fn has_telephone_label(text: &str) -> bool {
     if !is_nested(text) || !TELEPHONE_STEMS.is_match(text) {
         return is_label(text);
     }
-    let mut has_label = false;
-    let mut filter = JsonFilter {
-        keep_member: |_: &str, value: Value| {
-            has_label |= matches!(value, Value::Text(text) if is_label(text));
-            true
-        },
-        is_compacting: false,
-    };
-    filter.filter_value("", text, 0).ok();
-    has_label
+    // A colon follows the name of a member.
+    let mut parts = text.split('"').tuple_windows();
+    parts.any(|(part, suffix)| is_label(part) && !suffix.trim_start().starts_with(':'))
 }
 
 /// Whether the cell `text` of the column `name` is the number to which a label in its row refers.
@@ -111,9 +98,13 @@ fn has_email_address(text: &str) -> bool {
     if text.contains(" dot ") {
         text = text.replace(" at ", "@").replace(" dot ", ".");
     }
-    for (disguise, replacement) in DISGUISES {
-        text = text.replace(disguise, replacement);
-    }
+    text = text
+        .replace('[', "(")
+        .replace(']', ")")
+        .replace(" (dot) ", ".");
+    let text = DISGUISES
+        .iter()
+        .fold(text, |text, it| text.replace(it, "@"));
     text.match_indices('@').any(|(index, _)| {
         let is_delimiter =
             |character: char| !character.is_alphanumeric() && !".-".contains(character);

@@ -13,27 +13,13 @@ const PRIVATE_COMPOUNDS: &str = "*privat* *confidential* *donotpublish* *dontpub
 /// `internal temperature`.
 const AMBIGUOUS_PRIVATE_WORDS: &str =
     "internal intern interne interno personal unpublished masked hide dnp";
-/// These are matched against the concatenated words of a name, before any other list.
-const STANDARD_COLUMNS: [(&str, ColumnRole); 5] = [
-    // Specify has a precision for each date, also for an absent one.
-    (
-        "*privateer* *privation* *dateprecision",
-        ColumnRole::Ordinary,
-    ),
-    // Symbiota, before and from version 3.3.
-    (
-        "*localitysecurity *recordsecurity",
-        ColumnRole::PrivacyLevel,
-    ),
-    // Specify.
-    ("*visibilitysetby*", ColumnRole::PrivacyLevel),
-    ("*embargo*", ColumnRole::PrivateFlag),
-    // Darwin Core.
-    (
-        "*informationwithheld *datageneralizations",
-        ColumnRole::Withholding,
-    ),
-];
+/// These are matched against the concatenated words of a name, before any other list. Specify has a
+/// precision for each date, also for an absent one.
+const ORDINARY_COLUMNS: &str = "*privateer* *privation* *dateprecision";
+/// Those of Symbiota, before and from version 3.3, and of Specify.
+const SECURITY_COLUMNS: &str = "*localitysecurity *recordsecurity *visibilitysetby*";
+/// Those of Darwin Core.
+const WITHHOLDING_COLUMNS: &str = "*informationwithheld *datageneralizations";
 /// In a column of [`ColumnRole::Withholding`], these say that the location needs protection.
 const PROTECTION_WORDS: &str = "location* localit* coordinate* *latitude* georef* sensitiv* protect* \
     threatened endangered obscured";
@@ -135,18 +121,19 @@ impl ColumnRole {
         };
         // Also finds a word that irregular case has split.
         let joined_words = words.concat();
-        let is_in_brackets = || {
-            name.ends_with([')', ']']) && is_listed(AMBIGUOUS_PRIVATE_WORDS, words[words.len() - 1])
-        };
-        let plain_lists = [
-            AMBIGUOUS_PRIVATE_WORDS,
-            ROW_WORDS,
-            LOCATION_WORDS,
-            VALUE_WORDS,
-        ];
+        let is_in_brackets = name.ends_with([')', ']'])
+            && words
+                .last()
+                .is_some_and(|it| is_listed(AMBIGUOUS_PRIVATE_WORDS, it));
         let has_ambiguous_mark = has_word(AMBIGUOUS_PRIVATE_WORDS)
             && !is_listed("*id hide masked", &joined_words)
-            && (is_in_brackets() || has_only(&plain_lists));
+            && (is_in_brackets
+                || has_only(&[
+                    AMBIGUOUS_PRIVATE_WORDS,
+                    ROW_WORDS,
+                    LOCATION_WORDS,
+                    VALUE_WORDS,
+                ]));
         // Whether the name has a word of `list`, and is about the whole row or its location.
         let describes_row = |list| has_word(list) && has_only(&[list, ROW_WORDS, LOCATION_WORDS]);
         let is_private = has_private_word(&spaced_words)
@@ -154,16 +141,18 @@ impl ColumnRole {
             || is_listed(PRIVATE_COMPOUNDS, &joined_words)
             || has_ambiguous_mark
             || name.contains('🔒');
-        let mut standard_columns = STANDARD_COLUMNS.iter();
-        if let Some(&(_, role)) = standard_columns.find(|(list, _)| is_listed(list, &joined_words))
-        {
-            role
-        } else if (has_word(PRIVACY_LEVEL_WORDS)
+        let is_level = has_word(PRIVACY_LEVEL_WORDS)
             || has_word("sensitivity")
-                && has_only(&["sensitivity level", ROW_WORDS, LOCATION_WORDS]))
-            && !joined_words.contains("unobscured")
-            && !joined_words.contains("privat")
-        {
+                && has_only(&["sensitivity level", ROW_WORDS, LOCATION_WORDS]);
+        if is_listed(ORDINARY_COLUMNS, &joined_words) {
+            Self::Ordinary
+        } else if is_listed(SECURITY_COLUMNS, &joined_words) {
+            Self::PrivacyLevel
+        } else if joined_words.contains("embargo") {
+            Self::PrivateFlag
+        } else if is_listed(WITHHOLDING_COLUMNS, &joined_words) {
+            Self::Withholding
+        } else if is_level && !is_listed("*unobscured* *privat*", &joined_words) {
             Self::PrivacyLevel
         } else if is_private && has_only(&[FLAG_WORDS, CONSENT_WORDS, ROW_WORDS]) {
             Self::PrivateFlag
@@ -201,10 +190,8 @@ impl ColumnRole {
 
     /// Whether `--private-columns drop` removes the whole column.
     pub fn is_private(self) -> bool {
-        matches!(
-            self,
-            Self::Private | Self::PrivateValueOrFlag | Self::Contact | Self::PrivateFlag
-        )
+        use ColumnRole::{Contact, Private, PrivateFlag, PrivateValueOrFlag};
+        matches!(self, Private | PrivateValueOrFlag | Contact | PrivateFlag)
     }
 
     /// Whether a cell with `text` makes its whole row private.

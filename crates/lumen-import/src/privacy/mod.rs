@@ -11,17 +11,14 @@ use indexmap::IndexMap;
 
 use super::columns::{MAX_COLUMN_COUNT, get_column_role};
 use super::json_filter::Value;
-use super::{
-    ImportOptions, PrivateColumns, PrivateRows, Question, QuestionKind, format_count, format_names,
-};
+use super::row_errors::RowExamples;
+use super::{ImportOptions, Inclusion, Question, QuestionKind, format_count, format_names};
 use crate::format_excerpt;
 use contacts::{has_telephone_label, is_labeled_number};
 pub use drop_list::DropList;
 pub use marks::ColumnRole;
 pub use phrases::{has_explicit_mark, has_private_mark};
 
-/// The private rows that a question names.
-const MAX_NAMED_ROW_COUNT: usize = 5;
 const PUBLIC_CELL_CACHE_LENGTH: usize = 4096;
 
 /// Describes the first of `cells` that makes their row private.
@@ -78,8 +75,7 @@ pub struct PrivacyFilter<'a> {
     /// Each column with a private value: the location of the first, and whether it is private as a whole.
     private_columns: IndexMap<String, (String, bool)>,
     has_weather_column: bool,
-    private_row_count: usize,
-    first_private_rows: Vec<String>,
+    private_rows: RowExamples,
     /// The hashes of recent cells without any finding. Most cells repeat, and the search for marks
     /// would otherwise take a third of the validation.
     public_cell_hashes: Vec<u64>,
@@ -96,8 +92,7 @@ impl<'a> PrivacyFilter<'a> {
             dropped_columns: Default::default(),
             private_columns: IndexMap::new(),
             has_weather_column: false,
-            private_row_count: 0,
-            first_private_rows: Vec::new(),
+            private_rows: RowExamples::default(),
             public_cell_hashes: vec![0; PUBLIC_CELL_CACHE_LENGTH],
             hasher: Default::default(),
         }
@@ -129,9 +124,7 @@ impl<'a> PrivacyFilter<'a> {
     fn inspect_cell(&mut self, findings: &mut RowFindings, name: &str, value: Value) -> bool {
         let is_hidden = self.is_hidden(name);
         let role = get_column_role(name);
-        if let Value::Text(text) = value
-            && findings.mark.is_none()
-        {
+        if let (Value::Text(text), None) = (value, &findings.mark) {
             findings.mark = find_row_mark([(name, text)]);
         }
         self.has_weather_column |= role == ColumnRole::Weather;
@@ -156,7 +149,7 @@ impl<'a> PrivacyFilter<'a> {
             };
         let cell = is_private.then(|| (name.into(), is_private_column));
         findings.private_cells.extend(cell);
-        let drops_private = self.options.private_columns == Some(PrivateColumns::Drop);
+        let drops_private = self.options.private_columns == Some(Inclusion::Drop);
         is_dropped |= drops_private && is_private_column;
         let names = &mut self.dropped_columns;
         if is_dropped && !names.contains(name) && names.len() < MAX_COLUMN_COUNT {
@@ -179,20 +172,15 @@ impl<'a> PrivacyFilter<'a> {
         describe_row: impl Fn() -> String,
     ) -> bool {
         if let Some(mark) = &findings.mark {
-            self.private_row_count += 1;
-            if self.first_private_rows.len() < MAX_NAMED_ROW_COUNT {
-                self.first_private_rows
-                    .push(format!("{} is marked private: {mark}", describe_row()));
-            }
-            if self.options.private_rows == Some(PrivateRows::Drop) {
+            (self.private_rows).add_row(|| format!("{} is marked private: {mark}", describe_row()));
+            if self.options.private_rows == Some(Inclusion::Drop) {
                 return false;
             }
         }
         for (name, is_private_column) in findings.private_cells.iter().cloned() {
             if self.private_columns.len() < MAX_COLUMN_COUNT {
-                self.private_columns
-                    .entry(name)
-                    .or_insert_with(|| (describe_row(), is_private_column));
+                let entry = self.private_columns.entry(name);
+                entry.or_insert_with(|| (describe_row(), is_private_column));
             }
         }
         true
@@ -207,13 +195,13 @@ impl<'a> PrivacyFilter<'a> {
             let names = format_names(&self.dropped_columns);
             notes.push(format!("Dropped columns: {names}."));
         }
-        let private_rows = format_count(self.private_row_count, "private row");
+        let private_rows = format_count(self.private_rows.count, "private row");
         match self.options.private_rows {
-            _ if self.private_row_count == 0 => {}
-            Some(PrivateRows::Drop) => notes.push(format!("Dropped: {private_rows}.")),
-            Some(PrivateRows::Include) => inclusions.push(private_rows),
+            _ if self.private_rows.count == 0 => {}
+            Some(Inclusion::Drop) => notes.push(format!("Dropped: {private_rows}.")),
+            Some(Inclusion::Include) => inclusions.push(private_rows),
             None => {
-                causes.extend(self.first_private_rows.iter().cloned());
+                causes.extend(self.private_rows.descriptions.iter().cloned());
                 causes.push(format!("The file has {private_rows}"));
                 let label = "Publish the file without the private rows";
                 question = question.with_choice(label, "private_rows", "drop");
@@ -223,7 +211,7 @@ impl<'a> PrivacyFilter<'a> {
         }
         match (&self.footer_mark, self.options.private_rows) {
             (None, _) => {}
-            (Some(mark), Some(PrivateRows::Include)) => {
+            (Some(mark), Some(Inclusion::Include)) => {
                 inclusions.push(format!("all rows, although {mark}"))
             }
             (Some(mark), _) => {
@@ -234,17 +222,15 @@ impl<'a> PrivacyFilter<'a> {
             }
         }
         let columns = &self.private_columns;
+        let names = format_names(columns.keys());
         let mixed_names = format_names(columns.keys().filter(|name| !columns[*name].1));
         match self.options.private_columns {
             _ if columns.is_empty() => {}
-            Some(PrivateColumns::Drop) if mixed_names.is_empty() => {}
-            Some(PrivateColumns::Drop) => notes.push(format!(
+            Some(Inclusion::Drop) if mixed_names.is_empty() => {}
+            Some(Inclusion::Drop) => notes.push(format!(
                 "Dropped: the cells with private values in {mixed_names}."
             )),
-            Some(PrivateColumns::Include) => inclusions.push(format!(
-                "the private values in {}",
-                format_names(columns.keys())
-            )),
+            Some(Inclusion::Include) => inclusions.push(format!("the private values in {names}")),
             None => {
                 for (name, (location, is_whole)) in columns {
                     let cause = match get_column_role(name) {

@@ -19,22 +19,14 @@ const EXPLICIT_MARKS: &str = "*confidential confidential* confidentiel* confiden
     sensitive_site* sensitive_record* niet_publ* niet_openbaar niet_delen nicht_offentlich* \
     nichtoffentlich* nicht_veroffentlich* geheim_halten ne_pas_publier ne_pas_diffuser no_publica* \
     nao_publica* non_pubbli* nie_publik* не_публик* *非公開* *不公开* *保密* *비공개*";
-/// Each prefix of a pair forms an explicit mark with each of its suffixes.
-const PROHIBITIONS: [(&str, &str); 4] = [
-    (
-        "do_not dont don_t never must_not cannot",
-        "publish share disclose distribute redistribute circulate upload reveal make_public put_online",
-    ),
-    (
-        "not_be not_to_be never_be never_to_be cannot_be t_be",
-        "published shared disclosed distributed circulated revealed made_public",
-    ),
-    ("not_for", "distribution circulation disclosure upload*"),
-    (
-        "nicht niet",
-        "weitergeben teilen publizieren doorgeven verspreiden",
-    ),
-];
+/// In each line, every prefix before the colon forms an explicit mark with every suffix after it.
+const PROHIBITIONS: &str = "\
+    do_not dont don_t never must_not cannot: publish share disclose distribute redistribute circulate \
+        upload reveal make_public put_online
+    not_be not_to_be never_be never_to_be cannot_be t_be: published shared disclosed distributed \
+        circulated revealed made_public
+    not_for: distribution circulation disclosure upload*
+    nicht niet: weitergeben teilen publizieren doorgeven verspreiden";
 /// These mark any name, but a cell only as a clause of their own, unlike in `private garden`.
 const PRIVATE_WORDS: &str = "*private *privat privat privata privato privati privates privater privaten privad* priv prive privee prives privees prywatn* soukrom* \
     yksityi* riservat* secret secrete secreto secreta segret* geheim* hemlig* hemmelig* \
@@ -45,9 +37,7 @@ const PRIVATE_WORDS: &str = "*private *privat privat privata privato privati pri
 const CLAUSE_WORDS: &str = "a the this it is please keep under until record records row \
     observation observations sighting species taxon data donnee* list nest site location locality \
     coordinate* gps lat latitude lon lng longitude exact are these nests sites locations localities";
-const CLAUSE_SEPARATORS: [char; 13] = [
-    '\n', ',', ';', ':', '.', '!', '|', '#', '=', '(', ')', '[', ']',
-];
+const CLAUSE_SEPARATORS: &str = "\n,;:.!|#=()[]";
 
 static EXPLICIT_LIST: LazyLock<AhoCorasick> = LazyLock::new(|| build_matcher(""));
 static COMBINED_LIST: LazyLock<AhoCorasick> = LazyLock::new(|| build_matcher(PRIVATE_WORDS));
@@ -55,7 +45,10 @@ static COMBINED_LIST: LazyLock<AhoCorasick> = LazyLock::new(|| build_matcher(PRI
 /// Finds the explicit marks and `other_words` in the result of [`separate_words`], in one pass.
 fn build_matcher(other_words: &str) -> AhoCorasick {
     let mut list = format!("{EXPLICIT_MARKS} {other_words}");
-    for (prefixes, suffixes) in PROHIBITIONS {
+    for (prefixes, suffixes) in PROHIBITIONS
+        .lines()
+        .filter_map(|it| it.trim().split_once(": "))
+    {
         for (prefix, suffix) in iproduct!(prefixes.split(' '), suffixes.split(' ')) {
             list += &format!(" {prefix}_{suffix}");
         }
@@ -91,9 +84,8 @@ pub fn has_private_mark(text: &str) -> bool {
             |word| is_listed(CLAUSE_WORDS, word) || has_private_word(&format!(" {word} "));
         has_private_word(&words) && words.split_whitespace().all(is_allowed)
     };
-    let mut clauses = text
-        .split(" - ")
-        .flat_map(|part| part.split(CLAUSE_SEPARATORS));
+    let is_separator = |character| CLAUSE_SEPARATORS.contains(character);
+    let mut clauses = text.split(" - ").flat_map(|part| part.split(is_separator));
     let words = separate_words(text);
     has_private_word(&words)
         && (EXPLICIT_LIST.is_match(&words) || text.contains("PRIVATE") || clauses.any(is_mark))
