@@ -9,10 +9,11 @@ use lumen_net::{Network, Ticket, Transport};
 use lumen_store::{ScrubReport, StateFiles, Store, StoreError};
 use tokio::sync::watch;
 
+use crate::error::PeerError;
 use crate::identity::NetworkParameters;
 use crate::ingest::Ingest;
 use crate::membership::{Membership, MembershipConfig, PeerRecord, try_write_contacts};
-use crate::reads::{self, CoverageRange, ListQuery, ReadError, RecordPage};
+use crate::reads::{self, CoverageRange, ListQuery, ListingPage, ReadError};
 use crate::reconfiguration::Reconfiguration;
 use crate::repair::{LeaveProgress, Repair};
 use crate::replication::{self, Replication, SyncError, SyncReport};
@@ -22,32 +23,11 @@ use crate::ring_recovery::{
 use crate::server::{self, Server};
 use crate::services::Services;
 use crate::slice::{self, PersistedState, SliceManager};
-use crate::voting::MissingQuorum;
-use crate::voting::{self, Voting};
-use crate::writes::{self, WriteError, WriteResult};
+use crate::voting::{self, MissingQuorum, Voting};
+use crate::writes::{self, PeerWriteResult, WriteError};
 use crate::{
     Environment, Identity, NetworkChoice, PeerConfig, PeerStatus, status, store_maintenance,
 };
-
-/// Why a peer cannot start.
-#[derive(Debug, thiserror::Error)]
-pub enum PeerError {
-    /// The data directory cannot be read or written.
-    #[error(transparent)]
-    Store(#[from] StoreError),
-    /// The first run named no network.
-    #[error("the data directory belongs to no network yet: pass --new-network or --join TICKET")]
-    NoNetwork,
-    /// A ticket contradicts the data directory or another ticket.
-    #[error("the ticket is for a different network than the data directory or another ticket")]
-    DifferentNetwork,
-    /// The replication parameter is below the minimum.
-    #[error("replication is {0}, but the minimum is {minimum}", minimum = NetworkChoice::MIN_REPLICATION)]
-    ReplicationTooLow(u8),
-    /// The machine ID has this many bytes, which is out of range.
-    #[error("the machine ID has {0} bytes, but must have 1 to {maximum}", maximum = PeerConfig::MAX_MACHINE_ID_BYTES)]
-    InvalidMachineId(usize),
-}
 
 /// A running peer. Clones share it. Its tasks end when its executor stops.
 #[derive(Clone)]
@@ -233,7 +213,7 @@ impl Peer {
         payload: Bytes,
         timestamp: Option<Timestamp>,
         timeout: Duration,
-    ) -> Result<WriteResult, WriteError> {
+    ) -> Result<PeerWriteResult, WriteError> {
         writes::write_payload(&self.writes, payload, timestamp, timeout).await
     }
 
@@ -243,7 +223,7 @@ impl Peer {
         &self,
         records: Vec<Bytes>,
         timeout: impl Into<writes::WriteTimeout>,
-    ) -> Result<Vec<WriteResult>, WriteError> {
+    ) -> Result<Vec<PeerWriteResult>, WriteError> {
         writes::write_records(&self.writes, records, timeout.into()).await
     }
 
@@ -253,7 +233,10 @@ impl Peer {
     }
 
     /// The current result of an earlier write; `None` if this peer never took the record.
-    pub async fn get_write_result(&self, id: RecordId) -> Result<Option<WriteResult>, WriteError> {
+    pub async fn get_write_result(
+        &self,
+        id: RecordId,
+    ) -> Result<Option<PeerWriteResult>, WriteError> {
         writes::get_write_result(&self.writes, &self.reads, id).await
     }
 
@@ -287,7 +270,7 @@ impl Peer {
     }
 
     /// Returns one page of the network's records, in ID order.
-    pub async fn list_records(&self, query: ListQuery) -> Result<RecordPage, ReadError> {
+    pub async fn list_records(&self, query: ListQuery) -> Result<ListingPage, ReadError> {
         reads::list_records(&self.reads, query).await
     }
 
@@ -326,7 +309,7 @@ impl Peer {
             (self.writes.count_replicated_writes()).min(status.pending_write_count);
         status.lost_write_count = self.services.store.get_lost_write_count();
         status.has_uncounted_loss = self.services.store.has_uncounted_loss();
-        (status.problems).extend(writes::describe_lost_writes(&status));
+        (status.problems).extend(status::describe_lost_writes(&status));
         status
     }
 

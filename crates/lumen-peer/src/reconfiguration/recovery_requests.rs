@@ -5,7 +5,7 @@ use std::mem::discriminant;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use lumen_core::ranges::{split_at_boundaries, subtract_ranges};
 use lumen_core::{AddressRange, PeerId};
 use lumen_quorum::{Rule, Tally};
@@ -15,11 +15,12 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Reconfiguration;
 use super::planning::{create_suffix, is_unfit};
-use super::recovery::{MAX_RECOVERY_COUNT, RecoveryError, RecoveryScope};
+use super::recovery::{MAX_RECOVERY_COUNT, RecoveryScope};
+use super::recovery_results::{RecoveryError, RecoveryStepResponse};
 use super::redelivery::COPY_COUNT;
 use crate::membership::{Freshness, PeerRecord};
-use crate::services::REQUEST_TIMEOUT;
-use crate::voting::protocol::{RecoveryStep, Request};
+use crate::timeouts::REQUEST_TIMEOUT;
+use crate::voting::protocol::{RecoveryStep, VotingRequest};
 
 /// No further try starts after this time, in which membership drops a holder that has died.
 const RETRY_DURATION: Duration = Duration::from_secs(60);
@@ -35,9 +36,6 @@ const HOLDER_SETTLING_TIMEOUT: Duration = Duration::from_secs(6);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A request is answered after this time even if its step is still running.
 const MAX_RESPONSE_DELAY: Duration = Duration::from_secs(1);
-
-/// The response to [`Request::Recover`]; `None` while the step is running.
-pub(super) type RecoveryProgress = Option<Result<(), RecoveryError>>;
 
 impl Reconfiguration {
     /// Has the nearest peer of each part of `range` run the step that `create_step` returns for it.
@@ -78,6 +76,41 @@ impl Reconfiguration {
         join_all(requests).await.into_iter().collect()
     }
 
+    /// Has the middle one of `peers`, which are adjacent, ask all of them to deliver their records in
+    /// `ranges`. Returns whether all have done so.
+    pub async fn request_group_redelivery(
+        self: &Arc<Self>,
+        peers: &[Arc<PeerRecord>],
+        ranges: &[AddressRange],
+    ) -> bool {
+        let step = RecoveryStep::ForwardRedelivery {
+            request_id: self.services.environment.with_rng(|rng| rng.random()),
+            peer_ids: peers.iter().map(|peer| peer.peer_id()).collect(),
+            ranges: ranges.to_vec(),
+        };
+        let delegate = &peers[peers.len() / 2];
+        self.request_step(delegate, step).await.is_ok()
+    }
+
+    /// Boxed, because it runs as a step and requests steps.
+    fn forward_redelivery<'a>(
+        self: &'a Arc<Self>,
+        peer_ids: &'a [PeerId],
+        ranges: &'a [AddressRange],
+    ) -> BoxFuture<'a, Result<(), RecoveryError>> {
+        let membership = &self.services.membership;
+        let requests = peer_ids.iter().map(move |peer_id| async move {
+            let own_record = Some(membership.get_own_record());
+            let peer = match own_record.filter(|it| it.peer_id() == *peer_id) {
+                None => membership.find_peer(*peer_id).await,
+                own_record => own_record,
+            };
+            let peer = peer.ok_or(RecoveryError::RingUnreachable)?;
+            (self.request_step(&peer, RecoveryStep::Redeliver(ranges.to_vec()))).await
+        });
+        Box::pin(async move { join_all(requests).await.into_iter().collect() })
+    }
+
     /// Has `peer` deliver its records in `ranges`. One that membership drops meanwhile is offline.
     pub async fn request_redelivery(
         self: &Arc<Self>,
@@ -91,7 +124,7 @@ impl Reconfiguration {
                 result => return result,
             }
             sleep(MAX_RESPONSE_DELAY).await;
-            if membership.find_peer(peer.peer_id()).await.is_none() {
+            if let Ok(None) = membership.try_find_peer(peer.peer_id()).await {
                 return Ok(());
             } else if started_at.elapsed() > RETRY_DURATION {
                 return Err(RecoveryError::DeliveryFailed(peer.machine_id.clone()));
@@ -104,7 +137,7 @@ impl Reconfiguration {
         runner: &PeerRecord,
         step: RecoveryStep,
     ) -> Result<(), RecoveryError> {
-        let request = Request::Recover(step.clone());
+        let request = VotingRequest::Recover(step.clone());
         loop {
             let progress = match runner.peer_id() == self.services.identity.peer_key.peer_id() {
                 true => self.poll_step(step.clone()).await,
@@ -118,7 +151,7 @@ impl Reconfiguration {
     }
 
     /// Starts `step` unless it is running, and returns its result once.
-    pub(super) async fn poll_step(self: &Arc<Self>, step: RecoveryStep) -> RecoveryProgress {
+    pub(super) async fn poll_step(self: &Arc<Self>, step: RecoveryStep) -> RecoveryStepResponse {
         {
             let mut steps = self.recovery_steps.lock();
             if steps.len() < MAX_RECOVERY_COUNT && !steps.contains_key(&step) {
@@ -146,7 +179,10 @@ impl Reconfiguration {
     }
 
     /// A step has no timeout, because it can transfer a whole slice.
-    async fn run_step_until_stall(&self, step: &RecoveryStep) -> Result<(), RecoveryError> {
+    async fn run_step_until_stall(
+        self: &Arc<Self>,
+        step: &RecoveryStep,
+    ) -> Result<(), RecoveryError> {
         let running = async { Ok::<_, StoreError>(self.run_step(step).await) };
         let result = (self.replication.ingest.disk)
             .limit_stall(RETRY_DURATION, running)
@@ -155,7 +191,7 @@ impl Reconfiguration {
         result.map_err(|_| RecoveryError::HolderFailed(machine_id.clone()))?
     }
 
-    async fn run_step(&self, step: &RecoveryStep) -> Result<(), RecoveryError> {
+    async fn run_step(self: &Arc<Self>, step: &RecoveryStep) -> Result<(), RecoveryError> {
         self.retry_step(step).await?;
         let RecoveryStep::Restart(range) = step else {
             return Ok(());
@@ -191,7 +227,7 @@ impl Reconfiguration {
         join_all(holders.iter().flatten().map(wait_for_holder)).await;
     }
 
-    async fn retry_step(&self, step: &RecoveryStep) -> Result<(), RecoveryError> {
+    async fn retry_step(self: &Arc<Self>, step: &RecoveryStep) -> Result<(), RecoveryError> {
         let deadline = Instant::now() + MAX_STEP_DURATION;
         let (mut latest_cause, mut changed_at) = (None, Instant::now());
         while let Err(error) = self.try_step(step).await {
@@ -201,7 +237,9 @@ impl Reconfiguration {
             if latest_cause.replace(cause).is_some_and(|it| it != cause) {
                 changed_at = Instant::now();
             }
-            if error == RecoveryError::HoldersChanged
+            // The sender of a forwarded step knows better which peers are worth a retry.
+            if matches!(step, RecoveryStep::ForwardRedelivery { .. })
+                || error == RecoveryError::HoldersChanged
                 || Instant::now() > deadline.min(changed_at + RETRY_DURATION)
             {
                 return Err(error);
@@ -212,10 +250,13 @@ impl Reconfiguration {
         Ok(())
     }
 
-    async fn try_step(&self, step: &RecoveryStep) -> Result<(), RecoveryError> {
+    async fn try_step(self: &Arc<Self>, step: &RecoveryStep) -> Result<(), RecoveryError> {
         match step {
             RecoveryStep::Hold(range) => Box::pin(self.hold_range(*range)).await,
             RecoveryStep::Redeliver(ranges) => Box::pin(self.redeliver_records(ranges)).await,
+            RecoveryStep::ForwardRedelivery {
+                peer_ids, ranges, ..
+            } => self.forward_redelivery(peer_ids, ranges).await,
             RecoveryStep::Restart(range) => {
                 Box::pin(self.try_recovery(*range, RecoveryScope::Redelivered)).await
             }

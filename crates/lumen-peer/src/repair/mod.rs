@@ -10,20 +10,19 @@ mod gossip;
 mod leave;
 mod queue;
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 pub use leave::LeaveProgress;
-use lumen_core::{AddressRange, Problem, RingMap};
+use lumen_core::{AddressRange, IdPrefix, Problem, RingMap};
 use lumen_quorum::Lineage;
 use parking_lot::Mutex;
-use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, RwLock};
 use tokio::time::Instant;
 
-use self::leave::Departure;
-use self::queue::{RepairQueue, Task};
+use self::queue::{RepairQueue, RepairTask};
 use crate::placement::HANDOFF_MACHINE_COUNT;
 use crate::replication::Replication;
 use crate::services::{Services, deref_to_services};
@@ -60,7 +59,7 @@ pub(crate) struct Repair {
     services: Arc<Services>,
     slice: Arc<SliceManager>,
     pub replication: Arc<Replication>,
-    state: Mutex<State>,
+    state: Mutex<RepairState>,
     /// Wakes the driver after a change of `state`.
     state_changed: Notify,
     /// Whether a departure has finished. Each append of own records holds the read lock.
@@ -69,7 +68,7 @@ pub(crate) struct Repair {
 
 deref_to_services!(Repair);
 
-struct State {
+struct RepairState {
     queue: RepairQueue,
     /// The lineages under which the holders have confirmed the own saves in this membership epoch.
     audited_lineages: RingMap<Vec<Lineage>>,
@@ -80,37 +79,12 @@ struct State {
 }
 
 impl Repair {
-    /// Starts the driver.
-    pub fn start(
-        services: Arc<Services>,
-        slice: Arc<SliceManager>,
-        replication: Arc<Replication>,
-    ) -> Arc<Self> {
-        let random_offset = services.environment.with_rng(|rng| rng.random());
-        let state = State {
-            queue: RepairQueue::new(Instant::now(), random_offset),
-            audited_lineages: RingMap::default(),
-            provisional_audit_end: Instant::now(),
-            departure: Weak::new(),
-        };
-        let repair = Arc::new(Self {
-            services,
-            slice,
-            replication,
-            state: Mutex::new(state),
-            state_changed: Notify::new(),
-            has_left: RwLock::default(),
-        });
-        (repair.executor()).spawn_detached(driver::run_driver(repair.clone()));
-        repair
-    }
-
     pub fn get_status(&self) -> RepairStatus {
         let queue = &self.state.lock().queue;
         RepairStatus {
             running_job_count: queue.get_running_job_count() as u64,
             is_auditing: queue.is_auditing(Instant::now()),
-            is_handoff_stalled: queue.is_stalled(Task::Handoff),
+            is_handoff_stalled: queue.is_stalled(RepairTask::Handoff),
         }
     }
 
@@ -123,8 +97,56 @@ impl Repair {
             .for_each(|range| state.audited_lineages.remove(range));
     }
 
-    fn request_task(&self, task: Task) {
+    fn request_task(&self, task: RepairTask) {
         self.state.lock().queue.handle_request(Instant::now(), task);
         self.state_changed.notify_one();
+    }
+}
+
+/// Shared by the running calls of [`Repair::leave_network`]. The last one restores the slice unless
+/// the departure finished, also if it is canceled.
+struct Departure {
+    slice: Arc<SliceManager>,
+    state: Mutex<DepartureState>,
+}
+
+#[derive(Default)]
+struct DepartureState {
+    /// The own records that 4 other machines have confirmed during this departure.
+    handed_off_ids: BTreeSet<IdPrefix>,
+    /// The membership epoch of those confirmations.
+    epoch: u64,
+    is_finished: bool,
+}
+
+impl Departure {
+    pub fn is_handed_off(&self, id: &IdPrefix) -> bool {
+        self.state.lock().handed_off_ids.contains(id)
+    }
+
+    /// Adds own records that were confirmed in the membership epoch `epoch`.
+    pub fn add_handed_off_ids(&self, ids: &[IdPrefix], epoch: u64) {
+        self.discard_earlier_epochs(epoch);
+        let mut state = self.state.lock();
+        if state.epoch == epoch {
+            state.handed_off_ids.extend(ids);
+        }
+    }
+
+    /// A suspend or an isolation can outlast every holder that has confirmed a record.
+    fn discard_earlier_epochs(&self, epoch: u64) {
+        let mut state = self.state.lock();
+        if state.epoch < epoch {
+            state.epoch = epoch;
+            state.handed_off_ids.clear();
+        }
+    }
+}
+
+impl Drop for Departure {
+    fn drop(&mut self) {
+        if !self.state.get_mut().is_finished {
+            self.slice.set_leaving(false);
+        }
     }
 }

@@ -3,8 +3,8 @@
 //!
 //! The sketch can be compared at any later time, so a catch-up requests it during its transfer.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::{Arc, Weak};
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::{AddressRange, IdPrefix, Timestamp};
@@ -12,15 +12,16 @@ use lumen_net::{NetError, decode_message, encode_message};
 use lumen_quorum::Ballot;
 use lumen_store::Store;
 use lumen_sync::{Containment, SetSketch, compute_tag, find_tagged_entries};
-use parking_lot::Mutex;
 use rand::RngExt;
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::frame::{Batch, FetchRequest, Purpose, Request, SketchRequest, SketchResponse};
+use super::fetches::{FetchState, Fetches};
+use super::frame::{
+    CompressedBatch, FetchRequest, Purpose, SessionRequest, SketchRequest, SketchResponse,
+};
 use super::initiator::Initiator;
 use super::monitor::RoundMonitor;
-use super::session::{Role, Session, create_round_input, is_low_on_space};
+use super::session::{Session, SessionRole, create_round_input, is_low_on_space};
 use super::{Replication, SyncError};
 use crate::holder_selection::get_saturation_margin;
 
@@ -33,9 +34,6 @@ const MAX_RECENT_TAG_COUNT: usize = 40;
 /// Recent arrivals are fetched early only beside this many missing records each, because most of them
 /// arrive from a source too.
 const MISSING_RECORDS_PER_RECENT_TAG: usize = 200;
-/// The last records of each batch that are compared with the tags of a sketch before the index is scanned.
-const LATEST_IDS_PER_BATCH: usize = 16;
-const MAX_LATEST_ID_COUNT: usize = 1024;
 /// A voter claims records after this fraction of its response time, so the nearest one gets them.
 const CLAIM_DELAY_DIVISOR: u32 = 8;
 /// A push that needs a dial arrives within this many round trips.
@@ -64,7 +62,7 @@ impl VoterSketch {
 }
 
 #[derive(PartialEq)]
-pub(super) enum Verdict {
+pub(super) enum ProbeVerdict {
     /// The store durably has every record of the voter's snapshot.
     Contained,
     /// The sketch is too small for the difference.
@@ -73,68 +71,13 @@ pub(super) enum Verdict {
     Unproven,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum FetchState {
-    /// Another voter is asked at `hedge_time`, and is then allowed twice as long.
-    Requested {
-        hedge_time: Instant,
-        hedge_count: u32,
-    },
-    Storing,
-    Stored(IdPrefix),
-    /// Only a round can transfer the record, or else withhold its vote.
-    Refused,
-}
-
-/// By tag.
-pub(super) type Fetches = watch::Sender<BTreeMap<u32, FetchState>>;
-
-/// The fetches of the concurrent collects, so that each record comes from one voter.
-#[derive(Default)]
-pub(super) struct SharedFetches {
-    fetches: Mutex<Weak<Fetches>>,
-    /// A scan of the index takes 10 ms per million records, so it looks for the tags of all collects.
-    unsearched_tags: Mutex<BTreeSet<u32>>,
-    search_lock: tokio::sync::Mutex<()>,
-    /// A source sends its latest arrivals last, and those are the records that a voter usually lacks.
-    latest_ids: Mutex<VecDeque<IdPrefix>>,
-}
-
-impl SharedFetches {
-    pub fn get_fetches(&self) -> Arc<Fetches> {
-        let mut shared = self.fetches.lock();
-        let fetches = shared.upgrade().unwrap_or_default();
-        *shared = Arc::downgrade(&fetches);
-        fetches
-    }
-
-    /// The records that the running collects have fetched or identified.
-    fn list_stored_ids(&self) -> Vec<IdPrefix> {
-        let get_id = |state: &FetchState| match state {
-            FetchState::Stored(id) => Some(*id),
-            _ => None,
-        };
-        self.get_fetches()
-            .borrow()
-            .values()
-            .filter_map(get_id)
-            .collect()
-    }
-
-    pub fn add_received_batch(&self, ids: &[IdPrefix]) {
-        let mut latest_ids = self.latest_ids.lock();
-        (ids.iter().rev().take(LATEST_IDS_PER_BATCH)).for_each(|id| latest_ids.push_front(*id));
-        latest_ids.truncate(MAX_LATEST_ID_COUNT);
-    }
-}
-
 /// Lets other voters fetch the unfinished `tags` when it is dropped.
-struct Claim<'a> {
+struct TagClaim<'a> {
     fetches: &'a Fetches,
     tags: Vec<u32>,
 }
 
-impl Claim<'_> {
+impl TagClaim<'_> {
     fn set_states(&self, get_state: impl Fn(u32) -> Option<FetchState>) {
         self.fetches.send_modify(|states| {
             for &tag in &self.tags {
@@ -147,7 +90,7 @@ impl Claim<'_> {
     }
 }
 
-impl Drop for Claim<'_> {
+impl Drop for TagClaim<'_> {
     fn drop(&mut self) {
         self.set_states(|_| None);
     }
@@ -168,7 +111,7 @@ impl Initiator<'_> {
                 record_count,
                 omits_histories,
             })?;
-            let request = Request {
+            let request = SessionRequest {
                 is_probe: true,
                 ..self.create_request(false, message.into())
             };
@@ -212,9 +155,9 @@ impl Initiator<'_> {
         &self,
         voter: &VoterSketch,
         omitted_ids: Vec<IdPrefix>,
-    ) -> Result<Verdict, SyncError> {
+    ) -> Result<ProbeVerdict, SyncError> {
         if voter.was_equal {
-            return Ok(Verdict::Contained);
+            return Ok(ProbeVerdict::Contained);
         }
         let replication = self.replication;
         let fetches = replication.fetches.get_fetches();
@@ -224,13 +167,13 @@ impl Initiator<'_> {
         let (sketch, index) = (voter.sketch.clone(), replication.store.get_index());
         let compare = move || sketch.compare(index, &omitted_ids);
         let Some(mut containment) = replication.executor().run_compute_job(compare).await else {
-            return Ok(Verdict::Overflow);
+            return Ok(ProbeVerdict::Overflow);
         };
         identify_own_records(replication, &fetches, &mut containment).await;
         tracing::trace!(peer_id = ?self.peer.peer_id(), missing = containment.tags.len(), "compared a sketch");
         if !containment.tags.is_empty() {
             if is_low_on_space(replication) {
-                return Ok(Verdict::Unproven);
+                return Ok(ProbeVerdict::Unproven);
             }
             claim_delay.await;
             if voter.waits_for_pushes {
@@ -244,8 +187,8 @@ impl Initiator<'_> {
         let is_stored = |id| replication.store.contains_record(id);
         let is_proven = fetched_ids.iter().all(is_stored) && containment.is_proven_by(&fetched_ids);
         Ok(match is_proven {
-            true => Verdict::Contained,
-            false => Verdict::Unproven,
+            true => ProbeVerdict::Contained,
+            false => ProbeVerdict::Unproven,
         })
     }
 
@@ -297,7 +240,7 @@ impl Initiator<'_> {
             }
             if !claimed_tags.is_empty() {
                 let tags = claimed_tags;
-                Box::pin(self.fetch_claimed_records(Claim { fetches, tags })).await?;
+                Box::pin(self.fetch_claimed_records(TagClaim { fetches, tags })).await?;
             } else if let Some(hedge_time) = hedge_times.into_iter().min() {
                 drop(timeout_at(hedge_time, changes.changed()).await);
             } else {
@@ -306,12 +249,12 @@ impl Initiator<'_> {
         }
     }
 
-    async fn fetch_claimed_records(&self, mut claim: Claim<'_>) -> Result<(), SyncError> {
+    async fn fetch_claimed_records(&self, mut claim: TagClaim<'_>) -> Result<(), SyncError> {
         let message = encode_message(&FetchRequest {
             tags: claim.tags.clone(),
             timestamp_limit: self.replication.membership.get_timestamp_limit(),
         })?;
-        let request = Request {
+        let request = SessionRequest {
             purpose: Purpose::Fetch,
             is_probe: true,
             ballot_request: None,
@@ -321,8 +264,8 @@ impl Initiator<'_> {
         let acceptance = response.or_else(|error| self.record_result(Err(error.into())))??;
         tracing::trace!(peer_id = ?self.peer.peer_id(), count = claim.tags.len(), "fetched records by tag");
         claim.set_states(|_| Some(FetchState::Storing));
-        let session = create_fetch_session(self.replication, Role::Initiator, &request);
-        let ids = match decode_message::<Option<Batch>>(&acceptance.message)? {
+        let session = create_fetch_session(self.replication, SessionRole::Initiator, &request);
+        let ids = match decode_message::<Option<CompressedBatch>>(&acceptance.message)? {
             // A round reports the cause of a failure.
             Some(batch) => session.ingest_batch(batch).await.unwrap_or_default(),
             None => Vec::new(),
@@ -375,8 +318,8 @@ async fn identify_own_records(
 
 fn create_fetch_session(
     replication: &Arc<Replication>,
-    role: Role,
-    request: &Request,
+    role: SessionRole,
+    request: &SessionRequest,
 ) -> Arc<Session> {
     let (ranges, monitor) = (vec![request.range], RoundMonitor::new());
     Session::new(replication, role, request, ranges, None, &monitor)
@@ -385,7 +328,7 @@ fn create_fetch_session(
 /// Takes the snapshot at once, and returns the computation of the response's message.
 pub(super) fn answer_sketch_request(
     replication: &Replication,
-    request: &Request,
+    request: &SessionRequest,
     remote: SketchRequest,
 ) -> impl Future<Output = Result<Vec<u8>, NetError>> + use<> {
     let range = request.range;
@@ -416,7 +359,7 @@ pub(super) fn answer_sketch_request(
 /// The message of the response: a batch, or none if the records are too large or unreadable.
 pub(super) async fn answer_fetch_request(
     replication: &Arc<Replication>,
-    request: &Request,
+    request: &SessionRequest,
 ) -> Result<Vec<u8>, SyncError> {
     let mut fetch: FetchRequest = decode_message(&request.message)?;
     fetch.tags.truncate(MAX_FETCH_TAG_COUNT);
@@ -435,7 +378,7 @@ pub(super) async fn answer_fetch_request(
         entries = replication.executor().run_compute_job(find_entries).await;
     }
     entries.retain(|entry| fetch.timestamp_limit >= { entry.timestamp });
-    let session = create_fetch_session(replication, Role::Responder, request);
+    let session = create_fetch_session(replication, SessionRole::Responder, request);
     let batch = match entries.iter().map(Store::get_size_bound).sum() {
         1..=MAX_FETCH_BYTES => session.encode_batch(entries).await.ok(),
         _ => None,

@@ -10,7 +10,7 @@ use lumen_net::{RelayOptions, RelayServer};
 use lumen_store::{OsFileSystem, StateFiles, StoreError};
 use serde::Serialize;
 
-use super::{Context, Outcome};
+use super::context::{Context, Outcome};
 use crate::platform::listen_for_termination;
 
 /// A subdirectory has its own lock, so a peer and a relay can share a data directory.
@@ -21,7 +21,7 @@ const MIN_PEER_LIMIT: ByteSize = ByteSize::kb(100);
 const MAX_PEER_LIMIT: ByteSize = ByteSize::gb(4);
 
 #[derive(Args)]
-pub(super) struct Arguments {
+pub(super) struct RelayArguments {
     /// The address to bind, for both TCP and UDP (port 0 picks one)
     #[arg(long, value_name = "IP:PORT", default_value = "0.0.0.0:7843")]
     listen: SocketAddr,
@@ -40,7 +40,7 @@ struct Output<'a> {
 
 pub(super) async fn run_command(
     context: &Context,
-    arguments: Arguments,
+    arguments: RelayArguments,
 ) -> anyhow::Result<Outcome> {
     ensure!(
         arguments.public_address.is_some() || !arguments.listen.ip().is_unspecified(),

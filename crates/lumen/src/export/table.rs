@@ -2,20 +2,18 @@
 
 use std::borrow::Cow;
 use std::collections::HashSet;
-use std::io::{BufRead, Write};
+use std::io::BufRead;
 
 use bytes::Bytes;
 use indexmap::IndexMap;
-use lumen_core::{Record, append_to_record_stream};
+pub(super) use lumen_client::export_columns::{METADATA_COLUMNS, OPAQUE_COLUMNS};
+use lumen_core::Record;
 use lumen_query::{ColumnType, Columns, Members, TypeInference};
 use rayon::prelude::*;
 
+use super::ExportFormat;
 use super::encoding::encode_opaque_payload;
-use super::parquet_table::{self, Destination};
-use super::{ExportFormat, csv_table, darwin_core, geojson};
-use crate::client::types::RecordPage;
 use crate::record_file::read_entry;
-pub(super) use lumen_client::export_columns::{METADATA_COLUMNS, OPAQUE_COLUMNS};
 
 /// The index of `record_timestamp`.
 pub(super) const TIMESTAMP_COLUMN_INDEX: usize = 2;
@@ -31,54 +29,29 @@ const JOBS_PER_BATCH: usize = 16;
 const EMPTY_CELL_BYTES: usize = 3;
 
 #[derive(Default)]
-struct Column {
+struct TableColumn {
     declared_type: Option<ColumnType>,
     inference: TypeInference,
 }
 
 /// The columns of a format that has rows.
-pub(super) struct Table {
-    format: ExportFormat,
+pub(super) struct ExportTable {
+    pub(super) format: ExportFormat,
     choice: Option<Columns>,
     /// The chosen columns, or else the payload fields in the order of their first occurrence.
-    columns: IndexMap<String, Column, foldhash::fast::RandomState>,
+    columns: IndexMap<String, TableColumn, foldhash::fast::RandomState>,
     row_count: usize,
 }
 
-/// Encodes one page of a listing as a Parquet file.
-pub(crate) fn encode_parquet_page(
-    page: &RecordPage<&Record>,
-    choice: Option<Columns>,
-    copies_text: bool,
-) -> Vec<u8> {
-    let mut table = Table::new(ExportFormat::Parquet, choice).expect("Parquet is a table");
-    let (mut stream, mut content) = (Vec::new(), Vec::new());
-    for record in &page.records {
-        table.add_record(record);
-        append_to_record_stream(&mut stream, record.bytes());
-    }
-    parquet_table::write_table(
-        &table,
-        &stream[..],
-        &mut content,
-        Destination::ApiPage {
-            copies_text,
-            retractions: &page.retractions,
-        },
-    )
-    .expect("valid records are written to memory");
-    content
-}
-
 /// The names and types of a table's columns.
-pub(super) struct Header {
+pub(super) struct TableHeader {
     pub columns: Vec<(String, ColumnType)>,
     /// SQL engines match the columns of a Parquet file in any case.
     ignores_case: bool,
     keys: HashSet<String>,
 }
 
-impl Header {
+impl TableHeader {
     /// Underscores are appended to a `name` that is taken, so that no payload can imitate the metadata.
     pub fn append_column(&mut self, mut name: String, column_type: ColumnType) {
         while !self.keys.insert(match self.ignores_case {
@@ -91,14 +64,14 @@ impl Header {
     }
 }
 
-impl Table {
+impl ExportTable {
     /// `None` if `format` is no table.
     pub fn new(format: ExportFormat, choice: Option<Columns>) -> Option<Self> {
         let declarations = choice.iter().flat_map(Columns::iter_declarations);
         let columns = declarations.map(|(name, declared_type)| {
-            let column = Column {
+            let column = TableColumn {
                 declared_type,
-                ..Column::default()
+                ..TableColumn::default()
             };
             (name.into(), column)
         });
@@ -133,7 +106,7 @@ impl Table {
         }
         let payload = self.project_payload(record);
         let members = match self.format {
-            ExportFormat::Dwca => geojson::list_properties(&payload),
+            ExportFormat::Dwca => list_properties(&payload),
             _ => Members::from_payload(&payload),
         };
         let members = members.map_or(Vec::new(), |members| members.0);
@@ -141,7 +114,11 @@ impl Table {
             let has_capacity =
                 self.columns.len() < max_column_count && name.len() <= MAX_COLUMN_NAME_BYTES;
             let index = self.find_column(&name, index).or_else(|| {
-                has_capacity.then(|| self.columns.insert_full(name.into(), Column::default()).0)
+                has_capacity.then(|| {
+                    self.columns
+                        .insert_full(name.into(), TableColumn::default())
+                        .0
+                })
             });
             if let Some(index) = index.filter(|_| infers_types) {
                 self.columns[index].inference.add_value(value);
@@ -156,22 +133,6 @@ impl Table {
             .iter()
             .filter(move |(_, column)| applies && column.inference.get_type().is_none())
             .map(|(name, _)| name.as_str())
-    }
-
-    /// Writes the table of the record stream `records`, all of which were added.
-    pub fn write_rows(
-        &self,
-        records: impl BufRead,
-        output: &mut (impl Write + Send),
-    ) -> anyhow::Result<()> {
-        match self.format {
-            ExportFormat::Parquet => {
-                parquet_table::write_table(self, records, output, Destination::File)
-            }
-            ExportFormat::Dwca => darwin_core::write_archive(self, records, output),
-            ExportFormat::Geojson => geojson::write_collection(self, records, output),
-            _ => csv_table::write_table(self, records, output),
-        }
     }
 
     /// Passes the encoded jobs of `records` to `write_job`, in order. This thread reads and writes
@@ -204,12 +165,12 @@ impl Table {
     }
 
     /// The name and type of each column, metadata included.
-    pub(super) fn build_header(&self, escape_name: impl Fn(Cow<str>) -> Cow<str>) -> Header {
+    pub(super) fn build_header(&self, escape_name: impl Fn(Cow<str>) -> Cow<str>) -> TableHeader {
         let metadata = METADATA_COLUMNS
             .iter()
             .chain(&OPAQUE_COLUMNS)
             .take(self.count_metadata_columns());
-        let mut header = Header {
+        let mut header = TableHeader {
             columns: Vec::new(),
             ignores_case: self.format == ExportFormat::Parquet,
             keys: HashSet::new(),
@@ -337,7 +298,7 @@ fn parquet_columns_are_distinct_in_any_case() {
         ),
         (ExportFormat::Csv, ["Date", "date", "DATE", "Record_ID"]),
     ] {
-        let mut table = Table::new(format, None).unwrap();
+        let mut table = ExportTable::new(format, None).unwrap();
         table.add_record(&record);
         let columns = table.build_header(|name| name).columns;
         assert!(
@@ -345,4 +306,18 @@ fn parquet_columns_are_distinct_in_any_case() {
             "{columns:?}"
         );
     }
+}
+
+/// The members of `payload`. In a GeoJSON feature, its properties replace `type` and `properties`.
+pub(super) fn list_properties(payload: &[u8]) -> Option<Members<'_>> {
+    let mut members = Members::from_payload(payload)?;
+    let find_value = |name| Some(members.0.iter().find(|it| it.0 == name)?.1.get());
+    if find_value("type") == Some("\"Feature\"")
+        && let Some(json) = find_value("properties")
+        && let Some(properties) = Members::from_payload(json.as_bytes())
+    {
+        (members.0).retain(|(name, _)| name != "type" && name != "properties");
+        members.0.splice(..0, properties.0);
+    }
+    Some(members)
 }
