@@ -68,12 +68,14 @@ fn check_for_wrapper(
 ) -> anyhow::Result<()> {
     let paths = &outline.array_paths;
     let has_wrapper_name = paths.iter().any(|path| is_wrapper_name(path));
-    // A file with one object may be one observation with a list, and the user must say so.
-    let is_wrapper =
-        outline.is_single_object || has_wrapper_name && !outline.has_observation_member;
+    let has_rows_below = !is_line_based || outline.has_taxon_in_item && !outline.has_taxon;
+    let is_wrapper = match outline.is_single_object {
+        true => has_wrapper_name || !outline.has_observation_member || has_rows_below,
+        false => has_wrapper_name && !outline.has_observation_member,
+    };
     let question = if is_wrapper && !paths.is_empty() {
         let message = format!(
-            "the JSON object may be a wrapper, such as an API response or GeoJSON, with rows in {}",
+            "the JSON object is a wrapper, such as an API response or GeoJSON, with rows in {}",
             format_names(paths)
         );
         collector.selection.ask_for_table(message, paths)
@@ -102,7 +104,7 @@ fn check_item(json: &str) -> Result<(), Question> {
     // The caller reports invalid JSON with its location.
     if arrays.any(|items| items.trim_start().starts_with('{'))
         && let Ok(outline) = DocumentOutline::from_text(json.as_bytes(), false)
-        && !outline.has_observation_member
+        && !(outline.has_observation_member || outline.has_taxon)
         && let Some(path) = outline.array_paths.iter().find(|it| is_wrapper_name(it))
     {
         let kind = "a list of wrappers, such as the pages of an API response";

@@ -5,6 +5,7 @@ use std::fmt;
 use std::io::{self, BufReader, Read};
 
 use anyhow::Context;
+use lumen_query::Members;
 use serde::Deserializer;
 use serde::de::{DeserializeSeed, Error, MapAccess, SeqAccess, Visitor};
 use serde_json::value::RawValue;
@@ -54,12 +55,15 @@ pub struct DocumentOutline {
     pub is_single_object: bool,
     /// Whether the outer object has a member that is no object or array.
     pub has_scalar_member: bool,
-    /// Whether such a member has a usual column name, or any member of it names a taxon.
+    /// Whether such a member has a usual column name.
     pub has_observation_member: bool,
     /// Whether it has a list that is no array of objects, or a member that refers to one.
     pub has_other_list: bool,
     /// Whether it has one of [`DOCUMENT_NAMES`].
     pub has_document_member: bool,
+    /// Whether a member outside the arrays names a taxon, and whether one of an item does.
+    pub has_taxon: bool,
+    pub has_taxon_in_item: bool,
     /// A member outside the arrays that marks the document as private.
     pub private_mark: Option<String>,
 }
@@ -83,8 +87,7 @@ impl DocumentOutline {
         let (WalkerEvent::Item(path, _) | WalkerEvent::Scalar(path, ..)) = event;
         let outer_name = path.split('.').next().unwrap_or(path);
         self.has_document_member |= is_listed(DOCUMENT_NAMES, &outer_name.to_lowercase());
-        self.has_observation_member |=
-            has_listed_word(TAXON_WORDS, outer_name) && outer_name != path;
+        let is_taxon = |name: &str| has_listed_word(TAXON_WORDS, name);
         match event {
             WalkerEvent::Item(path, json) => {
                 self.has_other_list |= json.starts_with('[');
@@ -100,9 +103,12 @@ impl DocumentOutline {
                     && !paths.iter().any(|known_path| known_path == path)
                 {
                     paths.push(path.into());
+                    let members = Members::from_payload(json.as_bytes()).map(|it| it.0);
+                    self.has_taxon_in_item |= members.iter().flatten().any(|it| is_taxon(&it.0));
                 }
             }
             WalkerEvent::Scalar(path, name, text) => {
+                self.has_taxon |= is_taxon(path);
                 self.has_scalar_member |= path == name;
                 self.has_other_list |= is_wrapper_name(path);
                 self.has_observation_member |= (path, text) == ("type", "Feature");

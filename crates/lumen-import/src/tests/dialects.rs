@@ -10,7 +10,8 @@ fn decimal_commas_do_not_become_the_separator() {
     let cases = r#"Ringing, Ghent;;\nRingers: Ann, Bo;;\nspecies;weight;notes\n@
         species;weight;notes\n@Owl;1,5;"a\nb, c\nd, e"\n | | columns species,weight,notes
         species;weight;notes\nOwl;1,5;"Old oak" path\n@ | | error line 2, column 3
-        laji;paino, g;muuta\n@ ~ Ringing, Ghent\nlaji;paino, g;muuta\n@ | | columns laji,paino, g,muuta
+        laji;paino, g;muuta\n@ ~ Ringing, Ghent\nlaji;paino, g;muuta\n@ | | error pass --separator semicolon
+            | --separator semicolon | columns laji,paino, g,muuta
         laji;paino,g;muuta\n@ ~ Ringing, Ghent\nlaji;paino,g;muuta\n@ | | error pass --separator semicolon"#;
     let rows = "Heron;17,5;ring A\nStork;18,5;ring B\nCrane;19,5;ring C\n";
     assert_files(|input| input.replace('@', rows), cases);
@@ -49,9 +50,9 @@ fn row_with_other_cells_than_the_rest_names_its_line() {
 }
 
 #[test]
-fn trailing_separator_is_accepted_if_no_value_can_have_shifted() {
-    let cases = r"Stork,50.3,3,heard,\nCrane,50.4,4,,
-            | | cells Heron,50.1,1,seen / Owl,50.2,2, / Stork,50.3,3,heard / Crane,50.4,4,
+fn trailing_separator_in_only_some_rows_needs_a_decision() {
+    let cases = r"Stork,50.3,3,heard,\nCrane,50.4,4,, | | error pass --keep-lines 4,5
+            | --keep-lines 4,5 | cells Heron,50.1,1,seen / Owl,50.2,2, / Stork,50.3,3,heard / Crane,50.4,4,
         Stork,50,3,3,\nCrane,50.4,4, ~ Stork,50,3,,\nCrane,50.4,4,
         Stork,50.3,3, or more,\nCrane,50.4,4, ~ Stork,,50.3,,\nCrane,50.4,4, | | error more cells";
     let template = "species,lat,count,notes\nHeron,50.1,1,seen\nOwl,50.2,2,\n{}\n";

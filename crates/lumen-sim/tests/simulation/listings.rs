@@ -4,7 +4,9 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use futures::future::join_all;
-use lumen_core::{AddressRange, IdPrefix, RecordId, SecretKey, Timestamp, VerifiedRecord};
+use lumen_core::{
+    AddressRange, IdPrefix, RecordId, Retraction, SecretKey, Timestamp, VerifiedRecord,
+};
 use lumen_peer::reads::ListQuery;
 use lumen_query::{Filter, FilterOptions};
 use lumen_sim::{
@@ -192,6 +194,59 @@ fn records_that_the_first_holder_lacks_are_listed_from_the_others() {
             );
         });
     }
+}
+
+#[test]
+fn records_without_the_filtered_field_count_once_although_no_holder_has_all() {
+    for (extra_count, common_count) in [(1, 0), (3, 100), (400, 0), (400, 3000)] {
+        run_simulation(2, async |simulation| {
+            let peers = add_voters(&simulation, 6).await;
+            store_records(&peers, &create_records(&simulation, 500));
+            store_records(&peers, &simulation.create_records(common_count, 300));
+            // Each set is in every quorum, and no peer has all three.
+            for indexes in [[0, 1, 2, 3], [2, 3, 4, 5], [0, 1, 4, 5]] {
+                let replicas = indexes.map(|index| peers[index].clone());
+                store_records(&replicas, &simulation.create_records(extra_count, 300));
+            }
+            let reader = &simulation.add_peers(1).await[0];
+            let query = ListQuery {
+                filter: create_filter("..0"),
+                ..create_query(&[])
+            };
+            for reader in [&peers[0], reader] {
+                let page = reader.peer().list_records(query.clone()).await.unwrap();
+                assert_eq!((page.records.len(), page.next_cursor), (5, None));
+                let expected_count = (common_count + 3 * extra_count) as u32;
+                assert_eq!(page.missing_counts.0, [expected_count]);
+            }
+        });
+    }
+}
+
+/// The reader's own store is asked first, and has not yet received the retraction.
+#[test]
+fn record_without_the_filtered_field_counts_unless_its_author_has_withdrawn_it() {
+    run_simulation(2, async |simulation| {
+        let peers = add_voters(&simulation, 6).await;
+        let [key, other_key] = [(); 2].map(|()| simulation.create_key());
+        let records =
+            [1, 2, 3].map(|time| VerifiedRecord::sign(&key, Timestamp(time), b"{}").unwrap());
+        store_records(&peers, &records);
+        for (record, key) in records.iter().zip([key, other_key]) {
+            let retraction = Retraction {
+                target: record.id(),
+                successor: None,
+            };
+            let retraction = VerifiedRecord::sign_retraction(&key, record.timestamp(), retraction);
+            store_records(&peers[1..], &[retraction]);
+        }
+        let query = ListQuery {
+            filter: create_filter("..0"),
+            ..create_query(&[])
+        };
+        let page = peers[0].peer().list_records(query).await.unwrap();
+        assert_eq!(page.missing_counts.0, [2]);
+    });
 }
 
 #[test]
