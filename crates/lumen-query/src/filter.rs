@@ -112,11 +112,12 @@ impl Condition {
 pub struct MissingCounts(pub Vec<u32>);
 
 impl MissingCounts {
-    /// Replaces each count by `combine` of it and that of `other`. An absent count is 0.
-    pub fn merge(&mut self, other: &Self, combine: fn(u32, u32) -> u32) {
+    /// An absent count is 0.
+    pub fn add_counts(&mut self, other: &Self) {
         let length = other.0.len().min(MAX_FILTER_PATH_COUNT);
         self.0.resize(self.0.len().max(length), 0);
-        std::iter::zip(&mut self.0, &other.0).for_each(|(own, other)| *own = combine(*own, *other));
+        std::iter::zip(&mut self.0, &other.0)
+            .for_each(|(own, other)| *own = own.saturating_add(*other));
     }
 }
 

@@ -42,7 +42,7 @@ pub fn create_scan_response(last_id: IdPrefix, batch: Option<Bytes>) -> ScanResp
     let page = ScanPage {
         last_id,
         candidates: None,
-        missing_counts: Default::default(),
+        missing_values: Default::default(),
         ballot: Default::default(),
     };
     ScanOutcome::Page(page, batch)

@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lumen_core::{Address, IdPrefix, PeerId, VerifiedRecord};
-use lumen_query::MissingCounts;
 use lumen_quorum::{Ballot, KnownHistories, Tally};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -19,6 +18,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use super::id_summary::IdSummary;
 use super::listing_window::TARGET_TRANSFER_DURATION;
 use super::message::{REQUEST_TIMEOUT, ScanScope, SketchMismatch};
+use super::missing_values::MissingValues;
 use super::request_group::{RequestGroup, TRANSFER_HEDGE_DELAY};
 use super::scan_source::{ScanSource, SourcePage, StepQuery};
 use crate::holder_selection::get_saturation_margin;
@@ -33,24 +33,16 @@ const MIN_EMPTY_PAGE_LENGTH: Address = 1 << 16;
 pub(super) struct Scan {
     pub last_id: IdPrefix,
     pub records: Vec<VerifiedRecord>,
-    /// For each store that has read records: the last ID that it covered, and its counts up to that.
-    missing_counts: Vec<(IdPrefix, MissingCounts)>,
+    /// Only the first store may have counted records without listing them.
+    pub missing_values: MissingValues,
+    /// The end of that store's page. `None` once another store may have listed or withdrawn one of them.
+    counted_last_id: Option<IdPrefix>,
 }
 
 impl Scan {
-    /// The highest count of any store, so that no record counts twice. `None` if only counts that
-    /// reach beyond `last_id` are known.
-    pub fn get_missing_counts(&self) -> Option<MissingCounts> {
-        let mut counts = MissingCounts::default();
-        let mut is_known = false;
-        for (last_id, store_counts) in &self.missing_counts {
-            if *last_id == self.last_id {
-                counts.merge(store_counts, u32::max);
-                is_known = true;
-            }
-        }
-        let is_zero = (self.missing_counts.iter()).all(|(_, counts)| counts.0.is_empty());
-        (is_known || is_zero).then_some(counts)
+    /// Whether `missing_values` has each record up to `last_id` once, and no other.
+    pub fn is_count_exact(&self) -> bool {
+        !self.missing_values.has_unlisted_records() || self.counted_last_id == Some(self.last_id)
     }
 
     /// Becomes the union, as far as both reach.
@@ -109,14 +101,14 @@ impl<'a> StepComparison<'a> {
         let mut scan = Scan {
             last_id: query.scope.last_id,
             records: Vec::new(),
-            missing_counts: Vec::new(),
+            missing_values: MissingValues::default(),
+            counted_last_id: None,
         };
         let (mut merged_ids, mut candidates) = (BTreeSet::new(), None);
         if let Some((peer_id, page)) = first_page {
             merged_ids.insert(peer_id);
             scan.add_records(page.last_id, page.records);
-            scan.missing_counts
-                .push((page.last_id, page.missing_counts));
+            (scan.missing_values, scan.counted_last_id) = (page.missing_values, Some(page.last_id));
             candidates = page.candidates;
         }
         let digest = match &candidates {
@@ -187,6 +179,7 @@ impl<'a> StepComparison<'a> {
         let source = ScanSource::from_peer(self.group.reads, peer);
         let query = StepQuery {
             known_histories: known,
+            lists_incomplete_records: true,
             ..self.query
         };
         self.asked_ids.lock().insert(peer.peer_id());
@@ -206,7 +199,12 @@ impl<'a> StepComparison<'a> {
                 (page.filter(is_valid)?, permit)
             }
         };
-        self.scan.lock().add_records(page.last_id, page.records);
+        let mut scan = self.scan.lock();
+        if page.records.iter().any(|it| it.retraction().is_some()) {
+            scan.counted_last_id = None;
+        }
+        scan.add_records(page.last_id, page.records);
+        scan.missing_values.add_listed_records(page.missing_values);
         self.merged_ids.lock().insert(peer.peer_id());
         Some(page.ballot)
     }
@@ -258,12 +256,7 @@ impl<'a> StepComparison<'a> {
                 .await?
             {
                 // The store has read only the records that the first one lacks.
-                Ok(page) => {
-                    let (last_id, mut counts) = self.scan.lock().missing_counts[0].clone();
-                    counts.merge(&page.missing_counts, u32::saturating_add);
-                    self.scan.lock().missing_counts.push((last_id, counts));
-                    return Some(page);
-                }
+                Ok(page) => return Some(page),
                 Err(mismatch) => source.resolve_mismatch(self.group, query, mismatch).await?,
             },
             None if is_unchanged => source.resolve_mismatch(self.group, query, mismatch).await?,
@@ -272,8 +265,10 @@ impl<'a> StepComparison<'a> {
                 source.scan_records(self.group, query, digest.await).await?
             }
         };
-        let counts = (page.last_id, page.missing_counts.clone());
-        self.scan.lock().missing_counts.push(counts);
+        // The store has also read records that the first one has.
+        if page.missing_values.has_listed_records() {
+            self.scan.lock().counted_last_id = None;
+        }
         Some(page)
     }
 

@@ -195,7 +195,7 @@ impl<'a> PageBuilder<'a> {
 
     fn append_result(&mut self, mut result: StepResult) {
         let (page, last_id) = (&mut self.page, result.last_id);
-        (page.missing_counts).merge(&result.missing_counts, u32::saturating_add);
+        (page.missing_counts).add_counts(&result.missing_counts);
         append_ranges(
             &mut page.uncovered_ranges,
             result.undecided_ranges,

@@ -61,6 +61,7 @@ pub(super) async fn list_step_records(
             author: query.author,
         },
         filter: query.filter.as_ref(),
+        lists_incomplete_records: false,
         max_record_count,
         target_bytes: MAX_BATCH_BYTES,
         known_ids: &query.known_ids,
@@ -87,7 +88,9 @@ pub(super) async fn list_step_records(
             scan.last_id = get_last_id(end_address - 1);
             scan.records.retain(|record| record.address() < end_address);
         }
-        if let Some(missing_counts) = scan.get_missing_counts() {
+        let ids = step_query.scope.first_id..=scan.last_id;
+        let missing_counts = scan.missing_values.count_records(ids, &scan.records);
+        if scan.is_count_exact() || step_query.lists_incomplete_records {
             return StepResult {
                 last_id: scan.last_id,
                 records: scan.records,
@@ -95,7 +98,8 @@ pub(super) async fn list_step_records(
                 missing_counts,
             };
         }
-        // The next step would count some records again, so this one is repeated up to its end.
+        // The first store must list the records that it has counted.
+        step_query.lists_incomplete_records = true;
         step_query.scope.last_id = scan.last_id;
     }
 }
@@ -192,7 +196,7 @@ async fn scan_own_store(
         records: Vec::new(),
         ballot: Ballot::default(),
         candidates: None,
-        missing_counts: Default::default(),
+        missing_values: Default::default(),
     };
     let first_page = Some((reads.identity.peer_key.peer_id(), planned_page));
     let planned_query = StepQuery {

@@ -7,13 +7,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use lumen_core::{AddressRange, IdPrefix, PublicKey, Record, RecordId, Timestamp};
 use lumen_net::MAX_BATCH_BYTES;
-use lumen_query::{Filter, MissingCounts};
+use lumen_query::Filter;
 use lumen_quorum::{Ballot, KnownHistories};
 use lumen_store::compute_author_tag;
 use lumen_sync::IndexEntry;
 use serde::{Deserialize, Serialize};
 
 use super::id_summary::{IdSummary, MAX_SUMMARY_BYTES};
+use super::missing_values::MissingValues;
 
 /// A summary, and the longest filter with the other fields.
 pub(super) const MAX_REQUEST_BYTES: usize = MAX_SUMMARY_BYTES + (16 << 10);
@@ -107,6 +108,8 @@ impl ScanScope {
 pub struct ScanRequest {
     pub scope: ScanScope,
     pub filter: Option<Filter>,
+    /// Whether the page lists the records that lack a field of `filter`, instead of adding up their counts.
+    pub lists_incomplete_records: bool,
     pub max_record_count: usize,
     /// The IDs in `scope` that the holder need not read.
     pub known_ids: IdSummary,
@@ -146,8 +149,8 @@ pub struct ScanPage {
     pub ballot: Ballot,
     /// With a filter: the candidates up to `last_id`, which no other holder then needs to read.
     pub candidates: Option<IdSummary>,
-    /// With a filter: how many of the records that the scan read lack each of its fields.
-    pub missing_counts: MissingCounts,
+    /// With a filter: which of the records that the scan read lack one of its fields.
+    pub missing_values: MissingValues,
 }
 
 /// The holder could not decode the sketch of the known IDs, and has read nothing.

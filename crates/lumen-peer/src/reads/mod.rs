@@ -10,6 +10,7 @@ mod listing_plan;
 mod listing_step;
 mod listing_window;
 mod message;
+mod missing_values;
 mod recent_peers;
 mod record;
 mod replicas;

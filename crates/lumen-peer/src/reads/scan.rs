@@ -7,7 +7,7 @@ use std::time::Duration;
 use lumen_core::{Address, AddressRange, IdPrefix, Record, Timestamp};
 use lumen_net::MAX_BATCH_BYTES;
 use lumen_query::{Filter, MissingCounts};
-use lumen_store::{Store, StoreError};
+use lumen_store::{Store, StoreError, compute_author_tag};
 use lumen_sync::{IndexEntry, RegionIndex};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -16,6 +16,7 @@ use super::filter_cache::FilterCache;
 use super::id_summary::IdSummary;
 use super::message::{ScanOutcome, ScanPage, ScanRequest, ScanScope, SketchMismatch};
 use super::{Reads, close_ballot};
+use super::missing_values::{MAX_INCOMPLETE_RECORD_BYTES, MissingValues};
 use crate::ring_walk::get_inclusive_range;
 
 /// The most index entries that one scan visits.
@@ -52,7 +53,7 @@ pub(super) async fn scan_local_records(
                 last_id: scan.last_id,
                 ballot,
                 candidates,
-                missing_counts: scan.missing_counts,
+                missing_values: scan.missing_values,
             };
             Some(ScanOutcome::Page(page, scan.records))
         }
@@ -73,6 +74,7 @@ pub(super) async fn plan_local_scan(
     let request = ScanRequest {
         scope,
         filter: None,
+        lists_incomplete_records: false,
         max_record_count,
         known_ids: IdSummary::List(Vec::new()),
         target_bytes: None,
@@ -179,14 +181,14 @@ struct StoreScan {
     selector: CandidateSelector,
     scope: ScanScope,
     filter: Option<Filter>,
-    missing_counts: MissingCounts,
+    missing_values: MissingValues,
     known_ids: Vec<IdPrefix>,
     /// The candidates that were damaged or deleted when they were read, in ID order.
     missing_ids: Vec<IdPrefix>,
     records: Vec<Record>,
     remaining_count: usize,
     target_bytes: usize,
-    /// The size of `records`.
+    /// The size of `records` and `missing_values`.
     record_bytes: usize,
     /// The size of the records that did not match the filter.
     discarded_bytes: usize,
@@ -227,7 +229,7 @@ impl StoreScan {
             selector,
             scope: ScanScope { last_id, ..scope },
             filter: request.filter,
-            missing_counts: MissingCounts::default(),
+            missing_values: MissingValues::new(request.lists_incomplete_records),
             known_ids: known_ids.unwrap_or_default(),
             missing_ids: Vec::new(),
             records: Vec::new(),
@@ -274,8 +276,12 @@ impl StoreScan {
                 .and_then(|rejected| rejected.get_missing_counts(&entry.id))
                 .filter(|counts| scope.author.is_none() || counts.0.is_empty());
             let is_selected = is_unknown && cached_counts.is_none();
-            byte_count += usize::from(is_selected) * Store::get_size_bound(&entry);
-            if (is_selected && byte_count > max_bytes && !entries.is_empty())
+            let is_listed = self.missing_values.lists_records
+                && cached_counts.is_some_and(|counts| !counts.0.is_empty());
+            let entry_bytes = usize::from(is_selected) * Store::get_size_bound(&entry)
+                + usize::from(is_listed) * MAX_INCOMPLETE_RECORD_BYTES;
+            byte_count += entry_bytes;
+            if (entry_bytes > 0 && byte_count > max_bytes.max(entry_bytes))
                 || (is_selected && entries.len() == self.remaining_count)
                 || self.visited_count == MAX_VISITED_ENTRY_COUNT
             {
@@ -286,7 +292,9 @@ impl StoreScan {
             self.visited_count += 1;
             entries.extend(is_selected.then_some(entry));
             if let Some(counts) = cached_counts {
-                self.missing_counts.merge(counts, u32::saturating_add);
+                self.record_bytes +=
+                    self.missing_values
+                        .add_record(entry.id, entry.author_tag, counts);
             }
         }
         (self.next_id, self.last_id) = (None, scope.last_id);
@@ -311,7 +319,10 @@ impl StoreScan {
                 if !is_match {
                     self.discarded_bytes += record.bytes().len();
                     if (self.scope.author).is_none_or(|author| record.author() == author) {
-                        self.missing_counts.merge(&counts, u32::saturating_add);
+                        let id = record.id().prefix();
+                        let author_tag = compute_author_tag(&record.author(), &id);
+                        self.record_bytes +=
+                            self.missing_values.add_record(id, author_tag, &counts);
                     }
                     rejected.push((record.id().prefix(), counts));
                 }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use lumen_core::{AddressRange, IdPrefix, RecordId, VerifiedRecord};
 use lumen_net::decode_batch;
-use lumen_query::{Filter, MissingCounts};
+use lumen_query::Filter;
 use lumen_quorum::{Ballot, KnownHistories};
 
 use super::id_summary::{IdSummary, MAX_LISTED_ID_COUNT};
@@ -11,6 +11,7 @@ use super::message::{
     LARGE_TARGET_BYTES, ReadRequest, ScanOutcome, ScanRequest, ScanResponse, ScanScope,
     SketchMismatch,
 };
+use super::missing_values::MissingValues;
 use super::request_group::RequestGroup;
 use super::scan::scan_local_records;
 use super::{Reads, is_future_record};
@@ -25,6 +26,8 @@ pub(super) const PROBE_RESPONSE_BYTES: usize = 150;
 pub(super) struct StepQuery<'a> {
     pub scope: ScanScope,
     pub filter: Option<&'a Filter>,
+    /// See [`ScanRequest::lists_incomplete_records`].
+    pub lists_incomplete_records: bool,
     pub max_record_count: usize,
     /// The size of a page from another peer.
     pub target_bytes: usize,
@@ -61,7 +64,7 @@ pub(super) struct SourcePage {
     pub ballot: Ballot,
     /// See [`ScanPage::candidates`](super::message::ScanPage::candidates).
     pub candidates: Option<IdSummary>,
-    pub missing_counts: MissingCounts,
+    pub missing_values: MissingValues,
 }
 
 /// A store that a listing scans.
@@ -134,6 +137,7 @@ impl<'a> ScanSource<'a> {
         let mut request = ScanRequest {
             scope: query.scope,
             filter: None,
+            lists_incomplete_records: query.lists_incomplete_records,
             max_record_count: query.max_record_count,
             known_ids: summary,
             target_bytes: matches!(self, Self::Holder(_)).then_some(query.target_bytes),
@@ -172,7 +176,7 @@ impl<'a> ScanSource<'a> {
             records,
             ballot,
             candidates: (page.candidates).filter(|it| needs_candidates && it.is_within_limit()),
-            missing_counts: page.missing_counts,
+            missing_values: page.missing_values,
         }))
     }
 

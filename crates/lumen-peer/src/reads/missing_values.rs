@@ -1,0 +1,83 @@
+//! Counts the records that lack a field of a filter. They do not match, so the reader never gets them.
+//!
+//! The first store of a step only adds them up. Any other store lists their IDs, so that a record counts
+//! once however many stores have it. If the sum may overlap those lists, the first store lists its too.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use lumen_core::{IdPrefix, VerifiedRecord};
+use lumen_query::{MAX_FILTER_PATH_COUNT, MissingCounts};
+use lumen_store::compute_author_tag;
+use serde::{Deserialize, Serialize};
+
+/// The encoded size of a listed record: its ID, its author tag, and a count for each condition.
+pub(super) const MAX_INCOMPLETE_RECORD_BYTES: usize = 20 + MAX_FILTER_PATH_COUNT;
+
+/// The records of a range that lack a field of a filter.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct MissingValues {
+    #[serde(skip)]
+    pub(super) lists_records: bool,
+    /// The sum of the records that are not listed.
+    counts: MissingCounts,
+    /// The author tag and the counts of each listed record.
+    records: BTreeMap<IdPrefix, (u16, MissingCounts)>,
+}
+
+impl MissingValues {
+    pub(super) fn new(lists_records: bool) -> Self {
+        Self {
+            lists_records,
+            ..Self::default()
+        }
+    }
+
+    /// Adds a record that does not match. Returns a bound on the bytes that it adds to a page.
+    pub(super) fn add_record(
+        &mut self,
+        id: IdPrefix,
+        author_tag: u16,
+        counts: &MissingCounts,
+    ) -> usize {
+        if !self.lists_records || counts.0.is_empty() {
+            self.counts.add_counts(counts);
+            return 0;
+        }
+        self.records.insert(id, (author_tag, counts.clone()));
+        MAX_INCOMPLETE_RECORD_BYTES
+    }
+
+    pub(super) fn add_listed_records(&mut self, other: Self) {
+        self.records.extend(other.records);
+    }
+
+    pub(super) fn has_listed_records(&self) -> bool {
+        !self.records.is_empty()
+    }
+
+    pub(super) fn has_unlisted_records(&self) -> bool {
+        !self.counts.0.is_empty()
+    }
+
+    /// Adds to the sum the listed records among `ids` that no retraction in `records` withdraws.
+    pub(super) fn count_records(
+        &mut self,
+        ids: RangeInclusive<IdPrefix>,
+        records: &[VerifiedRecord],
+    ) -> MissingCounts {
+        for record in records {
+            if let Some(id) = record.retraction().map(|it| it.target.prefix())
+                && let Some(&(author_tag, _)) = self.records.get(&id)
+                && author_tag == compute_author_tag(&record.author(), &id)
+            {
+                self.records.remove(&id);
+            }
+        }
+        let mut total = self.counts.clone();
+        for (_, (_, counts)) in self.records.range(ids) {
+            total.add_counts(counts);
+        }
+        total
+    }
+}
