@@ -15,8 +15,8 @@ use tokio::time::Instant;
 use super::filter_cache::FilterCache;
 use super::id_summary::IdSummary;
 use super::message::{ScanOutcome, ScanPage, ScanRequest, ScanScope, SketchMismatch};
-use super::{Reads, close_ballot};
 use super::missing_values::{MAX_INCOMPLETE_RECORD_BYTES, MissingValues};
+use super::{Reads, close_ballot};
 use crate::ring_walk::get_inclusive_range;
 
 /// The most index entries that one scan visits.
