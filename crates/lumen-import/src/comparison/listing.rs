@@ -63,6 +63,7 @@ impl AuthorRecords<'_> {
             RecordScope::Network => {
                 let mut parameters = Box::<ListParameters>::default();
                 (parameters.author, parameters.retractions) = (Some(author), Some(true));
+                parameters.unmatched_retractions = Some(true);
                 ("Searching the network", Listing::Network(parameters))
             }
         };

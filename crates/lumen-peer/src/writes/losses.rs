@@ -20,6 +20,10 @@ pub(crate) async fn get_write_result(
     reads: &Reads,
     id: RecordId,
 ) -> Result<Option<PeerWriteResult>, WriteError> {
+    // A retraction is also found by the ID with which it was submitted.
+    let is_own_record = |id: RecordId| writes.store.is_own_record(&id.prefix());
+    let is_unmatched = !is_own_record(id) && is_own_record(id.to_other_form());
+    let id = if is_unmatched { id.to_other_form() } else { id };
     // The store is keyed by ID prefix; reading the record compares the whole ID, and finds damage.
     let reading = writes.run_store_job(move |store| {
         let record = store.read_record(&id)?;
@@ -66,13 +70,11 @@ async fn recover_write(
             }
         }
         Err(ReadError::Withdrawn(retractions))
-            if retractions.iter().any(|it| it.author() == author) =>
+            if is_lost || retractions.iter().any(|it| it.author() == author) =>
         {
             Ok(PeerWriteResult::new(id, WITHDRAWN_STATUS))
         }
-        Err(ReadError::NotFound | ReadError::Withdrawn(_)) if is_lost => {
-            Ok(PeerWriteResult::new(id, PeerWriteStatus::Lost))
-        }
+        Err(ReadError::NotFound) if is_lost => Ok(PeerWriteResult::new(id, PeerWriteStatus::Lost)),
         Err(ReadError::Unavailable | ReadError::Overloaded) => Err(WriteError::StatusUnavailable),
         Ok(_) | Err(ReadError::NotFound | ReadError::Withdrawn(_)) => {
             let message = "damage on disk may have destroyed writes with their IDs, so it is unknown \
