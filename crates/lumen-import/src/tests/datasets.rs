@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use itertools::Itertools;
-use lumen_core::{Record, RecordId, SecretKey};
+use lumen_core::{Record, RecordId, SecretKey, VerifiedRecord};
 use lumen_query::Members;
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
@@ -72,7 +72,7 @@ impl TestPeer {
             Settings::validate_file(&datasets, &path, &options, TIMESTAMP_LIMIT, &progress)?;
         let comparison = Comparison::new(&file, &settings, &datasets)?;
         let mut published_rows = PublishedRows::default();
-        published_rows.add_records(&self.records, &comparison.file_rows, &comparison.member_ids);
+        published_rows.add_records(&self.records, &comparison);
         let plan = comparison.pair_rows(published_rows, &Default::default())?;
         comparison.check_plan(&plan)?;
         self.now.0 += 1_000_000_000;
@@ -93,8 +93,9 @@ impl TestPeer {
             }
         }
         let withdrawals = is_complete.then(|| signer.list_withdrawals(&plan));
-        for withdrawal in withdrawals.into_iter().flatten() {
-            let retraction = withdrawal.sign_retraction(&key).into_record();
+        for (timestamp, retraction) in withdrawals.into_iter().flatten() {
+            let retraction =
+                VerifiedRecord::sign_retraction(&key, timestamp, retraction).into_record();
             if is_stored() {
                 self.records.retain(|record| !retraction.withdraws(record));
                 self.records.push(retraction);
@@ -280,6 +281,26 @@ fn replacement_makes_the_dataset_equal_to_the_file_after_any_interruption() -> a
         correction_count > 100,
         "only {correction_count} corrections"
     );
+    Ok(())
+}
+
+#[test]
+fn row_of_an_abandoned_replacement_counts_as_withdrawn_only_with_its_retraction()
+-> anyhow::Result<()> {
+    let (swan, coot) = ((1, "Swan", 0), (2, "Coot", 0));
+    // With a key, the row is corrected. Without one, it gets a second copy.
+    for (has_key, later_rows) in [
+        (true, &[swan, (2, "Coot", 1)][..]),
+        (false, &[swan, coot, coot]),
+    ] {
+        let mut peer = TestPeer::new(has_key)?;
+        peer.import_rows(&[swan, coot], "--drop-columns nest", || true)?;
+        assert!(!peer.import_rows(&[swan], "--replace", || false)?);
+        assert!(peer.import_rows(later_rows, "--replace", || true)?);
+        assert!(peer.import_rows(&[swan], "--replace", || true)?);
+        let error = peer.import_rows(later_rows, "", || true).unwrap_err();
+        assert!(error.to_string().contains("you have withdrawn"), "{error}");
+    }
     Ok(())
 }
 
