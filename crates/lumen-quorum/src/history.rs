@@ -1,6 +1,7 @@
 //! Voter histories, which change only by merging.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::sync::{Arc, LazyLock};
 
 use lumen_core::ranges::RangeSet;
@@ -51,6 +52,25 @@ static EMPTY_HISTORY: LazyLock<VoterHistory> = LazyLock::new(|| VoterHistory::fr
 impl Default for VoterHistory {
     fn default() -> Self {
         EMPTY_HISTORY.clone()
+    }
+}
+
+/// For logs: each configuration as its epoch and peers, with `?` after the epoch of a proposal.
+impl fmt::Display for VoterHistory {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for branch in self.branches.values() {
+            for configuration in branch.iter_configurations() {
+                let mark = if branch.proposed.contains(configuration) {
+                    "?"
+                } else {
+                    ""
+                };
+                let peer_ids = Vec::from_iter(configuration.voters().iter().map(|it| it.peer_id));
+                write!(formatter, "{}{mark}{peer_ids:?}", configuration.epoch())?;
+            }
+            formatter.write_str(";")?;
+        }
+        Ok(())
     }
 }
 
@@ -164,6 +184,12 @@ impl FromIterator<(AddressRange, VoterHistory)> for HistoryMap {
             map.insert(range, history);
         }
         map
+    }
+}
+
+impl fmt::Display for HistoryMap {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        (self.iter()).try_for_each(|(range, history)| write!(formatter, " {range:?}: {history}"))
     }
 }
 

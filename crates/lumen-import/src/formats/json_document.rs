@@ -11,7 +11,7 @@ use serde::de::{DeserializeSeed, Error, MapAccess, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 
 use super::lines::MAX_ROW_BYTES;
-use crate::columns::{ColumnMeaning, MAX_COLUMN_COUNT};
+use crate::columns::{MAX_COLUMN_COUNT, get_column_role};
 use crate::privacy::has_private_mark;
 use crate::vocabulary::{has_listed_word, has_only_listed_words, is_listed, is_observation_column};
 
@@ -76,11 +76,10 @@ impl DocumentOutline {
         if !starts_with_object(&mut source)? {
             return Ok(outline);
         }
-        let is_single_value = walk_values(source, reads_all_values, &mut |event| {
+        outline.is_single_object = walk_values(source, reads_all_values, &mut |event| {
             outline.add_event(event);
             Ok(())
         })?;
-        outline.is_single_object = is_single_value;
         Ok(outline)
     }
 
@@ -104,9 +103,8 @@ impl DocumentOutline {
                     && !paths.iter().any(|known_path| known_path == path)
                 {
                     paths.push(path.into());
-                    let members = Members::from_payload(json.as_bytes());
-                    self.has_taxon_in_item |= members
-                        .is_some_and(|members| members.0.iter().any(|(name, _)| is_taxon(name)));
+                    let members = Members::from_payload(json.as_bytes()).map(|it| it.0);
+                    self.has_taxon_in_item |= members.iter().flatten().any(|it| is_taxon(&it.0));
                 }
             }
             WalkerEvent::Scalar(path, name, text) => {
@@ -117,7 +115,7 @@ impl DocumentOutline {
                 let is_about_response = has_only_listed_words(RESPONSE_WORDS, name);
                 self.has_observation_member |=
                     path == name && is_observation_column(name) && !is_about_response;
-                if ColumnMeaning::from_name(name).role.marks_row(text) {
+                if get_column_role(name).marks_row(text) {
                     self.private_mark = Some(format!("the member {path:?} around it is {text:?}"));
                 }
             }
@@ -194,11 +192,10 @@ fn create_deserializer(
     impl<R: Read> Read for BoundedReader<'_, R> {
         fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
             let length = self.0.read(buffer)?;
-            let Some(remaining_bytes) = self.1.get().checked_sub(length) else {
-                let message = format!("a value exceeds the maximum of {MAX_ITEM_BYTES} bytes");
-                return Err(io::Error::other(message));
-            };
-            self.1.set(remaining_bytes);
+            let message = || format!("a value exceeds the maximum of {MAX_ITEM_BYTES} bytes");
+            let remainder = self.1.get().checked_sub(length);
+            self.1
+                .set(remainder.ok_or_else(|| io::Error::other(message()))?);
             Ok(length)
         }
     }
@@ -220,11 +217,8 @@ struct Walker<'a, 'handler> {
 impl Walker<'_, '_> {
     fn finish_event<E: Error>(&mut self, result: anyhow::Result<()>) -> Result<(), E> {
         self.remaining_bytes.set(MAX_ITEM_BYTES);
-        let stop = |error| {
-            self.handler_error = Some(error);
-            E::custom("stopped")
-        };
-        result.map_err(stop)
+        self.handler_error = result.err();
+        (self.handler_error.as_ref()).map_or(Ok(()), |_| Err(E::custom("stopped")))
     }
 }
 
@@ -234,6 +228,14 @@ impl<'de> DeserializeSeed<'de> for &mut Walker<'_, '_> {
     fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<(), D::Error> {
         deserializer.deserialize_any(self)
     }
+}
+
+macro_rules! visit_as_text {
+    ($($method:ident: $type:ty),*) => {$(
+        fn $method<E: Error>(self, value: $type) -> Result<(), E> {
+            self.visit_str(&value.to_string())
+        }
+    )*};
 }
 
 impl<'de> Visitor<'de> for &mut Walker<'_, '_> {
@@ -271,21 +273,7 @@ impl<'de> Visitor<'de> for &mut Walker<'_, '_> {
         self.finish_event(result)
     }
 
-    fn visit_bool<E: Error>(self, value: bool) -> Result<(), E> {
-        self.visit_str(&value.to_string())
-    }
-
-    fn visit_i64<E: Error>(self, value: i64) -> Result<(), E> {
-        self.visit_str(&value.to_string())
-    }
-
-    fn visit_u64<E: Error>(self, value: u64) -> Result<(), E> {
-        self.visit_str(&value.to_string())
-    }
-
-    fn visit_f64<E: Error>(self, value: f64) -> Result<(), E> {
-        self.visit_str(&value.to_string())
-    }
+    visit_as_text!(visit_bool: bool, visit_i64: i64, visit_u64: u64, visit_f64: f64);
 
     fn visit_unit<E: Error>(self) -> Result<(), E> {
         self.visit_str("")
