@@ -24,7 +24,7 @@ const HOT_RECORD_COUNT: u64 = 16;
 const MIN_RECORD_AGE: Duration = Duration::from_secs(3);
 
 /// The index of a record to read. With an archive, half of the reads go there.
-enum Target<'a> {
+enum ReadTarget<'a> {
     Plan(u64),
     Archive(&'a Archive, u64),
 }
@@ -45,9 +45,9 @@ pub(super) async fn send_reads(machine: &Machine) -> anyhow::Result<()> {
             let peer = machine.choose_peer(|peer_count| rng.random_range(0..peer_count));
             let target = match (machine.loader.as_ref()).filter(|_| rng.random()) {
                 Some(Loader { archive, .. }) => {
-                    Target::Archive(archive, rng.random_range(0..archive.record_count))
+                    ReadTarget::Archive(archive, rng.random_range(0..archive.record_count))
                 }
-                None => Target::Plan(draw_record_index(plan, &mut rng)),
+                None => ReadTarget::Plan(draw_record_index(plan, &mut rng)),
             };
             read_record(machine, peer, target)
         })
@@ -75,14 +75,14 @@ fn draw_record_index(plan: &Plan, rng: &mut impl Rng) -> u64 {
 async fn read_record(
     machine: &Machine,
     peer: Option<(PeerId, Client)>,
-    target: Target<'_>,
+    target: ReadTarget<'_>,
 ) -> anyhow::Result<()> {
     let Some((peer_id, client)) = peer else {
         return Ok(());
     };
     let record = match target {
-        Target::Plan(record_index) => machine.generator.generate_record(record_index),
-        Target::Archive(archive, record_index) => archive.generate_record(record_index),
+        ReadTarget::Plan(record_index) => machine.generator.generate_record(record_index),
+        ReadTarget::Archive(archive, record_index) => archive.generate_record(record_index),
     };
     let path = format!("/v1/records/{}", RecordId::from_record_bytes(&record));
     let start = Instant::now();
@@ -95,13 +95,13 @@ async fn read_record(
         _ => ReadResponse::Unavailable,
     };
     machine.record_entry(match target {
-        Target::Plan(record_index) => Entry::Read {
+        ReadTarget::Plan(record_index) => Entry::Read {
             peer_id,
             record_index,
             latency_us,
             response,
         },
-        Target::Archive(_, record_index) => Entry::ArchiveRead {
+        ReadTarget::Archive(_, record_index) => Entry::ArchiveRead {
             peer_id,
             record_index,
             latency_us,

@@ -15,7 +15,6 @@ use serde::{Deserialize, Serialize};
 
 use super::id_summary::{IdSummary, MAX_SUMMARY_BYTES};
 use super::missing_values::MissingValues;
-use super::retraction_requests::RetractionCursor;
 
 /// A summary, and the longest filter with the other fields.
 pub(super) const MAX_REQUEST_BYTES: usize = MAX_SUMMARY_BYTES + (16 << 10);
@@ -169,4 +168,12 @@ pub struct SketchMismatch {
     pub last_id: IdPrefix,
     /// The number of candidates up to `last_id`.
     pub candidate_count: usize,
+}
+
+/// A position in the retraction log of one holder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RetractionCursor {
+    /// Random, and new after each start of the holder.
+    pub log_id: u64,
+    pub position: u64,
 }

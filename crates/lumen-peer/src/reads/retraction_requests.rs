@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Reads;
-use super::message::{REQUEST_TIMEOUT, ReadRequest};
+use super::message::{REQUEST_TIMEOUT, ReadRequest, RetractionCursor};
 use crate::holder_selection::{get_saturation_margin, report_failure};
 use crate::ingest::{Ingest, IngestSource, verify_records};
 use crate::membership::PeerRecord;
@@ -24,14 +24,6 @@ const MAX_PAGE_ENTRY_COUNT: usize = 256;
 /// Most responses have no address and no retraction.
 const EXPECTED_RESPONSE_BYTES: usize = 100;
 const POLL_TIMEOUT: Duration = Duration::from_secs(4);
-
-/// A position in the retraction log of one holder.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct RetractionCursor {
-    /// Random, and new after each start of the holder.
-    pub log_id: u64,
-    pub position: u64,
-}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct RetractionChanges {
