@@ -1,6 +1,6 @@
 //! The holder's side of reads and listings.
 
-use lumen_core::{AddressRange, Record, RecordId};
+use lumen_core::{AddressRange, ChunkState, Record, RecordId};
 use lumen_net::{NetError, Stream, TransferProgress, encode_batch};
 use lumen_quorum::{Ballot, KnownHistories};
 use lumen_store::Store;
@@ -10,10 +10,11 @@ use super::message::{
     GetResponse, LARGE_TARGET_BYTES, MAX_REQUEST_BYTES, REQUEST_TIMEOUT, ReadRequest, ScanOutcome,
     ScanResponse,
 };
+use super::retraction_requests;
 use super::scan::scan_local_records;
 use super::{Reads, close_ballot};
 
-/// The most retractions of one record in a response.
+/// The most retractions of one record in a response. All are by its author.
 const MAX_RETRACTION_COUNT: usize = 256;
 
 /// Serves one request of the read service. A response may take as long as the reader's link needs,
@@ -36,10 +37,15 @@ pub(crate) async fn handle_stream(reads: &Reads, mut stream: Stream) -> Result<(
         ReadRequest::Get(id, known) => {
             match timeout(REQUEST_TIMEOUT, read_local_record(reads, id, &known)).await? {
                 Ok(record) => {
-                    let response = GetResponse::Found(record.bytes().clone());
+                    let response = match can_miss_retraction(reads, &record) {
+                        true => GetResponse::Unconfirmed(record.bytes().clone()),
+                        false => GetResponse::Found(record.bytes().clone()),
+                    };
                     stream.sender.send_urgent_response(&response).await
                 }
-                Err((ballot, retractions)) => {
+                Err((ballot, mut retractions)) => {
+                    retractions.retain(|it| !it.is_unmatched_retraction());
+                    retractions.truncate(MAX_RETRACTION_COUNT);
                     let response =
                         match Vec::from_iter(retractions.iter().map(|it| it.bytes().clone())) {
                             encoded if encoded.is_empty() => GetResponse::Absent(ballot),
@@ -52,6 +58,19 @@ pub(crate) async fn handle_stream(reads: &Reads, mut stream: Stream) -> Result<(
         ReadRequest::ReportedSlice => {
             let slice = reads.slice.watch_reported_slice().borrow().clone();
             stream.sender.send_message(&slice).await
+        }
+        ReadRequest::RetractionChanges(range, cursor) => {
+            match retraction_requests::list_changes(reads, range, cursor) {
+                Some(changes) => stream.sender.send_message(&changes).await,
+                None => Ok(()),
+            }
+        }
+        ReadRequest::Retractions(targets, first_id) => {
+            let reading = retraction_requests::read_page(reads, targets, first_id);
+            match timeout(REQUEST_TIMEOUT, reading).await? {
+                Some(page) => stream.sender.send_message(&page).await,
+                None => Ok(()),
+            }
         }
         ReadRequest::Scan(request) => {
             let small_target = (request.target_bytes).filter(|bytes| *bytes < LARGE_TARGET_BYTES);
@@ -84,7 +103,7 @@ pub(crate) async fn handle_stream(reads: &Reads, mut stream: Stream) -> Result<(
     }
 }
 
-/// The record, or else a ballot and the record's retractions. The ballot has no vote if one of those is
+/// The record, or else a ballot and the record's retractions in both forms. The ballot has no vote if one of those is
 /// indexed but unreadable.
 pub(super) async fn read_local_record(
     reads: &Reads,
@@ -96,7 +115,12 @@ pub(super) async fn read_local_record(
     let (mut retractions, mut is_unreadable) = (Vec::new(), false);
     // A retraction is indexed before its target is removed, so it is looked up second.
     if reads.store.contains_record(&id.prefix()) || reads.store.may_be_withdrawn(&id.prefix()) {
-        let read = move |store: &Store| (store.read_record(&id), store.read_retractions(&id));
+        let read = move |store: &Store| {
+            (
+                store.read_submitted_record(&id),
+                store.read_retractions(&id),
+            )
+        };
         let (record, result) = reads.run_store_job(read).await;
         if let Some(error) = record.as_ref().err().or(result.as_ref().err()) {
             tracing::warn!(%id, %error, "reading a record failed");
@@ -104,14 +128,22 @@ pub(super) async fn read_local_record(
         }
         retractions = result.unwrap_or_default();
         // Otherwise a damaged copy has ended the vote by leaving the index, or only the prefix is equal.
-        if let Ok(Some(record)) = record
-            && !retractions.iter().any(|it| it.withdraws(&record))
-        {
-            return Ok(record);
+        if let Ok(Some(record)) = record {
+            retractions.retain(|it| it.withdraws(&record));
+            if retractions.is_empty() {
+                return Ok(record);
+            }
+            retractions = retractions.iter().map(Record::to_matched_form).collect();
         }
     }
-    retractions.truncate(MAX_RETRACTION_COUNT);
     let mut ballot = close_ballot(reads, open_ballot, known);
     ballot.withhold_votes(is_unreadable.then_some(range));
     Err((ballot, retractions))
+}
+
+/// Whether a retraction of the stored `record` may have been saved long ago without reaching this peer.
+pub(super) fn can_miss_retraction(reads: &Reads, record: &Record) -> bool {
+    let slice = reads.slice.watch_reported_slice();
+    record.retraction().is_none()
+        && slice.borrow().get_state_at(record.address()) != Some(ChunkState::Complete)
 }

@@ -94,7 +94,15 @@ async fn save_records(
     if writes.queue.lock().is_overloaded() {
         return Err(FULL_QUEUE_ERROR);
     }
-    let verified = verify_records(writes, records.clone()).await;
+    let mut verified = verify_records(writes, records.clone()).await;
+    if (verified.iter().flatten()).any(|record| record.retraction().is_some()) {
+        let match_retractions = move |store: &lumen_store::Store| {
+            let result =
+                store.match_retractions(&mut Vec::from_iter(verified.iter_mut().flatten()));
+            result.map(|()| verified)
+        };
+        verified = writes.run_store_job(match_retractions).await?;
+    }
     let append_guard = (writes.repair.acquire_append_guard().await).ok_or(WriteError::PeerLeft)?;
     // Waiters are added before the append, after which the retry loop may save the records.
     let mut waiters = Waiters::register(writes, verified.iter().map(|result| result.as_ref().ok()));
@@ -125,9 +133,9 @@ async fn save_records(
             results[waiter.result_index].set_saved(replicas);
         }
     }
-    for result in (results.iter_mut()).filter(|result| result.status == PeerWriteStatus::Pending) {
+    for result in &mut results {
         if writes.store.is_write_withdrawn(&result.id.prefix()) {
-            result.status = WITHDRAWN_STATUS;
+            *result = PeerWriteResult::new(result.id, WITHDRAWN_STATUS);
         }
     }
     let pending_results =
