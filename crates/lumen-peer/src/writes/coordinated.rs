@@ -63,6 +63,7 @@ impl BatchSender {
         if self.batch.is_short() {
             holders.sort_by_cached_key(|peer| {
                 let timeliness = writes.late_holders.lock().get_timeliness(&peer.peer_id());
+                let request_count = writes.late_holders.lock().count_requests(&peer.peer_id());
                 // The peer that has just answered the look-up is online, and shares a key with this one.
                 let arrival_time = writes.network.get_arrival_time(&peer.peer_id());
                 let has_answered = arrival_time.is_some_and(|it| it.elapsed() < ROUND_TRIP_TIME);
@@ -71,6 +72,7 @@ impl BatchSender {
                     !writes.network.has_direct_path(&peer.address),
                     !peer.address.introducers.is_empty(),
                     timeliness,
+                    request_count,
                     !(self.is_sparse && has_answered),
                 )
             });
@@ -140,6 +142,7 @@ impl BatchSender {
         let mut request_end = is_accepted.clone();
         let has_acknowledgement = &AtomicBool::new(false);
         let request = async move {
+            let _counted_request = writes.late_holders.lock().add_request(peer_id);
             let started_at = Instant::now();
             let author_machine_id = writes.config.machine_id.clone();
             let role = ReceiverRole::Coordinator { author_machine_id };

@@ -4,6 +4,7 @@
 //! author would send a share of all its writes to that holder.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use lumen_core::PeerId;
@@ -32,9 +33,25 @@ pub(super) struct LateHolders {
     latencies: VecDeque<(Duration, Instant)>,
     /// Each with the latency of its overdue response, once known, and the time at which it was due.
     peers: BTreeMap<PeerId, (Option<Duration>, Instant)>,
+    /// Each running request to a coordinator holds a reference.
+    requests: BTreeMap<PeerId, Weak<()>>,
 }
 
 impl LateHolders {
+    /// Counts a request to `peer_id` until the result is dropped.
+    pub fn add_request(&mut self, peer_id: PeerId) -> Arc<()> {
+        self.requests.retain(|_, it| it.strong_count() > 0);
+        let entry = self.requests.entry(peer_id).or_default();
+        let request = entry.upgrade().unwrap_or_default();
+        *entry = Arc::downgrade(&request);
+        request
+    }
+
+    /// Requests accumulate at a failed or slow coordinator before any of them is late.
+    pub fn count_requests(&self, peer_id: &PeerId) -> usize {
+        self.requests.get(peer_id).map_or(0, Weak::strong_count)
+    }
+
     /// Records a response of `peer_id`.
     pub fn add_latency(&mut self, peer_id: &PeerId, latency: Duration) {
         if let Some((first_latency, _)) = self.peers.get_mut(peer_id) {

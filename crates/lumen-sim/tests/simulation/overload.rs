@@ -95,6 +95,31 @@ fn tenfold_overload_is_refused_and_the_network_recovers_within_30_seconds() {
     });
 }
 
+/// A quorum does not wait for the slower processor, and most round trips do not show its queue.
+#[test]
+fn hundredfold_burst_on_unequal_processors_ends_within_15_seconds() {
+    run_simulation(11, async |simulation| {
+        let network = simulation.network();
+        network.set_default_link_profile(lumen_sim::LinkProfile::HOME);
+        (3..60).for_each(|machine| network.share_processor(machine, machine % 3));
+        let peers = simulation.add_peers(60).await;
+        sleep(Duration::from_secs(60)).await;
+        for (machine, datagrams_per_second) in [(0, 700.0), (1, 1400.0), (2, 1400.0)] {
+            network.set_machine_capacity(machine, datagrams_per_second);
+        }
+        let (_, burst, recovery, after) = tokio::join!(
+            offer_load(&simulation, &peers, 0..20, 4),
+            offer_load(&simulation, &peers, 20..40, 400),
+            offer_load(&simulation, &peers, 40..55, 4),
+            offer_load(&simulation, &peers, 55..75, 4),
+        );
+        assert!(burst.saved_count >= 600);
+        assert_eq!(burst.pending_count + recovery.pending_count, 0);
+        assert_eq!(after.saved_count, 80);
+        assert!(after.max_latency < Duration::from_secs(1));
+    });
+}
+
 /// The client has a limit on open requests, and combines the records that become due meanwhile.
 #[test]
 fn overload_from_a_batching_client_leaves_no_backlog() {
