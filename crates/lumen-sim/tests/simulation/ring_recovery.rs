@@ -436,3 +436,36 @@ fn recovery_ends_and_names_a_holder_whose_disk_has_stalled() {
         );
     });
 }
+
+/// Its look-ups fail too, which does not show that the peers that it asks are offline.
+#[test]
+fn operator_that_is_cut_off_during_the_redelivery_skips_no_author() {
+    for (delay_ms, seconds) in (0..30).flat_map(|it| [(it * 50, 15), (it * 50, 35)]) {
+    run_simulation(5, async |simulation| {
+        let (mut peers, records) = start_ring(&simulation, 80).await;
+        let author = peers.pop().unwrap();
+        let is_replica_only =
+            |it: &&VerifiedRecord| !author.peer().get_status().slice.contains(it.address());
+        let record = records.iter().find(is_replica_only).unwrap();
+        let (lost_peers, survivors): (Vec<_>, Vec<_>) =
+            peers.into_iter().partition(|it| it.has_record(record.id()));
+        lost_peers.iter().for_each(SimulatedPeer::kill);
+        sleep(Duration::from_secs(30)).await;
+        let operator = &survivors[0];
+        let cut_off_operator = async {
+            while operator.peer().get_recovery_progress().inspected_length < RING_LENGTH {
+                sleep(Duration::from_millis(5)).await;
+            }
+            sleep(Duration::from_millis(delay_ms)).await;
+            (simulation.network()).partition_machines([operator.machine()], Direction::Both);
+            sleep(Duration::from_secs(seconds)).await;
+            simulation.network().heal_partitions();
+        };
+        let options = RecoveryOptions { is_dry_run: false, is_forced: true };
+        let recovery = operator.call_peer(async move |peer| peer.recover_ring(options).await);
+        let (report, ()) = tokio::join!(biased; recovery, cut_off_operator);
+        let result = survivors[1].peer().read_record(record.id()).await;
+        eprintln!("SWEEP {delay_ms} {seconds} {:?} {:?}", result.map(|_| ()), report.map(|it| it.map(|it| it.failures.len())));
+    });
+    }
+}
