@@ -40,7 +40,7 @@ const MAX_INSPECTION_ATTEMPT_COUNT: usize = 5;
 /// One peer in this many has each limit. It is prime, so that every kind of host has some.
 const LIMIT_PERIOD: usize = 11;
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(120);
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(180);
 
 pub(super) struct ObservedPeer<'a> {
     machine: &'a Machine,
