@@ -134,3 +134,5 @@ so there was nothing to profile, and the guess stands unchecked.
 1. Does `lumen recover` end in time among thousands of peers, and does the run then end without a violation? One machine answers that with empty stores. It cannot restart 4,000 peers at once with a core per 40.
 2. Do the scripts, the hubs, the archive and the complete fix of the tickets work together with `--recover` on separate machines? 100 machines answer that.
 3. Do look-ups, changes of voters, `lumen recover` and the catch-up's tail hold among 40,000 peers? Only [the full run](full-network.md) can show it.
+
+Only 500 machines were available for the third question, not 1,000. With 80 peers per core instead of 40, they still show a ring of 40,000, but with half of the planned CPU time per peer.
