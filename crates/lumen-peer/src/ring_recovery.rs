@@ -245,7 +245,7 @@ impl RingRecovery {
             let steps = walk_ring(&self.services, |_, peers| async { vec![peers] }).await;
             if steps.iter().all(|peers| !peers.is_empty()) {
                 let mut peers = steps.concat();
-                peers.sort_by_key(|peer| peer.peer_id());
+                peers.sort_by_key(|peer| (peer.position(), peer.peer_id()));
                 peers.dedup_by_key(|peer| peer.peer_id());
                 return Ok(peers);
             }
