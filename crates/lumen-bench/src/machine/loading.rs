@@ -28,7 +28,7 @@ const CONTACTS_FILE: &str = "contacts.state";
 const SLICE_FILE: &str = "slice.state";
 const VOTERS_FILE: &str = "voters.state";
 /// The replacements use many tickets, so unlike the first joins they take no longer in a large network.
-const MAX_REPLACEMENT_TIME: Duration = Duration::from_secs(120);
+const MAX_REPLACEMENT_TIME: Duration = Duration::from_secs(240);
 /// The time in which a peer that replaces another must get a slice.
 const INVITATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// The nice value of the threads that scan the archive while the network forms.
@@ -39,7 +39,7 @@ const SCAN_PRIORITY: i32 = 19;
 pub struct ArchiveArguments {
     /// Before the load, store an archive of this many records on the peers. Start the machines
     /// --join-seconds, --loading-seconds and twice --settling-seconds before --start-time, and with
-    /// --returns another --join-seconds (at most 120) and --settling-seconds earlier
+    /// --returns another --join-seconds (at most 240) and --settling-seconds earlier
     #[arg(long = "archive-records", value_name = "COUNT")]
     pub archive_record_count: Option<u64>,
     /// The time for which all peers are stopped while their stores are filled
