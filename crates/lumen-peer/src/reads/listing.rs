@@ -47,7 +47,9 @@ pub(crate) async fn list_records(
         builder.handle_event(event.expect("the range at the cursor has a task"));
     }
     let mut page = builder.page;
-    page.retractions = Vec::from_iter(page.records.extract_if(.., |it| it.retraction().is_some()));
+    (page.unmatched_retractions, page.retractions) = (page.records)
+        .extract_if(.., |it| it.retraction().is_some())
+        .partition(|it| it.is_unmatched_retraction());
     Ok(page)
 }
 
@@ -88,6 +90,7 @@ impl<'a> PageBuilder<'a> {
             page: ListingPage {
                 records: Vec::new(),
                 retractions: Vec::new(),
+                unmatched_retractions: Vec::new(),
                 uncovered_ranges: Vec::new(),
                 missing_counts: Default::default(),
                 next_cursor: (range.first_id <= range.last_id).then_some(range.first_id),
@@ -195,7 +198,7 @@ impl<'a> PageBuilder<'a> {
 
     fn append_result(&mut self, mut result: StepResult) {
         let (page, last_id) = (&mut self.page, result.last_id);
-        (page.missing_counts).merge(&result.missing_counts, u32::saturating_add);
+        (page.missing_counts).add_counts(&result.missing_counts);
         append_ranges(
             &mut page.uncovered_ranges,
             result.undecided_ranges,

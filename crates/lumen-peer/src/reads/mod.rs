@@ -10,16 +10,18 @@ mod listing_plan;
 mod listing_step;
 mod listing_window;
 mod message;
+mod missing_values;
 mod recent_peers;
 mod record;
 mod replicas;
 mod request_group;
+mod retraction_requests;
 mod scan;
 mod scan_source;
 mod server;
 mod trial_limiter;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use lumen_core::{
     Address, AddressRange, IdPrefix, MAX_FUTURE_OFFSET, PublicKey, Record, Timestamp,
@@ -36,9 +38,11 @@ use self::filter_cache::FilterCache;
 pub use self::id_summary::IdSummary;
 pub(crate) use self::listing::list_records;
 use self::listing_window::ListingWindow;
+pub(crate) use self::message::RetractionCursor;
 pub use self::message::{ScanOutcome, ScanPage, ScanRequest, ScanResponse};
 use self::recent_peers::RecentPeers;
 pub(crate) use self::record::read_record;
+pub(crate) use self::retraction_requests::{fetch_retractions, poll_retractions};
 pub(crate) use self::server::handle_stream;
 use self::trial_limiter::TrialLimiter;
 use crate::byte_budget::ByteBudget;
@@ -58,8 +62,7 @@ pub enum ReadError {
     /// A quorum of voters has confirmed the absence.
     #[error("the record does not exist")]
     NotFound,
-    /// Like `NotFound`, but these retractions name the record, in ID order. Without the record, nothing
-    /// proves which key was its author's.
+    /// Like `NotFound`, but the record's author has signed these retractions. They are in ID order.
     #[error("the record was withdrawn")]
     Withdrawn(Vec<Record>),
     /// The record may exist.
@@ -113,8 +116,10 @@ impl ListQuery {
 pub struct ListingPage {
     /// Distinct records in ID order, without retractions.
     pub records: Vec<VerifiedRecord>,
-    /// The retractions by any key, in ID order. They match every filter, and count as records of the page.
+    /// The matched retractions, in ID order. They pass every filter, and count as records of the page.
     pub retractions: Vec<VerifiedRecord>,
+    /// Like `retractions`, but they may be by any key.
+    pub unmatched_retractions: Vec<VerifiedRecord>,
     /// Ranges passed by this page in which no quorum of voters has confirmed that it is whole.
     /// `records` may still have some of their records.
     pub uncovered_ranges: Vec<AddressRange>,
@@ -149,6 +154,7 @@ pub(crate) struct Reads {
     slow_holders: RecentPeers,
     trial_limiter: TrialLimiter,
     filter_cache: Arc<Mutex<FilterCache>>,
+    retraction_log_id: OnceLock<u64>,
     /// The last epoch in which a listing waited in vain for the neighborhood to become known.
     offline_epoch: Mutex<Option<u64>>,
     /// Scans run at most one disk job per two cores, and leave the other threads to writes and catch-up.
@@ -173,6 +179,7 @@ impl Reads {
             slow_holders: RecentPeers::default(),
             trial_limiter: TrialLimiter::default(),
             filter_cache: Arc::default(),
+            retraction_log_id: OnceLock::new(),
             offline_epoch: Mutex::default(),
             disk_job_permits: Semaphore::new(job_count),
             index_job_permits: Semaphore::new(job_count),
