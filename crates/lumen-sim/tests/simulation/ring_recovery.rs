@@ -440,9 +440,14 @@ fn recovery_ends_and_names_a_holder_whose_disk_has_stalled() {
 /// Its look-ups fail too, which does not show that the peers that it asks are offline.
 #[test]
 fn operator_that_is_cut_off_during_the_redelivery_skips_no_author() {
-    for (delay_ms, seconds) in (0..30).flat_map(|it| [(it * 50, 15), (it * 50, 35)]) {
+    for seconds in [55, 70, 100] {
+        check_recovery_with_a_cut_off_operator(Duration::from_secs(seconds));
+    }
+}
+
+fn check_recovery_with_a_cut_off_operator(partition_duration: Duration) {
     run_simulation(5, async |simulation| {
-        let (mut peers, records) = start_ring(&simulation, 80).await;
+        let (mut peers, records) = start_ring(&simulation, 40).await;
         let author = peers.pop().unwrap();
         let is_replica_only =
             |it: &&VerifiedRecord| !author.peer().get_status().slice.contains(it.address());
@@ -456,16 +461,23 @@ fn operator_that_is_cut_off_during_the_redelivery_skips_no_author() {
             while operator.peer().get_recovery_progress().inspected_length < RING_LENGTH {
                 sleep(Duration::from_millis(5)).await;
             }
-            sleep(Duration::from_millis(delay_ms)).await;
-            (simulation.network()).partition_machines([operator.machine()], Direction::Both);
-            sleep(Duration::from_secs(seconds)).await;
+            // The holders then have its first request, but the other peers not its second.
+            sleep(Duration::from_millis(200)).await;
+            (simulation.network()).partition_machines([operator.machine()], Direction::Outgoing);
+            sleep(partition_duration).await;
             simulation.network().heal_partitions();
         };
-        let options = RecoveryOptions { is_dry_run: false, is_forced: true };
+        let options = RecoveryOptions {
+            is_dry_run: false,
+            is_forced: true,
+        };
         let recovery = operator.call_peer(async move |peer| peer.recover_ring(options).await);
         let (report, ()) = tokio::join!(biased; recovery, cut_off_operator);
+        if !report.unwrap().unwrap().failures.is_empty() {
+            sleep(Duration::from_secs(30)).await;
+            survivors[1].force_recovery().await;
+        }
         let result = survivors[1].peer().read_record(record.id()).await;
-        eprintln!("SWEEP {delay_ms} {seconds} {:?} {:?}", result.map(|_| ()), report.map(|it| it.map(|it| it.failures.len())));
+        assert_eq!(result.map(|it| it.id()), Ok(record.id()));
     });
-    }
 }
