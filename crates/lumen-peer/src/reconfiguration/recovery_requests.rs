@@ -9,7 +9,6 @@ use futures::future::{BoxFuture, join_all};
 use lumen_core::ranges::{split_at_boundaries, subtract_ranges};
 use lumen_core::{AddressRange, PeerId};
 use lumen_quorum::{Rule, Tally};
-use lumen_store::StoreError;
 use rand::RngExt;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -38,7 +37,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_RESPONSE_DELAY: Duration = Duration::from_secs(1);
 
 impl Reconfiguration {
-    /// Has the nearest peer of each part of `range` run the step that `create_step` returns for it.
+    /// Has the nearest sound peer of each part of `range` run the step that `create_step` returns for it.
     pub async fn request_recovery(
         self: &Arc<Self>,
         range: AddressRange,
@@ -60,19 +59,28 @@ impl Reconfiguration {
         let boundaries = peers
             .iter()
             .map(|peer| create_suffix(range, peer.position()));
+        let request_part = async |part: AddressRange| {
+            let mut runners = Vec::from_iter(&peers);
+            runners.sort_by_cached_key(|peer| {
+                let distance = part.start().wrapping_sub(peer.position());
+                (
+                    is_unfit(peer),
+                    !peer.slice.range().contains_range(part),
+                    distance,
+                )
+            });
+            let mut runner = runners[0];
+            for candidate in runners.into_iter().take(COPY_COUNT) {
+                if !self.has_faulty_disk(candidate).await {
+                    runner = candidate;
+                    break;
+                }
+            }
+            self.request_step(runner, create_step(part)).await
+        };
         let requests = split_at_boundaries(range, boundaries)
             .into_iter()
-            .map(|part| {
-                let runner = peers.iter().min_by_key(|peer| {
-                    let distance = part.start().wrapping_sub(peer.position());
-                    (
-                        is_unfit(peer),
-                        !peer.slice.range().contains_range(part),
-                        distance,
-                    )
-                });
-                self.request_step(runner.expect("the list has this peer"), create_step(part))
-            });
+            .map(request_part);
         join_all(requests).await.into_iter().collect()
     }
 
@@ -121,6 +129,10 @@ impl Reconfiguration {
         loop {
             match (self.request_step(peer, RecoveryStep::Redeliver(ranges.to_vec()))).await {
                 Err(RecoveryError::Network(_)) => membership.report_unreachable(peer.peer_id()),
+                Err(error @ RecoveryError::DiskFailed(_)) => {
+                    tracing::warn!(%error, "recovering without the records of that peer");
+                    return Ok(());
+                }
                 result => return result,
             }
             sleep(MAX_RESPONSE_DELAY).await;
@@ -183,12 +195,23 @@ impl Reconfiguration {
         self: &Arc<Self>,
         step: &RecoveryStep,
     ) -> Result<(), RecoveryError> {
-        let running = async { Ok::<_, StoreError>(self.run_step(step).await) };
-        let result = (self.replication.ingest.disk)
-            .limit_stall(RETRY_DURATION, running)
-            .await;
-        let machine_id = &self.services.config.machine_id;
-        result.map_err(|_| RecoveryError::HolderFailed(machine_id.clone()))?
+        let wait_for_stall = async {
+            sleep(RETRY_DURATION / 2).await;
+            while self.probe_own_disk(RETRY_DURATION / 2).await.is_some() {
+                sleep(RETRY_DURATION / 2).await;
+            }
+        };
+        let disk_error = RecoveryError::DiskFailed(self.services.config.machine_id.clone());
+        let error = tokio::select! {
+            biased;
+            result = self.run_step(step) => match result {
+                Ok(()) => return Ok(()),
+                Err(error) => error,
+            },
+            () = wait_for_stall => return Err(disk_error),
+        };
+        let is_unreadable = self.services.store.get_statistics().unreadable_bytes > 0;
+        Err(if is_unreadable { disk_error } else { error })
     }
 
     async fn run_step(self: &Arc<Self>, step: &RecoveryStep) -> Result<(), RecoveryError> {

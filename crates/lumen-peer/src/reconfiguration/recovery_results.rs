@@ -19,6 +19,12 @@ pub enum RecoveryError {
         "the holder on machine {0:?} is online, but does not answer or cannot send its records"
     )]
     HolderFailed(Arc<str>),
+    /// The holder on this machine has not yet sent some records, for which the recovery waits only a while.
+    #[error("the holder on machine {0:?} cannot send some of its records")]
+    RecordsWithheld(Arc<str>),
+    /// A step has failed on this machine, whose disk is faulty. The repetition chooses another peer.
+    #[error("the disk of machine {0:?} is stalled or cannot be read")]
+    DiskFailed(Arc<str>),
     /// The peer on this machine is online, but no holder has received its records.
     #[error(
         "the peer on machine {0:?} is online, but does not answer or cannot deliver its records to the holders"
@@ -41,7 +47,10 @@ pub enum RecoveryError {
 impl RecoveryError {
     /// Whether a repetition of all steps may succeed.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Network(_) | Self::HoldersChanged)
+        matches!(
+            self,
+            Self::Network(_) | Self::HoldersChanged | Self::DiskFailed(_)
+        )
     }
 }
 

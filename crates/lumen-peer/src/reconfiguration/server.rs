@@ -37,6 +37,10 @@ pub(crate) async fn handle_stream(
             let progress = reconfiguration.poll_step(step).await;
             sender.send_message(&progress).await
         }
+        VotingRequest::CheckDisk => {
+            let is_faulty = reconfiguration.is_own_disk_faulty().await;
+            sender.send_message(&is_faulty).await
+        }
         VotingRequest::LastHolders(range) => {
             let last_holders = reconfiguration.list_last_holders(range);
             sender.send_message(&last_holders).await

@@ -9,7 +9,7 @@ use lumen_quorum::{Configuration, HistoryMap, Ledger, Lineage, Voter, VoterHisto
 use lumen_store::{StateFiles, Store, StoreError};
 use parking_lot::Mutex;
 use rand::RngExt;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Voting, VotingState};
 use crate::Environment;
@@ -56,6 +56,7 @@ impl Voting {
             damaged_ranges: Default::default(),
             damage_count: 0,
             recovery_accepted_at: None,
+            write_started_at: None,
         };
         Arc::new(Self {
             own_id,
@@ -97,6 +98,7 @@ impl Voting {
         if self.acknowledge_stored_damage() {
             return Ok(());
         }
+        self.lock_state().write_started_at = Some(Instant::now());
         // The job holds the lock, because it also runs if the caller is canceled.
         let voting = self.clone();
         let write_file = move |files: StateFiles| {
@@ -105,7 +107,9 @@ impl Voting {
                 let state = voting.lock_state();
                 (state.voter.ledger().clone(), state.damage_count)
             };
-            files.write_value(STATE_FILE, FORMAT_VERSION, &ledger)?;
+            let result = files.write_value(STATE_FILE, FORMAT_VERSION, &ledger);
+            voting.lock_state().write_started_at = None;
+            result?;
             voting.lock_state().voter.mark_as_stored(ledger);
             voting.store.acknowledge_damage(damage_count);
             Ok(())

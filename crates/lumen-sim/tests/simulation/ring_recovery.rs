@@ -407,32 +407,37 @@ fn recovery_collects_from_a_holder_whose_disk_takes_no_writes() {
     });
 }
 
+/// The faulty peer is the nearest one of a part of the range, and in one run the operator's.
+fn check_recovery_beside_a_faulty_disk(break_disk: fn(&SimulatedPeer)) {
+    for operator_index in [0, 1] {
+        run_simulation(1, async |simulation| {
+            let peers = add_voters(&simulation, 9).await;
+            let records = simulation.create_records(300, 100);
+            peers[8].save_records(&records).await;
+            let (survivors, lost_peers) = peers.split_at(4);
+            append_records(&survivors[1..2], &simulation.create_records(300, 100));
+            lost_peers.iter().for_each(SimulatedPeer::kill);
+            break_disk(&survivors[1]);
+            sleep(Duration::from_secs(60)).await;
+            let recovery = survivors[operator_index].force_recovery();
+            (tokio::time::timeout(Duration::from_mins(5), recovery).await).unwrap();
+            let (ids, uncovered_ranges) = list_all_pages(&survivors[0], UNFILTERED_QUERY).await;
+            assert_eq!(uncovered_ranges, []);
+            assert!(records.iter().all(|record| ids.contains(&record.id())));
+        });
+    }
+}
+
 #[test]
-fn recovery_ends_and_names_a_holder_whose_disk_has_stalled() {
-    run_simulation(1, async |simulation| {
-        let peers = simulation.add_peers(9).await;
-        sleep(Duration::from_secs(60)).await;
-        let (survivors, lost_peers) = peers.split_at(4);
-        lost_peers.iter().for_each(SimulatedPeer::kill);
-        sleep(Duration::from_secs(60)).await;
-        let stalled = survivors[1].peer();
-        (survivors[1].process()).set_disk_latency(Duration::from_hours(100));
-        let write = stalled.write_payload("payload".into(), None, Duration::from_secs(1));
-        assert!(write.await.is_err());
-        let options = RecoveryOptions {
-            is_dry_run: false,
-            is_forced: true,
-        };
-        let recovery = survivors[0].peer();
-        let recovery = tokio::time::timeout(Duration::from_mins(5), recovery.recover_ring(options));
-        let report = recovery.await.expect("the recovery ends").unwrap();
-        let machine_name = format!("{:?}", stalled.get_status().machine_id);
-        assert!(
-            report
-                .failures
-                .iter()
-                .any(|it| it.message.contains(&machine_name)),
-            "{report:?}"
-        );
+fn recovery_goes_on_without_a_holder_whose_disk_has_stalled() {
+    check_recovery_beside_a_faulty_disk(|peer| {
+        (peer.process()).set_disk_latency(Duration::from_hours(100));
+    });
+}
+
+#[test]
+fn recovery_goes_on_without_a_holder_whose_log_is_unreadable() {
+    check_recovery_beside_a_faulty_disk(|peer| {
+        (peer.disk()).set_unreadable_range("records-0000000.log", 0..1 << 30);
     });
 }
