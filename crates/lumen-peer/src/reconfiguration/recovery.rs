@@ -55,7 +55,13 @@ impl RecoveryScope {
 impl Reconfiguration {
     /// Probes the voters of `range`, which should not be much longer than a slice.
     pub async fn inspect_range(&self, range: AddressRange) -> Vec<MissingQuorum> {
-        MissingQuorum::list_from_tally(&self.probe_range(range).await)
+        let voting = &self.services.voting;
+        let mut tally = voting.create_tally(Rule::Probe, &[range]);
+        // A pause of this peer ends a probe like the silence of all voters.
+        if !voting.probe_voters(&mut tally, REQUEST_TIMEOUT).await || tally.lacks_voters() {
+            voting.probe_voters(&mut tally, REQUEST_TIMEOUT).await;
+        }
+        MissingQuorum::list_from_tally(&tally)
     }
 
     pub(super) async fn probe_range(&self, range: AddressRange) -> Tally {

@@ -257,7 +257,7 @@ impl Reconfiguration {
             tracing::debug!(?step, %error, "a step of a recovery failed");
             // Another cause shows progress: unreadable records can hold up the collect, and then the spread.
             let cause = discriminant(&error);
-            if latest_cause.replace(cause).is_some_and(|it| it != cause) {
+            if latest_cause.replace(cause) != Some(cause) {
                 changed_at = Instant::now();
             }
             // The sender of a forwarded step knows better which peers are worth a retry.

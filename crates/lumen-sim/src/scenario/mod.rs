@@ -250,5 +250,9 @@ impl Scenario {
             .get_peers()
             .iter()
             .for_each(SimulatedPeer::resume);
+        // Its clients also wait for an online peer, and churn may have replaced all that an outage starts.
+        if cluster.simulation.get_online_peers().is_empty() {
+            cluster.remove_faults().await;
+        }
     }
 }

@@ -168,6 +168,19 @@ fn earlier_churn_does_not_make_a_recovery_need_force() {
 }
 
 #[test]
+fn dry_run_that_is_paused_beyond_the_timeout_of_its_probes_reports_no_range() {
+    run_simulation(1, async |simulation| {
+        let peers = add_voters(&simulation, 9).await;
+        let dry_run = peers[0].call_peer(async |peer| peer.recover_ring(DRY_RUN).await);
+        sleep(Duration::from_millis(10)).await;
+        peers[0].suspend();
+        sleep(Duration::from_secs(11)).await;
+        peers[0].resume();
+        assert_eq!(dry_run.await.unwrap().unwrap().ranges_without_quorum, []);
+    });
+}
+
+#[test]
 fn paused_peer_reports_that_it_recovered_nothing() {
     run_simulation(4, async |simulation| {
         let operator = add_voters(&simulation, 4).await[0].peer();
