@@ -48,6 +48,20 @@ If a snapshot falls between the two commits of a withdrawal, and the second is l
 
 The search for one accepted only a retraction by the peer's key. It now accepts any matched one. It also skipped retractions, so a damaged own retraction outside the slice stayed missing: 8 of 10 in the new test.
 
+## Results
+
+Real processes: 16 peers with replication 5 on a tmpfs, 600 withdrawn records, one run each.
+
+| | 47e6cf01 | After |
+|---|---|---|
+| Withdrawn records that the restore of an older backup counted as restored | 251 | 0 |
+| Until no file has a payload, with a second publisher | 230 s | 290 s |
+
+The second row shows no gain, probably because the peers were a minute old, so the old build still repeated the audit of its start. The directed simulations wait for that to end.
+
+The checker no longer exempts a publisher from the 10 minutes. No violation concerned a retraction in about 200 simulated seeds on an earlier build, or in 130 with all changes.
+One of the latter, 1000731090, needed `lumen recover` although no address had lost 2 machines. I did not trace it.
+
 ## A test that passed without its fix
 
 An own frame that becomes readable after a later replica must not erase that replica, because an erased frame is a tombstone of all earlier ones. The first test of this passed on the faulty code:
