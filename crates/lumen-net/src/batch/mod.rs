@@ -25,7 +25,7 @@ const MAX_RECORD_COUNT: usize = MAX_BATCH_BYTES / MIN_RECORD_BYTES;
 const MIN_COMPRESSED_PAYLOAD_BYTES: usize = 1024;
 const SIGNATURE_BYTES: usize = 64;
 /// After a batch that exceeds one of these, the dictionaries of that kind start again.
-const MAX_AUTHOR_DICTIONARY_BYTES: usize = 640 << 10;
+const MAX_AUTHOR_DICTIONARY_BYTES: usize = 1 << 20;
 const MAX_FIELD_DICTIONARY_BYTES: usize = 512 << 10;
 
 /// The layout of the timestamps and payloads. A new layout or record version gets a new variant.
@@ -86,8 +86,8 @@ struct Context {
 }
 
 impl Context {
-    fn finish_batch(&mut self) {
-        self.has_batches = true;
+    fn finish_batch(&mut self, record_count: usize) {
+        self.has_batches |= record_count > 0;
         if self.authors.count_bytes() > MAX_AUTHOR_DICTIONARY_BYTES {
             self.authors = Dictionary::default();
         }
@@ -150,7 +150,7 @@ impl Context {
                 output.extend_from_slice(record.signature().0.as_flattened());
             }
         }
-        self.finish_batch();
+        self.finish_batch(records.len());
         output.into()
     }
 
@@ -161,6 +161,8 @@ impl Context {
         check_limit("new key count", new_key_count, record_count)?;
         if header & 1 == 0 {
             *self = Self::default();
+        } else if !self.has_batches {
+            return Err(describe_violation("the earlier batches are missing".into()));
         }
         let new_keys = take_bytes(&mut input, new_key_count * size_of::<PublicKey>())?;
         let new_keys = new_keys.chunks(size_of::<PublicKey>());
@@ -219,7 +221,7 @@ impl Context {
                 *record = [&[RETRACTION_VERSION], &record[1..]].concat().into();
             }
         }
-        self.finish_batch();
+        self.finish_batch(record_count);
         Ok(records)
     }
 }

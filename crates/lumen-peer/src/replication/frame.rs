@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lumen_core::{AddressRange, Chunk, IdPrefix, Timestamp};
+use lumen_core::{Address, AddressRange, Chunk, IdPrefix, Timestamp};
 use lumen_quorum::{Ballot, KnownHistories};
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,9 @@ pub struct Request {
     pub is_low_on_space: bool,
     /// Only in a [`Purpose::Collect`] or [`Purpose::Spread`].
     pub ballot_request: Option<BallotRequest>,
+    /// In a [`Purpose::CatchUp`], the start of the range of a running one that has sent a batch. The
+    /// batches of this round may continue its dictionaries.
+    pub predecessor: Option<Address>,
 }
 
 /// The parameters of a round that counts as a vote. It compares every timestamp and every arrival.

@@ -387,6 +387,7 @@ impl Initiator<'_> {
             message,
             is_low_on_space: is_low_on_space(self.replication),
             ballot_request: self.ballot_request.cloned(),
+            predecessor: self.monitor.predecessor.filter(|_| !is_fallback),
         }
     }
 
@@ -400,6 +401,7 @@ impl Initiator<'_> {
             accepted_ranges,
             round,
             self.monitor,
+            Arc::default(),
         )
     }
 

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::IdPrefix;
-use lumen_net::{Stream, TrafficMeter, TransferProgress};
+use lumen_core::{Address, IdPrefix};
+use lumen_net::{BatchDecoder, Stream, TrafficMeter, TransferProgress};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedRwLockReadGuard, RwLock};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::frame::{Batch, MIN_PROGRESS_BYTES};
+use super::session::SharedCodec;
 
 /// The deadline lies at most this far ahead, so a round fails after this long without progress.
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(45);
@@ -48,6 +49,9 @@ pub(super) struct RoundMonitor {
     download: TransferProgress,
     /// Each batch holds a read guard until it is durable.
     ingest_lock: Arc<RwLock<()>>,
+    /// The start of the range of the round with which this one shares `decoder`.
+    pub predecessor: Option<Address>,
+    pub decoder: SharedCodec<BatchDecoder>,
 }
 
 #[derive(Default)]
@@ -122,6 +126,15 @@ pub(super) struct RoundProgress {
 
 impl RoundMonitor {
     pub fn new() -> Arc<Self> {
+        Self::with_decoder(None, Arc::default())
+    }
+
+    /// For a round that continues the dictionaries of this one, whose range starts at `start`.
+    pub fn create_successor(&self, start: Address) -> Arc<Self> {
+        Self::with_decoder(Some(start), self.decoder.clone())
+    }
+
+    fn with_decoder(predecessor: Option<Address>, decoder: SharedCodec<BatchDecoder>) -> Arc<Self> {
         let transfers = TransferProgress::default();
         Arc::new(Self {
             upload: transfers.create_child(),
@@ -130,6 +143,8 @@ impl RoundMonitor {
             started_at: Instant::now(),
             state: Mutex::default(),
             ingest_lock: Arc::default(),
+            predecessor,
+            decoder,
         })
     }
 

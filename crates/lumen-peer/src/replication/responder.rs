@@ -148,6 +148,7 @@ async fn serve_round(
         ranges.clone(),
         round,
         monitor,
+        (replication.resources.encoders).register_round(stream.remote_id, &request),
     );
     let mut message = None;
     if let Some(sketch) = sketch {

@@ -379,7 +379,15 @@ fn create_fetch_session(
     request: &Request,
 ) -> Arc<Session> {
     let (ranges, monitor) = (vec![request.range], RoundMonitor::new());
-    Session::new(replication, role, request, ranges, None, &monitor)
+    Session::new(
+        replication,
+        role,
+        request,
+        ranges,
+        None,
+        &monitor,
+        Arc::default(),
+    )
 }
 
 /// Takes the snapshot at once, and returns the computation of the response's message.

@@ -56,6 +56,7 @@ pub async fn start_round(
         is_fallback: false,
         is_probe: false,
         is_low_on_space: false,
+        predecessor: None,
         ballot_request: None,
         range,
         message: message.into(),

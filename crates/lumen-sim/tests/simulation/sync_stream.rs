@@ -60,6 +60,7 @@ impl MockInitiator {
             is_fallback: false,
             is_probe: false,
             is_low_on_space: false,
+            predecessor: None,
             ballot_request: None,
             range,
             message: Bytes::new(),
@@ -106,6 +107,7 @@ impl MockInitiator {
             is_fallback: false,
             is_probe: false,
             is_low_on_space: false,
+            predecessor: None,
             ballot_request: Some(BallotRequest {
                 known_histories: KnownHistories::default(),
                 timestamp_limit,

@@ -18,6 +18,10 @@ const INITIAL_WINDOW_TIME: Duration = Duration::from_millis(64);
 const MAX_SLOW_START_ROUND_TRIPS: f64 = 2.0;
 /// A home uplink of 20 Mbit/s.
 const UPLINK_BYTES_PER_SECOND: f64 = 2.4e6;
+/// The part of it that each of 8 sources gets of a downlink of 100 Mbit/s.
+const DOWNLINK_SHARE: f64 = 5.0 / 8.0;
+/// From a source's first round until it sends at its full rate, per hop.
+const START_DELAY: Duration = Duration::from_millis(250);
 /// The compressed size of a record, until a batch has arrived.
 const DEFAULT_RECORD_BYTES: f64 = 170.0;
 /// Spreads units of negligible size over equal sources.
@@ -104,6 +108,35 @@ impl DifferenceSample {
         (missing_count as f64 * range.length() as f64 / address_count.max(1) as f64) as usize
     }
 
+    /// The mean compressed size.
+    pub fn get_record_bytes(&self) -> f64 {
+        let byte_count: u64 = self.deliveries.values().map(|it| it.1).sum();
+        match self.received_count {
+            0 => DEFAULT_RECORD_BYTES,
+            count => byte_count as f64 / count as f64,
+        }
+    }
+
+    /// The bytes per second that `source` delivers beside the others.
+    pub fn estimate_rate(&self, source: &Source) -> f64 {
+        let measure_rate = |&(started_at, byte_count): &(Instant, u64)| {
+            let duration = started_at
+                .elapsed()
+                .checked_sub(START_DELAY * source.hop_count)?;
+            (duration >= START_DELAY && byte_count > 0)
+                .then(|| byte_count as f64 / duration.as_secs_f64())
+        };
+        let measured_rate = self.deliveries.get(&source.peer.peer_id());
+        measured_rate.and_then(measure_rate).unwrap_or_else(|| {
+            let rates = self.deliveries.values().filter_map(measure_rate);
+            // Forwarded sources share the uplinks of their forwarders.
+            rates
+                .reduce(f64::max)
+                .unwrap_or(UPLINK_BYTES_PER_SECOND * DOWNLINK_SHARE)
+                / f64::from(source.hop_count.pow(2))
+        })
+    }
+
     /// For a new round.
     pub fn estimate_work(&self, range: AddressRange, received_count: u64) -> Work {
         Work {
@@ -120,12 +153,7 @@ impl DifferenceSample {
         }
         let record_count =
             (self.estimate_missing_count(range) as u64).saturating_sub(received_count);
-        let byte_count: u64 = self.deliveries.values().map(|it| it.1).sum();
-        let record_bytes = match self.received_count {
-            0 => DEFAULT_RECORD_BYTES,
-            count => byte_count as f64 / count as f64,
-        };
-        let seconds = record_count as f64 * record_bytes / UPLINK_BYTES_PER_SECOND;
+        let seconds = record_count as f64 * self.get_record_bytes() / UPLINK_BYTES_PER_SECOND;
         // A source can declare any count.
         MIN_TRANSFER_TIME.max(Duration::from_secs_f64(seconds.min(1e6)))
     }

@@ -21,8 +21,7 @@ use lumen_core::ranges::{clip_chunks, iter_complete_ranges, split_at_boundaries}
 /// No holder is dialed while this many are connected or being dialed.
 pub(super) const MAX_SOURCE_COUNT: usize = 64;
 /// Holders are dialed until this many major ones are usable, which fills a downlink from home uplinks.
-/// It divides the number of work units, so that equal sources end together.
-const TARGET_SOURCE_COUNT: usize = 8;
+pub(super) const TARGET_SOURCE_COUNT: usize = 8;
 /// The same until the difference is known to be large. A forwarded handshake costs as much as 70 records.
 const INITIAL_SOURCE_COUNT: usize = 7;
 /// Further holders are dialed for the addresses with fewer usable sources than this.

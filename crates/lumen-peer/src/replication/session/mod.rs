@@ -4,6 +4,7 @@
 //! selects among offered IDs. The receiver never waits for the sender, only for local work that
 //! does not depend on the network, so two sides that both send cannot deadlock.
 
+mod dictionaries;
 mod offer_window;
 mod offers;
 mod receiver;
@@ -20,13 +21,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join3;
 use lumen_core::{AddressRange, IdPrefix, Timestamp};
-use lumen_net::Stream;
+use lumen_net::{BatchDecoder, BatchEncoder, Stream};
 use lumen_sync::{IndexEntry, Round, RoundInput, RoundStep};
 use parking_lot::Mutex;
 use rand::RngExt;
 use tokio::sync::{Mutex as AsyncMutex, Notify, Semaphore, mpsc};
 use tokio::time::sleep;
 
+pub(super) use self::dictionaries::SharedCodec;
 pub(super) use self::offers::answer_probe;
 pub(super) use self::send_queue::create_offer;
 use self::send_queue::{MAX_UNANSWERED_OFFERS, SendQueue};
@@ -54,6 +56,7 @@ pub(super) struct SharedResources {
     ingest_bytes: Arc<Semaphore>,
     encode_jobs: Semaphore,
     discovery_jobs: Semaphore,
+    pub encoders: dictionaries::ServedEncoders,
     claims: offers::Claims,
     verification_queue: verification::VerificationQueue,
     reserved_bytes: Arc<AtomicU64>,
@@ -65,6 +68,7 @@ impl Default for SharedResources {
             ingest_bytes: Arc::new(Semaphore::new(MAX_INGEST_BYTES)),
             encode_jobs: Semaphore::new(MAX_ENCODE_JOBS),
             discovery_jobs: Semaphore::new(MAX_DISCOVERY_JOBS),
+            encoders: Default::default(),
             claims: offers::Claims::default(),
             verification_queue: Default::default(),
             reserved_bytes: Arc::default(),
@@ -139,6 +143,8 @@ pub(super) struct Session {
     /// `None` in a handoff.
     round: Option<Arc<AsyncMutex<Round>>>,
     monitor: Arc<RoundMonitor>,
+    encoder: SharedCodec<BatchEncoder>,
+    decoder: SharedCodec<BatchDecoder>,
     send_queue: Mutex<SendQueue>,
     send_queue_changed: Notify,
     /// Signals that this side's `EndOfRecords` is sent, so all of its offers are answered.
@@ -181,6 +187,7 @@ impl Session {
         ranges: Vec<AddressRange>,
         round: Option<Round>,
         monitor: &Arc<RoundMonitor>,
+        encoder: SharedCodec<BatchEncoder>,
     ) -> Arc<Self> {
         Arc::new(Self {
             replication: replication.clone(),
@@ -198,6 +205,11 @@ impl Session {
             send_queue: Mutex::new(SendQueue::new(request, round.is_none())),
             round: round.map(|round| Arc::new(AsyncMutex::new(round))),
             monitor: monitor.clone(),
+            encoder,
+            decoder: match request.is_fallback {
+                true => Arc::default(),
+                false => monitor.decoder.clone(),
+            },
             send_queue_changed: Notify::new(),
             records_ended: Notify::new(),
             reservation: offers::Reservation::new(replication.resources.reserved_bytes.clone())

@@ -10,6 +10,7 @@ use lumen_sync::Round;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::Session;
+use super::dictionaries::CodecLease;
 use super::offers::compute_cost;
 use super::send_queue::MAX_OFFER_ID_COUNT;
 use crate::ingest::IngestedRecord;
@@ -29,7 +30,7 @@ pub(super) async fn receive_frames(
 ) -> Result<(Summary, u32), SyncError> {
     let mut offer_sender = Some(offer_sender);
     let (mut remote_summary, mut transfer) = (None, None);
-    let mut decoder = BatchDecoder::default();
+    let mut decoder = None;
     let (mut message_count, mut has_offers) = (0, false);
     let needs_selection =
         session.send_queue.lock().uses_offers() && session.purpose != Purpose::Handoff;
@@ -87,7 +88,11 @@ pub(super) async fn receive_frames(
                     count_snapshot_records(record_count)?;
                 }
                 session.monitor.add_received_batch(wait, &batch);
-                start_ingest(session, batch, &mut decoder).await?;
+                let decoder = match &mut decoder {
+                    Some(decoder) => decoder,
+                    None => decoder.insert(CodecLease::acquire(&session.decoder).await),
+                };
+                start_ingest(session, batch, &mut decoder.codec).await?;
             }
             (Frame::EndOfRecords, Some(_)) => {
                 if let Ok(false) = session.with_round(Round::is_discovery_finished).await {
@@ -96,6 +101,9 @@ pub(super) async fn receive_frames(
                     ));
                 }
                 offer_sender = None;
+                if let Some(decoder) = decoder.take() {
+                    decoder.pass_to_successor();
+                }
             }
             (Frame::Selection(selection), _) => {
                 session.update_send_queue(|queue| queue.handle_selection(&selection))?

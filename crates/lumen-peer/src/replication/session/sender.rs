@@ -7,6 +7,7 @@ use futures::future::OptionFuture;
 use lumen_net::{BatchEncoder, FrameSender};
 use lumen_sync::IndexEntry;
 
+use super::dictionaries::CodecLease;
 use super::{Entries, Session, Withheld};
 use crate::replication::SyncError;
 use crate::replication::frame::{Batch, Frame};
@@ -17,8 +18,8 @@ pub(super) async fn send_frames(
     entries: &mut Entries<'_>,
 ) -> Result<(), SyncError> {
     let replication = &session.replication;
-    // The task that prepares a batch holds the encoder meanwhile.
-    let (mut encoder, mut preparation) = (Some(BatchEncoder::default()), None);
+    // The task that prepares a batch acquires the encoder, or holds it meanwhile.
+    let (mut encoder, mut preparation) = (None, None);
     let mut prepared = None::<Batch>;
     loop {
         let frame = {
@@ -26,12 +27,10 @@ pub(super) async fn send_frames(
             if queue.is_finished() {
                 return Ok(());
             }
-            if encoder.is_some()
-                && let Some(((entries, remaining_count), encoder)) = queue
-                    .take_batch()
-                    .and_then(|batch| Some((batch, encoder.take()?)))
+            if preparation.is_none()
+                && let Some((entries, remaining_count)) = queue.take_batch()
             {
-                let task = prepare_batch(session.clone(), encoder, entries, remaining_count);
+                let task = prepare_batch(session.clone(), encoder.take(), entries, remaining_count);
                 preparation = Some(replication.executor().spawn_task(task));
             }
             (prepared.take().map(Frame::Batch))
@@ -55,7 +54,12 @@ pub(super) async fn send_frames(
                 session.allow_verification(offer);
                 session.count_discovery_bytes(size_of_val(&offer[..]))
             }
-            Frame::EndOfRecords => session.records_ended.notify_one(),
+            Frame::EndOfRecords => {
+                session.records_ended.notify_one();
+                if let Some(encoder) = encoder.take() {
+                    encoder.pass_to_successor();
+                }
+            }
             Frame::Batch(batch) => count_batch(session, batch),
             _ => {}
         }
@@ -68,7 +72,7 @@ impl Session {
         self: &Arc<Self>,
         entries: Vec<IndexEntry>,
     ) -> Result<Batch, SyncError> {
-        let (_, batch) = prepare_batch(self.clone(), BatchEncoder::default(), entries, 0).await?;
+        let (_, batch) = prepare_batch(self.clone(), None, entries, 0).await?;
         count_batch(self, &batch);
         Ok(batch)
     }
@@ -76,10 +80,14 @@ impl Session {
 
 async fn prepare_batch(
     session: Arc<Session>,
-    mut encoder: BatchEncoder,
+    encoder: Option<CodecLease<BatchEncoder>>,
     entries: Vec<IndexEntry>,
     remaining_count: u32,
-) -> Result<(BatchEncoder, Batch), SyncError> {
+) -> Result<(CodecLease<BatchEncoder>, Batch), SyncError> {
+    let mut encoder = match encoder {
+        Some(encoder) => encoder,
+        None => CodecLease::acquire(&session.encoder).await,
+    };
     let replication = &session.replication;
     let _permit = replication.resources.encode_jobs.acquire().await;
     let ids = Vec::from_iter(entries.iter().map(|entry| entry.id));
@@ -108,7 +116,7 @@ async fn prepare_batch(
             record_count: record_count as u32,
             record_bytes: records.iter().map(|it| it.bytes().len() as u32).sum(),
             remaining_count,
-            encoded_records: encoder.encode_batch(&records),
+            encoded_records: encoder.codec.encode_batch(&records),
         };
         (encoder, batch)
     };

@@ -9,12 +9,14 @@ use lumen_core::AddressRange;
 use lumen_core::ranges::{iter_complete_ranges, subtract_ranges};
 use tokio::time::Instant;
 
-use super::{FinishedUnit, Transfer, clip_unit, filter_candidates, has_half_of_unit};
+use super::{
+    FinishedUnit, MAX_ROUND_COUNT, Transfer, clip_unit, filter_candidates, has_half_of_unit,
+};
 use crate::replication::catch_up::forecast::{Forecast, Work};
 use crate::replication::catch_up::sources::{Link, Source};
+use crate::replication::monitor::RoundMonitor;
 use crate::replication::responder::MAX_SERVED_ROUNDS_PER_PEER;
 
-const MAX_ROUND_COUNT: u64 = 32;
 /// A download limit is shared by no more rounds than can each get this much.
 const MIN_BYTES_PER_SECOND_PER_ROUND: u64 = 100_000;
 /// Leaves room at the source for this peer's other rounds.
@@ -55,37 +57,49 @@ impl Transfer<'_> {
         forecast
     }
 
-    /// Gives each unassigned unit to the source that would deliver it first. Returns whether one waits for a dial.
-    pub(super) fn assign_units(
-        &mut self,
+    /// The parts of `incomplete` that have a source but no round.
+    pub(super) fn list_unassigned_ranges(
+        &self,
         incomplete: Vec<AddressRange>,
-        slice_length: u64,
         sources: &[Source],
-        forecast: &mut Forecast,
-    ) -> bool {
+    ) -> Vec<AddressRange> {
         let assigned = self
             .running
             .iter()
             .map(|unit| unit.range)
             .chain(self.finished.iter().map(|unit| unit.range));
-        let mut unassigned = subtract_ranges(incomplete, assigned);
+        let unassigned = subtract_ranges(incomplete, assigned);
         let available = sources
             .iter()
             .filter(|source| !source.is_backing_off)
             .flat_map(|source| iter_complete_ranges(source.peer.slice.chunks()));
         let unavailable = subtract_ranges(unassigned.clone(), available);
-        unassigned = subtract_ranges(unassigned, unavailable);
+        subtract_ranges(unassigned, unavailable)
+    }
+
+    pub(super) fn get_max_round_count(&self) -> u64 {
+        let limit = self.replication.config.limits.download_bytes_per_second;
+        (limit.unwrap_or(u64::MAX) / MIN_BYTES_PER_SECOND_PER_ROUND).clamp(2, MAX_ROUND_COUNT)
+    }
+
+    pub(super) fn is_dial_awaited(&self, sources: &[Source], unit: AddressRange) -> bool {
+        let max_age = MAX_DIAL_WAIT_FACTOR * self.sources.get_hedge_delay();
+        filter_candidates(sources, unit).any(|source| {
+            matches!(source.link, Link::Dialing { started_at } if started_at.elapsed() < max_age)
+        })
+    }
+
+    /// Gives each unassigned unit to the source that would deliver it first. Returns whether one waits for a dial.
+    pub(super) fn assign_units(
+        &mut self,
+        mut unassigned: Vec<AddressRange>,
+        slice_length: u64,
+        sources: &[Source],
+        forecast: &mut Forecast,
+    ) -> bool {
         let sample = self.sample_difference();
         let mut is_waiting_for_dial = false;
-        let download_limit = self
-            .replication
-            .config
-            .limits
-            .download_bytes_per_second
-            .unwrap_or(u64::MAX);
-        let max_running_count =
-            (download_limit / MIN_BYTES_PER_SECOND_PER_ROUND).clamp(2, MAX_ROUND_COUNT);
-        while (self.running.len() as u64) < max_running_count
+        while (self.running.len() as u64) < self.get_max_round_count()
             && let Some(range) = unassigned.pop()
         {
             let mut unit = self.boundaries.get_first_unit(range, slice_length);
@@ -94,14 +108,13 @@ impl Transfer<'_> {
                 unit = clip_unit(unit, source);
                 forecast.add_round(source.peer.peer_id(), Duration::ZERO, work);
                 match source.link {
-                    Link::Connected { .. } => self.start_round(unit, source, &sample),
+                    Link::Connected { .. } => {
+                        self.start_round(unit, source, &sample, RoundMonitor::new())
+                    }
                     Link::Dialing { .. } => is_waiting_for_dial = true,
                 }
             } else {
-                let max_age = MAX_DIAL_WAIT_FACTOR * self.sources.get_hedge_delay();
-                is_waiting_for_dial |= filter_candidates(sources, unit).any(|source| {
-                    matches!(source.link, Link::Dialing { started_at } if started_at.elapsed() < max_age)
-                });
+                is_waiting_for_dial |= self.is_dial_awaited(sources, unit);
             }
             unassigned.extend(range.subtract(unit));
         }

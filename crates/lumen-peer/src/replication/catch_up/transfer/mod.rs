@@ -1,7 +1,8 @@
-//! The transfer of a catch-up: one round per work unit, all at once, spread over the sources.
+//! The transfer of a catch-up: one round per work unit, spread over the sources.
 
 mod assignment;
 mod preemption;
+mod queue;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -29,6 +30,7 @@ use crate::replication::statistics::estimate_remaining_records;
 use crate::replication::{RoundOutcome, SyncError};
 use lumen_core::ranges::{get_incomplete_ranges, iter_complete_ranges, subtract_ranges};
 
+const MAX_ROUND_COUNT: u64 = 32;
 /// At one uplink's rate. A shorter transfer would end before further sources deliver much.
 const MIN_LARGE_TRANSFER_TIME: Duration = Duration::from_secs(5);
 
@@ -50,6 +52,7 @@ struct RunningUnit {
     has_idle_source_since: Option<Instant>,
     hop_count: u32,
     has_response: bool,
+    has_successor: bool,
     is_found_at_once: bool,
     started_at: Instant,
 }
@@ -148,14 +151,31 @@ impl Transfer<'_> {
             }
             self.penalize_untested_sources(&mut sources);
             let mut forecast = self.create_forecast(&sources);
-            let is_waiting_for_dial =
-                self.assign_units(incomplete, slice.range().length(), &sources, &mut forecast);
+            let (unassigned, slice_length) = (
+                self.list_unassigned_ranges(incomplete, &sources),
+                slice.range().length(),
+            );
+            // Under a low download limit, there is no room for successors.
+            let uses_queue =
+                matches!(demand, Demand::Large) && self.get_max_round_count() == MAX_ROUND_COUNT;
+            let mut queue = Vec::new();
+            let is_waiting_for_dial = if uses_queue {
+                self.cancel_surplus_rounds(&sources);
+                queue = self.assign_queued_units(unassigned, slice_length, &sources);
+                queue
+                    .iter()
+                    .any(|range| self.is_dial_awaited(&sources, *range))
+            } else {
+                self.assign_units(unassigned, slice_length, &sources, &mut forecast)
+            };
             if self.running.is_empty() && !is_waiting_for_dial {
                 return Ok(());
             }
             if !self.check_throttling() {
-                self.rebalance_units(&sources, &mut forecast);
-                self.preempt_units(&sources);
+                if !uses_queue {
+                    self.rebalance_units(&sources, &mut forecast);
+                }
+                self.preempt_units(&sources, !queue.is_empty());
             }
             self.publish_status();
             let overload_delay = self.replication.network.get_overload_delay();
@@ -204,16 +224,22 @@ impl Transfer<'_> {
         sample
     }
 
-    fn start_round(&mut self, range: AddressRange, source: &Source, sample: &DifferenceSample) {
-        let expected_missing_count = Some(sample.estimate_missing_count(range));
+    fn start_round(
+        &mut self,
+        range: AddressRange,
+        source: &Source,
+        sample: &DifferenceSample,
+        monitor: Arc<RoundMonitor>,
+    ) {
+        // Sketches would save a successor only a round trip that overlaps its predecessor.
+        let expected_missing_count = Some(match monitor.predecessor {
+            Some(_) => 0,
+            None => sample.estimate_missing_count(range),
+        });
         self.replication
             .is_catching_up
             .store(true, Ordering::Relaxed);
-        let (replication, peer, monitor) = (
-            self.replication.clone(),
-            source.peer.clone(),
-            RoundMonitor::new(),
-        );
+        let (replication, peer) = (self.replication.clone(), source.peer.clone());
         let (abort_handle, registration) = AbortHandle::new_pair();
         tracing::trace!(?range, peer_id = ?peer.peer_id(), source.hop_count, "starting a work unit");
         self.running.push(RunningUnit {
@@ -224,6 +250,7 @@ impl Transfer<'_> {
             has_idle_source_since: None,
             hop_count: source.hop_count,
             has_response: false,
+            has_successor: false,
             is_found_at_once: sample.estimate_work(range, 0).is_found_at_once,
             started_at: Instant::now(),
         });

@@ -69,7 +69,8 @@ impl Transfer<'_> {
     }
 
     /// Cancels the stalled and straggling rounds, and else the slowest one, if idle sources can take over.
-    pub(super) fn preempt_units(&mut self, sources: &[Source]) {
+    /// If `has_queue`, every source soon takes another unit, so each counts as idle.
+    pub(super) fn preempt_units(&mut self, sources: &[Source], has_queue: bool) {
         let round_trip_time =
             get_median_round_trip_time(sources) + self.replication.network.get_queuing_delay();
         let restart_time = 4 * round_trip_time + RESTART_MARGIN;
@@ -81,7 +82,10 @@ impl Transfer<'_> {
             .map(|time| *time + self.replication.network.get_queuing_delay());
         let sample = self.sample_difference();
         let downlink_time = self.estimate_downlink_time();
-        let busy_ids = self.list_busy_sources(restart_time);
+        let mut busy_ids = self.list_busy_sources(restart_time);
+        if has_queue && !self.finished.is_empty() {
+            busy_ids.clear();
+        }
         let stall_factor = if self.count_active_sources() >= FULL_DOWNLINK_SOURCE_COUNT {
             FULL_DOWNLINK_STALL_FACTOR
         } else {
@@ -175,7 +179,7 @@ impl Transfer<'_> {
             if is_outlier || remaining_wait > SLOW_SOURCE_FACTOR * usual_duration {
                 self.slow_sources.insert(unit.source.peer_id());
                 self.preempt_unit(index, SATURATING_SOURCE_COUNT);
-            } else if count_uplinks(sources, &busy_ids) < FULL_DOWNLINK_SOURCE_COUNT {
+            } else if !has_queue && count_uplinks(sources, &busy_ids) < FULL_DOWNLINK_SOURCE_COUNT {
                 self.preempt_unit(index, idle_count.clamp(2, MAX_ORDINARY_PART_COUNT));
             }
         }
@@ -200,7 +204,12 @@ impl Transfer<'_> {
     fn preempt_unit(&mut self, index: usize, part_count: usize) {
         let unit = &self.running[index];
         tracing::debug!(range = ?unit.range, peer_id = ?unit.source.peer_id(), part_count, "preempting a work unit");
-        unit.abort_handle.abort();
+        // A successor cannot decode its batches without the rest of this round's.
+        let successors =
+            (self.running.iter()).filter(|it| it.monitor.predecessor == Some(unit.range.start()));
+        successors
+            .chain([unit])
+            .for_each(|it| it.abort_handle.abort());
         self.sources.record_preemption(unit.source.peer_id());
         self.boundaries
             .split_unit(unit.range, part_count.min(SATURATING_SOURCE_COUNT) as u64);

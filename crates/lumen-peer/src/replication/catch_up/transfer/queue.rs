@@ -1,0 +1,156 @@
+//! Divides a large difference while it is transferred, so that unequal sources end together.
+//!
+//! A source gets its next unit shortly before the end of its present one: its share of half of the
+//! remaining time, and at last of all of it. The new round continues the batch dictionaries.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use lumen_core::AddressRange;
+use lumen_core::ranges::{iter_complete_ranges, split_at_boundaries, subtract_ranges};
+
+use super::{RunningUnit, Transfer};
+use crate::replication::catch_up::forecast::DifferenceSample;
+use crate::replication::catch_up::sources::{Link, Source, TARGET_SOURCE_COUNT};
+use crate::replication::monitor::RoundMonitor;
+
+/// With three round trips, how long before the end of a round its successor starts.
+const SUCCESSOR_MARGIN: Duration = Duration::from_millis(100);
+/// On a slow link it starts while this much remains, because progress is seen only in whole batches.
+const MIN_LEAD_BYTES: f64 = 400e3;
+/// The last units cover all of the remaining time from this duration down.
+const FINAL_PERIOD_SECONDS: f64 = 1.2;
+/// Unit lengths are multiples of about this fraction of the slice.
+const GRANULE_COUNT: u64 = 512;
+const MAX_GRANULES_PER_UNIT: u64 = 32;
+
+fn list_complete_ranges<'a>(sources: impl Iterator<Item = &'a Source>) -> Vec<AddressRange> {
+    Vec::from_iter(sources.flat_map(|source| iter_complete_ranges(source.peer.slice.chunks())))
+}
+
+/// The concurrent rounds of each source, without successors. Few sources may have fast links.
+fn compute_round_limit(sources: &[Source]) -> usize {
+    let usable_count = sources.iter().filter(|it| !it.is_backing_off).count();
+    TARGET_SOURCE_COUNT.div_ceil(usable_count.max(1))
+}
+
+impl RunningUnit {
+    fn estimate_remaining_bytes(&self, sample: &DifferenceSample) -> f64 {
+        let progress = self.monitor.get_progress();
+        let missing_count = (progress.missing_count)
+            .unwrap_or_else(|| sample.estimate_missing_count(self.range) as u64);
+        missing_count.saturating_sub(progress.records_received) as f64 * sample.get_record_bytes()
+    }
+}
+
+impl Transfer<'_> {
+    /// The running rounds of `source` that have no successor.
+    fn iter_last_rounds(&self, source: &Source) -> impl Iterator<Item = &RunningUnit> {
+        let peer_id = source.peer.peer_id();
+        (self.running.iter()).filter(move |unit| {
+            unit.source.peer_id() == peer_id
+                && !unit.has_successor
+                && !unit.abort_handle.is_aborted()
+        })
+    }
+
+    /// Returns to the queue the units that started before the size of the difference was known.
+    pub(super) fn cancel_surplus_rounds(&self, sources: &[Source]) {
+        let round_limit = compute_round_limit(sources);
+        for source in sources.iter().filter(|_| self.finished.is_empty()) {
+            let mut units = Vec::from_iter(self.iter_last_rounds(source));
+            units.sort_by_key(|unit| Reverse(unit.monitor.get_received_bytes()));
+            for unit in units.into_iter().skip(round_limit) {
+                let progress = unit.monitor.get_progress();
+                if (progress.missing_count).is_none_or(|it| 2 * progress.records_received <= it) {
+                    unit.abort_handle.abort();
+                }
+            }
+        }
+    }
+
+    /// Gives a part of `unassigned` to each source that is idle or about to be. Returns the rest.
+    pub(super) fn assign_queued_units(
+        &mut self,
+        mut unassigned: Vec<AddressRange>,
+        slice_length: u64,
+        sources: &[Source],
+    ) -> Vec<AddressRange> {
+        let sample = self.sample_difference();
+        let estimate_bytes =
+            |range| sample.estimate_missing_count(range) as f64 * sample.get_record_bytes();
+        let running_bytes = (self.running.iter()).map(|it| it.estimate_remaining_bytes(&sample));
+        let queued_bytes = unassigned.iter().copied().map(estimate_bytes);
+        let remaining_bytes: f64 = running_bytes.chain(queued_bytes).sum();
+        let usable = Vec::from_iter(sources.iter().filter(|it| !it.is_backing_off));
+        let is_connected = |source: &&Source| matches!(source.link, Link::Connected { .. });
+        // After the first unit, a source that is still being dialed is probably offline.
+        let active = (usable.iter()).filter(|it| self.finished.is_empty() || is_connected(it));
+        let total_rate: f64 = active.map(|source| sample.estimate_rate(source)).sum();
+        let remaining_seconds = remaining_bytes / total_rate;
+        let unit_seconds = remaining_seconds.min((remaining_seconds + FINAL_PERIOD_SECONDS) / 2.0);
+        let connected = usable.iter().copied().filter(is_connected);
+        let fast_ranges = list_complete_ranges(connected.filter(|it| !self.is_slow(it)));
+        let granule_length = slice_length.div_ceil(GRANULE_COUNT).next_power_of_two();
+        let round_limit = compute_round_limit(sources);
+        for source in usable {
+            let Link::Connected { round_trip_time } = source.link else {
+                continue;
+            };
+            let rate = sample.estimate_rate(source) / round_limit as f64;
+            let lead_time = 3 * round_trip_time + SUCCESSOR_MARGIN;
+            let lead_bytes = MIN_LEAD_BYTES.max(rate * lead_time.as_secs_f64());
+            let excluded = fast_ranges.iter().filter(|_| self.is_slow(source));
+            let candidates = subtract_ranges(unassigned.clone(), excluded.copied());
+            let Some(range) = select_range(&candidates, source, &fast_ranges) else {
+                continue;
+            };
+            let is_ending = |unit: &&RunningUnit| {
+                unit.monitor.get_progress().records_received > 0
+                    && unit.estimate_remaining_bytes(&sample) < lead_bytes
+            };
+            let predecessor = self.iter_last_rounds(source).find(is_ending);
+            if predecessor.is_none() && self.iter_last_rounds(source).count() >= round_limit {
+                continue;
+            }
+            let pending_bytes = predecessor.map_or(0.0, |it| it.estimate_remaining_bytes(&sample));
+            let fraction = (rate * unit_seconds - pending_bytes) / estimate_bytes(range);
+            let granule_count = (fraction * range.length() as f64 / granule_length as f64).round();
+            let length = granule_length * (granule_count as u64).clamp(1, MAX_GRANULES_PER_UNIT);
+            let unit = AddressRange::new(range.start(), length.min(range.length()));
+            let monitor = match predecessor {
+                Some(it) => it.monitor.create_successor(it.range.start()),
+                None => RoundMonitor::new(),
+            };
+            for other in &mut self.running {
+                other.has_successor |= monitor.predecessor == Some(other.range.start());
+            }
+            self.start_round(unit, source, &sample, monitor);
+            unassigned = subtract_ranges(unassigned, [unit]);
+        }
+        unassigned
+    }
+}
+
+/// A part of `unassigned` in which `source` is complete. It starts where the fewest of
+/// `source_ranges` overlap, so that the last units have many sources.
+fn select_range(
+    unassigned: &[AddressRange],
+    source: &Source,
+    source_ranges: &[AddressRange],
+) -> Option<AddressRange> {
+    let complete = list_complete_ranges([source].into_iter());
+    let ranges = (unassigned.iter())
+        .flat_map(|range| complete.iter().flat_map(|other| range.intersect(*other)));
+    let suffixes = ranges.flat_map(|range| {
+        let parts = split_at_boundaries(range, source_ranges.iter().copied()).into_iter();
+        parts.map(move |part| {
+            let offset = part.start().wrapping_sub(range.start());
+            AddressRange::new(part.start(), range.length() - u64::from(offset))
+        })
+    });
+    suffixes.min_by_key(|suffix| {
+        let covering = (source_ranges.iter()).filter(|it| it.contains(suffix.start()));
+        (covering.count(), Reverse(suffix.length()))
+    })
+}

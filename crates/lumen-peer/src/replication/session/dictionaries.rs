@@ -1,0 +1,55 @@
+//! Passes the batch dictionaries from a round to its successor with the same source, which
+//! therefore repeats no author's key.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+
+use lumen_core::{Address, PeerId};
+use lumen_net::BatchEncoder;
+use parking_lot::Mutex;
+use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard};
+
+use crate::replication::frame::{Purpose, Request};
+
+/// The encoder or the decoder of consecutive rounds.
+pub(in crate::replication) type SharedCodec<T> = Arc<AsyncMutex<T>>;
+
+/// One round's exclusive use of a [`SharedCodec`], from its first batch to its last.
+pub(super) struct CodecLease<T> {
+    guard: OwnedMutexGuard<T>,
+    pub codec: T,
+}
+
+impl<T: Default> CodecLease<T> {
+    /// Waits for the last batch of the predecessor. If that round fails, the dictionaries are empty.
+    pub async fn acquire(shared: &SharedCodec<T>) -> Self {
+        let mut guard = shared.clone().lock_owned().await;
+        let codec = std::mem::take(&mut *guard);
+        Self { guard, codec }
+    }
+
+    pub fn pass_to_successor(mut self) {
+        *self.guard = self.codec;
+    }
+}
+
+/// The encoders of the served `CatchUp` rounds, by their initiator and the start of their range.
+#[derive(Default)]
+pub(in crate::replication) struct ServedEncoders(Mutex<BTreeMap<(PeerId, Address), WeakEncoder>>);
+
+type WeakEncoder = Weak<AsyncMutex<BatchEncoder>>;
+
+impl ServedEncoders {
+    /// The encoder of [`Request::predecessor`] if that round is still served, or else a new one.
+    pub fn register_round(&self, peer_id: PeerId, request: &Request) -> SharedCodec<BatchEncoder> {
+        if request.purpose != Purpose::CatchUp {
+            return Arc::default();
+        }
+        let mut encoders = self.0.lock();
+        encoders.retain(|_, encoder| encoder.strong_count() > 0);
+        let take_encoder = |start| encoders.remove(&(peer_id, start))?.upgrade();
+        let encoder = (request.predecessor.and_then(take_encoder)).unwrap_or_default();
+        encoders.insert((peer_id, request.range.start()), Arc::downgrade(&encoder));
+        encoder
+    }
+}
