@@ -108,8 +108,11 @@ impl Transfer<'_> {
             let idle_count = idle_sources.len();
             let has_fast_idle_source = (idle_sources.iter())
                 .any(|other| !self.is_slow(other) && has_half_of_unit(other, *range));
+            let predecessor = self.running[index].monitor.predecessor;
+            let has_predecessor =
+                (self.running.iter()).any(|it| predecessor == Some(it.range.start()));
             let unit = &mut self.running[index];
-            if idle_count == 0 || unit.abort_handle.is_aborted() {
+            if idle_count == 0 || has_predecessor || unit.abort_handle.is_aborted() {
                 // The parts of one outlier occupy every idle source, which must not delay the next.
                 if !is_outlier(unit) {
                     unit.has_idle_source_since = None;
