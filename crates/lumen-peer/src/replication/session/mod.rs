@@ -10,6 +10,7 @@ mod offers;
 mod receiver;
 mod send_queue;
 mod sender;
+mod signature_queue;
 mod unconfirmed;
 mod verification;
 
@@ -58,6 +59,7 @@ pub(super) struct SharedResources {
     discovery_jobs: Semaphore,
     pub encoders: dictionaries::ServedEncoders,
     claims: offers::Claims,
+    signature_queue: signature_queue::SignatureQueue,
     verification_queue: verification::VerificationQueue,
     reserved_bytes: Arc<AtomicU64>,
 }
@@ -69,6 +71,7 @@ impl Default for SharedResources {
             encode_jobs: Semaphore::new(MAX_ENCODE_JOBS),
             discovery_jobs: Semaphore::new(MAX_DISCOVERY_JOBS),
             encoders: Default::default(),
+            signature_queue: Default::default(),
             claims: offers::Claims::default(),
             verification_queue: Default::default(),
             reserved_bytes: Arc::default(),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lumen_core::{IdPrefix, RecordError, Timestamp, VerifiedRecord, verify_batch};
+use lumen_core::{IdPrefix, Timestamp};
 use lumen_net::{BatchDecoder, FrameReceiver, MAX_BATCH_BYTES, MAX_FRAME_BYTES};
 use lumen_sync::Round;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
@@ -179,14 +179,12 @@ async fn ingest_batch(
     mut permit: OwnedSemaphorePermit,
 ) -> Result<Vec<IdPrefix>, SyncError> {
     let replication = &session.replication;
-    let job_session = session.clone();
     let times = &replication.activity_times;
-    let verification =
-        (replication.executor()).run_compute_job(move || verify_records(&job_session, records));
-    let verified = times
-        .run_activity(Activity::Verification, verification)
-        .await?;
+    let queue = &session.resources().signature_queue;
+    let verification = queue.verify_records(&**replication.executor(), records);
+    let verified = (times.run_activity(Activity::Verification, verification)).await;
     let ids = Vec::from_iter(verified.iter().flatten().map(|record| record.id().prefix()));
+    ids.iter().try_for_each(|id| session.check_range(*id))?;
     let forgery = verified
         .iter()
         .find_map(|result| result.as_ref().err().cloned());
@@ -225,18 +223,6 @@ async fn ingest_batch(
     drop(permit.split(permit.num_permits() - MIN_RESERVED_BYTES as usize));
     session.add_stored_records(stored).await;
     Ok(ids)
-}
-
-/// Concurrent batches occupy the cores, so each is verified whole, which costs less than in parts.
-fn verify_records(
-    session: &Session,
-    records: Vec<Bytes>,
-) -> Result<Vec<Result<VerifiedRecord, RecordError>>, SyncError> {
-    let verified = verify_batch(records);
-    for record in verified.iter().flatten() {
-        session.check_range(record.id().prefix())?;
-    }
-    Ok(verified)
 }
 
 fn get_key(ingested: &IngestedRecord) -> (IdPrefix, Timestamp) {
