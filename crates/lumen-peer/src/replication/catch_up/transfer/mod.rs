@@ -152,7 +152,7 @@ impl Transfer<'_> {
             self.penalize_untested_sources(&mut sources);
             let mut forecast = self.create_forecast(&sources);
             let (unassigned, slice_length) = (
-                self.list_unassigned_ranges(incomplete, &sources),
+                self.list_unassigned_ranges(incomplete.clone(), &sources),
                 slice.range().length(),
             );
             // Under a low download limit, there is no room for successors.
@@ -160,8 +160,7 @@ impl Transfer<'_> {
                 matches!(demand, Demand::Large) && self.get_max_round_count() == MAX_ROUND_COUNT;
             let mut queue = Vec::new();
             let is_waiting_for_dial = if uses_queue {
-                self.cancel_surplus_rounds(&sources);
-                queue = self.assign_queued_units(unassigned, slice_length, &sources);
+                queue = self.assign_queued_units(unassigned, slice_length, &sources, &incomplete);
                 queue
                     .iter()
                     .any(|range| self.is_dial_awaited(&sources, *range))

@@ -75,7 +75,7 @@ impl Transfer<'_> {
             get_median_round_trip_time(sources) + self.replication.network.get_queuing_delay();
         let restart_time = 4 * round_trip_time + RESTART_MARGIN;
         // A small unit has too few batches for a rate estimate, so it is compared with the others.
-        let straggler_age = (self.finished.len() >= 3 * self.running.len())
+        let straggler_age = (!has_queue && self.finished.len() >= 3 * self.running.len())
             .then(|| self.longest_unit_duration * 5 / 4 + 2 * round_trip_time + STRAGGLER_MARGIN);
         let lagging_ids = self.list_lagging_sources();
         let response_time = (self.response_times.get(self.response_times.len() / 2))
@@ -83,7 +83,7 @@ impl Transfer<'_> {
         let sample = self.sample_difference();
         let downlink_time = self.estimate_downlink_time();
         let mut busy_ids = self.list_busy_sources(restart_time);
-        if has_queue && !self.finished.is_empty() {
+        if has_queue {
             busy_ids.clear();
         }
         let stall_factor = if self.count_active_sources() >= FULL_DOWNLINK_SOURCE_COUNT {
@@ -168,6 +168,7 @@ impl Transfer<'_> {
             }
         }
         if let Some((remaining_wait, index, idle_count)) = slowest
+            && !has_queue
             && !self.is_preempting()
             && self
                 .rebalanced_at
@@ -182,7 +183,7 @@ impl Transfer<'_> {
             if is_outlier || remaining_wait > SLOW_SOURCE_FACTOR * usual_duration {
                 self.slow_sources.insert(unit.source.peer_id());
                 self.preempt_unit(index, SATURATING_SOURCE_COUNT);
-            } else if !has_queue && count_uplinks(sources, &busy_ids) < FULL_DOWNLINK_SOURCE_COUNT {
+            } else if count_uplinks(sources, &busy_ids) < FULL_DOWNLINK_SOURCE_COUNT {
                 self.preempt_unit(index, idle_count.clamp(2, MAX_ORDINARY_PART_COUNT));
             }
         }
@@ -204,7 +205,7 @@ impl Transfer<'_> {
         byte_counts.into_keys().collect()
     }
 
-    fn preempt_unit(&mut self, index: usize, part_count: usize) {
+    pub(super) fn preempt_unit(&mut self, index: usize, part_count: usize) {
         let unit = &self.running[index];
         tracing::debug!(range = ?unit.range, peer_id = ?unit.source.peer_id(), part_count, "preempting a work unit");
         // A successor cannot decode its batches without the rest of this round's.

@@ -11,7 +11,7 @@ use lumen_core::ranges::{iter_complete_ranges, split_at_boundaries, subtract_ran
 
 use super::{RunningUnit, Transfer};
 use crate::replication::catch_up::forecast::DifferenceSample;
-use crate::replication::catch_up::sources::{Link, Source, TARGET_SOURCE_COUNT};
+use crate::replication::catch_up::sources::{Link, Source, TARGET_SOURCE_COUNT, is_major_source};
 use crate::replication::monitor::RoundMonitor;
 
 /// With three round trips, how long before the end of a round its successor starts.
@@ -23,15 +23,19 @@ const FINAL_PERIOD_SECONDS: f64 = 1.2;
 /// Unit lengths are multiples of about this fraction of the slice.
 const GRANULE_COUNT: u64 = 512;
 const MAX_GRANULES_PER_UNIT: u64 = 32;
+/// No share is left for a source whose dial is older.
+const MAX_DIAL_AGE: Duration = Duration::from_millis(600);
+/// A unit is late if it would take this many times the remaining time, plus the final period.
+const LATE_FACTOR: f64 = 1.25;
+/// Before this, the rate of a source reflects its start.
+const MIN_LATE_AGE: Duration = Duration::from_millis(1500);
 
-fn list_complete_ranges<'a>(sources: impl Iterator<Item = &'a Source>) -> Vec<AddressRange> {
-    Vec::from_iter(sources.flat_map(|source| iter_complete_ranges(source.peer.slice.chunks())))
-}
-
-/// The concurrent rounds of each source, without successors. Few sources may have fast links.
-fn compute_round_limit(sources: &[Source]) -> usize {
-    let usable_count = sources.iter().filter(|it| !it.is_backing_off).count();
-    TARGET_SOURCE_COUNT.div_ceil(usable_count.max(1))
+fn list_complete_ranges(sources: &[&Source]) -> Vec<AddressRange> {
+    Vec::from_iter(
+        sources
+            .iter()
+            .flat_map(|source| iter_complete_ranges(source.peer.slice.chunks())),
+    )
 }
 
 impl RunningUnit {
@@ -54,57 +58,64 @@ impl Transfer<'_> {
         })
     }
 
-    /// Returns to the queue the units that started before the size of the difference was known.
-    pub(super) fn cancel_surplus_rounds(&self, sources: &[Source]) {
-        let round_limit = compute_round_limit(sources);
-        for source in sources.iter().filter(|_| self.finished.is_empty()) {
-            let mut units = Vec::from_iter(self.iter_last_rounds(source));
-            units.sort_by_key(|unit| Reverse(unit.monitor.get_received_bytes()));
-            for unit in units.into_iter().skip(round_limit) {
-                let progress = unit.monitor.get_progress();
-                if (progress.missing_count).is_none_or(|it| 2 * progress.records_received <= it) {
-                    unit.abort_handle.abort();
-                }
-            }
-        }
-    }
-
-    /// Gives a part of `unassigned` to each source that is idle or about to be. Returns the rest.
+    /// Gives a part of `queue` to each source that is idle or about to be. Returns the rest.
     pub(super) fn assign_queued_units(
         &mut self,
-        mut unassigned: Vec<AddressRange>,
+        mut queue: Vec<AddressRange>,
         slice_length: u64,
         sources: &[Source],
+        incomplete: &[AddressRange],
     ) -> Vec<AddressRange> {
         let sample = self.sample_difference();
         let estimate_bytes =
             |range| sample.estimate_missing_count(range) as f64 * sample.get_record_bytes();
         let running_bytes = (self.running.iter()).map(|it| it.estimate_remaining_bytes(&sample));
-        let queued_bytes = unassigned.iter().copied().map(estimate_bytes);
-        let remaining_bytes: f64 = running_bytes.chain(queued_bytes).sum();
+        let remaining_bytes: f64 = running_bytes
+            .chain(queue.iter().copied().map(estimate_bytes))
+            .sum();
         let usable = Vec::from_iter(sources.iter().filter(|it| !it.is_backing_off));
-        let is_connected = |source: &&Source| matches!(source.link, Link::Connected { .. });
-        // After the first unit, a source that is still being dialed is probably offline.
-        let active = (usable.iter()).filter(|it| self.finished.is_empty() || is_connected(it));
-        let total_rate: f64 = active.map(|source| sample.estimate_rate(source)).sum();
+        // The others get only the ranges that none of these has.
+        let mut main_sources = usable.clone();
+        main_sources.retain(|source| {
+            let is_late = matches!(source.link, Link::Dialing { started_at } if started_at.elapsed() > MAX_DIAL_AGE);
+            !is_late && !self.is_slow(source) && is_major_source(&source.peer, incomplete)
+        });
+        let main_ranges = list_complete_ranges(&main_sources);
+        // Few sources may have fast links, which one round does not fill.
+        let round_limit = TARGET_SOURCE_COUNT.div_ceil(main_sources.len().max(1));
+        let rated_sources = if main_sources.is_empty() {
+            &usable
+        } else {
+            &main_sources
+        };
+        let total_rate: f64 = rated_sources
+            .iter()
+            .map(|it| sample.estimate_rate(it))
+            .sum();
         let remaining_seconds = remaining_bytes / total_rate;
         let unit_seconds = remaining_seconds.min((remaining_seconds + FINAL_PERIOD_SECONDS) / 2.0);
-        let connected = usable.iter().copied().filter(is_connected);
-        let fast_ranges = list_complete_ranges(connected.filter(|it| !self.is_slow(it)));
         let granule_length = slice_length.div_ceil(GRANULE_COUNT).next_power_of_two();
-        let round_limit = compute_round_limit(sources);
         for source in usable {
             let Link::Connected { round_trip_time } = source.link else {
                 continue;
             };
             let rate = sample.estimate_rate(source) / round_limit as f64;
-            let lead_time = 3 * round_trip_time + SUCCESSOR_MARGIN;
-            let lead_bytes = MIN_LEAD_BYTES.max(rate * lead_time.as_secs_f64());
-            let excluded = fast_ranges.iter().filter(|_| self.is_slow(source));
-            let candidates = subtract_ranges(unassigned.clone(), excluded.copied());
-            let Some(range) = select_range(&candidates, source, &fast_ranges) else {
+            let is_main = main_sources.iter().any(|it| std::ptr::eq(*it, source));
+            self.cancel_surplus_rounds(source, round_limit);
+            if !queue.is_empty() && !main_ranges.is_empty() {
+                self.preempt_late_rounds(
+                    source,
+                    &sample,
+                    rate * (LATE_FACTOR * remaining_seconds + FINAL_PERIOD_SECONDS),
+                );
+            }
+            let excluded = main_ranges.iter().filter(|_| !is_main).copied();
+            let candidates = subtract_ranges(queue.clone(), excluded);
+            let Some(range) = select_range(&candidates, source, &main_ranges) else {
                 continue;
             };
+            let lead_time = 3 * round_trip_time + SUCCESSOR_MARGIN;
+            let lead_bytes = MIN_LEAD_BYTES.max(rate * lead_time.as_secs_f64());
             let is_ending = |unit: &&RunningUnit| {
                 unit.monitor.get_progress().records_received > 0
                     && unit.estimate_remaining_bytes(&sample) < lead_bytes
@@ -116,7 +127,9 @@ impl Transfer<'_> {
             let pending_bytes = predecessor.map_or(0.0, |it| it.estimate_remaining_bytes(&sample));
             let fraction = (rate * unit_seconds - pending_bytes) / estimate_bytes(range);
             let granule_count = (fraction * range.length() as f64 / granule_length as f64).round();
-            let length = granule_length * (granule_count as u64).clamp(1, MAX_GRANULES_PER_UNIT);
+            // The rate of a forwarded source changes with the other traffic of its forwarder.
+            let max_count = MAX_GRANULES_PER_UNIT / u64::from(source.hop_count);
+            let length = granule_length * (granule_count as u64).clamp(1, max_count);
             let unit = AddressRange::new(range.start(), length.min(range.length()));
             let monitor = match predecessor {
                 Some(it) => it.monitor.create_successor(it.range.start()),
@@ -126,9 +139,38 @@ impl Transfer<'_> {
                 other.has_successor |= monitor.predecessor == Some(other.range.start());
             }
             self.start_round(unit, source, &sample, monitor);
-            unassigned = subtract_ranges(unassigned, [unit]);
+            queue = subtract_ranges(queue, [unit]);
         }
-        unassigned
+        queue
+    }
+
+    /// Returns to the queue the units that started before the size of the difference was known.
+    fn cancel_surplus_rounds(&self, source: &Source, round_limit: usize) {
+        let mut units = Vec::from_iter(self.iter_last_rounds(source));
+        units.sort_by_key(|unit| Reverse(unit.monitor.get_received_bytes()));
+        for unit in units.into_iter().skip(round_limit) {
+            let progress = unit.monitor.get_progress();
+            if unit.monitor.predecessor.is_none()
+                && (progress.missing_count).is_none_or(|it| 2 * progress.records_received <= it)
+            {
+                unit.abort_handle.abort();
+            }
+        }
+    }
+
+    /// Returns to the queue the units of `source` of which more than `max_bytes` remain.
+    fn preempt_late_rounds(&mut self, source: &Source, sample: &DifferenceSample, max_bytes: f64) {
+        for index in 0..self.running.len() {
+            let unit = &self.running[index];
+            let factor = 2u32.saturating_pow(self.boundaries.count_preemptions(unit.range));
+            if unit.source.peer_id() == source.peer.peer_id()
+                && !unit.abort_handle.is_aborted()
+                && unit.started_at.elapsed() > MIN_LATE_AGE.saturating_mul(factor)
+                && unit.estimate_remaining_bytes(sample) > max_bytes
+            {
+                self.preempt_unit(index, 1);
+            }
+        }
     }
 }
 
@@ -139,7 +181,7 @@ fn select_range(
     source: &Source,
     source_ranges: &[AddressRange],
 ) -> Option<AddressRange> {
-    let complete = list_complete_ranges([source].into_iter());
+    let complete = list_complete_ranges(&[source]);
     let ranges = (unassigned.iter())
         .flat_map(|range| complete.iter().flat_map(|other| range.intersect(*other)));
     let suffixes = ranges.flat_map(|range| {
