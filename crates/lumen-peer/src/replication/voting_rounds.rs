@@ -11,17 +11,15 @@ use lumen_core::{AddressRange, IdPrefix};
 use lumen_net::{NetError, Priority};
 use lumen_quorum::{Ballot, KnownHistories};
 
+use super::fetches::Fetches;
 use super::frame::{BallotRequest, Purpose};
-use super::initiator::{Comparison, Initiator, MAX_SHORT_ROUND_COUNT_DIFFERENCE};
+use super::initiator::{Initiator, MAX_SHORT_ROUND_COUNT_DIFFERENCE, ProbeOutcome};
 use super::monitor::RoundMonitor;
 use super::rounds::compute_silence_timeout;
-use super::sketch_probe::{Fetches, Verdict, VoterSketch};
+use super::sketch_probe::{ProbeVerdict, VoterSketch};
 use super::{Replication, RoundOutcome, SyncError};
 use crate::membership::PeerRecord;
 
-/// The concurrent collects that do not fit a short stream. Every voter would otherwise offer the same
-/// missing records at once.
-pub(super) const MAX_LARGE_COLLECT_COUNT: usize = 4;
 /// An older sketch that is too small is requested again, because the later writes count as differences.
 const MAX_SKETCH_AGE: Duration = Duration::from_secs(1);
 
@@ -179,9 +177,9 @@ impl<'a> VotingRound<'a> {
                 };
                 let is_outdated = sketch.received_at.elapsed() > MAX_SKETCH_AGE;
                 match (initiator.compare_sketch(&sketch, self.omitted_ids.clone())).await? {
-                    Verdict::Contained => return initiator.record_result(Ok(sketch.ballot)),
-                    Verdict::Overflow if is_outdated => continue,
-                    Verdict::Overflow | Verdict::Unproven => {}
+                    ProbeVerdict::Contained => return initiator.record_result(Ok(sketch.ballot)),
+                    ProbeVerdict::Overflow if is_outdated => continue,
+                    ProbeVerdict::Overflow | ProbeVerdict::Unproven => {}
                 }
                 let own_count = self.replication.store.get_index().count_range(self.range);
                 let remote_count = sketch.record_count();
@@ -191,8 +189,8 @@ impl<'a> VotingRound<'a> {
                 )
             } else {
                 match initiator.probe_agreement().await? {
-                    Comparison::Equal(outcome) => return take_ballot(*outcome),
-                    Comparison::Different { count_difference } => (count_difference, 0),
+                    ProbeOutcome::Equal(outcome) => return take_ballot(*outcome),
+                    ProbeOutcome::Different { count_difference } => (count_difference, 0),
                 }
             };
             if let Some(priority) = self.priority.filter(|_| load_permit.is_none()) {

@@ -5,9 +5,11 @@
 mod collection;
 mod exchange;
 mod future_writes;
+mod missing_quorum;
 mod monitor;
 mod persistence;
 pub mod protocol;
+mod tasks;
 mod view;
 
 use std::sync::Arc;
@@ -23,7 +25,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
-pub use self::monitor::MissingQuorum;
+pub use self::missing_quorum::MissingQuorum;
 pub(crate) use self::persistence::{read_ledger, remove_ledger};
 pub(crate) use self::view::VoterView;
 use crate::Environment;
@@ -32,7 +34,7 @@ use crate::membership::Membership;
 /// The cache of histories outside the slice is emptied beyond this many ranges, about 1 MB.
 const MAX_CACHED_RANGE_COUNT: usize = 1024;
 
-struct State {
+struct VotingState {
     voter: VoterState,
     /// The damage that the slice has yet to take.
     damaged_ranges: RangeSet,
@@ -49,7 +51,7 @@ pub(crate) struct Voting {
     network: Arc<Network>,
     membership: Arc<Membership>,
     store: Arc<Store>,
-    state: Mutex<State>,
+    state: Mutex<VotingState>,
     /// What the latest operations have learned. These are only hints.
     cached_histories: Mutex<HistoryMap>,
     changes: watch::Sender<()>,
@@ -63,15 +65,8 @@ pub(crate) struct Voting {
 }
 
 impl Voting {
-    pub fn start_tasks(self: &Arc<Self>) {
-        let executor = &self.environment.executor;
-        executor.spawn_detached(persistence::run_persistence_loop(self.clone()));
-        executor.spawn_detached(monitor::run_monitor_loop(self.clone()));
-        executor.spawn_detached(exchange::run_exchange_loop(self.clone()));
-    }
-
     /// Locks the state, and first records the store's damage, so that no vote overlooks it.
-    fn lock_state(&self) -> MutexGuard<'_, State> {
+    fn lock_state(&self) -> MutexGuard<'_, VotingState> {
         let mut state = self.state.lock();
         // A record that is lost again after this is among the damage below, or that of the next call.
         let lost_ids = state.voter.ledger().iter_lost_ids();

@@ -3,11 +3,11 @@
 use anyhow::Context as _;
 use serde::Serialize;
 
-use super::{Context, Outcome};
+use super::context::{Context, Outcome};
 use crate::data_directory::write_redirect_file;
 
 #[derive(clap::Args)]
-pub(super) struct Arguments {
+pub(super) struct OpenArguments {
     /// Only print the URL, which works once, within 5 minutes
     #[arg(long)]
     print: bool,
@@ -20,7 +20,7 @@ struct PageLink {
 
 pub(super) async fn run_command(
     context: &Context,
-    arguments: Arguments,
+    arguments: OpenArguments,
 ) -> anyhow::Result<Outcome> {
     let client = context.create_client()?;
     // A browser sends the fragment in neither requests nor referrers.

@@ -2,18 +2,18 @@
 
 use lumen_core::PeerId;
 
+use super::context::{Context, Outcome};
 use super::format::{format_bytes, format_fields};
-use super::{Context, Outcome};
 
 #[derive(clap::Args)]
-pub(super) struct Arguments {
+pub(super) struct SyncArguments {
     /// A peer ID from `lumen peers` [default: a random neighbor]
     peer_id: Option<PeerId>,
 }
 
 pub(super) async fn run_command(
     context: &Context,
-    arguments: Arguments,
+    arguments: SyncArguments,
 ) -> anyhow::Result<Outcome> {
     let report = context
         .create_client()?

@@ -10,13 +10,13 @@ use lumen_sync::Round;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::Session;
-use super::dictionaries::CodecLease;
 use super::offers::compute_cost;
 use super::send_queue::MAX_OFFER_ID_COUNT;
 use crate::ingest::IngestedRecord;
 use crate::replication::SyncError;
-use crate::replication::frame::{Batch, Frame, Offer, Purpose, Summary};
-use crate::replication::timing::Activity;
+use crate::replication::dictionaries::CodecLease;
+use crate::replication::frame::{CompressedBatch, Offer, Purpose, SessionSummary, SyncFrame};
+use crate::replication::timing::CatchUpActivity;
 
 /// The least memory reserved for a batch, which bounds the number of ingest tasks.
 const MIN_RESERVED_BYTES: u32 = 16 << 10;
@@ -27,7 +27,7 @@ pub(super) async fn receive_frames(
     session: &Arc<Session>,
     receiver: &mut FrameReceiver,
     offer_sender: mpsc::Sender<Offer>,
-) -> Result<(Summary, u32), SyncError> {
+) -> Result<(SessionSummary, u32), SyncError> {
     let mut offer_sender = Some(offer_sender);
     let (mut remote_summary, mut transfer) = (None, None);
     let mut decoder = None;
@@ -54,14 +54,14 @@ pub(super) async fn receive_frames(
         let wait = session.monitor.stop_waiting();
         session.check_ingest()?;
         session.send_queue.lock().check_length()?;
-        has_offers |= matches!(frame, Frame::Offer(_) | Frame::Selection(_));
+        has_offers |= matches!(frame, SyncFrame::Offer(_) | SyncFrame::Selection(_));
         match (frame, &offer_sender) {
-            (Frame::Reconciliation(message), Some(_)) => {
+            (SyncFrame::Reconciliation(message), Some(_)) => {
                 message_count += 1;
                 let step = session.handle_message(message).await?;
                 session.queue_step(step).await?;
             }
-            (Frame::Offer(offer), Some(offer_sender)) => {
+            (SyncFrame::Offer(offer), Some(offer_sender)) => {
                 offer
                     .iter()
                     .try_for_each(|(id, _)| session.check_range(*id))?;
@@ -72,10 +72,10 @@ pub(super) async fn receive_frames(
                     return Err(SyncError::from_violation("too many offered IDs"));
                 }
             }
-            (Frame::Batch(batch), Some(_)) => {
+            (SyncFrame::Batch(batch), Some(_)) => {
                 if session.purpose == Purpose::CatchUp {
                     let times = &session.replication.activity_times;
-                    transfer.get_or_insert_with(|| times.start_activity(Activity::Transfer));
+                    transfer.get_or_insert_with(|| times.start_activity(CatchUpActivity::Transfer));
                 }
                 let record_count = batch.record_count as usize;
                 tracing::trace!(range = ?session.ranges[0], record_count, batch.remaining_count, "received a batch");
@@ -94,7 +94,7 @@ pub(super) async fn receive_frames(
                 };
                 start_ingest(session, batch, &mut decoder.codec).await?;
             }
-            (Frame::EndOfRecords, Some(_)) => {
+            (SyncFrame::EndOfRecords, Some(_)) => {
                 if let Ok(false) = session.with_round(Round::is_discovery_finished).await {
                     return Err(SyncError::from_violation(
                         "the records end before discovery",
@@ -105,11 +105,11 @@ pub(super) async fn receive_frames(
                     decoder.pass_to_successor();
                 }
             }
-            (Frame::Selection(selection), _) => {
+            (SyncFrame::Selection(selection), _) => {
                 session.update_send_queue(|queue| queue.handle_selection(&selection))?
             }
-            (Frame::Progress, _) if session.monitor.add_progress_frame() => {}
-            (Frame::Summary(summary), _) if remote_summary.is_none() => {
+            (SyncFrame::Progress, _) if session.monitor.add_progress_frame() => {}
+            (SyncFrame::Summary(summary), _) if remote_summary.is_none() => {
                 remote_summary = Some(summary)
             }
             _ => return Err(SyncError::from_violation("unexpected sync frame")),
@@ -119,7 +119,10 @@ pub(super) async fn receive_frames(
 
 impl Session {
     /// Ingests the only batch of a response, and returns the IDs of its records.
-    pub async fn ingest_batch(self: &Arc<Self>, batch: Batch) -> Result<Vec<IdPrefix>, SyncError> {
+    pub async fn ingest_batch(
+        self: &Arc<Self>,
+        batch: CompressedBatch,
+    ) -> Result<Vec<IdPrefix>, SyncError> {
         let (records, permit) = admit_batch(self, &batch, &mut BatchDecoder::default()).await?;
         ingest_batch(self, records, permit).await
     }
@@ -128,7 +131,7 @@ impl Session {
 /// Waits for the memory that the ingest of `batch` needs, and decodes it.
 async fn admit_batch(
     session: &Session,
-    batch: &Batch,
+    batch: &CompressedBatch,
     decoder: &mut BatchDecoder,
 ) -> Result<(Vec<Bytes>, OwnedSemaphorePermit), SyncError> {
     if batch.record_bytes as usize > MAX_BATCH_BYTES {
@@ -156,7 +159,7 @@ async fn admit_batch(
 /// Waits for memory, then ingests `batch` in a task that outlives a canceled round.
 async fn start_ingest(
     session: &Arc<Session>,
-    batch: Batch,
+    batch: CompressedBatch,
     decoder: &mut BatchDecoder,
 ) -> Result<(), SyncError> {
     let (records, permit) = admit_batch(session, &batch, decoder).await?;
@@ -182,14 +185,14 @@ async fn ingest_batch(
     let times = &replication.activity_times;
     let queue = &session.resources().signature_queue;
     let verification = queue.verify_records(&**replication.executor(), records);
-    let verified = (times.run_activity(Activity::Verification, verification)).await;
+    let verified = (times.run_activity(CatchUpActivity::Verification, verification)).await;
     let ids = Vec::from_iter(verified.iter().flatten().map(|record| record.id().prefix()));
     ids.iter().try_for_each(|id| session.check_range(*id))?;
     let forgery = verified
         .iter()
         .find_map(|result| result.as_ref().err().cloned());
     let append = (replication.ingest).accept_records(verified, session.get_ingest_source());
-    let result = times.run_activity(Activity::Fsync, append).await;
+    let result = times.run_activity(CatchUpActivity::Fsync, append).await;
     session.resources().claims.release_ids(&ids);
     if session.purpose == Purpose::CatchUp {
         replication.fetches.add_received_batch(&ids);

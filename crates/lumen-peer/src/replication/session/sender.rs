@@ -7,10 +7,11 @@ use futures::future::OptionFuture;
 use lumen_net::{BatchEncoder, FrameSender};
 use lumen_sync::IndexEntry;
 
-use super::dictionaries::CodecLease;
-use super::{Entries, Session, Withheld};
+use super::send_queue::Entries;
+use super::{Session, Withheld};
 use crate::replication::SyncError;
-use crate::replication::frame::{Batch, Frame};
+use crate::replication::dictionaries::CodecLease;
+use crate::replication::frame::{CompressedBatch, SyncFrame};
 
 pub(super) async fn send_frames(
     session: &Arc<Session>,
@@ -20,7 +21,7 @@ pub(super) async fn send_frames(
     let replication = &session.replication;
     // The task that prepares a batch acquires the encoder, or holds it meanwhile.
     let (mut encoder, mut preparation) = (None, None);
-    let mut prepared = None::<Batch>;
+    let mut prepared = None::<CompressedBatch>;
     loop {
         let frame = {
             let mut queue = session.send_queue.lock();
@@ -33,7 +34,7 @@ pub(super) async fn send_frames(
                 let task = prepare_batch(session.clone(), encoder.take(), entries, remaining_count);
                 preparation = Some(replication.executor().spawn_task(task));
             }
-            (prepared.take().map(Frame::Batch))
+            (prepared.take().map(SyncFrame::Batch))
                 .or_else(|| queue.take_frame(entries, preparation.is_some()))
         };
         let Some(frame) = frame else {
@@ -50,17 +51,17 @@ pub(super) async fn send_frames(
         };
         sender.send_message(&frame).await?;
         match &frame {
-            Frame::Offer(offer) => {
+            SyncFrame::Offer(offer) => {
                 session.allow_verification(offer);
                 session.count_discovery_bytes(size_of_val(&offer[..]))
             }
-            Frame::EndOfRecords => {
+            SyncFrame::EndOfRecords => {
                 session.records_ended.notify_one();
                 if let Some(encoder) = encoder.take() {
                     encoder.pass_to_successor();
                 }
             }
-            Frame::Batch(batch) => count_batch(session, batch),
+            SyncFrame::Batch(batch) => count_batch(session, batch),
             _ => {}
         }
     }
@@ -71,7 +72,7 @@ impl Session {
     pub async fn encode_batch(
         self: &Arc<Self>,
         entries: Vec<IndexEntry>,
-    ) -> Result<Batch, SyncError> {
+    ) -> Result<CompressedBatch, SyncError> {
         let (_, batch) = prepare_batch(self.clone(), None, entries, 0).await?;
         count_batch(self, &batch);
         Ok(batch)
@@ -83,7 +84,7 @@ async fn prepare_batch(
     encoder: Option<CodecLease<BatchEncoder>>,
     entries: Vec<IndexEntry>,
     remaining_count: u32,
-) -> Result<(CodecLease<BatchEncoder>, Batch), SyncError> {
+) -> Result<(CodecLease<BatchEncoder>, CompressedBatch), SyncError> {
     let mut encoder = match encoder {
         Some(encoder) => encoder,
         None => CodecLease::acquire(&session.encoder).await,
@@ -112,7 +113,7 @@ async fn prepare_batch(
         }
     }
     let encode = move || {
-        let batch = Batch {
+        let batch = CompressedBatch {
             record_count: record_count as u32,
             record_bytes: records.iter().map(|it| it.bytes().len() as u32).sum(),
             remaining_count,
@@ -123,7 +124,7 @@ async fn prepare_batch(
     Ok(replication.executor().run_compute_job(encode).await)
 }
 
-fn count_batch(session: &Session, batch: &Batch) {
+fn count_batch(session: &Session, batch: &CompressedBatch) {
     session.monitor.add_sent_batch(batch.record_count);
     session.monitor.extend_deadline(batch.record_bytes as usize);
     let mut status = session.replication.status.lock();

@@ -6,27 +6,24 @@ mod writer;
 
 use std::time::{Duration, Instant};
 
-use indicatif::{HumanCount, ProgressBar, ProgressStyle};
-use lumen_core::{RING_LENGTH, Timestamp};
-use lumen_peer::{Clock, NetworkChoice, PeerStatus};
+use indicatif::HumanCount;
+use lumen_core::RING_LENGTH;
+use lumen_peer::{NetworkChoice, PeerStatus};
 use tokio_util::sync::CancellationToken;
 
-use self::report::Report;
-use self::writer::{SavedRecord, Writer};
+use self::report::DemoReport;
+use self::writer::{DemoWriter, SavedRecord, TIMEOUT, get_current_time};
+use super::context::{Context, Outcome, run_until_interrupted};
 use super::format::format_ring_share;
-use super::{Context, Outcome, run_until_interrupted};
 use crate::cluster::{ClusterSpec, LocalCluster, PeerProcess};
-use crate::runtime::SystemClock;
 use crate::workload::{ARCHIVE_DURATION, WEEK};
 
 /// The first peers take the writes. The next `CHURN_PEER_COUNT` fail during the catch-up.
 const WRITING_PEER_COUNT: usize = 4;
 const CHURN_PEER_COUNT: usize = 2;
-/// The promised convergence time. Every wait of the demo fails after it.
-const TIMEOUT: Duration = Duration::from_mins(10);
 
 #[derive(clap::Args)]
-pub(super) struct Arguments {
+pub(super) struct DemoArguments {
     /// The number of peer processes
     #[arg(long, value_name = "N", default_value_t = 32, value_parser = clap::value_parser!(u16).range(16..=1000))]
     peers: u16,
@@ -37,13 +34,16 @@ pub(super) struct Arguments {
 
 pub(super) async fn run_command(
     context: &Context,
-    arguments: Arguments,
+    arguments: DemoArguments,
 ) -> anyhow::Result<Outcome> {
     let directory = tempfile::Builder::new().prefix("lumen-demo-").tempdir()?;
     let mut spec = ClusterSpec::new(std::env::current_exe()?, directory.path());
     spec.replication = NetworkChoice::MIN_REPLICATION;
     let scenario = run_scenario(spec, arguments.peers.into(), arguments.records as usize / 2);
-    context.print_result(&run_until_interrupted(scenario).await?, Report::format_text)?;
+    context.print_result(
+        &run_until_interrupted(scenario).await?,
+        DemoReport::format_text,
+    )?;
     Ok(Outcome::Success)
 }
 
@@ -55,14 +55,14 @@ async fn run_scenario(
     spec: ClusterSpec,
     peer_count: usize,
     phase_record_count: usize,
-) -> anyhow::Result<Report> {
+) -> anyhow::Result<DemoReport> {
     print_step(1, &format!("Starting {peer_count} peer processes"));
     let mut cluster = LocalCluster::start(spec, peer_count).await?;
     cluster.wait_until_complete(TIMEOUT).await?;
     let clients = cluster.peers[..WRITING_PEER_COUNT]
         .iter()
         .map(|peer| peer.client().clone());
-    let mut writer = Writer::new(clients.collect());
+    let mut writer = DemoWriter::new(clients.collect());
     let now = get_current_time();
     let week_start = now.saturating_sub(WEEK);
     let count_text = HumanCount(phase_record_count as u64);
@@ -111,7 +111,7 @@ async fn run_scenario(
         tokio::try_join!(writer.save_until_cancelled(&stop_writing), catch_up)?;
 
     print_step(6, "Comparing its disk with the writer's own list");
-    let mut report = Report::new(&status, catch_up_time, &saved, &ids_before);
+    let mut report = DemoReport::new(&status, catch_up_time, &saved, &ids_before);
     saved.extend(concurrently_saved);
     report.verified_record_count = verification::verify_disk(&peer, &saved).await?;
     Ok(report)
@@ -157,16 +157,6 @@ async fn restart_under_churn(
         Ok((peer, status, end - start))
     };
     Ok(tokio::try_join!(churn, catch_up)?.1)
-}
-
-fn get_current_time() -> Timestamp {
-    SystemClock::default().get_time()
-}
-
-/// Creates a bar on stderr that counts records and disappears when dropped.
-fn create_progress_bar(record_count: usize) -> ProgressBar {
-    let style = ProgressStyle::with_template("      {bar:40} {human_pos}/{human_len} records");
-    ProgressBar::new(record_count as u64).with_style(style.expect("the template is valid"))
 }
 
 #[cfg(test)]

@@ -13,9 +13,9 @@ use super::{
     FinishedUnit, MAX_ROUND_COUNT, Transfer, clip_unit, filter_candidates, has_half_of_unit,
 };
 use crate::replication::catch_up::forecast::{Forecast, Work};
-use crate::replication::catch_up::sources::{Link, Source};
+use crate::replication::catch_up::sources::{CatchUpSource, SourceConnection};
 use crate::replication::monitor::RoundMonitor;
-use crate::replication::responder::MAX_SERVED_ROUNDS_PER_PEER;
+use crate::replication::running_rounds::MAX_SERVED_ROUNDS_PER_PEER;
 
 /// A download limit is shared by no more rounds than can each get this much.
 const MIN_BYTES_PER_SECOND_PER_ROUND: u64 = 100_000;
@@ -33,7 +33,7 @@ const MAX_DIAL_WAIT_FACTOR: u32 = 10;
 impl Transfer<'_> {
     /// Once a source has lost a round, others may be as bad. Trying them in turn would cost a
     /// timeout each, so those that have finished a unit are preferred.
-    pub(super) fn penalize_untested_sources(&self, sources: &mut [Source]) {
+    pub(super) fn penalize_untested_sources(&self, sources: &mut [CatchUpSource]) {
         if sources.iter().any(|source| source.penalty > 0) {
             for source in sources {
                 let is_source =
@@ -43,7 +43,7 @@ impl Transfer<'_> {
         }
     }
 
-    pub(super) fn create_forecast(&self, sources: &[Source]) -> Forecast {
+    pub(super) fn create_forecast(&self, sources: &[CatchUpSource]) -> Forecast {
         let sample = self.sample_difference();
         let mut forecast = Forecast::new(sources, &sample, self.sources.get_hedge_delay());
         for unit in (self.running.iter()).filter(|unit| !unit.abort_handle.is_aborted()) {
@@ -61,7 +61,7 @@ impl Transfer<'_> {
     pub(super) fn list_unassigned_ranges(
         &self,
         incomplete: Vec<AddressRange>,
-        sources: &[Source],
+        sources: &[CatchUpSource],
     ) -> Vec<AddressRange> {
         let assigned = self
             .running
@@ -82,10 +82,10 @@ impl Transfer<'_> {
         (limit.unwrap_or(u64::MAX) / MIN_BYTES_PER_SECOND_PER_ROUND).clamp(2, MAX_ROUND_COUNT)
     }
 
-    pub(super) fn is_dial_awaited(&self, sources: &[Source], unit: AddressRange) -> bool {
+    pub(super) fn is_dial_awaited(&self, sources: &[CatchUpSource], unit: AddressRange) -> bool {
         let max_age = MAX_DIAL_WAIT_FACTOR * self.sources.get_hedge_delay();
         filter_candidates(sources, unit).any(|source| {
-            matches!(source.link, Link::Dialing { started_at } if started_at.elapsed() < max_age)
+            matches!(source.link, SourceConnection::Dialing { started_at } if started_at.elapsed() < max_age)
         })
     }
 
@@ -94,7 +94,7 @@ impl Transfer<'_> {
         &mut self,
         mut unassigned: Vec<AddressRange>,
         slice_length: u64,
-        sources: &[Source],
+        sources: &[CatchUpSource],
         forecast: &mut Forecast,
     ) -> bool {
         let sample = self.sample_difference();
@@ -108,10 +108,10 @@ impl Transfer<'_> {
                 unit = clip_unit(unit, source);
                 forecast.add_round(source.peer.peer_id(), Duration::ZERO, work);
                 match source.link {
-                    Link::Connected { .. } => {
+                    SourceConnection::Connected { .. } => {
                         self.start_round(unit, source, &sample, RoundMonitor::new())
                     }
-                    Link::Dialing { .. } => is_waiting_for_dial = true,
+                    SourceConnection::Dialing { .. } => is_waiting_for_dial = true,
                 }
             } else {
                 is_waiting_for_dial |= self.is_dial_awaited(sources, unit);
@@ -122,7 +122,7 @@ impl Transfer<'_> {
     }
 
     /// Cancels the rounds that another source would finish clearly sooner, the latest first.
-    pub(super) fn rebalance_units(&mut self, sources: &[Source], forecast: &mut Forecast) {
+    pub(super) fn rebalance_units(&mut self, sources: &[CatchUpSource], forecast: &mut Forecast) {
         // Later, the measured rates are the better guide.
         if !self.finished.is_empty() || self.boundaries.has_preemptions() || self.is_preempting() {
             return;
@@ -158,12 +158,12 @@ impl Transfer<'_> {
     /// The source that would deliver the start of `unit` first, and when.
     fn select_source<'a>(
         &self,
-        sources: &'a [Source],
+        sources: &'a [CatchUpSource],
         forecast: &Forecast,
         unit: AddressRange,
         work: Work,
-    ) -> Option<(&'a Source, Duration)> {
-        let estimate_end_time = |source: &'a Source| {
+    ) -> Option<(&'a CatchUpSource, Duration)> {
+        let estimate_end_time = |source: &'a CatchUpSource| {
             Some((
                 source,
                 forecast.estimate_end_time(source.peer.peer_id(), work)?,
@@ -183,7 +183,7 @@ impl Transfer<'_> {
             })
     }
 
-    fn count_rounds(&self, source: &Source) -> usize {
+    fn count_rounds(&self, source: &CatchUpSource) -> usize {
         self.running
             .iter()
             .filter(|unit| unit.source.peer_id() == source.peer.peer_id())

@@ -12,23 +12,21 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{AbortHandle, Abortable, Aborted};
 use futures::stream::FuturesUnordered;
+use lumen_core::ranges::{get_incomplete_ranges, iter_complete_ranges, subtract_ranges};
 use lumen_core::{AddressRange, ChunkState, IdPrefix, PeerId};
 use lumen_net::Task;
 use lumen_store::StoreError;
 use tokio::time::{Instant, sleep};
 
 use super::forecast::DifferenceSample;
-use super::sources::{Demand, Source, Sources};
-use super::work_units::UnitBoundaries;
-use super::{PROGRESS_CHECK_INTERVAL, list_due_ranges};
+use super::sources::{CatchUpSource, Demand, Sources};
+use super::work_units::{PROGRESS_CHECK_INTERVAL, UnitBoundaries, list_due_ranges};
 use crate::membership::PeerRecord;
-use crate::replication::Replication;
 use crate::replication::frame::Purpose;
 use crate::replication::initiator::Initiator;
 use crate::replication::monitor::RoundMonitor;
 use crate::replication::statistics::estimate_remaining_records;
-use crate::replication::{RoundOutcome, SyncError};
-use lumen_core::ranges::{get_incomplete_ranges, iter_complete_ranges, subtract_ranges};
+use crate::replication::{Replication, RoundOutcome, SyncError};
 
 const MAX_ROUND_COUNT: u64 = 32;
 /// At one uplink's rate. A shorter transfer would end before further sources deliver much.
@@ -226,7 +224,7 @@ impl Transfer<'_> {
     fn start_round(
         &mut self,
         range: AddressRange,
-        source: &Source,
+        source: &CatchUpSource,
         sample: &DifferenceSample,
         monitor: Arc<RoundMonitor>,
     ) {
@@ -315,7 +313,7 @@ impl Transfer<'_> {
         Ok(())
     }
 
-    fn is_slow(&self, source: &Source) -> bool {
+    fn is_slow(&self, source: &CatchUpSource) -> bool {
         self.slow_sources.contains(&source.peer.peer_id())
     }
 
@@ -357,7 +355,10 @@ impl Transfer<'_> {
 }
 
 /// The sources that may be asked for the start of `unit` now.
-fn filter_candidates(sources: &[Source], unit: AddressRange) -> impl Iterator<Item = &Source> {
+fn filter_candidates(
+    sources: &[CatchUpSource],
+    unit: AddressRange,
+) -> impl Iterator<Item = &CatchUpSource> {
     sources.iter().filter(move |source| {
         !source.is_backing_off
             && source.peer.slice.get_state_at(unit.start()) == Some(ChunkState::Complete)
@@ -365,12 +366,12 @@ fn filter_candidates(sources: &[Source], unit: AddressRange) -> impl Iterator<It
 }
 
 /// A candidate with less would only divide the unit.
-fn has_half_of_unit(source: &Source, unit: AddressRange) -> bool {
+fn has_half_of_unit(source: &CatchUpSource, unit: AddressRange) -> bool {
     2 * clip_unit(unit, source).length() >= unit.length()
 }
 
 /// The prefix of `unit` in which its candidate `source` is complete.
-fn clip_unit(unit: AddressRange, source: &Source) -> AddressRange {
+fn clip_unit(unit: AddressRange, source: &CatchUpSource) -> AddressRange {
     iter_complete_ranges(source.peer.slice.chunks())
         .flat_map(|range| unit.intersect(range))
         .find(|part| part.start() == unit.start())

@@ -11,7 +11,9 @@ use lumen_core::ranges::{iter_complete_ranges, split_at_boundaries, subtract_ran
 
 use super::{RunningUnit, Transfer};
 use crate::replication::catch_up::forecast::DifferenceSample;
-use crate::replication::catch_up::sources::{Link, Source, TARGET_SOURCE_COUNT, is_major_source};
+use crate::replication::catch_up::sources::{
+    CatchUpSource, SourceConnection, TARGET_SOURCE_COUNT, is_major_source,
+};
 use crate::replication::monitor::RoundMonitor;
 
 /// With three round trips, how long before the end of a round its successor starts.
@@ -30,7 +32,7 @@ const LATE_FACTOR: f64 = 1.25;
 /// Before this, the rate of a source reflects its start.
 const MIN_LATE_AGE: Duration = Duration::from_millis(1500);
 
-fn list_complete_ranges(sources: &[&Source]) -> Vec<AddressRange> {
+fn list_complete_ranges(sources: &[&CatchUpSource]) -> Vec<AddressRange> {
     Vec::from_iter(
         sources
             .iter()
@@ -49,7 +51,7 @@ impl RunningUnit {
 
 impl Transfer<'_> {
     /// The running rounds of `source` that have no successor.
-    fn iter_last_rounds(&self, source: &Source) -> impl Iterator<Item = &RunningUnit> {
+    fn iter_last_rounds(&self, source: &CatchUpSource) -> impl Iterator<Item = &RunningUnit> {
         let peer_id = source.peer.peer_id();
         (self.running.iter()).filter(move |unit| {
             unit.source.peer_id() == peer_id
@@ -63,7 +65,7 @@ impl Transfer<'_> {
         &mut self,
         mut queue: Vec<AddressRange>,
         slice_length: u64,
-        sources: &[Source],
+        sources: &[CatchUpSource],
         incomplete: &[AddressRange],
     ) -> Vec<AddressRange> {
         let sample = self.sample_difference();
@@ -77,7 +79,7 @@ impl Transfer<'_> {
         // The others get only the ranges that none of these has.
         let mut main_sources = usable.clone();
         main_sources.retain(|source| {
-            let is_late = matches!(source.link, Link::Dialing { started_at } if started_at.elapsed() > MAX_DIAL_AGE);
+            let is_late = matches!(source.link, SourceConnection::Dialing { started_at } if started_at.elapsed() > MAX_DIAL_AGE);
             !is_late && !self.is_slow(source) && is_major_source(&source.peer, incomplete)
         });
         let main_ranges = list_complete_ranges(&main_sources);
@@ -96,7 +98,7 @@ impl Transfer<'_> {
         let unit_seconds = remaining_seconds.min((remaining_seconds + FINAL_PERIOD_SECONDS) / 2.0);
         let granule_length = slice_length.div_ceil(GRANULE_COUNT).next_power_of_two();
         for source in usable {
-            let Link::Connected { round_trip_time } = source.link else {
+            let SourceConnection::Connected { round_trip_time } = source.link else {
                 continue;
             };
             let rate = sample.estimate_rate(source) / round_limit as f64;
@@ -145,7 +147,7 @@ impl Transfer<'_> {
     }
 
     /// Returns to the queue the units that started before the size of the difference was known.
-    fn cancel_surplus_rounds(&self, source: &Source, round_limit: usize) {
+    fn cancel_surplus_rounds(&self, source: &CatchUpSource, round_limit: usize) {
         let mut units = Vec::from_iter(self.iter_last_rounds(source));
         units.sort_by_key(|unit| Reverse(unit.monitor.get_received_bytes()));
         for unit in units.into_iter().skip(round_limit) {
@@ -159,7 +161,12 @@ impl Transfer<'_> {
     }
 
     /// Returns to the queue the units of `source` of which more than `max_bytes` remain.
-    fn preempt_late_rounds(&mut self, source: &Source, sample: &DifferenceSample, max_bytes: f64) {
+    fn preempt_late_rounds(
+        &mut self,
+        source: &CatchUpSource,
+        sample: &DifferenceSample,
+        max_bytes: f64,
+    ) {
         for index in 0..self.running.len() {
             let unit = &self.running[index];
             let factor = 2u32.saturating_pow(self.boundaries.count_preemptions(unit.range));
@@ -178,7 +185,7 @@ impl Transfer<'_> {
 /// `source_ranges` overlap, so that the last units have many sources.
 fn select_range(
     unassigned: &[AddressRange],
-    source: &Source,
+    source: &CatchUpSource,
     source_ranges: &[AddressRange],
 ) -> Option<AddressRange> {
     let complete = list_complete_ranges(&[source]);

@@ -9,10 +9,10 @@ use lumen_net::BatchEncoder;
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard};
 
-use crate::replication::frame::{Purpose, Request};
+use super::frame::{Purpose, SessionRequest};
 
 /// The encoder or the decoder of consecutive rounds.
-pub(in crate::replication) type SharedCodec<T> = Arc<AsyncMutex<T>>;
+pub(super) type SharedCodec<T> = Arc<AsyncMutex<T>>;
 
 /// One round's exclusive use of a [`SharedCodec`], from its first batch to its last.
 pub(super) struct CodecLease<T> {
@@ -35,13 +35,17 @@ impl<T: Default> CodecLease<T> {
 
 /// The encoders of the served `CatchUp` rounds, by their initiator and the start of their range.
 #[derive(Default)]
-pub(in crate::replication) struct ServedEncoders(Mutex<BTreeMap<(PeerId, Address), WeakEncoder>>);
+pub(super) struct ServedEncoders(Mutex<BTreeMap<(PeerId, Address), WeakEncoder>>);
 
 type WeakEncoder = Weak<AsyncMutex<BatchEncoder>>;
 
 impl ServedEncoders {
-    /// The encoder of [`Request::predecessor`] if that round is still served, or else a new one.
-    pub fn register_round(&self, peer_id: PeerId, request: &Request) -> SharedCodec<BatchEncoder> {
+    /// The encoder of [`SessionRequest::predecessor`] if that round is still served, or else a new one.
+    pub fn register_round(
+        &self,
+        peer_id: PeerId,
+        request: &SessionRequest,
+    ) -> SharedCodec<BatchEncoder> {
         if request.purpose != Purpose::CatchUp {
             return Arc::default();
         }
