@@ -420,6 +420,27 @@ fn download_limit_causes_no_repeated_transfer() {
     }
 }
 
+/// The first batches of 16 rounds occupy this link for longer than a round's timeout.
+#[test]
+fn rounds_that_time_out_behind_each_other_become_fewer() {
+    run_simulation(7, async |simulation| {
+        let fixture = Fixture::create(simulation, 300).await;
+        let link = LinkProfile {
+            upload_bytes_per_second: Some(5000),
+            download_bytes_per_second: Some(5000),
+            ..LinkProfile::HOME
+        };
+        (fixture.simulation.network()).set_link_profile(fixture.returning.machine(), link);
+        let peer = fixture.returning.start().await;
+        let is_complete = || peer.get_status().state == ChunkState::Complete;
+        let duration = (fixture.simulation)
+            .wait_until("the peer is complete", Duration::from_mins(60), is_complete)
+            .await;
+        println!("{duration:?} {}", peer.get_status().bytes_received);
+        assert_eq!(fixture.returning.count_missing_records(&fixture.missing), 0);
+    });
+}
+
 #[test]
 fn complete_waits_for_slow_dials_if_few_holders_have_answered() {
     run_simulation(8, async |simulation| {

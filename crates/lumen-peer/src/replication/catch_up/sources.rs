@@ -158,6 +158,8 @@ pub(super) struct Sources {
     slice_changes: watch::Receiver<Slice>,
     neighborhood_changes: watch::Receiver<Arc<Neighborhood>>,
     listed_at: Instant,
+    /// How often the number of concurrent rounds is halved, because rounds have timed out.
+    pub round_limit_shift: u32,
 }
 
 impl Sources {
@@ -169,6 +171,7 @@ impl Sources {
             slice_changes: replication.slice.watch_slice(),
             neighborhood_changes: replication.membership.watch_neighborhood(),
             listed_at: Instant::now(),
+            round_limit_shift: 0,
             replication,
         }
     }
@@ -182,6 +185,7 @@ impl Sources {
         {
             self.source_states.clear();
             self.dials.clear();
+            self.round_limit_shift = 0;
         }
         let now = Instant::now();
         self.listed_at = now;

@@ -14,7 +14,7 @@ use futures::future::{AbortHandle, Abortable, Aborted};
 use futures::stream::FuturesUnordered;
 use lumen_core::ranges::{get_incomplete_ranges, iter_complete_ranges, subtract_ranges};
 use lumen_core::{AddressRange, ChunkState, IdPrefix, PeerId};
-use lumen_net::Task;
+use lumen_net::{NetError, Task};
 use lumen_store::StoreError;
 use tokio::time::{Instant, sleep};
 
@@ -24,7 +24,7 @@ use super::work_units::{PROGRESS_CHECK_INTERVAL, UnitBoundaries, list_due_ranges
 use crate::membership::PeerRecord;
 use crate::replication::frame::Purpose;
 use crate::replication::initiator::Initiator;
-use crate::replication::monitor::RoundMonitor;
+use crate::replication::monitor::{RoundMonitor, STALL_TIMEOUT};
 use crate::replication::statistics::estimate_remaining_records;
 use crate::replication::{Replication, RoundOutcome, SyncError};
 
@@ -168,7 +168,7 @@ impl Transfer<'_> {
             if self.running.is_empty() && !is_waiting_for_dial {
                 return Ok(());
             }
-            if !self.check_throttling() {
+            if !self.check_throttling() && self.get_max_round_count() > 1 {
                 if !uses_queue {
                     self.rebalance_units(&sources, &mut forecast);
                 }
@@ -287,6 +287,7 @@ impl Transfer<'_> {
             return Ok(());
         };
         unit.add_to_sample(&mut self.past_sample);
+        self.adjust_round_limit(&unit, &result);
         match result {
             Ok(Ok(outcome))
                 if subtract_ranges(vec![range], iter_complete_ranges(&outcome.remote_chunks))
@@ -311,6 +312,20 @@ impl Transfer<'_> {
             }
         }
         Ok(())
+    }
+
+    /// On a very slow downlink, concurrent rounds all time out before their first batch is complete.
+    fn adjust_round_limit(&mut self, unit: &RunningUnit, result: &RoundResult) {
+        let (duration, shift) = (unit.started_at.elapsed(), &mut self.sources.round_limit_shift);
+        match result {
+            Ok(Ok(_)) if duration < STALL_TIMEOUT / 8 => *shift = shift.saturating_sub(1),
+            Ok(Err(SyncError::Net(NetError::Timeout)))
+                if duration >= STALL_TIMEOUT && unit.monitor.get_progress().batch_bytes == 0 =>
+            {
+                *shift = MAX_ROUND_COUNT.ilog2().min(*shift + 1)
+            }
+            _ => {}
+        }
     }
 
     fn is_slow(&self, source: &CatchUpSource) -> bool {
