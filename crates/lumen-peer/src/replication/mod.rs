@@ -15,7 +15,6 @@ mod responder;
 mod rounds;
 mod running_rounds;
 mod session;
-mod signature_queue;
 mod sketch_probe;
 mod statistics;
 mod tasks;

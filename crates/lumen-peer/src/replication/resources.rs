@@ -8,7 +8,6 @@ use lumen_core::IdPrefix;
 use tokio::sync::{Semaphore, watch};
 
 use super::dictionaries::ServedEncoders;
-use super::signature_queue::SignatureQueue;
 use super::verification::VerificationQueue;
 
 /// The uncompressed size of the batches that all rounds together verify and append at once.
@@ -25,7 +24,6 @@ pub(super) struct SharedResources {
     pub(super) discovery_jobs: Semaphore,
     pub(super) claims: Claims,
     pub encoders: ServedEncoders,
-    pub signature_queue: SignatureQueue,
     pub(super) verification_queue: VerificationQueue,
     pub(super) reserved_bytes: Arc<AtomicU64>,
 }
@@ -38,7 +36,6 @@ impl Default for SharedResources {
             discovery_jobs: Semaphore::new(MAX_DISCOVERY_JOBS),
             claims: Claims::default(),
             encoders: ServedEncoders::default(),
-            signature_queue: SignatureQueue::default(),
             verification_queue: Default::default(),
             reserved_bytes: Arc::default(),
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lumen_core::{IdPrefix, Timestamp};
+use lumen_core::{IdPrefix, Timestamp, verify_batch};
 use lumen_net::{BatchDecoder, FrameReceiver, MAX_BATCH_BYTES, MAX_FRAME_BYTES};
 use lumen_sync::Round;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
@@ -183,8 +183,8 @@ async fn ingest_batch(
 ) -> Result<Vec<IdPrefix>, SyncError> {
     let replication = &session.replication;
     let times = &replication.activity_times;
-    let queue = &session.resources().signature_queue;
-    let verification = queue.verify_records(&**replication.executor(), records);
+    // Concurrent batches occupy the cores, so each is verified whole, which costs less than in parts.
+    let verification = (replication.executor()).run_compute_job(move || verify_batch(records));
     let verified = (times.run_activity(CatchUpActivity::Verification, verification)).await;
     let ids = Vec::from_iter(verified.iter().flatten().map(|record| record.id().prefix()));
     ids.iter().try_for_each(|id| session.check_range(*id))?;
