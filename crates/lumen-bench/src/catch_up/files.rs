@@ -1,13 +1,21 @@
-//! Copies and reads stores and state files, and evicts them from the page cache.
+//! Loads, copies and reads stores and state files, and evicts them from the page cache.
 
 use std::fs::File;
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::ensure;
-use lumen_core::RecordId;
-use lumen_store::{ControlEntry, LogEntry, LogFrame, LogItem, parse_log_file};
+use lumen_core::{RecordId, VerifiedRecord};
+use lumen_store::{
+    ControlEntry, LogEntry, LogFrame, LogItem, Origin, OsFileSystem, Store, StoreOptions,
+    parse_log_file,
+};
 use rayon::prelude::*;
 use rustix::fs::{Advice, fadvise};
+
+use super::corpus::Corpus;
+
+const LOAD_BATCH_RECORD_COUNT: u64 = 1 << 16;
 
 /// Whether `name` belongs to the record log or describes it.
 pub fn is_store_file(name: &str) -> bool {
@@ -127,4 +135,43 @@ fn appending_to_a_copied_store_leaves_its_template_unchanged() {
     replace_store(&template, &copy).unwrap();
     let link_counts = names.map(|name| copy.join(name).metadata().unwrap().nlink());
     assert_eq!(link_counts, [2, 1, 1]);
+}
+
+pub fn open_store(directory: &Path) -> anyhow::Result<Store> {
+    let options = StoreOptions {
+        quota_bytes: 1 << 40,
+        ..StoreOptions::default()
+    };
+    Ok(Store::open(OsFileSystem::open(directory)?, options)?)
+}
+
+fn generate_batches(
+    corpus: &Corpus,
+    indexes: Range<u64>,
+) -> impl Iterator<Item = anyhow::Result<Vec<VerifiedRecord>>> {
+    let end = indexes.end;
+    indexes
+        .step_by(LOAD_BATCH_RECORD_COUNT as usize)
+        .map(move |start| {
+            Ok(corpus.generate_records(start..end.min(start + LOAD_BATCH_RECORD_COUNT))?)
+        })
+}
+
+/// Leaves the files of a peer that was killed while idle, with a log tail after the snapshot.
+pub fn load_store(
+    directory: &Path,
+    corpus: &Corpus,
+    indexes: Range<u64>,
+    mut visit_batch: impl FnMut(&[VerifiedRecord]),
+) -> anyhow::Result<Store> {
+    let store = open_store(directory)?;
+    for records in generate_batches(corpus, indexes) {
+        let records = records?;
+        store.append_records(&records, Origin::Replica)?;
+        visit_batch(&records);
+    }
+    // The second call finds the store idle.
+    store.run_maintenance()?;
+    store.run_maintenance()?;
+    Ok(store)
 }

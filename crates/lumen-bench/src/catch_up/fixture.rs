@@ -15,10 +15,10 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::corpus::Corpus;
 use super::files::{
-    copy_file, copy_files, evict_cached_pages, is_store_file, link_sealed_log_files,
+    copy_file, copy_files, evict_cached_pages, is_store_file, link_sealed_log_files, load_store,
+    open_store,
 };
 use super::live_writer::{LiveWriter, WriteHistory};
-use super::pair::{load_store, open_store};
 use super::population::{MAX_HOST_COUNT, Population, PopulationMember, Templates};
 use super::{Case, CatchUpArguments};
 use crate::network::{HostKind, ShapedNetwork};
