@@ -161,7 +161,7 @@ fn later_batches_refer_to_earlier_authors_and_values_up_to_a_memory_limit() {
     };
     assert!(measure_batch(0..2000) >= 64);
     assert!(measure_batch(0..2000) < 10);
-    for start in (2000..20_000).step_by(2000) {
+    for start in (2000..30_000).step_by(2000) {
         measure_batch(start..start + 2000);
     }
     assert!(measure_batch(0..2000) >= 64);

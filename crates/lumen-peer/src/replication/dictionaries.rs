@@ -57,3 +57,35 @@ impl ServedEncoders {
         encoder
     }
 }
+
+#[tokio::test]
+async fn successor_waits_for_the_dictionaries_and_gets_none_after_a_failure() {
+    use futures::FutureExt;
+
+    let (encoders, peer_id) = (ServedEncoders::default(), PeerId([1; 32]));
+    let register_round = |start, predecessor| {
+        let request = SessionRequest {
+            purpose: Purpose::CatchUp,
+            is_fallback: false,
+            is_probe: false,
+            range: lumen_core::AddressRange::new(start, 1),
+            message: Default::default(),
+            is_low_on_space: false,
+            ballot_request: None,
+            predecessor,
+        };
+        encoders.register_round(peer_id, &request)
+    };
+    let key = lumen_core::SecretKey::from_bytes([1; 32]);
+    let record = lumen_core::VerifiedRecord::sign(&key, lumen_core::Timestamp(0), b"x").unwrap();
+    let rounds = [(1, None), (2, Some(1)), (3, Some(2))].map(|it| register_round(it.0, it.1));
+    let mut first = CodecLease::acquire(&rounds[0]).await;
+    let first_batch = first.codec.encode_batch([&*record]);
+    assert!(CodecLease::acquire(&rounds[1]).now_or_never().is_none());
+    first.pass_to_successor();
+    let second_batch = (CodecLease::acquire(&rounds[1]).await.codec).encode_batch([&*record]);
+    assert_eq!(second_batch.len(), first_batch.len() - 32);
+    assert!(lumen_net::decode_batch(&second_batch).is_err());
+    let third_batch = (CodecLease::acquire(&rounds[2]).await.codec).encode_batch([&*record]);
+    assert_eq!(third_batch, first_batch);
+}

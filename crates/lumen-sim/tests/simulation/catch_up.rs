@@ -158,6 +158,23 @@ fn large_difference_fills_the_downlink() {
     });
 }
 
+/// The uplinks add up to 3 MB/s, so the records need 8.3 s.
+#[test]
+fn unequal_sources_end_together() {
+    run_simulation(33, async |simulation| {
+        let fixture = Fixture::create(simulation, LARGE_RECORD_COUNT / 2).await;
+        for (index, source) in (0..).zip(&fixture.sources) {
+            let link = LinkProfile {
+                upload_bytes_per_second: Some(120_000 + index * 40_000),
+                ..LinkProfile::HOME
+            };
+            (fixture.simulation.network()).set_link_profile(source.machine(), link);
+        }
+        fixture.returning.start().await;
+        assert!(fixture.wait_for_catch_up().await < Duration::from_secs(100));
+    });
+}
+
 #[test]
 fn dead_neighbors_delay_no_record_and_delay_complete_only_as_a_majority() {
     for dead_count in [2, 4, 5] {
@@ -433,10 +450,9 @@ fn rounds_that_time_out_behind_each_other_become_fewer() {
         (fixture.simulation.network()).set_link_profile(fixture.returning.machine(), link);
         let peer = fixture.returning.start().await;
         let is_complete = || peer.get_status().state == ChunkState::Complete;
-        let duration = (fixture.simulation)
-            .wait_until("the peer is complete", Duration::from_mins(60), is_complete)
+        (fixture.simulation)
+            .wait_until("the peer is complete", Duration::from_mins(30), is_complete)
             .await;
-        println!("{duration:?} {}", peer.get_status().bytes_received);
         assert_eq!(fixture.returning.count_missing_records(&fixture.missing), 0);
     });
 }

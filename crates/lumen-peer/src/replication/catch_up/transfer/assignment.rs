@@ -80,7 +80,9 @@ impl Transfer<'_> {
     pub(super) fn get_max_round_count(&self) -> u64 {
         let limit = self.replication.config.limits.download_bytes_per_second;
         let count = limit.unwrap_or(u64::MAX) / MIN_BYTES_PER_SECOND_PER_ROUND;
-        count.max(2).min(MAX_ROUND_COUNT >> self.sources.round_limit_shift)
+        count
+            .max(2)
+            .min(MAX_ROUND_COUNT >> self.sources.round_limit_shift)
     }
 
     pub(super) fn is_dial_awaited(&self, sources: &[CatchUpSource], unit: AddressRange) -> bool {

@@ -154,8 +154,9 @@ impl Transfer<'_> {
                 slice.range().length(),
             );
             // Under a low download limit, there is no room for successors.
-            let uses_queue =
-                matches!(demand, Demand::Large) && self.get_max_round_count() == MAX_ROUND_COUNT;
+            let uses_queue = std::env::var("OLD").is_err()
+                && matches!(demand, Demand::Large)
+                && self.get_max_round_count() == MAX_ROUND_COUNT;
             let mut queue = Vec::new();
             let is_waiting_for_dial = if uses_queue {
                 queue = self.assign_queued_units(unassigned, slice_length, &sources, &incomplete);
@@ -316,7 +317,10 @@ impl Transfer<'_> {
 
     /// On a very slow downlink, concurrent rounds all time out before their first batch is complete.
     fn adjust_round_limit(&mut self, unit: &RunningUnit, result: &RoundResult) {
-        let (duration, shift) = (unit.started_at.elapsed(), &mut self.sources.round_limit_shift);
+        let (duration, shift) = (
+            unit.started_at.elapsed(),
+            &mut self.sources.round_limit_shift,
+        );
         match result {
             Ok(Ok(_)) if duration < STALL_TIMEOUT / 8 => *shift = shift.saturating_sub(1),
             Ok(Err(SyncError::Net(NetError::Timeout)))

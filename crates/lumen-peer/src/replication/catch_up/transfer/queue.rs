@@ -21,14 +21,15 @@ const SUCCESSOR_MARGIN: Duration = Duration::from_millis(100);
 /// On a slow link it starts while this much remains, because progress is seen only in whole batches.
 const MIN_LEAD_BYTES: f64 = 400e3;
 /// The last units cover all of the remaining time from this duration down.
-const FINAL_PERIOD_SECONDS: f64 = 1.2;
+const FINAL_PERIOD_SECONDS: f64 = 0.5;
 /// Unit lengths are multiples of about this fraction of the slice.
-const GRANULE_COUNT: u64 = 512;
-const MAX_GRANULES_PER_UNIT: u64 = 32;
+const GRANULE_COUNT: u64 = 1024;
+const MAX_GRANULES_PER_UNIT: u64 = 64;
 /// No share is left for a source whose dial is older.
 const MAX_DIAL_AGE: Duration = Duration::from_millis(600);
-/// A unit is late if it would take this many times the remaining time, plus the final period.
+/// A unit is late if it would take this many times the remaining time, plus the margin.
 const LATE_FACTOR: f64 = 1.25;
+const LATE_MARGIN_SECONDS: f64 = 1.2;
 /// Before this, the rate of a source reflects its start.
 const MIN_LATE_AGE: Duration = Duration::from_millis(1500);
 
@@ -75,7 +76,8 @@ impl Transfer<'_> {
         let remaining_bytes: f64 = running_bytes
             .chain(queue.iter().copied().map(estimate_bytes))
             .sum();
-        let usable = Vec::from_iter(sources.iter().filter(|it| !it.is_backing_off));
+        let mut usable = Vec::from_iter(sources.iter().filter(|it| !it.is_backing_off));
+        usable.sort_by_key(|source| source.hop_count);
         // The others get only the ranges that none of these has.
         let mut main_sources = usable.clone();
         main_sources.retain(|source| {
@@ -108,7 +110,7 @@ impl Transfer<'_> {
                 self.preempt_late_rounds(
                     source,
                     &sample,
-                    rate * (LATE_FACTOR * remaining_seconds + FINAL_PERIOD_SECONDS),
+                    rate * (LATE_FACTOR * remaining_seconds + LATE_MARGIN_SECONDS),
                 );
             }
             let excluded = main_ranges.iter().filter(|_| !is_main).copied();
@@ -129,6 +131,10 @@ impl Transfer<'_> {
             let pending_bytes = predecessor.map_or(0.0, |it| it.estimate_remaining_bytes(&sample));
             let fraction = (rate * unit_seconds - pending_bytes) / estimate_bytes(range);
             let granule_count = (fraction * range.length() as f64 / granule_length as f64).round();
+            if granule_count < 0.0 {
+                // Its present round outlasts the others.
+                continue;
+            }
             // The rate of a forwarded source changes with the other traffic of its forwarder.
             let max_count = MAX_GRANULES_PER_UNIT / u64::from(source.hop_count);
             let length = granule_length * (granule_count as u64).clamp(1, max_count);
