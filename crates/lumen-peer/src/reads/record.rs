@@ -73,7 +73,7 @@ pub(crate) async fn read_record(reads: &Reads, id: RecordId) -> Result<Record, R
     if is_absent.is_err() && reads.network.is_saturated() {
         is_absent = (group.run_until_stall(REQUEST_TIMEOUT - READ_TIMEOUT, reading)).await;
     }
-    let retractions = Vec::from_iter(search.retractions.lock().values().cloned());
+    let retractions = search.list_matched_retractions();
     let is_absent = matches!(is_absent, Ok(true));
     let fallback_copy =
         (search.fallback_copy.get()).filter(|it| !(is_absent && search.is_withdrawn(it)));
@@ -91,6 +91,7 @@ struct RecordSearch<'a> {
     id: RecordId,
     /// The first valid copy from a complete holder. It ends the read.
     record: SetOnce<Record>,
+    /// Only the own store adds unmatched ones.
     retractions: Mutex<BTreeMap<RecordId, Record>>,
     /// A copy from any other store, or one that `retractions` withdraw. It is the result unless it is
     /// withdrawn and a quorum lacks it.
@@ -101,6 +102,17 @@ struct RecordSearch<'a> {
 impl RecordSearch<'_> {
     fn is_withdrawn(&self, record: &Record) -> bool {
         (self.retractions.lock().values()).any(|it| it.withdraws(record))
+    }
+
+    /// In ID order. The fallback copy matches retractions as a stored target would.
+    fn list_matched_retractions(&self) -> Vec<Record> {
+        let is_matched = |record: &&Record| {
+            !record.is_unmatched_retraction()
+                || (self.fallback_copy.get()).is_some_and(|copy| record.withdraws(copy))
+        };
+        let retractions = self.retractions.lock();
+        let records = (retractions.values().filter(is_matched)).map(Record::to_matched_form);
+        Vec::from_iter(BTreeMap::from_iter(records.map(|it| (it.id(), it))).into_values())
     }
 
     async fn wait_for_fallback_timeout(&self) {

@@ -18,7 +18,6 @@ mod page_sessions;
 mod reads;
 mod recent_writes;
 mod regions;
-mod retraction_check;
 mod router;
 mod routes;
 mod server;
