@@ -158,12 +158,15 @@ fn large_difference_fills_the_downlink() {
     });
 }
 
-/// The uplinks add up to 3 MB/s, so the records need 8.3 s.
+/// The records need 19 s of all uplinks. A division in advance, corrected by preemptions, takes 37 s.
 #[test]
-fn unequal_sources_end_together() {
+fn unequal_sources_get_unequal_shares() {
     run_simulation(33, async |simulation| {
-        let fixture = Fixture::create(simulation, LARGE_RECORD_COUNT / 2).await;
-        for (index, source) in (0..).zip(&fixture.sources) {
+        for machine in 1..=SOURCE_COUNT {
+            (simulation.network()).set_host_kind(machine, HostKind::PortRestricted);
+        }
+        let fixture = Fixture::create(simulation, 2 * LARGE_RECORD_COUNT).await;
+        for (index, source) in (0..).zip(&fixture.sources).skip(1) {
             let link = LinkProfile {
                 upload_bytes_per_second: Some(120_000 + index * 40_000),
                 ..LinkProfile::HOME
@@ -171,7 +174,7 @@ fn unequal_sources_end_together() {
             (fixture.simulation.network()).set_link_profile(source.machine(), link);
         }
         fixture.returning.start().await;
-        assert!(fixture.wait_for_catch_up().await < Duration::from_secs(100));
+        assert!(fixture.wait_for_catch_up().await < Duration::from_secs(32));
     });
 }
 

@@ -154,9 +154,8 @@ impl Transfer<'_> {
                 slice.range().length(),
             );
             // Under a low download limit, there is no room for successors.
-            let uses_queue = std::env::var("OLD").is_err()
-                && matches!(demand, Demand::Large)
-                && self.get_max_round_count() == MAX_ROUND_COUNT;
+            let uses_queue =
+                matches!(demand, Demand::Large) && self.get_max_round_count() == MAX_ROUND_COUNT;
             let mut queue = Vec::new();
             let is_waiting_for_dial = if uses_queue {
                 queue = self.assign_queued_units(unassigned, slice_length, &sources, &incomplete);
@@ -173,7 +172,9 @@ impl Transfer<'_> {
                 if !uses_queue {
                     self.rebalance_units(&sources, &mut forecast);
                 }
-                self.preempt_units(&sources, !queue.is_empty());
+                if queue.is_empty() {
+                    self.preempt_units(&sources);
+                }
             }
             self.publish_status();
             let overload_delay = self.replication.network.get_overload_delay();

@@ -71,23 +71,19 @@ impl Transfer<'_> {
     }
 
     /// Cancels the stalled and straggling rounds, and else the slowest one, if idle sources can take over.
-    /// If `has_queue`, every source soon takes another unit, so each counts as idle.
-    pub(super) fn preempt_units(&mut self, sources: &[CatchUpSource], has_queue: bool) {
+    pub(super) fn preempt_units(&mut self, sources: &[CatchUpSource]) {
         let round_trip_time =
             get_median_round_trip_time(sources) + self.replication.network.get_queuing_delay();
         let restart_time = 4 * round_trip_time + RESTART_MARGIN;
         // A small unit has too few batches for a rate estimate, so it is compared with the others.
-        let straggler_age = (!has_queue && self.finished.len() >= 3 * self.running.len())
+        let straggler_age = (self.finished.len() >= 3 * self.running.len())
             .then(|| self.longest_unit_duration * 5 / 4 + 2 * round_trip_time + STRAGGLER_MARGIN);
         let lagging_ids = self.list_lagging_sources();
         let response_time = (self.response_times.get(self.response_times.len() / 2))
             .map(|time| *time + self.replication.network.get_queuing_delay());
         let sample = self.sample_difference();
         let downlink_time = self.estimate_downlink_time();
-        let mut busy_ids = self.list_busy_sources(restart_time);
-        if has_queue {
-            busy_ids.clear();
-        }
+        let busy_ids = self.list_busy_sources(restart_time);
         let stall_factor = if self.count_active_sources() >= FULL_DOWNLINK_SOURCE_COUNT {
             FULL_DOWNLINK_STALL_FACTOR
         } else {
@@ -110,9 +106,7 @@ impl Transfer<'_> {
             let idle_count = idle_sources.len();
             let has_fast_idle_source = (idle_sources.iter())
                 .any(|other| !self.is_slow(other) && has_half_of_unit(other, *range));
-            let predecessor = self.running[index].monitor.predecessor;
-            let has_predecessor =
-                (self.running.iter()).any(|it| predecessor == Some(it.range.start()));
+            let has_predecessor = self.has_running_predecessor(&self.running[index]);
             let unit = &mut self.running[index];
             if idle_count == 0 || has_predecessor || unit.abort_handle.is_aborted() {
                 // The parts of one outlier occupy every idle source, which must not delay the next.
@@ -170,7 +164,6 @@ impl Transfer<'_> {
             }
         }
         if let Some((remaining_wait, index, idle_count)) = slowest
-            && !has_queue
             && !self.is_preempting()
             && self
                 .rebalanced_at
@@ -205,6 +198,10 @@ impl Transfer<'_> {
         }
         byte_counts.retain(|_, byte_count| u64::from(SLOW_SOURCE_FACTOR) * *byte_count < max_bytes);
         byte_counts.into_keys().collect()
+    }
+
+    pub(super) fn has_running_predecessor(&self, unit: &RunningUnit) -> bool {
+        (self.running.iter()).any(|it| unit.monitor.predecessor == Some(it.range.start()))
     }
 
     pub(super) fn preempt_unit(&mut self, index: usize, part_count: usize) {

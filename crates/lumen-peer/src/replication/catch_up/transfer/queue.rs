@@ -27,11 +27,12 @@ const GRANULE_COUNT: u64 = 1024;
 const MAX_GRANULES_PER_UNIT: u64 = 64;
 /// No share is left for a source whose dial is older.
 const MAX_DIAL_AGE: Duration = Duration::from_millis(600);
-/// A unit is late if it would take this many times the remaining time, plus the margin.
-const LATE_FACTOR: f64 = 1.25;
-const LATE_MARGIN_SECONDS: f64 = 1.2;
+/// This long before the end of the queue, the units that would outlast the others by as much rejoin it.
+const LATE_MARGIN_SECONDS: f64 = 1.0;
 /// Before this, the rate of a source reflects its start.
-const MIN_LATE_AGE: Duration = Duration::from_millis(1500);
+const MIN_LATE_AGE: Duration = Duration::from_secs(1);
+/// While the queue is long, a stalled unit delays nothing, unless all sources stall.
+const QUEUE_STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 fn list_complete_ranges(sources: &[&CatchUpSource]) -> Vec<AddressRange> {
     Vec::from_iter(
@@ -73,9 +74,8 @@ impl Transfer<'_> {
         let estimate_bytes =
             |range| sample.estimate_missing_count(range) as f64 * sample.get_record_bytes();
         let running_bytes = (self.running.iter()).map(|it| it.estimate_remaining_bytes(&sample));
-        let remaining_bytes: f64 = running_bytes
-            .chain(queue.iter().copied().map(estimate_bytes))
-            .sum();
+        let queued_bytes: f64 = queue.iter().copied().map(estimate_bytes).sum();
+        let remaining_bytes = queued_bytes + running_bytes.sum::<f64>();
         let mut usable = Vec::from_iter(sources.iter().filter(|it| !it.is_backing_off));
         usable.sort_by_key(|source| source.hop_count);
         // The others get only the ranges that none of these has.
@@ -106,12 +106,10 @@ impl Transfer<'_> {
             let rate = sample.estimate_rate(source) / round_limit as f64;
             let is_main = main_sources.iter().any(|it| std::ptr::eq(*it, source));
             self.cancel_surplus_rounds(source, round_limit);
-            if !queue.is_empty() && !main_ranges.is_empty() {
-                self.preempt_late_rounds(
-                    source,
-                    &sample,
-                    rate * (LATE_FACTOR * remaining_seconds + LATE_MARGIN_SECONDS),
-                );
+            if !queue.is_empty() {
+                let max_bytes = rate * (remaining_seconds + LATE_MARGIN_SECONDS);
+                let is_queue_ending = queued_bytes < total_rate * LATE_MARGIN_SECONDS;
+                self.preempt_late_rounds(source, &sample, is_queue_ending.then_some(max_bytes));
             }
             let excluded = main_ranges.iter().filter(|_| !is_main).copied();
             let candidates = subtract_ranges(queue.clone(), excluded);
@@ -155,6 +153,10 @@ impl Transfer<'_> {
     /// Returns to the queue the units that started before the size of the difference was known.
     fn cancel_surplus_rounds(&self, source: &CatchUpSource, round_limit: usize) {
         let mut units = Vec::from_iter(self.iter_last_rounds(source));
+        // Their first records are in flight, so a small surplus is not worth its loss.
+        if units.len() <= 2 * round_limit {
+            return;
+        }
         units.sort_by_key(|unit| Reverse(unit.monitor.get_received_bytes()));
         for unit in units.into_iter().skip(round_limit) {
             let progress = unit.monitor.get_progress();
@@ -166,21 +168,35 @@ impl Transfer<'_> {
         }
     }
 
-    /// Returns to the queue the units of `source` of which more than `max_bytes` remain.
+    /// Returns to the queue the stalled units of `source`, and those of which over `max_bytes` remain.
     fn preempt_late_rounds(
         &mut self,
         source: &CatchUpSource,
         sample: &DifferenceSample,
-        max_bytes: f64,
+        max_bytes: Option<f64>,
     ) {
+        let peer_id = source.peer.peer_id();
         for index in 0..self.running.len() {
             let unit = &self.running[index];
-            let factor = 2u32.saturating_pow(self.boundaries.count_preemptions(unit.range));
-            if unit.source.peer_id() == source.peer.peer_id()
-                && !unit.abort_handle.is_aborted()
-                && unit.started_at.elapsed() > MIN_LATE_AGE.saturating_mul(factor)
-                && unit.estimate_remaining_bytes(sample) > max_bytes
+            if unit.source.peer_id() != peer_id
+                || unit.abort_handle.is_aborted()
+                || self.has_running_predecessor(unit)
             {
+                continue;
+            }
+            let factor = 2u32.saturating_pow(self.boundaries.count_preemptions(unit.range));
+            let timeout = max_bytes
+                .map_or(QUEUE_STALL_TIMEOUT, |_| MIN_LATE_AGE)
+                .saturating_mul(factor);
+            let progress = unit.monitor.get_progress();
+            let is_stalled = progress.stall_duration.max(progress.unproductive_wait / 4) > timeout;
+            let is_late = unit.started_at.elapsed() > timeout
+                && max_bytes.is_some_and(|it| unit.estimate_remaining_bytes(sample) > it);
+            if is_stalled {
+                self.sources.record_failure(peer_id);
+            }
+            if is_stalled || is_late {
+                self.slow_sources.insert(peer_id);
                 self.preempt_unit(index, 1);
             }
         }
