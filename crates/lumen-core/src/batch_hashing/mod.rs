@@ -5,8 +5,6 @@
 
 mod blake3_lanes;
 #[cfg(target_arch = "x86_64")]
-mod lanes;
-#[cfg(target_arch = "x86_64")]
 mod sha512_lanes;
 
 use sha2::{Digest, Sha512};
@@ -15,14 +13,15 @@ pub(crate) use self::blake3_lanes::compute_blake3_hashes;
 
 /// Gives the SHA-512 hash of each of `messages`.
 pub(crate) fn compute_sha512_hashes(messages: &[&[u8]]) -> Vec<[u8; 64]> {
-    let hash_message = |message: &[u8]| Sha512::digest(message).into();
     #[cfg(target_arch = "x86_64")]
-    if lanes::is_supported() {
+    if is_x86_feature_detected!("avx512vl") {
         // SAFETY: the CPU has the feature that the function enables.
-        let hash_group = |group| unsafe { sha512_lanes::hash_group(group) };
-        return lanes::hash_in_groups(messages, hash_group, hash_message);
+        return unsafe { sha512_lanes::hash_with_avx512(messages) };
+    } else if is_x86_feature_detected!("avx2") {
+        // SAFETY: as above.
+        return unsafe { sha512_lanes::hash_with_avx2(messages) };
     }
-    messages.iter().copied().map(hash_message).collect()
+    Vec::from_iter(messages.iter().map(|it| Sha512::digest(it).into()))
 }
 
 #[test]
@@ -34,6 +33,12 @@ fn batches_match_the_libraries_at_every_length() {
         let lengths = (start..1300).step_by(step).rev().chain([400; 20]);
         let get_message = |(index, length)| &bytes[index % 100..][..length];
         let messages = Vec::from_iter(lengths.enumerate().map(get_message));
+        #[cfg(target_arch = "x86_64")]
+        if is_x86_feature_detected!("avx2") {
+            // SAFETY: the CPU has the feature that the function enables.
+            let hashes = unsafe { sha512_lanes::hash_with_avx2(&messages) };
+            assert_eq!(hashes, compute_sha512_hashes(&messages));
+        }
         let hashes = compute_blake3_hashes(&messages).into_iter();
         for ((first, second), message) in hashes.zip(compute_sha512_hashes(&messages)).zip(messages)
         {

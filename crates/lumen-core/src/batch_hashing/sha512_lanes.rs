@@ -1,17 +1,12 @@
 //! SHA-512, after section 6.4 of FIPS 180-4.
 
-use std::arch::x86_64::{_mm512_add_epi64 as add, _mm512_ror_epi64 as rotate, *};
+use std::arch::x86_64::*;
 
-use super::lanes::{VECTOR_BYTES, load_bytes, transpose_words};
+use sha2::{Digest, Sha512};
 
-const LANES: usize = 8;
 const BLOCK_BYTES: usize = 128;
 /// The byte 0x80 and the length in bits.
 const MIN_PADDING_BYTES: usize = 17;
-/// The truth tables of `_mm512_ternarylogic_epi64`.
-const XOR: i32 = 0x96;
-const CHOICE: i32 = 0xca;
-const MAJORITY: i32 = 0xe8;
 #[rustfmt::skip]
 const INITIAL_VALUE: [u64; 8] = [
     0x6a09e667f3bcc908, 0xbb67ae8584caa73b, 0x3c6ef372fe94f82b, 0xa54ff53a5f1d36f1,
@@ -41,73 +36,117 @@ const ROUND_CONSTANTS: [u64; 80] = [
     0x4cc5d4becb3e42b6, 0x597f299cfc657e2a, 0x5fcb6fab3ad6faec, 0x6c44198c4a475817,
 ];
 
-#[target_feature(enable = "avx512bw")]
-pub(super) fn hash_group(messages: [&[u8]; LANES]) -> [[u8; 64]; LANES] {
-    let byte_order = bytemuck::cast(std::array::from_fn::<_, VECTOR_BYTES, _>(|it| it as u8 ^ 7));
-    let last_indexes = messages.map(|it| (it.len() + MIN_PADDING_BYTES - 1) / BLOCK_BYTES);
-    let bit_lengths = bytemuck::cast(messages.map(|message| 8 * message.len() as u64));
-    let mut state: [__m512i; 8] = bytemuck::cast(INITIAL_VALUE.map(|word| [word; LANES]));
-    let mut schedule = [_mm512_setzero_si512(); ROUND_CONSTANTS.len()];
-    for block_index in 0..=last_indexes.into_iter().max().unwrap_or(0) {
-        for (half_index, half) in schedule.as_chunks_mut().0[..2].iter_mut().enumerate() {
-            let offset = block_index * BLOCK_BYTES + half_index * VECTOR_BYTES;
-            for (row, message) in half.iter_mut().zip(messages) {
-                let end_index = message.len().wrapping_sub(offset).min(VECTOR_BYTES);
-                let end_mask = 1_u64.unbounded_shl(end_index as u32);
-                let bytes = _mm512_mask_set1_epi8(load_bytes(message, offset), end_mask, i8::MIN);
-                *row = _mm512_shuffle_epi8(bytes, byte_order);
+/// Defines `$name`, which hashes messages in vectors of `$lanes` words. The compiler joins the shifts
+/// to rotations, and the bitwise operations to ternary ones, where `$feature` has those.
+macro_rules! define_hash_function {
+    ($name:ident, $feature:literal, $lanes:literal, $add:ident, $xor:ident, $and:ident, $left:ident, $right:ident) => {
+        #[target_feature(enable = $feature)]
+        pub(super) fn $name(messages: &[&[u8]]) -> Vec<[u8; 64]> {
+            macro_rules! rotate {
+                ($word:expr, $count:literal) => {
+                    $xor($right::<$count>($word), $left::<{ 64 - $count }>($word))
+                };
             }
-            *half = transpose_words::<LANES>(*half);
+            let compress = |state: &mut [[u64; $lanes]; 8], schedule: &mut [[u64; $lanes]; 80]| {
+                let load = bytemuck::must_cast::<[u64; $lanes], _>;
+                let mut variables = state.map(load);
+                for (index, constant) in ROUND_CONSTANTS.iter().enumerate() {
+                    if index >= 16 {
+                        let (x, y) = (load(schedule[index - 15]), load(schedule[index - 2]));
+                        let x = $xor($xor(rotate!(x, 1), rotate!(x, 8)), $right::<7>(x));
+                        let y = $xor($xor(rotate!(y, 19), rotate!(y, 61)), $right::<6>(y));
+                        let sum = $add(load(schedule[index - 16]), load(schedule[index - 7]));
+                        schedule[index] = bytemuck::must_cast($add($add(sum, x), y));
+                    }
+                    let [a, b, c, d, e, f, g, h] = variables;
+                    let sum = $add($add(load(schedule[index]), load([*constant; $lanes])), h);
+                    let sigma = $xor($xor(rotate!(e, 14), rotate!(e, 18)), rotate!(e, 41));
+                    let sum = $add($add(sum, $xor(g, $and(e, $xor(f, g)))), sigma);
+                    let sigma = $xor($xor(rotate!(a, 28), rotate!(a, 34)), rotate!(a, 39));
+                    let majority = $xor(b, $and($xor(a, b), $xor(b, c)));
+                    variables = [
+                        $add(sum, $add(sigma, majority)),
+                        a,
+                        b,
+                        c,
+                        $add(d, sum),
+                        e,
+                        f,
+                        g,
+                    ];
+                }
+                for (words, addend) in state.iter_mut().zip(variables) {
+                    *words = bytemuck::must_cast($add(load(*words), addend));
+                }
+            };
+            hash_in_groups(messages, compress)
         }
-        let indexes = [
-            _mm512_set1_epi64(block_index as i64),
-            bytemuck::cast(last_indexes),
-        ];
-        let last_mask = _mm512_cmpeq_epi64_mask(indexes[0], indexes[1]);
-        schedule[15] = _mm512_mask_mov_epi64(schedule[15], last_mask, bit_lengths);
-        let active_mask = _mm512_cmple_epi64_mask(indexes[0], indexes[1]);
-        let variables = run_rounds(state, &mut schedule);
-        for (word, addend) in state.iter_mut().zip(variables) {
-            *word = _mm512_mask_add_epi64(*word, active_mask, *word, addend);
-        }
-    }
-    transpose_words(state).map(|row| bytemuck::cast(_mm512_shuffle_epi8(row, byte_order)))
+    };
 }
 
-/// The block is the first 16 words of `schedule`.
-#[inline]
-#[target_feature(enable = "avx512bw")]
-fn run_rounds(
-    mut variables: [__m512i; 8],
-    schedule: &mut [__m512i; ROUND_CONSTANTS.len()],
-) -> [__m512i; 8] {
-    use std::arch::x86_64::{_mm512_srli_epi64 as shift, _mm512_ternarylogic_epi64 as combine};
-    for index in 16..schedule.len() {
-        let (early, late) = (schedule[index - 15], schedule[index - 2]);
-        let early = combine::<XOR>(rotate::<1>(early), rotate::<8>(early), shift::<7>(early));
-        let late = combine::<XOR>(rotate::<19>(late), rotate::<61>(late), shift::<6>(late));
-        schedule[index] = add(
-            add(add(schedule[index - 16], schedule[index - 7]), early),
-            late,
-        );
+#[rustfmt::skip]
+define_hash_function!(hash_with_avx2, "avx2", 4, _mm256_add_epi64, _mm256_xor_si256, _mm256_and_si256, _mm256_slli_epi64, _mm256_srli_epi64);
+#[rustfmt::skip]
+define_hash_function!(hash_with_avx512, "avx512vl", 8, _mm512_add_epi64, _mm512_xor_si512, _mm512_and_si512, _mm512_slli_epi64, _mm512_srli_epi64);
+
+/// The messages of a group have equally many blocks. The `sha2` crate hashes the rest.
+#[inline(always)]
+fn hash_in_groups<const LANES: usize>(
+    messages: &[&[u8]],
+    compress: impl Fn(&mut [[u64; LANES]; 8], &mut [[u64; LANES]; 80]),
+) -> Vec<[u8; 64]> {
+    let count_blocks = |it: &&[u8]| (it.len() + MIN_PADDING_BYTES).div_ceil(BLOCK_BYTES);
+    let mut order = Vec::from_iter(messages.iter().map(count_blocks).zip(0..));
+    order.sort_unstable();
+    let mut hashes = vec![[0; 64]; messages.len()];
+    for run in order.chunk_by(|left, right| left.0 == right.0) {
+        let (groups, rest) = run.as_chunks::<LANES>();
+        for group in groups {
+            let state = hash_group(
+                group.map(|(_, index): (_, usize)| messages[index]),
+                run[0].0,
+                &compress,
+            );
+            for (lane, (_, index)) in group.iter().enumerate() {
+                for (bytes, words) in hashes[*index].as_chunks_mut().0.iter_mut().zip(&state) {
+                    *bytes = words[lane].to_be_bytes();
+                }
+            }
+        }
+        for (_, index) in rest {
+            hashes[*index] = Sha512::digest(messages[*index]).into();
+        }
     }
-    for (word, constant) in schedule.iter().zip(ROUND_CONSTANTS) {
-        let [a, b, c, d, e, f, g, h] = variables;
-        let sum = add(add(*word, _mm512_set1_epi64(constant as i64)), h);
-        let sigma = combine::<XOR>(rotate::<14>(e), rotate::<18>(e), rotate::<41>(e));
-        let first_sum = add(add(sum, combine::<CHOICE>(e, f, g)), sigma);
-        let sigma = combine::<XOR>(rotate::<28>(a), rotate::<34>(a), rotate::<39>(a));
-        let second_sum = add(sigma, combine::<MAJORITY>(a, b, c));
-        variables = [
-            add(first_sum, second_sum),
-            a,
-            b,
-            c,
-            add(d, first_sum),
-            e,
-            f,
-            g,
-        ];
+    hashes
+}
+
+/// `compress` updates the state with the block in the first 16 words of the schedule.
+#[inline(always)]
+fn hash_group<const LANES: usize>(
+    messages: [&[u8]; LANES],
+    block_count: usize,
+    compress: impl Fn(&mut [[u64; LANES]; 8], &mut [[u64; LANES]; 80]),
+) -> [[u64; LANES]; 8] {
+    let mut state = INITIAL_VALUE.map(|word| [word; LANES]);
+    let mut schedule = [[0; LANES]; ROUND_CONSTANTS.len()];
+    for block_index in 0..block_count {
+        for (lane, message) in messages.iter().enumerate() {
+            let (rest, mut padded) = (message.get(block_index * BLOCK_BYTES..), [0; BLOCK_BYTES]);
+            let block = rest.and_then(<[u8]>::first_chunk).unwrap_or_else(|| {
+                if let Some(rest) = rest {
+                    padded[..rest.len()].copy_from_slice(rest);
+                    padded[rest.len()] = 0x80;
+                }
+                &padded
+            });
+            for (words, bytes) in schedule.iter_mut().zip(block.as_chunks().0) {
+                words[lane] = u64::from_be_bytes(*bytes);
+            }
+            if block_index + 1 == block_count {
+                schedule[15][lane] = 8 * message.len() as u64;
+            }
+        }
+        compress(&mut state, &mut schedule);
     }
-    variables
+    state
 }

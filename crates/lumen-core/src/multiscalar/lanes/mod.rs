@@ -11,6 +11,7 @@ pub(super) mod fma;
 #[cfg(target_arch = "x86_64")]
 pub(super) mod ifma;
 mod point;
+mod root_cache;
 #[cfg(test)]
 mod tests;
 

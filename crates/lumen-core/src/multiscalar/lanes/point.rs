@@ -2,6 +2,7 @@
 
 use super::Term;
 use super::field::{LaneField, LaneMask, Limbs, to_lane_mask};
+use super::root_cache::RootCache;
 
 /// d = -121665 / 121666.
 const CURVE_D: Limbs = [
@@ -33,26 +34,53 @@ pub(super) struct Points<const LANES: usize, F> {
 }
 
 /// Decodes points under ZIP-215: y may exceed p, and x = 0 may have either sign. `None` if any y
-/// is not on the curve. The last point is repeated until all lanes are used.
+/// is not on the curve.
 #[inline(always)]
 pub(super) fn decompress_points<const LANES: usize, F: LaneField<LANES>>(
     terms: &[Term],
 ) -> Option<Vec<AffinePoint<F::Lane>>> {
-    let mut points = Vec::with_capacity(terms.len().next_multiple_of(2 * LANES));
-    for chunk in terms.chunks(2 * LANES) {
-        let get_encoding = |index: usize| chunk[index.min(chunk.len() - 1)].1.0;
-        let first = Decompression::<LANES, F>::new(std::array::from_fn(get_encoding));
-        let second = Decompression::new(std::array::from_fn(|it| get_encoding(LANES + it)));
+    // A key has a long scalar, and recurs in other batches. A signature's R has a short one.
+    let is_key = |index: &usize| terms[*index].0.as_bytes()[16..] != [0; 16];
+    let (mut cached, mut keys, mut others) = (Vec::new(), Vec::new(), Vec::new());
+    let cache = RootCache::lock();
+    for (index, (_, encoding)) in terms.iter().enumerate() {
+        match is_key(&index).then(|| cache.get_root(&encoding.0)) {
+            Some(Some(root)) => cached.push((index, root)),
+            Some(None) => keys.push(index),
+            None => others.push(index),
+        }
+    }
+    drop(cache);
+    let mut points = vec![[F::from_integer(0).split_lanes()[0]; 3]; terms.len()];
+    keys.extend(others);
+    for chunk in keys.chunks(2 * LANES) {
+        let get_index = |position: usize| chunk[position.min(chunk.len() - 1)];
+        let first = Decompression::<LANES, F>::new(terms, std::array::from_fn(get_index));
+        let second = Decompression::new(terms, std::array::from_fn(|it| get_index(LANES + it)));
         let powers = F::raise_to_root_exponent([first.base, second.base]);
         for (decompression, power) in [first, second].iter().zip(&powers) {
-            points.extend(decompression.compute_points(power)?);
+            let root = power.multiply(&decompression.u_v_cubed);
+            decompression.store_points(root, &mut points)?;
+            if is_key(&decompression.indexes[0]) {
+                let (roots, mut cache) = (root.to_lanes(), RootCache::lock());
+                for (index, root) in decompression.indexes.iter().zip(roots) {
+                    cache.insert_root(terms[*index].1.0, root);
+                }
+            }
         }
+    }
+    for chunk in cached.chunks(LANES) {
+        let entries: [_; LANES] = std::array::from_fn(|it| &chunk[it.min(chunk.len() - 1)]);
+        let decompression = Decompression::<LANES, F>::new(terms, entries.map(|it| it.0));
+        decompression.store_points(F::from_lanes(entries.map(|it| &it.1)), &mut points)?;
     }
     Some(points)
 }
 
 /// x^2 = u / v, and the candidate root is u v^3 (u v^7)^((p - 5) / 8): RFC 8032, section 5.1.3.
 struct Decompression<const LANES: usize, F> {
+    /// Of the term in each lane.
+    indexes: [usize; LANES],
     sign_lanes: LaneMask,
     y: F,
     u: F,
@@ -64,7 +92,8 @@ struct Decompression<const LANES: usize, F> {
 
 impl<const LANES: usize, F: LaneField<LANES>> Decompression<LANES, F> {
     #[inline(always)]
-    fn new(encodings: [[u8; 32]; LANES]) -> Self {
+    fn new(terms: &[Term], indexes: [usize; LANES]) -> Self {
+        let encodings = indexes.map(|index| terms[index].1.0);
         let (one, y) = (F::from_integer(1), F::from_bytes(&encodings));
         let y_squared = y.square();
         let u = y_squared.subtract(&one);
@@ -72,6 +101,7 @@ impl<const LANES: usize, F: LaneField<LANES>> Decompression<LANES, F> {
         let v_squared = v.square();
         let u_v_cubed = u.multiply(&v).multiply(&v_squared);
         Self {
+            indexes,
             sign_lanes: to_lane_mask(encodings.map(|bytes| bytes[31] >> 7 == 1)),
             base: u_v_cubed.multiply(&v_squared.square()),
             y,
@@ -81,11 +111,10 @@ impl<const LANES: usize, F: LaneField<LANES>> Decompression<LANES, F> {
         }
     }
 
-    /// `power` is `base` to the root exponent.
+    /// `x` is the candidate root, computed or cached. Either is tested against the curve equation.
     #[inline(always)]
-    fn compute_points(&self, power: &F) -> Option<[AffinePoint<F::Lane>; LANES]> {
+    fn store_points(&self, mut x: F, points: &mut [AffinePoint<F::Lane>]) -> Option<()> {
         let Self { y, u, v, .. } = self;
-        let mut x = power.multiply(&self.u_v_cubed);
         let v_x_squared = v.multiply(&x.square());
         let root_lanes = v_x_squared.subtract(u).find_zero_lanes();
         let negated_square_lanes = v_x_squared.add(u).find_zero_lanes();
@@ -103,9 +132,10 @@ impl<const LANES: usize, F: LaneField<LANES>> Decompression<LANES, F> {
         let curve_d = F::from_limbs(&CURVE_D);
         let scaled_product = x.multiply(y).multiply(&curve_d.add(&curve_d));
         let coordinates = [y.add(&x), y.subtract(&x), scaled_product].map(F::split_lanes);
-        Some(std::array::from_fn(|lane| {
-            coordinates.each_ref().map(|lanes| lanes[lane])
-        }))
+        for (lane, index) in self.indexes.into_iter().enumerate() {
+            points[index] = coordinates.each_ref().map(|lanes| lanes[lane]);
+        }
+        Some(())
     }
 }
 
