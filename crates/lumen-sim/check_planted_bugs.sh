@@ -85,9 +85,9 @@ plant_bug leave-by-counts 'test damage_to_a_handed_off_record' \
 # Retractions.
 plant_bug no-erasure 'random-crash Retraction.* has not erased' \
     lumen-store/src/erasure.rs 'file_numbers.is_empty()' true
-plant_bug retraction-by-any-key 'random-crash Retraction.* missed saved record' \
-    lumen-core/src/retraction.rs 'self.subject() == target.subject()' true
-plant_bug submission-not-matched 'random-crash Retraction.* by its author' \
+plant_bug retraction-by-any-key 'random-crash Retraction.* (by its author|foreign)' \
+    lumen-core/src/retraction.rs 'self.author()' 'PublicKey([0; 32])'
+plant_bug submission-not-matched 'random-crash Retraction.* (by its author|foreign)' \
     lumen-store/src/withdrawal.rs '!subjects.contains(&record.subject())' false
 plant_bug withdrawn-record-accepted 'random-crash Retraction.* took withdrawn' \
     lumen-store/src/writes.rs 'retraction.is_none()' true

@@ -7,7 +7,7 @@ import pytest
 from conftest import run_lumen
 
 from lumen_client import AuthorKey, Cursor, Filter, ListingReport, LumenError, WithdrawnError
-from lumen_client.record import RETRACTION_VERSION
+from lumen_client.record import RETRACTION_VERSION, Record
 
 
 @pytest.mark.parametrize("method", ["list_records", "read_table"])
@@ -57,10 +57,9 @@ def test_cursor_lists_a_record_that_follows_a_foreign_retraction(
         cursor.save()
         return record.id in ids
 
-    result = writer.write_record(foreign)
-    assert result.status == "saved"
-    unmatched = reader.read_record(result.id)
-    assert (unmatched.id, unmatched.encoded) == (result.id, b"\x82" + foreign.encoded[1:])
+    assert writer.write_record(foreign).status == "saved"
+    for form in [foreign, Record(b"\x82" + foreign.encoded[1:])]:
+        assert reader.read_record(form.id) == form
     assert reader.read_record(record.id) is None
     assert not is_record_listed("first.jsonl")
     assert writer.write_record(record).status == "saved"

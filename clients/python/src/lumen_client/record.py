@@ -20,7 +20,7 @@ SIGNATURE_CONTEXT = b"lumen-record-v1"
 RETRACTION_VERSION = 0x81
 # A peer stores a retraction with this version if it cannot match it to its target.
 UNMATCHED_RETRACTION_VERSION = 0x82
-# Each precedes the rest of a record in the signed message, which is equal for both retraction forms.
+# Each replaces the version in the signed message, which is equal for both forms of a retraction.
 SIGNATURE_PREFIXES = {
     RECORD_VERSION: SIGNATURE_CONTEXT + b"\x01",
     RETRACTION_VERSION: b"lumen-retraction-v1\x81",

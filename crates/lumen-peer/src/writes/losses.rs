@@ -20,10 +20,23 @@ pub(crate) async fn get_write_result(
     reads: &Reads,
     id: RecordId,
 ) -> Result<Option<PeerWriteResult>, WriteError> {
-    // A retraction is also found by the ID with which it was submitted.
-    let is_own_record = |id: RecordId| writes.store.is_own_record(&id.prefix());
-    let is_unmatched = !is_own_record(id) && is_own_record(id.to_other_form());
-    let id = if is_unmatched { id.to_other_form() } else { id };
+    // A retraction may be stored in its unmatched form, and its matched form may be saved later.
+    let (store, other_id) = (&writes.store, id.to_other_form());
+    let read_other_form = move |store: &lumen_store::Store| store.read_record(&other_id);
+    let is_unmatched = store.is_own_record(&other_id.prefix())
+        && !store.was_write_saved(&id.prefix())
+        && (writes.run_store_job(read_other_form).await?)
+            .is_some_and(|record| record.is_unmatched_retraction());
+    let stored_id = if is_unmatched { other_id } else { id };
+    let result = get_stored_write_result(writes, reads, stored_id).await?;
+    Ok(result.map(|result| PeerWriteResult { id, ..result }))
+}
+
+async fn get_stored_write_result(
+    writes: &Arc<Writes>,
+    reads: &Reads,
+    id: RecordId,
+) -> Result<Option<PeerWriteResult>, WriteError> {
     // The store is keyed by ID prefix; reading the record compares the whole ID, and finds damage.
     let reading = writes.run_store_job(move |store| {
         let record = store.read_record(&id)?;

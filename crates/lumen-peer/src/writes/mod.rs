@@ -87,9 +87,10 @@ pub enum PeerWriteStatus {
 /// The result of writing one record.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PeerWriteResult {
-    /// The hash of the submitted bytes, also for a refused record. A retraction that the peer cannot match
-    /// has the ID of its unmatched form.
+    /// The hash of the submitted bytes, also for a refused record.
     pub id: RecordId,
+    /// Differs from `id` only if the peer has stored the unmatched form of a retraction.
+    pub stored_id: RecordId,
     /// Whether the record is saved.
     pub status: PeerWriteStatus,
     /// Peers on other, distinct machines that have acknowledged the record: 3 if it is saved, and up
@@ -101,6 +102,7 @@ impl PeerWriteResult {
     fn new(id: RecordId, status: PeerWriteStatus) -> Self {
         Self {
             id,
+            stored_id: id,
             status,
             replicas: Vec::new(),
         }
@@ -242,7 +244,7 @@ impl Writes {
         let copies = &self.queue.lock().copies;
         for result in results {
             if result.status == PeerWriteStatus::Pending {
-                result.replicas = copies.get_replicas(&result.id.prefix()).to_vec();
+                result.replicas = copies.get_replicas(&result.stored_id.prefix()).to_vec();
             }
         }
     }

@@ -117,7 +117,14 @@ async fn save_records(
         .into_iter()
         .zip(records)
         .map(|(result, bytes)| match result {
-            Ok(ingested) => PeerWriteResult::new(ingested.record.id(), PeerWriteStatus::Pending),
+            Ok(ingested) => {
+                let mut result =
+                    PeerWriteResult::new(ingested.record.id(), PeerWriteStatus::Pending);
+                if ingested.record.bytes()[0] != bytes[0] {
+                    result.id = result.stored_id.to_other_form();
+                }
+                result
+            }
             Err(error) => PeerWriteResult::new(
                 RecordId::from_record_bytes(&bytes),
                 PeerWriteStatus::Refused(error),
@@ -140,7 +147,7 @@ async fn save_records(
     }
     let pending_results =
         (results.iter()).filter(|result| result.status == PeerWriteStatus::Pending);
-    let pending_ids = Vec::from_iter(pending_results.map(|result| result.id.prefix()));
+    let pending_ids = Vec::from_iter(pending_results.map(|result| result.stored_id.prefix()));
     revoke_old_receipts(writes, pending_ids).await?;
     writes.add_pending_replicas(&mut results);
     Ok(results)

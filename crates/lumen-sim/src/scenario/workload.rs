@@ -245,9 +245,7 @@ pub(super) async fn query_unresolved_writes(
             continue;
         }
         // The peer may have stored the unmatched form of a retraction.
-        let id = (result.map(|it| it.id))
-            .filter(|it| *it == id.to_other_form())
-            .unwrap_or(id);
+        let id = result.map_or(id, |it| it.stored_id);
         if let WriteOutcome::Saved(replica_ids) = &outcome {
             register_save(
                 cluster,
@@ -341,8 +339,7 @@ async fn write_with_retries(
     for (index, mut record) in records.into_iter().enumerate() {
         // The history has the form of a retraction that the peer has stored.
         if let Some(unmatched) = convert_retraction(&record, UNMATCHED_RETRACTION_VERSION)
-            && (results.get(index))
-                .is_some_and(|it| it.id == RecordId::from_record_bytes(&unmatched))
+            && (results.get(index)).is_some_and(|it| it.stored_id != it.id)
         {
             record = unmatched;
         }

@@ -186,7 +186,10 @@ fn retractions_by_other_keys_change_no_miss_and_no_listing() {
             assert_eq!(result, Err(ReadError::NotFound));
         }
         let unmatched = foreign[0].to_unmatched_form();
-        assert_eq!(results[0].id, unmatched.id());
+        assert_eq!(
+            [results[0].id, results[0].stored_id],
+            [foreign[0].id(), unmatched.id()]
+        );
         for record in [&foreign[0], &unmatched] {
             assert_eq!(
                 peers[1].peer().read_record(record.id()).await.as_ref(),

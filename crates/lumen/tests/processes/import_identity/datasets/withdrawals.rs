@@ -1,7 +1,6 @@
 //! `lumen withdraw` and `--replace`, and what exports, cursors and backups then have.
 
 use lumen::client::ClientError;
-use lumen::client::types::WriteStatus;
 use lumen_core::{RecordId, Retraction, VerifiedRecord};
 
 use super::*;
@@ -178,8 +177,7 @@ async fn restored_key_withdraws_and_another_key_is_never_reported() -> Result<()
             .bytes()
             .clone(),
     );
-    let results = client.write_records(&retractions, TIMEOUT).await?;
-    assert_eq!(results[0].status, WriteStatus::Saved);
+    save_records(client, &retractions).await?;
     importer.cluster.copy_author_key(0, 4).await?;
     importer.cluster.wait_until_complete(TIMEOUT).await?;
     let id = importer.find_id("Swan");
@@ -215,9 +213,7 @@ async fn another_key_changes_no_miss_cursor_or_manifest_even_through_a_backup() 
             .bytes()
             .clone()
     });
-    for result in client.write_records(&forgeries, TIMEOUT).await? {
-        assert_eq!(result.status, WriteStatus::Saved);
-    }
+    save_records(client, &forgeries).await?;
     importer.run_command(2, "export -o all.backup");
     let backup = std::fs::read(importer.directory.path().join("all.backup"))?;
     // The trailer counts 3 records and 3 retractions.
