@@ -28,6 +28,9 @@ pub struct FileSummary {
     pub header_line: Option<u64>,
     /// The number of rows, or of records in a backup.
     pub row_count: usize,
+    /// The retractions among the records of a backup.
+    #[serde(skip)]
+    pub retraction_count: usize,
     /// Sentences that state what a restore lacks. With any, the import fails after its publication.
     #[serde(default)]
     pub omissions: Vec<String>,

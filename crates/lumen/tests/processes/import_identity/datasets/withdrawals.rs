@@ -161,6 +161,36 @@ async fn withdrawn_row_stays_out_of_later_imports_and_of_the_import_log() -> Res
 }
 
 #[tokio::test]
+async fn withdrawal_names_each_later_dataset_that_has_its_records() -> Result<()> {
+    let importer = Importer::start().await?;
+    importer.assert_new_count("a.csv", TABLE, 4);
+    let edited = TABLE.replace("Ophrys", "Kite");
+    importer.assert_new_count("b.csv --skip-equal-rows", &edited, 1);
+    let without_coot = TABLE.replace("Coot,2024-05-03,3,\n", "");
+    for (mut command, count) in [
+        (
+            importer.build_import("a.csv --replace --dry-run", &without_coot),
+            1,
+        ),
+        (
+            importer.build_command(0, "withdraw --dataset a --dry-run"),
+            3,
+        ),
+        (importer.build_command(0, "withdraw --dataset a"), 3),
+    ] {
+        let output = command.output()?;
+        let text = String::from_utf8([output.stdout, output.stderr].concat())?.replace('\\', "");
+        let expected = format!("The dataset \"b\" has {count} of these records too");
+        assert!(
+            output.status.success() && text.contains(&expected),
+            "{text}"
+        );
+    }
+    importer.assert_species(&["Kite"]);
+    Ok(())
+}
+
+#[tokio::test]
 async fn restored_key_withdraws_and_another_key_is_never_reported() -> Result<()> {
     let mut importer = Importer::start().await?;
     importer.assert_new_count("a.csv", TABLE, 4);
@@ -218,7 +248,8 @@ async fn another_key_changes_no_miss_cursor_or_manifest_even_through_a_backup() 
     let backup = std::fs::read(importer.directory.path().join("all.backup"))?;
     // The trailer counts 3 records and 3 retractions.
     assert_eq!(backup.last_chunk(), Some(&6_u64.to_be_bytes()));
-    importer.run_command(3, "import all.backup");
+    let output = get_stdout(&mut importer.build_command(3, "import all.backup"));
+    assert_eq!(output, "3 records restored.\n");
 
     assert_eq!(client.read_record(absent_id).await?, None);
     let Err(ClientError::Withdrawn(retractions)) = client.read_record(id.parse()?).await else {
