@@ -121,6 +121,11 @@ impl Store {
         catalog.receipts.get(id).is_some() || catalog.revocations.ids.get(id).is_some()
     }
 
+    /// Whether `id` is an own record, or was one until damage or a retraction removed it.
+    pub fn is_known_write(&self, id: &IdPrefix) -> bool {
+        self.catalog.read().is_known_write(id)
+    }
+
     /// Whether the record is indexed as an own record.
     pub fn is_own_record(&self, id: &IdPrefix) -> bool {
         self.catalog.read().is_own_record(id)

@@ -194,8 +194,8 @@ impl Store {
             };
             let id = matched.id().prefix();
             // The author keeps the retraction, also if another peer has published it.
-            let is_own = self.is_own_record(&retraction.subject().0.prefix())
-                || self.catalog.read().is_known_write(&id);
+            let is_own =
+                self.is_own_record(&retraction.subject().0.prefix()) || self.is_known_write(&id);
             let origin = if is_own { Origin::Own } else { Origin::Replica };
             if !is_stored(&id, origin) {
                 missing.insert(id, (origin, matched.bytes().clone()));

@@ -23,10 +23,10 @@ pub(crate) async fn get_write_result(
     // A retraction may be stored in its unmatched form, and its matched form may be saved later.
     let (store, other_id) = (&writes.store, id.to_other_form());
     let read_other_form = move |store: &lumen_store::Store| store.read_record(&other_id);
-    let is_unmatched = store.is_own_record(&other_id.prefix())
+    let is_unmatched = store.is_known_write(&other_id.prefix())
         && !store.was_write_saved(&id.prefix())
         && (writes.run_store_job(read_other_form).await?)
-            .is_some_and(|record| record.is_unmatched_retraction());
+            .is_none_or(|record| record.is_unmatched_retraction());
     let stored_id = if is_unmatched { other_id } else { id };
     let result = get_stored_write_result(writes, reads, stored_id).await?;
     Ok(result.map(|result| PeerWriteResult { id, ..result }))

@@ -190,8 +190,10 @@ fn damaged_own_retractions_are_fetched_again() {
         retractions.iter().for_each(|it| damage_record(&author, it));
         author.peer().scrub_store().await.unwrap();
         assert_ne!(count_missing_writes(&author), 0);
+        let status = get_write_status(&author, retractions[9].id()).await;
+        assert_eq!(status, Some(PeerWriteStatus::Saved));
         sleep(Duration::from_secs(300)).await;
         assert_eq!(count_missing_writes(&author), 0);
-        assert!(results.iter().all(|it| author.has_record(it.id)));
+        assert!(results.iter().all(|it| author.has_record(it.stored_id)));
     });
 }
