@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lumen_core::VerifiedRecord;
+use lumen_peer::writes::PeerWriteStatus;
 use lumen_sim::{SimulatedPeer, run_simulation};
 use tokio::time::{Instant, sleep};
 
