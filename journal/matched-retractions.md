@@ -55,6 +55,8 @@ A round between agreeing peers still took one round trip and 394 B, against 375 
 ## Wrong guesses
 
 - I first let the write result carry the ID of the unmatched form. The Python client, a test helper and a tester's script each compared it with their own hash. Results and reads now use the submitted ID.
+- I let a listing omit a record for an unmatched retraction, and thought it rare that no store had matched the two yet. The tester, a model, healed a partition between their holders, and one listing had neither
+  for 176 of 300 saved records. The reader now derives the matched form itself.
 - I expected the deleted listing to explain why `--cursor` is slow after a mass withdrawal. For 300,000 it went only from 6.9 to 7.6 s to 6.3 to 6.8 s, against 2.2 s for the first export.
 
 ## What remains

@@ -50,6 +50,11 @@ impl VerifiedRecord {
         Self(self.replace_retraction_version(UNMATCHED_RETRACTION_VERSION))
     }
 
+    /// Like [`Record::to_matched_form`].
+    pub fn to_verified_matched_form(&self) -> Self {
+        Self(self.to_matched_form())
+    }
+
     /// Decodes `bytes` and verifies the signature.
     pub fn verify(bytes: Bytes) -> Result<Self, RecordError> {
         Record::decode(bytes).and_then(verify_signature)

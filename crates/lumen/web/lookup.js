@@ -88,7 +88,7 @@ function renderRecord({ record, write }) {
     ...(write && { "Write status": WRITE_DESCRIPTIONS[write.status === "pending" && write.replicas.length === 3 ? "replicated" : write.status] }),
     Payload: text === undefined ? `${size}, shown as Base64` : size,
   };
-  if (record.target) properties.Withdraws = createElement("code", {}, record.target);
+  if (record.target) properties.Withdraws = createElement("span", {}, createElement("code", {}, record.target), ", if that has the same author");
   const fields = parseFields(record.payload_text);
   const clearRecord = () => lookup.record === record && ((lookup = {}), setChildren("lookup-result"));
   const withdraw = () => startWithdrawal({ ids: [record.id] }, getElement("record-withdrawal"), clearRecord);

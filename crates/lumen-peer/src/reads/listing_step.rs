@@ -73,8 +73,7 @@ pub(super) async fn list_step_records(
             run_step(reads, range.holders(), step_query, step_count).await;
         // The author tags of a few other records are equal.
         (scan.records).retain(|record| query.author.is_none_or(|author| record.author() == author));
-        let retractions = RetractionSet::from_iter(scan.records.iter().map(|it| &**it));
-        (scan.records).retain(|record| retractions.find_retraction(record).is_none());
+        replace_withdrawn_records(&mut scan, step_query.scope.first_id, &query.known_ids);
         if scan.records.len() > max_record_count {
             scan.last_id = scan.records[max_record_count - 1].id().prefix();
             scan.records.truncate(max_record_count);
@@ -280,4 +279,32 @@ async fn scan_complete_holder(
         reads.slow_holders.insert(holders[0].peer_id());
     }
     Some((peer_id, page))
+}
+
+/// Replaces each withdrawn record with its matched retraction, which no store may have derived yet. The record
+/// stays if that retraction is outside the scan and not among the ascending `known_ids`.
+fn replace_withdrawn_records(scan: &mut Scan, first_id: IdPrefix, known_ids: &[IdPrefix]) {
+    let retractions = RetractionSet::from_iter(scan.records.iter().map(|it| &**it));
+    let mut unmatched_ids = BTreeSet::new();
+    scan.records.retain(|record| {
+        let Some(retraction) = retractions.find_retraction(record) else {
+            return true;
+        };
+        let matched_id = retraction.id().prefix().to_other_form();
+        if !retraction.is_unmatched_retraction() || known_ids.binary_search(&matched_id).is_ok() {
+            return false;
+        }
+        let is_in_scan = (first_id..=scan.last_id).contains(&matched_id);
+        unmatched_ids.extend(is_in_scan.then(|| retraction.id()));
+        !is_in_scan
+    });
+    if !unmatched_ids.is_empty() {
+        let unmatched = scan
+            .records
+            .iter()
+            .filter(|it| unmatched_ids.contains(&it.id()));
+        let matched = Vec::from_iter(unmatched.map(VerifiedRecord::to_verified_matched_form));
+        scan.records.extend(matched);
+        scan.records.sort_by_key(|record| record.id());
+    }
 }

@@ -206,6 +206,25 @@ fn retractions_by_other_keys_change_no_miss_and_no_listing() {
 }
 
 #[test]
+fn listing_matches_a_retraction_of_one_holder_to_the_record_of_another() {
+    run_simulation(12, async |simulation| {
+        let peers = simulation.add_peers(6).await;
+        simulation.wait_until_complete().await;
+        let [records, retractions] = create_pairs(&simulation, 20);
+        let unmatched = Vec::from_iter(retractions.iter().map(VerifiedRecord::to_unmatched_form));
+        append_records(&peers[..3], &records);
+        append_records(&peers[3..], &unmatched);
+        let expected = [Vec::new(), sort_ids(&retractions)];
+        assert_eq!(list_ids(&peers[5], ListQuery::new(100)).await, expected);
+        assert!(
+            !peers
+                .iter()
+                .any(|peer| peer.has_record(retractions[0].id()))
+        );
+    });
+}
+
+#[test]
 fn holders_match_the_retractions_of_a_peer_that_lacks_the_targets() {
     run_simulation(11, async |simulation| {
         let (author, peers) = start_ring(&simulation).await;
