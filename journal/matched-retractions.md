@@ -68,3 +68,5 @@ A round between agreeing peers still took one round trip and 394 B, against 375 
 ## Checks
 
 The simulator's seeds with retractions now add 18 foreign ones of absent, live and withdrawn IDs. The checker fails a read that names one, and a disk that has one in the matched form. Only the matched form counts as a copy of its target.
+
+140 new seeds ran on two builds, and 139 passed. In 1000000069, pending writes stayed on 3 machines in a minority with 12% packet loss; the cause was not traced.
