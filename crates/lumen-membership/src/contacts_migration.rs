@@ -109,7 +109,7 @@ mod tests {
     fn contacts_of_versions_2_and_3_keep_their_neighbors() {
         let files: [&[u8]; 2] = [
             include_bytes!("../../lumen/tests/data/release-0.2.0/contacts.state"),
-            include_bytes!("../../lumen/tests/data/unreleased/contacts.state"),
+            include_bytes!("../../lumen/tests/data/after-release-0.2.0/contacts.state"),
         ];
         for (version, file) in (2..).zip(files) {
             assert_eq!(file[..2], u16::to_le_bytes(version));

@@ -147,7 +147,7 @@ mod tests {
             ("release-0.1.0", 2, 5, 1_799_387_173_340_939),
             ("release-0.1.0-import-formats", 2, 1, 1_799_432_807_132_130),
             ("release-0.2.0", 3, 5, 1_799_455_132_297_558),
-            ("unreleased", 4, 7, 1_799_522_611_143_458),
+            ("after-release-0.2.0", 4, 7, 1_799_522_611_143_458),
         ] {
             let files = open_files(&format!("../lumen/tests/data/{name}"));
             let seed = files.read_value("peer-key", 1).unwrap().unwrap();

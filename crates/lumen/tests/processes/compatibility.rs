@@ -127,9 +127,9 @@ async fn data_directory_of_release_0_2_0_opens_whole() -> Result<()> {
 /// As for release 0.2.0. The peer also exported `all.backup`, had an export killed, lost a pending
 /// write to damage, and last started while its port was in use.
 #[tokio::test]
-async fn data_directory_of_unreleased_formats_opens_whole() -> Result<()> {
+async fn data_directory_from_after_release_0_2_0_opens_whole() -> Result<()> {
     let directory = tempfile::tempdir()?;
-    let peer = start_peer_from_copy("unreleased", directory.path()).await?;
+    let peer = start_peer_from_copy("after-release-0.2.0", directory.path()).await?;
     let data_directory = &peer.spec.data_directory;
     assert_peer_restored(
         &peer,
@@ -168,11 +168,11 @@ async fn data_directory_of_unreleased_formats_opens_whole() -> Result<()> {
 }
 
 #[tokio::test]
-async fn backup_of_unreleased_format_is_restored() -> Result<()> {
+async fn backup_from_after_release_0_2_0_is_restored() -> Result<()> {
     let cluster = TestCluster::start(4).await?;
     let backup_path = concat!(
         env!("CARGO_MANIFEST_DIR"),
-        "/tests/data/unreleased/all.backup"
+        "/tests/data/after-release-0.2.0/all.backup"
     );
 
     cluster
