@@ -454,3 +454,48 @@ fn recovery_goes_on_without_a_holder_whose_log_is_unreadable() {
         (peer.disk()).set_unreadable_range("records-0000000.log", 0..1 << 30);
     });
 }
+
+/// Its look-ups fail too, which does not show that the peers that it asks are offline.
+#[test]
+fn operator_that_is_cut_off_during_the_redelivery_skips_no_author() {
+    for seconds in [55, 70, 100] {
+        check_recovery_with_a_cut_off_operator(Duration::from_secs(seconds));
+    }
+}
+
+fn check_recovery_with_a_cut_off_operator(partition_duration: Duration) {
+    run_simulation(5, async |simulation| {
+        let (mut peers, records) = start_ring(&simulation, 40).await;
+        let author = peers.pop().unwrap();
+        let is_replica_only =
+            |it: &&VerifiedRecord| !author.peer().get_status().slice.contains(it.address());
+        let record = records.iter().find(is_replica_only).unwrap();
+        let (lost_peers, survivors): (Vec<_>, Vec<_>) =
+            peers.into_iter().partition(|it| it.has_record(record.id()));
+        lost_peers.iter().for_each(SimulatedPeer::kill);
+        sleep(Duration::from_secs(30)).await;
+        let operator = &survivors[0];
+        let cut_off_operator = async {
+            while operator.peer().get_recovery_progress().inspected_length < RING_LENGTH {
+                sleep(Duration::from_millis(5)).await;
+            }
+            // The holders then have its first request, but the other peers not its second.
+            sleep(Duration::from_millis(200)).await;
+            (simulation.network()).partition_machines([operator.machine()], Direction::Outgoing);
+            sleep(partition_duration).await;
+            simulation.network().heal_partitions();
+        };
+        let options = RecoveryOptions {
+            is_dry_run: false,
+            is_forced: true,
+        };
+        let recovery = operator.call_peer(async move |peer| peer.recover_ring(options).await);
+        let (report, ()) = tokio::join!(biased; recovery, cut_off_operator);
+        if !report.unwrap().unwrap().failures.is_empty() {
+            sleep(Duration::from_secs(30)).await;
+            survivors[1].force_recovery().await;
+        }
+        let result = survivors[1].peer().read_record(record.id()).await;
+        assert_eq!(result.map(|it| it.id()), Ok(record.id()));
+    });
+}
