@@ -1,7 +1,6 @@
 //! `lumen withdraw` and `--replace`, and what exports, cursors and backups then have.
 
 use lumen::client::ClientError;
-use lumen::client::types::WriteStatus;
 use lumen_core::{RecordId, Retraction, VerifiedRecord};
 
 use super::*;
@@ -208,8 +207,7 @@ async fn restored_key_withdraws_and_another_key_is_never_reported() -> Result<()
             .bytes()
             .clone(),
     );
-    let results = client.write_records(&retractions, TIMEOUT).await?;
-    assert_eq!(results[0].status, WriteStatus::Saved);
+    save_records(client, &retractions).await?;
     importer.cluster.copy_author_key(0, 4).await?;
     importer.cluster.wait_until_complete(TIMEOUT).await?;
     let id = importer.find_id("Swan");
@@ -245,14 +243,13 @@ async fn another_key_changes_no_miss_cursor_or_manifest_even_through_a_backup() 
             .bytes()
             .clone()
     });
-    for result in client.write_records(&forgeries, TIMEOUT).await? {
-        assert_eq!(result.status, WriteStatus::Saved);
-    }
+    save_records(client, &forgeries).await?;
     importer.run_command(2, "export -o all.backup");
     let backup = std::fs::read(importer.directory.path().join("all.backup"))?;
     // The trailer counts 3 records and 3 retractions.
     assert_eq!(backup.last_chunk(), Some(&6_u64.to_be_bytes()));
-    importer.run_command(3, "import all.backup");
+    let output = get_stdout(&mut importer.build_command(3, "import all.backup"));
+    assert_eq!(output, "3 records restored.\n");
 
     assert_eq!(client.read_record(absent_id).await?, None);
     let Err(ClientError::Withdrawn(retractions)) = client.read_record(id.parse()?).await else {
