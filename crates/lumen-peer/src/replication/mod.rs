@@ -5,6 +5,7 @@
 //! range needs. docs/protocol/sync-stream.md describes the frames and that schedule.
 
 mod catch_up;
+mod dictionaries;
 mod fetches;
 pub mod frame;
 mod initiator;

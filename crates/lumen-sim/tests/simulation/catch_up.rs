@@ -158,6 +158,26 @@ fn large_difference_fills_the_downlink() {
     });
 }
 
+/// The records need 19 s of all uplinks. A division in advance, corrected by preemptions, takes 37 s.
+#[test]
+fn unequal_sources_get_unequal_shares() {
+    run_simulation(33, async |simulation| {
+        for machine in 1..=SOURCE_COUNT {
+            (simulation.network()).set_host_kind(machine, HostKind::PortRestricted);
+        }
+        let fixture = Fixture::create(simulation, 2 * LARGE_RECORD_COUNT).await;
+        for (index, source) in (0..).zip(&fixture.sources).skip(1) {
+            let link = LinkProfile {
+                upload_bytes_per_second: Some(120_000 + index * 40_000),
+                ..LinkProfile::HOME
+            };
+            (fixture.simulation.network()).set_link_profile(source.machine(), link);
+        }
+        fixture.returning.start().await;
+        assert!(fixture.wait_for_catch_up().await < Duration::from_secs(32));
+    });
+}
+
 #[test]
 fn dead_neighbors_delay_no_record_and_delay_complete_only_as_a_majority() {
     for dead_count in [2, 4, 5] {
@@ -418,6 +438,26 @@ fn download_limit_causes_no_repeated_transfer() {
             assert!(peer.get_status().bytes_received < record_count as u64 * 4400 + 200_000);
         });
     }
+}
+
+/// The first batches of 16 rounds occupy this link for longer than a round's timeout.
+#[test]
+fn rounds_that_time_out_behind_each_other_become_fewer() {
+    run_simulation(7, async |simulation| {
+        let fixture = Fixture::create(simulation, 300).await;
+        let link = LinkProfile {
+            upload_bytes_per_second: Some(5000),
+            download_bytes_per_second: Some(5000),
+            ..LinkProfile::HOME
+        };
+        (fixture.simulation.network()).set_link_profile(fixture.returning.machine(), link);
+        let peer = fixture.returning.start().await;
+        let is_complete = || peer.get_status().state == ChunkState::Complete;
+        (fixture.simulation)
+            .wait_until("the peer is complete", Duration::from_mins(30), is_complete)
+            .await;
+        assert_eq!(fixture.returning.count_missing_records(&fixture.missing), 0);
+    });
 }
 
 #[test]

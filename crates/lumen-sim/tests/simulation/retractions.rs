@@ -186,7 +186,10 @@ fn retractions_by_other_keys_change_no_miss_and_no_listing() {
             assert_eq!(result, Err(ReadError::NotFound));
         }
         let unmatched = foreign[0].to_unmatched_form();
-        assert_eq!(results[0].id, unmatched.id());
+        assert_eq!(
+            [results[0].id, results[0].stored_id],
+            [foreign[0].id(), unmatched.id()]
+        );
         for record in [&foreign[0], &unmatched] {
             assert_eq!(
                 peers[1].peer().read_record(record.id()).await.as_ref(),
@@ -199,6 +202,25 @@ fn retractions_by_other_keys_change_no_miss_and_no_listing() {
         }
         let expected = [Vec::new(), sort_ids(&retractions[..1])];
         assert_eq!(list_ids(&peers[1], ListQuery::new(100)).await, expected);
+    });
+}
+
+#[test]
+fn listing_matches_a_retraction_of_one_holder_to_the_record_of_another() {
+    run_simulation(12, async |simulation| {
+        let peers = simulation.add_peers(6).await;
+        simulation.wait_until_complete().await;
+        let [records, retractions] = create_pairs(&simulation, 20);
+        let unmatched = Vec::from_iter(retractions.iter().map(VerifiedRecord::to_unmatched_form));
+        append_records(&peers[..3], &records);
+        append_records(&peers[3..], &unmatched);
+        let expected = [Vec::new(), sort_ids(&retractions)];
+        assert_eq!(list_ids(&peers[5], ListQuery::new(100)).await, expected);
+        assert!(
+            !peers
+                .iter()
+                .any(|peer| peer.has_record(retractions[0].id()))
+        );
     });
 }
 

@@ -53,7 +53,7 @@ fn format_result(
     if *dry_run {
         lines.extend((0..summary.first_rows.len()).map(|index| format_row(summary, index)));
     }
-    let row_count = summary.row_count;
+    let row_count = summary.row_count - summary.retraction_count;
     lines.push(match (summary.format, report) {
         (ImportFormat::Records, _) if *dry_run => format!("{row_count} valid records."),
         (ImportFormat::Records, _) => format!("{} records restored.", row_count - report.map_or(0, |it| it.refused_count)),
