@@ -5,7 +5,7 @@
 The promise is that a retraction by another key has no effect, in any order of arrival. The [first design](retractions.md) kept that for the target's bytes, but not for the answers:
 once the target is erased, nothing shows who its author was, so a miss returned every retraction. One cause gave five wrong answers.
 
-Real processes, 14 peers with partial slices, one run of each build. Another key signs 6 retractions for each of 500 IDs, before and after the author's, and 3,000 more for each of 3 IDs.
+Real processes, 14 peers with partial slices, one run before and two after. Another key signs 6 retractions for each of 500 IDs, before and after the author's, and 3,000 more for each of 3 IDs.
 
 | Answer | Before | After |
 |---|---|---|
@@ -13,7 +13,7 @@ Real processes, 14 peers with partial slices, one run of each build. Another key
 | Reads of 300 withdrawn records, which must name only the author's successor | 300 wrong | 0 wrong |
 | `export --cursor` after 200 withdrawals | 7,200 false lines | 0 |
 | `--from-manifest` | 7,200 false successors | 0 |
-| Restore of a backup with 100 records | "11800 records restored", and the same wrong reads | The reads stay right. The count now omits retractions. |
+| Restore of a backup with 100 records | "11800 records restored", and the same wrong reads | "100 records restored", and the reads stay right |
 
 ## Options
 
@@ -70,3 +70,5 @@ A round between agreeing peers still took one round trip and 394 B, against 375 
 The simulator's seeds with retractions now add 18 foreign ones of absent, live and withdrawn IDs. The checker fails a read that names one, and a disk that has one in the matched form. Only the matched form counts as a copy of its target.
 
 140 new seeds ran on two builds, and 139 passed. In 1000000069, pending writes stayed on 3 machines in a minority with 12% packet loss; the cause was not traced.
+
+Two planted bugs (a submission is never compared, and the author is ignored) each failed the first seed. With the reader's derivation disabled, the tester's script found 1 wrong listing in 1,568, and with it none in 1,878.
