@@ -313,15 +313,22 @@ fn most_voters_with_slow_disks_can_shut_down_at_once() {
 
 /// Too few holders remain for 4 voters, while other peers of the ring stay.
 #[test]
-fn all_but_two_holders_of_an_address_can_shut_down_at_once() {
-    for (seed, replication) in [(1, 5), (2, 5), (3, 12)] {
+fn most_or_all_holders_of_an_address_can_shut_down_at_once() {
+    for (seed, replication, staying_count) in
+        [(1, 5, 2), (2, 5, 2), (3, 12, 2), (1, 5, 1), (2, 5, 0)]
+    {
         run_simulation(seed, async |simulation| {
             simulation.set_replication(replication);
             start_ring(&simulation, 40).await;
             let mut holders = simulation.get_peers();
             holders.retain(|peer| peer.peer().get_status().slice.contains(0));
             holders.sort_by_key(|peer| peer.peer_id().position().wrapping_neg());
-            futures::future::join_all(holders[2..].iter().map(SimulatedPeer::shut_down)).await;
+            futures::future::join_all(
+                holders[staying_count..]
+                    .iter()
+                    .map(SimulatedPeer::shut_down),
+            )
+            .await;
             let voters = list_voters(&simulation, 0);
             let online_count = voters.iter().filter(|it| it.is_online()).count();
             assert!(

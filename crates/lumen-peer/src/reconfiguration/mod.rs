@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
-use self::planning::Planner;
+use self::planning::{Handover, Planner};
 pub use self::recovery_results::RecoveryError;
 use self::recovery_results::{RecoveryPlan, RecoveryStepResponse};
 pub(crate) use self::server::handle_stream;
@@ -64,7 +64,11 @@ impl Reconfiguration {
         let awaits_change = || {
             let view = self.services.voting.get_view();
             let ledger = self.services.voting.get_ledger();
-            view.is_some_and(|view| self.planner.lock().awaits_change(&view, &ledger))
+            let handover = view.and_then(|view| self.planner.lock().find_handover(&view, &ledger));
+            if handover == Some(Handover::Successors) {
+                self.slice.request_successors();
+            }
+            handover.is_some()
         };
         let margin = get_saturation_margin(&self.services);
         let deadline = Instant::now() + HANDOVER_TIMEOUT + 8 * margin;

@@ -84,6 +84,15 @@ pub(super) struct ReconfigurationPlan {
     pub replan_at: Option<Instant>,
 }
 
+/// What a stopping peer waits for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Handover {
+    /// A due change that omits it, or that needs its vote to restore a quorum.
+    Change,
+    /// New holders, because too few of the present ones stay for a quorum.
+    Successors,
+}
+
 /// What planning remembers.
 pub(super) struct Planner {
     /// Between 1 and 1.5. It keeps the holders of equal rank, in their own views, apart.
@@ -264,19 +273,25 @@ impl Planner {
         }
     }
 
-    /// Whether a change is due in a range that names this peer, whose next voters omit it, or whose
-    /// present ones need it for that change.
-    pub fn awaits_change(&self, view: &VoterView, ledger: &Ledger) -> bool {
+    /// What this stopping peer waits for in the ranges that name it; `None` if nothing.
+    pub fn find_handover(&self, view: &VoterView, ledger: &Ledger) -> Option<Handover> {
         let changes = self.list_changes(view, ledger, &ledger.list_named_ranges());
         let is_staying = |id| (view.records.get(&id)).is_some_and(|it| !it.target_range.is_empty());
-        changes.iter().any(|change| {
+        let find_handover = |change: &VoterChange| {
             let next_ids = change.voters.iter().map(|it| it.0);
-            let restores_quorum = is_quorum_at_risk(view, &change.history)
-                && change.delay.is_some()
+            let is_at_risk = is_quorum_at_risk(view, &change.history);
+            let restores_quorum = change.delay.is_some()
                 && 2 * next_ids.clone().filter(|id| is_staying(*id)).count() > next_ids.len();
-            view.suggests_quorum(&change.history)
-                && (restores_quorum || next_ids.clone().all(|id| id != ledger.peer_id()))
-        })
+            if is_at_risk && !restores_quorum && !is_ring_stopping(view) {
+                return Some(Handover::Successors);
+            }
+            let is_omitted = next_ids.clone().all(|id| id != ledger.peer_id());
+            (is_at_risk && restores_quorum || is_omitted).then_some(Handover::Change)
+        };
+        let changes = changes
+            .iter()
+            .filter(|it| view.suggests_quorum(&it.history));
+        changes.filter_map(find_handover).max()
     }
 
     /// Returns the times at which a grace period or an exclusion ends.
@@ -316,8 +331,7 @@ impl Planner {
             &view.records[&ledger.peer_id()],
             ledger.peer_id().position(),
         );
-        let staying_peers = (view.records.values()).filter(|it| !it.target_range.is_empty());
-        let is_ring_stopping = staying_peers.count() < MIN_WRITABLE_MACHINE_COUNT;
+        let is_ring_stopping = is_ring_stopping(view);
         for (range, history) in ranges
             .iter()
             .flat_map(|it| ledger.histories().iter_parts(*it))
@@ -531,6 +545,12 @@ pub(super) fn is_quorum_at_risk(view: &VoterView, history: &VoterHistory) -> boo
             .map(|it| it.incarnation)
     };
     (history.iter_configurations()).any(|it| !it.has_quorum(find_incarnation))
+}
+
+/// Whether too few peers in view stay to save a write.
+fn is_ring_stopping(view: &VoterView) -> bool {
+    let staying_peers = (view.records.values()).filter(|it| !it.target_range.is_empty());
+    staying_peers.count() < MIN_WRITABLE_MACHINE_COUNT
 }
 
 /// Drops departing voters from the end of `voters` until the others are a majority. Three voters must all

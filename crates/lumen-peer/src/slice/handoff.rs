@@ -60,6 +60,13 @@ impl SliceManager {
         state.is_leaving && has_nothing_to_hand_off(self, &state)
     }
 
+    /// Has the neighbors grow their slices as if this stopping peer were gone. It keeps its own.
+    pub fn request_successors(&self) {
+        if !std::mem::replace(&mut self.lock_state().needs_successors, true) {
+            resize_now(self);
+        }
+    }
+
     /// A leaving peer advertises an empty target range and a `max_slice_length` of 0, so that its
     /// neighbors take over its votes and its slice. A peer that stops leaving joins anew. Each call
     /// resizes the slice.

@@ -42,6 +42,8 @@ pub(super) struct SliceState {
     pub blocked_since: Option<Instant>,
     pub is_leaving: bool,
     pub is_stopping: bool,
+    /// Whether the neighbors are to replace this stopping peer as a holder.
+    pub needs_successors: bool,
     /// Growth waits for deletions, or this peer could vote with records that are about to be deleted.
     pub running_deletion_count: usize,
     /// The latest value of [`lumen_store::Store::has_disk_failed`].
@@ -83,6 +85,7 @@ impl SliceManager {
             blocked_since: None,
             is_leaving: false,
             is_stopping: false,
+            needs_successors: false,
             running_deletion_count: 0,
             has_disk_failed: false,
             epoch: services.membership.get_neighborhood().epoch,

@@ -212,16 +212,17 @@ fn update_max_slice_length(slice: &SliceManager) {
     let mut state = slice.lock_state();
     state.persisted.sizing.bytes_per_address = estimate_density(slice, &state);
     // With 0, the neighbors' placement does not count this peer as a holder.
-    let max_slice_length = if state.is_leaving || slice.store.has_disk_failed() {
-        0
-    } else {
-        // Rounding can lengthen a slice by a quarter, to 7/8 of the unreserved bytes.
-        compute_max_slice_length(
-            slice.store.get_capacity_bytes(),
-            slice.store.estimate_permanent_bytes() + slice.store.get_headroom_bytes() / 7 * 8,
-            state.persisted.sizing.bytes_per_address,
-        )
-    };
+    let max_slice_length =
+        if state.is_leaving || state.needs_successors || slice.store.has_disk_failed() {
+            0
+        } else {
+            // Rounding can lengthen a slice by a quarter, to 7/8 of the unreserved bytes.
+            compute_max_slice_length(
+                slice.store.get_capacity_bytes(),
+                slice.store.estimate_permanent_bytes() + slice.store.get_headroom_bytes() / 7 * 8,
+                state.persisted.sizing.bytes_per_address,
+            )
+        };
     if max_slice_length < state.max_slice_length {
         state.max_length_reduced_at = Instant::now();
     }
