@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lumen_core::{AddressRange, IdPrefix, Timestamp};
+use lumen_net::{BatchDecoder, BatchEncoder};
 use lumen_sync::{IndexEntry, Round, RoundInput, RoundStep};
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -30,6 +31,7 @@ use self::send_queue::SendQueue;
 pub(super) use self::send_queue::{Entries, create_offer};
 use self::unconfirmed::UnconfirmedAddresses;
 use super::SyncError;
+use super::dictionaries::SharedCodec;
 use super::frame::{
     BallotRequest, MIN_PROGRESS_BYTES, Offer, Purpose, SessionRequest, SessionSummary,
 };
@@ -108,6 +110,8 @@ pub(super) struct Session {
     /// `None` in a handoff.
     round: Option<Arc<AsyncMutex<Round>>>,
     monitor: Arc<RoundMonitor>,
+    encoder: SharedCodec<BatchEncoder>,
+    decoder: SharedCodec<BatchDecoder>,
     send_queue: Mutex<SendQueue>,
     send_queue_changed: Notify,
     /// Signals that this side's `EndOfRecords` is sent, so all of its offers are answered.
@@ -148,6 +152,7 @@ impl Session {
         ranges: Vec<AddressRange>,
         round: Option<Round>,
         monitor: &Arc<RoundMonitor>,
+        encoder: SharedCodec<BatchEncoder>,
     ) -> Arc<Self> {
         Arc::new(Self {
             replication: replication.clone(),
@@ -165,6 +170,11 @@ impl Session {
             send_queue: Mutex::new(SendQueue::new(request, round.is_none())),
             round: round.map(|round| Arc::new(AsyncMutex::new(round))),
             monitor: monitor.clone(),
+            encoder,
+            decoder: match request.is_fallback {
+                true => Arc::default(),
+                false => monitor.decoder.clone(),
+            },
             send_queue_changed: Notify::new(),
             records_ended: Notify::new(),
             reservation: reservation::SessionReservation::new(

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lumen_core::{IdPrefix, RecordError, Timestamp, VerifiedRecord, verify_batch};
+use lumen_core::{IdPrefix, Timestamp, verify_batch};
 use lumen_net::{BatchDecoder, FrameReceiver, MAX_BATCH_BYTES, MAX_FRAME_BYTES};
 use lumen_sync::Round;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
@@ -14,6 +14,7 @@ use super::offers::compute_cost;
 use super::send_queue::MAX_OFFER_ID_COUNT;
 use crate::ingest::IngestedRecord;
 use crate::replication::SyncError;
+use crate::replication::dictionaries::CodecLease;
 use crate::replication::frame::{CompressedBatch, Offer, Purpose, SessionSummary, SyncFrame};
 use crate::replication::timing::CatchUpActivity;
 
@@ -29,7 +30,7 @@ pub(super) async fn receive_frames(
 ) -> Result<(SessionSummary, u32), SyncError> {
     let mut offer_sender = Some(offer_sender);
     let (mut remote_summary, mut transfer) = (None, None);
-    let mut decoder = BatchDecoder::default();
+    let mut decoder = None;
     let (mut message_count, mut has_offers) = (0, false);
     let needs_selection =
         session.send_queue.lock().uses_offers() && session.purpose != Purpose::Handoff;
@@ -87,7 +88,11 @@ pub(super) async fn receive_frames(
                     count_snapshot_records(record_count)?;
                 }
                 session.monitor.add_received_batch(wait, &batch);
-                start_ingest(session, batch, &mut decoder).await?;
+                let decoder = match &mut decoder {
+                    Some(decoder) => decoder,
+                    None => decoder.insert(CodecLease::acquire(&session.decoder).await),
+                };
+                start_ingest(session, batch, &mut decoder.codec).await?;
             }
             (SyncFrame::EndOfRecords, Some(_)) => {
                 if let Ok(false) = session.with_round(Round::is_discovery_finished).await {
@@ -96,6 +101,9 @@ pub(super) async fn receive_frames(
                     ));
                 }
                 offer_sender = None;
+                if let Some(decoder) = decoder.take() {
+                    decoder.pass_to_successor();
+                }
             }
             (SyncFrame::Selection(selection), _) => {
                 session.update_send_queue(|queue| queue.handle_selection(&selection))?
@@ -174,14 +182,12 @@ async fn ingest_batch(
     mut permit: OwnedSemaphorePermit,
 ) -> Result<Vec<IdPrefix>, SyncError> {
     let replication = &session.replication;
-    let job_session = session.clone();
     let times = &replication.activity_times;
-    let verification =
-        (replication.executor()).run_compute_job(move || verify_records(&job_session, records));
-    let verified = times
-        .run_activity(CatchUpActivity::Verification, verification)
-        .await?;
+    // Concurrent batches occupy the cores, so each is verified whole, which costs less than in parts.
+    let verification = (replication.executor()).run_compute_job(move || verify_batch(records));
+    let verified = (times.run_activity(CatchUpActivity::Verification, verification)).await;
     let ids = Vec::from_iter(verified.iter().flatten().map(|record| record.id().prefix()));
+    ids.iter().try_for_each(|id| session.check_range(*id))?;
     let forgery = verified
         .iter()
         .find_map(|result| result.as_ref().err().cloned());
@@ -211,18 +217,6 @@ async fn ingest_batch(
     drop(permit.split(permit.num_permits() - MIN_RESERVED_BYTES as usize));
     session.add_stored_records(stored).await;
     Ok(ids)
-}
-
-/// Concurrent batches occupy the cores, so each is verified whole, which costs less than in parts.
-fn verify_records(
-    session: &Session,
-    records: Vec<Bytes>,
-) -> Result<Vec<Result<VerifiedRecord, RecordError>>, SyncError> {
-    let verified = verify_batch(records);
-    for record in verified.iter().flatten() {
-        session.check_range(record.id().prefix())?;
-    }
-    Ok(verified)
 }
 
 fn get_key(ingested: &IngestedRecord) -> (IdPrefix, Timestamp) {

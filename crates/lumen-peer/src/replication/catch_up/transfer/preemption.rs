@@ -106,8 +106,9 @@ impl Transfer<'_> {
             let idle_count = idle_sources.len();
             let has_fast_idle_source = (idle_sources.iter())
                 .any(|other| !self.is_slow(other) && has_half_of_unit(other, *range));
+            let has_predecessor = self.has_running_predecessor(&self.running[index]);
             let unit = &mut self.running[index];
-            if idle_count == 0 || unit.abort_handle.is_aborted() {
+            if idle_count == 0 || has_predecessor || unit.abort_handle.is_aborted() {
                 // The parts of one outlier occupy every idle source, which must not delay the next.
                 if !is_outlier(unit) {
                     unit.has_idle_source_since = None;
@@ -199,10 +200,19 @@ impl Transfer<'_> {
         byte_counts.into_keys().collect()
     }
 
-    fn preempt_unit(&mut self, index: usize, part_count: usize) {
+    pub(super) fn has_running_predecessor(&self, unit: &RunningUnit) -> bool {
+        (self.running.iter()).any(|it| unit.monitor.predecessor == Some(it.range.start()))
+    }
+
+    pub(super) fn preempt_unit(&mut self, index: usize, part_count: usize) {
         let unit = &self.running[index];
         tracing::debug!(range = ?unit.range, peer_id = ?unit.source.peer_id(), part_count, "preempting a work unit");
-        unit.abort_handle.abort();
+        // A successor cannot decode its batches without the rest of this round's.
+        let successors =
+            (self.running.iter()).filter(|it| it.monitor.predecessor == Some(unit.range.start()));
+        successors
+            .chain([unit])
+            .for_each(|it| it.abort_handle.abort());
         self.sources.record_preemption(unit.source.peer_id());
         self.boundaries
             .split_unit(unit.range, part_count.min(SATURATING_SOURCE_COUNT) as u64);
