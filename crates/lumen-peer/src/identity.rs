@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 use crate::{Environment, NetworkChoice, PeerError};
 
 const FORMAT_VERSION: u16 = 1;
+/// Version 1 has the same content. Earlier releases read this file before they open the store, in
+/// which they would discard retractions as damage and change records without updating the voters' state.
+const PEER_KEY_FORMAT_VERSION: u16 = 2;
 const PEER_KEY_FILE: &str = "peer-key";
 const AUTHOR_KEY_FILE: &str = "author-key";
 const NETWORK_FILE: &str = "network";
@@ -36,18 +39,38 @@ impl Identity {
                 `lumen key import`. To continue as a new author, delete network.state and pass --join TICKET";
             return Err(io::Error::new(io::ErrorKind::NotFound, message).into());
         }
-        let load_key = |name: &str| -> Result<SecretKey, StoreError> {
-            if let Some(seed) = files.read_value(name, FORMAT_VERSION)? {
-                return Ok(SecretKey::from_bytes(seed));
+        let get_or_create_key = |stored: Option<SecretKey>, name, version| match stored {
+            Some(key) => Ok(key),
+            None => {
+                let seed: [u8; 32] = environment.with_rng(|rng| rng.random());
+                (files.write_value(name, version, &seed)).map(|()| SecretKey::from_bytes(seed))
             }
-            let seed: [u8; 32] = environment.with_rng(|rng| rng.random());
-            files.write_value(name, FORMAT_VERSION, &seed)?;
-            Ok(SecretKey::from_bytes(seed))
         };
+        let peer_key = Self::read_and_upgrade_peer_key(&files)?;
+        let peer_key = get_or_create_key(peer_key, PEER_KEY_FILE, PEER_KEY_FORMAT_VERSION)?;
+        let author_key = Self::read_author_key(&files)?;
         Ok(Self {
-            peer_key: load_key(PEER_KEY_FILE)?,
-            author_key: load_key(AUTHOR_KEY_FILE)?,
+            peer_key,
+            author_key: get_or_create_key(author_key, AUTHOR_KEY_FILE, FORMAT_VERSION)?,
         })
+    }
+
+    fn read_and_upgrade_peer_key(files: &StateFiles) -> Result<Option<SecretKey>, StoreError> {
+        let seed = match files.read_value(PEER_KEY_FILE, PEER_KEY_FORMAT_VERSION) {
+            Err(StoreError::UnsupportedVersion { version: 1, .. }) => {
+                let seed: Option<[u8; 32]> = files.read_value(PEER_KEY_FILE, 1)?;
+                // A peer on a full disk must start, and its next start repeats this write.
+                if let Some(seed) = &seed
+                    && let Err(error) =
+                        files.write_value(PEER_KEY_FILE, PEER_KEY_FORMAT_VERSION, seed)
+                {
+                    tracing::warn!(%error, "the converted peer key was not stored");
+                }
+                seed
+            }
+            result => result?,
+        };
+        Ok(seed.map(SecretKey::from_bytes))
     }
 
     /// Reads the author key; `None` if the directory has none yet. Blocks.

@@ -167,6 +167,22 @@ async fn data_directory_from_after_release_0_2_0_opens_whole() -> Result<()> {
     Ok(())
 }
 
+/// Each earlier release reads version 1 of `peer-key.state` before it opens the store.
+#[tokio::test]
+async fn earlier_releases_cannot_read_an_upgraded_or_new_data_directory() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let upgraded_peer = start_peer_from_copy("after-release-0.2.0", directory.path()).await?;
+    let mut spec = PeerSpec::new(BINARY, directory.path().join("new"), "machine-2");
+    spec.extra_arguments.push("--new-network".into());
+    let new_peer = PeerProcess::start(spec).await?;
+
+    for peer in [&upgraded_peer, &new_peer] {
+        let content = std::fs::read(peer.spec.data_directory.join("peer-key.state"))?;
+        assert_eq!(content[..2], 2u16.to_le_bytes());
+    }
+    Ok(())
+}
+
 #[tokio::test]
 async fn backup_from_after_release_0_2_0_is_restored() -> Result<()> {
     let cluster = TestCluster::start(4).await?;
