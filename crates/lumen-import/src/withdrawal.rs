@@ -214,13 +214,15 @@ pub async fn submit_retractions(
     submitter: &Submitter<'_>,
     data_directory: &Path,
     key: SecretKey,
-    withdrawals: Vec<Withdrawal>,
+    mut withdrawals: Vec<Withdrawal>,
 ) -> anyhow::Result<Vec<IdPrefix>> {
     let (client, progress, author) = (submitter.client, submitter.progress, key.public_key());
     if !withdrawals.is_empty() {
         client.erase_row_excerpts().await?;
         start_phase(progress, "Withdrawing", withdrawals.len() as u64);
     }
+    // A batch then updates a small part of each index.
+    withdrawals.par_sort_unstable_by_key(|(_, retraction)| retraction.target);
     let cache = DigestCache::new(data_directory, author);
     let start_indexes = (0..withdrawals.len()).step_by(RETRACTIONS_PER_BATCH);
     let batches = start_indexes.map(move |index| {

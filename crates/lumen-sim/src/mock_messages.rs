@@ -42,6 +42,7 @@ pub fn create_scan_response(last_id: IdPrefix, batch: Option<Bytes>) -> ScanResp
     let page = ScanPage {
         last_id,
         candidates: None,
+        absent_ids: Vec::new(),
         missing_values: Default::default(),
         ballot: Default::default(),
     };

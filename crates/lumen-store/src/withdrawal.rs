@@ -116,6 +116,9 @@ impl Store {
         records: &[VerifiedRecord],
     ) -> Result<Vec<Option<Record>>, StoreError> {
         let targets = records.iter().filter(|it| it.retraction().is_none());
+        if targets.clone().next().is_none() {
+            return Ok(vec![None; records.len()]);
+        }
         let stored = self.read_by_ids(self.list_candidates(targets.map(|it| it.id().prefix())))?;
         let set = RetractionSet::from_iter(stored.iter().chain(records.iter().map(|it| &**it)));
         Ok(Vec::from_iter(

@@ -42,16 +42,15 @@ pub fn find_corrections(
         postings.extend(cells.iter().map(|&cell| (cell, old_index as u32)));
     }
     rayon::slice::ParallelSliceMut::par_sort_unstable(&mut postings[..]);
-    let find_postings = |cell: &u32| {
-        let remainder = &postings[postings.partition_point(|it| it.0 < *cell)..];
-        let remainder = &remainder[..remainder.len().min(MAX_CANDIDATES_PER_CELL + 1)];
-        let matches = &remainder[..remainder.partition_point(|it| it.0 == *cell)];
-        (matches.len() <= MAX_CANDIDATES_PER_CELL).then_some(matches)
-    };
+    let lists = postings.chunk_by(|left, right| left.0 == right.0);
+    let lists = lists.filter(|list| list.len() <= MAX_CANDIDATES_PER_CELL);
+    let lists_by_cell = foldhash::HashMap::from_iter(lists.map(|list| (list[0].0, list)));
     let find_closest_rows = |row_index: usize, members: &Members| {
         let cells = hash_cells(members);
         // A close row has one of any cells that outnumber the changed ones.
-        let lists = cells.iter().filter_map(find_postings);
+        let lists = cells
+            .iter()
+            .filter_map(|cell| lists_by_cell.get(cell).copied());
         let candidates = lists.take(MAX_CHANGED_CELL_COUNT + 1).flatten();
         let pairs = (candidates.map(|it| it.1 as usize).sorted_unstable().dedup())
             .filter_map(|it| Some((count_changed_cells(old_rows[it], &cells)?, row_index, it)));

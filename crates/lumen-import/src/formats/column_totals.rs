@@ -6,13 +6,16 @@ use super::row::Row;
 const MIN_ADDEND_COUNT: usize = 4;
 const RELATIVE_TOLERANCE: f64 = 1e-9;
 
-/// Returns the value and the number of its decimals. Accepts a decimal comma.
+/// Returns the value and the number of its decimals. Accepts a decimal comma, without the cost of an
+/// exact conversion.
 fn parse_number(text: &str) -> Option<(f64, usize)> {
-    let text =
-        Some(text.trim_ascii()).filter(|it| it.ends_with(|last: char| last.is_ascii_digit()))?;
-    let (_, decimals) = text.split_once(['.', ',']).unwrap_or_default();
-    let value = text.parse().or_else(|_| text.replace(',', ".").parse());
-    Some((value.ok()?, decimals.len()))
+    let text = text.trim_ascii();
+    let (sign, digits) = text.strip_prefix('-').map_or((1.0, text), |it| (-1.0, it));
+    let (integer, decimals) = digits.split_once(['.', ',']).unwrap_or((digits, ""));
+    let add_digit = |sum: f64, it: char| Some(10.0 * sum + f64::from(it.to_digit(10)?));
+    let value = (integer.chars().chain(decimals.chars())).try_fold(0.0, add_digit)?;
+    let value = sign * value / 10_f64.powi(decimals.len() as i32);
+    (integer.len() + decimals.len() > 0).then_some((value, decimals.len()))
 }
 
 #[derive(Default)]

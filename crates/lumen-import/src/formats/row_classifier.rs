@@ -45,6 +45,12 @@ struct Profile {
 }
 
 impl Profile {
+    fn from_rows<'a>(rows: impl Iterator<Item = &'a Row>, header_width: usize) -> Self {
+        let mut profile = Self::default();
+        rows.for_each(|row| profile.add_row(row, header_width));
+        profile
+    }
+
     fn add_row(&mut self, row: &Row, header_width: usize) {
         self.columns.resize(header_width, ColumnProfile::default());
         for (column, (text, _)) in self.columns.iter_mut().zip(row.iter_cells()) {
@@ -59,6 +65,43 @@ impl Profile {
         self.row_count += 1;
         self.spaced_count += usize::from(row.blank_line_count > 0);
         self.short_count += usize::from(row.get_cell_count() < header_width);
+    }
+
+    /// Whether a value of `row` is of another type than its column, or `row` fits the columns too if
+    /// two adjacent cells are joined.
+    fn may_have_shifted_values(&self, row: &Row) -> bool {
+        let texts = Vec::from_iter(row.iter_cells().take(row.get_width()).map(|cell| cell.0));
+        let get_column = |index: usize| self.columns.get(index).copied().unwrap_or_default();
+        // The values in the column of the type of `text`, and those of the other type.
+        let count_types = |index: usize, text: &str| {
+            let column = get_column(index);
+            match is_numeric(text) {
+                _ if is_missing_value(text) => (1, 0),
+                true => (column.number_count, column.text_count),
+                false => (column.text_count, column.number_count),
+            }
+        };
+        let can_join = |index: usize| {
+            let (left, right) = (texts[index - 1], texts[index]);
+            let is_value = get_column(index - 1).text_count > 0
+                || !is_numeric(left)
+                || right.is_empty()
+                || right.starts_with(' ')
+                || left.trim().parse::<i64>().is_ok() && right.starts_with(char::is_numeric);
+            // As in `Heron,3`, unless the column of the last value can be blank.
+            let is_word_and_number = left.ends_with(char::is_alphabetic)
+                && !right.starts_with(' ')
+                && is_numeric(right)
+                && get_column(texts.len() - 1).number_count == self.row_count;
+            is_value
+                && !is_word_and_number
+                && (index + 1..texts.len())
+                    .all(|index| !matches!(count_types(index - 1, texts[index]), (0, 1..)))
+        };
+        // Each further surplus cell could shift the values by one more column.
+        row.get_cell_count() > self.columns.len() + 1
+            || (0..texts.len()).any(|index| count_types(index, texts[index]).0 == 0)
+            || (1..texts.len()).any(can_join)
     }
 
     /// Counts the cells of `row` that have text in a column of numbers.
@@ -91,6 +134,8 @@ pub struct RowClassifier {
     /// The sampled rows after the first one, which is judged by them.
     later_rows: Option<Profile>,
     earlier_rows: Profile,
+    /// The sampled rows with `cell_count` cells.
+    regular_rows: Profile,
     total_labels: foldhash::HashSet<&'static str>,
     totals: ColumnTotals,
     follows_other_header: bool,
@@ -104,10 +149,8 @@ impl RowClassifier {
         let mut value_counts = layout.sample.iter().map(Row::count_values);
         let dense_count = value_counts.clone().filter(|&count| count > 1).count();
         let cell_count = infer_cell_count(layout.sample.iter(), layout.header.get_cell_count());
-        let mut later_rows = Profile::default();
-        for row in layout.sample.iter().skip(1) {
-            later_rows.add_row(row, width);
-        }
+        let later_rows = Profile::from_rows(layout.sample.iter().skip(1), width);
+        let regular_rows = (layout.sample.iter()).filter(|row| row.get_cell_count() == cell_count);
         let is_sparse = |count| (2..MIN_VALUES_IN_DENSE_ROW).contains(&count);
         Self {
             header: layout.header.clone(),
@@ -115,6 +158,7 @@ impl RowClassifier {
             cell_count,
             total_labels: TOTAL_LABELS.split(' ').collect(),
             totals: ColumnTotals::new(&layout.sample, width),
+            regular_rows: Profile::from_rows(regular_rows, width),
             separator,
             later_rows: Some(later_rows),
             earlier_rows: Profile::default(),
@@ -237,7 +281,10 @@ impl RowClassifier {
             self.earlier_rows.short_count == 0 && self.earlier_rows.row_count > 0;
         let is_complete_with =
             |other| other != separator && row.text.matches(other).count() + 1 >= self.width;
-        if row.get_cell_count() > self.cell_count && row.get_width() <= self.width {
+        if row.get_cell_count() > self.cell_count
+            && row.get_width() <= self.width
+            && self.regular_rows.may_have_shifted_values(row)
+        {
             Some(SuspiciousRow::SURPLUS_CELL)
         } else if row.get_cell_count() < self.width && SEPARATORS.into_iter().any(is_complete_with)
         {

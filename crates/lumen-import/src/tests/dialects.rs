@@ -50,9 +50,9 @@ fn row_with_other_cells_than_the_rest_names_its_line() {
 }
 
 #[test]
-fn trailing_separator_in_only_some_rows_needs_a_decision() {
-    let cases = r"Stork,50.3,3,heard,\nCrane,50.4,4,, | | error pass --keep-lines 4,5
-            | --keep-lines 4,5 | cells Heron,50.1,1,seen / Owl,50.2,2, / Stork,50.3,3,heard / Crane,50.4,4,
+fn trailing_separator_is_accepted_if_no_value_can_have_shifted() {
+    let cases = r"Stork,50.3,3,heard,\nCrane,50.4,4,,
+            | | cells Heron,50.1,1,seen / Owl,50.2,2, / Stork,50.3,3,heard / Crane,50.4,4,
         Stork,50,3,3,\nCrane,50.4,4, ~ Stork,50,3,,\nCrane,50.4,4,
         Stork,50.3,3, or more,\nCrane,50.4,4, ~ Stork,,50.3,,\nCrane,50.4,4, | | error more cells";
     let template = "species,lat,count,notes\nHeron,50.1,1,seen\nOwl,50.2,2,\n{}\n";

@@ -104,17 +104,19 @@ impl<'a> StepComparison<'a> {
             missing_values: MissingValues::default(),
             counted_last_id: None,
         };
-        let (mut merged_ids, mut candidates) = (BTreeSet::new(), None);
+        let (mut merged_ids, mut candidates, mut absent_ids) = (BTreeSet::new(), None, Vec::new());
         if let Some((peer_id, page)) = first_page {
             merged_ids.insert(peer_id);
             scan.add_records(page.last_id, page.records);
             (scan.missing_values, scan.counted_last_id) = (page.missing_values, Some(page.last_id));
-            candidates = page.candidates;
+            (candidates, absent_ids) = (page.candidates, page.absent_ids);
         }
         let digest = match &candidates {
             Some(candidates) => candidates.to_digest(),
             None => {
-                let ids = scan.list_known_ids(query);
+                // A cursor keeps its withdrawn records. A store that matches still has no unknown record.
+                let mut ids = scan.list_known_ids(query);
+                ids.retain(|id| absent_ids.binary_search(id).is_err());
                 let create_digest = move || IdSummary::create_digest(&ids);
                 group.reads.executor().run_compute_job(create_digest).await
             }
@@ -180,6 +182,7 @@ impl<'a> StepComparison<'a> {
         let query = StepQuery {
             known_histories: known,
             lists_incomplete_records: true,
+            lists_absent_ids: false,
             ..self.query
         };
         self.asked_ids.lock().insert(peer.peer_id());

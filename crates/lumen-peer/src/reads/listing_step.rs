@@ -65,6 +65,7 @@ pub(super) async fn list_step_records(
         max_record_count,
         target_bytes: MAX_BATCH_BYTES,
         known_ids: &query.known_ids,
+        lists_absent_ids: query.filter.is_none(),
         ballot_range: AddressRange::FULL,
         known_histories: &KnownHistories::default(),
     };
@@ -196,6 +197,7 @@ async fn scan_own_store(
         records: Vec::new(),
         ballot: Ballot::default(),
         candidates: None,
+        absent_ids: Vec::new(),
         missing_values: Default::default(),
     };
     let first_page = Some((reads.identity.peer_key.peer_id(), planned_page));

@@ -122,6 +122,8 @@ pub struct ScanRequest {
     pub max_record_count: usize,
     /// The IDs in `scope` that the holder need not read.
     pub known_ids: IdSummary,
+    /// Whether the page has `absent_ids`.
+    pub lists_absent_ids: bool,
     /// The size of the records at which the page ends, if below 1 MiB. The last one may exceed it.
     pub target_bytes: Option<usize>,
     /// The range of the page's ballot. The reader uses it only up to the page's `last_id`.
@@ -158,6 +160,8 @@ pub struct ScanPage {
     pub ballot: Ballot,
     /// With a filter: the candidates up to `last_id`, which no other holder then needs to read.
     pub candidates: Option<IdSummary>,
+    /// The ascending known IDs up to `last_id` that are no candidates, such as those of withdrawn records.
+    pub absent_ids: Vec<IdPrefix>,
     /// With a filter: which of the records that the scan read lack one of its fields.
     pub missing_values: MissingValues,
 }

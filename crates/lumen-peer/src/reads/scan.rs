@@ -53,6 +53,7 @@ pub(super) async fn scan_local_records(
                 last_id: scan.last_id,
                 ballot,
                 candidates,
+                absent_ids: scan.absent_ids.unwrap_or_default(),
                 missing_values: scan.missing_values,
             };
             Some(ScanOutcome::Page(page, scan.records))
@@ -77,6 +78,7 @@ pub(super) async fn plan_local_scan(
         lists_incomplete_records: false,
         max_record_count,
         known_ids: IdSummary::List(Vec::new()),
+        lists_absent_ids: false,
         target_bytes: None,
         ballot_range: AddressRange::EMPTY,
         known_histories: Default::default(),
@@ -183,6 +185,8 @@ struct StoreScan {
     filter: Option<Filter>,
     missing_values: MissingValues,
     known_ids: Vec<IdPrefix>,
+    /// See [`ScanPage::absent_ids`]. `None` unless the request asks for them.
+    absent_ids: Option<Vec<IdPrefix>>,
     /// The candidates that were damaged or deleted when they were read, in ID order.
     missing_ids: Vec<IdPrefix>,
     records: Vec<Record>,
@@ -226,6 +230,7 @@ impl StoreScan {
         }
         Ok(Self {
             index,
+            absent_ids: request.lists_absent_ids.then(Vec::new),
             selector,
             scope: ScanScope { last_id, ..scope },
             filter: request.filter,
@@ -265,12 +270,11 @@ impl StoreScan {
         let mut cache = (self.filter.as_ref()).map(|it| (it, self.selector.filter_cache.lock()));
         let rejected = (cache.as_mut()).map(|(filter, cache)| cache.get_rejected_records(filter));
         for entry in iter_entries(&self.index, scope) {
-            while known_ids
-                .next_if(|id| id.to_u128() < entry.id.to_u128())
-                .is_some()
-            {}
-            let is_unknown =
-                self.selector.is_candidate(&scope, &entry) && known_ids.peek() != Some(&&entry.id);
+            while let Some(id) = known_ids.next_if(|id| id.to_u128() < entry.id.to_u128()) {
+                self.absent_ids.iter_mut().for_each(|ids| ids.push(*id));
+            }
+            let is_unknown = self.selector.is_candidate(&scope, &entry)
+                && known_ids.next_if_eq(&&entry.id).is_none();
             // Only the record itself shows whether it has the scope's author, and so whether it counts.
             let cached_counts = (rejected.filter(|_| is_unknown))
                 .and_then(|rejected| rejected.get_missing_counts(&entry.id))
@@ -297,6 +301,7 @@ impl StoreScan {
                         .add_record(entry.id, entry.author_tag, counts);
             }
         }
+        (self.absent_ids.iter_mut()).for_each(|ids| ids.extend(known_ids.by_ref()));
         (self.next_id, self.last_id) = (None, scope.last_id);
         entries
     }

@@ -33,6 +33,8 @@ pub(super) struct StepQuery<'a> {
     pub target_bytes: usize,
     /// The ascending IDs of the records that the reader has. Some may lie outside `scope`.
     pub known_ids: &'a [IdPrefix],
+    /// See [`ScanRequest::lists_absent_ids`].
+    pub lists_absent_ids: bool,
     /// The range in which the step counts votes. A request's `scope` may end earlier.
     pub ballot_range: AddressRange,
     pub known_histories: &'a KnownHistories,
@@ -64,6 +66,7 @@ pub(super) struct SourcePage {
     pub ballot: Ballot,
     /// See [`ScanPage::candidates`](super::message::ScanPage::candidates).
     pub candidates: Option<IdSummary>,
+    pub absent_ids: Vec<IdPrefix>,
     pub missing_values: MissingValues,
 }
 
@@ -107,6 +110,10 @@ impl<'a> ScanSource<'a> {
         loop {
             query.scope.last_id = mismatch.last_id;
             let known_ids = query.scope.select_ids(query.known_ids);
+            if matches!(self, Self::OwnStore) {
+                let summary = IdSummary::List(known_ids.to_vec());
+                return self.request_page(group, query, summary).await?.ok();
+            }
             // The counts show all differences if one set contains the other, as it usually does.
             let difference_count =
                 (mismatch.candidate_count.abs_diff(known_ids.len())).max(2 * failed_cell_count);
@@ -140,6 +147,7 @@ impl<'a> ScanSource<'a> {
             lists_incomplete_records: query.lists_incomplete_records,
             max_record_count: query.max_record_count,
             known_ids: summary,
+            lists_absent_ids: query.lists_absent_ids,
             target_bytes: matches!(self, Self::Holder(_)).then_some(query.target_bytes),
             ballot_range: query.ballot_range,
             known_histories: query.known_histories.clone(),
@@ -177,6 +185,7 @@ impl<'a> ScanSource<'a> {
             ballot,
             candidates: (page.candidates).filter(|it| needs_candidates && it.is_within_limit()),
             missing_values: page.missing_values,
+            absent_ids: page.absent_ids,
         }))
     }
 

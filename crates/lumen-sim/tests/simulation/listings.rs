@@ -269,6 +269,21 @@ fn incremental_listing_is_exact_for_any_known_ids() {
 }
 
 #[test]
+fn known_ids_of_erased_records_are_sent_to_one_holder_only() {
+    run_simulation(3, async |simulation| {
+        simulation.set_replication(5);
+        let peers = simulation.add_peers(16).await;
+        sleep(Duration::from_secs(60)).await;
+        let records = create_records(&simulation, 8000);
+        store_records(&peers, &records[..2000]);
+        let query = create_query(&records[20..]);
+        let id_bytes = size_of_val(&query.known_ids[..]) as u64;
+        let [_, wire_bytes] = measure_listing(&simulation, &peers[15], query, &records[..20]).await;
+        assert!(wire_bytes < 3 * id_bytes, "{wire_bytes}");
+    });
+}
+
+#[test]
 fn next_run_covers_an_uncovered_range_after_all_holders_were_replaced() {
     run_simulation(4, async |simulation| {
         let peers = simulation.add_peers(6).await;
