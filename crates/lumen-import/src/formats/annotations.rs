@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 use itertools::Itertools;
 
-use super::layout::Layout;
+use super::layout::{Layout, has_column_names};
 use super::row::Row;
 use super::row_shape::ObservationShape;
 use crate::columns::get_column_role;
@@ -70,13 +70,22 @@ impl TitleScanner {
     }
 }
 
+/// The mark of a note that is a footer, unless the rows below it show that it is a heading.
+struct PendingMark {
+    description: String,
+    line_number: u64,
+    /// Whether no observation is directly above the note.
+    starts_block: bool,
+}
+
 /// Takes the rows below the header, those that the options omit included.
 pub struct BodyScanner<'a> {
     header: &'a Row,
     shape: ObservationShape<'a>,
     has_observations: bool,
-    /// The mark of a note, which is a footer unless an observation follows it without a gap.
-    pending_mark: Option<String>,
+    /// Whether the current row belongs to another table, beyond `--last-line`.
+    is_in_other_table: bool,
+    pending_mark: Option<PendingMark>,
 }
 
 impl<'a> BodyScanner<'a> {
@@ -85,6 +94,7 @@ impl<'a> BodyScanner<'a> {
             header: &layout.header,
             shape: ObservationShape::from_layout(layout),
             has_observations: false,
+            is_in_other_table: false,
             pending_mark: None,
         }
     }
@@ -99,14 +109,21 @@ impl<'a> BodyScanner<'a> {
         collector: &mut RowCollector,
     ) -> Option<&'static str> {
         let line_number = row.line_number;
-        if row.blank_line_count > 0 || suspicion == Some(SuspiciousRow::OTHER_HEADER) {
+        let follows_observation = matches!(&self.pending_mark, Some(mark) if !mark.starts_block);
+        if row.blank_line_count > 0 && follows_observation {
             self.apply_footer(collector);
+        }
+        if collector.options.is_past_end(line_number)
+            && self.track_other_table(row, next_row, suspicion, collector)
+        {
+            return suspicion;
         }
         let is_skipped = collector.options.skip_lines.contains(&line_number);
         let is_kept = collector.options.keep_lines.contains(&line_number);
         let is_single_cell = row.get_width() == 1 && self.header.get_width() > 1;
         let is_note = !is_kept && row.get_width() > 1 && self.shape.is_marked_note(row);
-        let is_other_row = suspicion.is_some_and(|it| !SuspiciousRow::SYNTAX_ERRORS.contains(&it));
+        let is_other_row =
+            suspicion.is_some_and(|text| !SuspiciousRow::SYNTAX_ERRORS.contains(&text));
         let is_annotation = match is_single_cell {
             true => !is_kept && !self.shape.is_unsplit_observation(row),
             false => is_note || is_other_row,
@@ -121,16 +138,52 @@ impl<'a> BodyScanner<'a> {
         }
         if !is_skipped {
             self.has_observations = true;
-            (self.pending_mark).take_if(|_| self.shape.is_observation(row));
+            self.pending_mark
+                .take_if(|_| self.shape.is_observation(row));
         }
         // As in `Public,no`. Such a row can also be an observation, so it counts only as a footer.
         if 2 * row.get_width() <= self.header.get_width()
             && !is_kept
             && let Some(mark) = find_marked_pair(row)
         {
-            self.pending_mark = Some(describe_note(line_number, &mark, collector));
+            self.set_pending_mark(row, describe_note(line_number, &mark, collector));
         }
         suspicion
+    }
+
+    /// Returns whether `row` is the header or an observation of another table.
+    fn track_other_table(
+        &mut self,
+        row: &Row,
+        next_row: Option<&Row>,
+        suspicion: Option<&str>,
+        collector: &mut RowCollector,
+    ) -> bool {
+        self.is_in_other_table &= row.blank_line_count == 0;
+        let has_numbers = row.has_numbers();
+        let is_header = !has_numbers
+            && (suspicion == Some(SuspiciousRow::OTHER_HEADER) || has_column_names(row))
+            && next_row
+                .is_some_and(|next_row| next_row.blank_line_count == 0 && next_row.get_width() > 1);
+        if !is_header && !self.is_in_other_table
+            || row.count_values() == 1
+            || has_annotation_mark(row.get_text(0))
+            || row.get_width() == 2
+                && !has_numbers
+                && (has_annotation_mark(row.get_text(1)) || find_marked_pair(row).is_some())
+        {
+            return false;
+        }
+        // The title of that table is directly above its header, and is no footer.
+        self.pending_mark.take_if(|mark| {
+            is_header
+                && has_column_names(row)
+                && mark.starts_block
+                && mark.line_number + 1 == row.line_number
+        });
+        self.apply_footer(collector);
+        self.is_in_other_table = true;
+        true
     }
 
     fn add_annotation(
@@ -157,18 +210,29 @@ impl<'a> BodyScanner<'a> {
             }
         }
         if let Some(mark) = mark {
-            self.pending_mark = Some(describe_note(line_number, &mark, collector));
-            collector.table_mark.clone_from(&self.pending_mark);
+            let description = describe_note(line_number, &mark, collector);
+            collector.table_mark = Some(description.clone());
+            self.set_pending_mark(row, description);
             if has_listed_word(BACK_REFERENCE_WORDS, &row.iter_values().join(" ")) {
                 self.apply_footer(collector);
             }
         }
     }
 
+    fn set_pending_mark(&mut self, row: &Row, description: String) {
+        let follows_heading = self.pending_mark.as_ref().map(|mark| mark.starts_block);
+        self.pending_mark = Some(PendingMark {
+            description,
+            line_number: row.line_number,
+            starts_block: follows_heading
+                .unwrap_or(row.blank_line_count > 0 || !self.has_observations),
+        });
+    }
+
     /// Applies the pending mark to all rows.
     pub fn apply_footer(&mut self, collector: &mut RowCollector) {
         if let Some(mark) = self.pending_mark.take() {
-            collector.privacy.footer_mark = Some(mark);
+            collector.privacy.footer_mark = Some(mark.description);
         }
     }
 }

@@ -9,7 +9,9 @@ use itertools::Itertools;
 use zip::ZipArchive;
 
 use super::annotations::check_omitted_note;
-use super::descriptor::{DESCRIPTOR_NAME, DescriptorField, DescriptorTable, read_descriptor};
+use super::descriptor::{
+    DESCRIPTOR_NAME, DescriptorField, DescriptorTable, ROW_TYPE_NAME, read_descriptor,
+};
 use super::layout::{SAMPLE_ROW_COUNT, infer_cell_count};
 use super::lines::LineReader;
 use super::row::Row;
@@ -20,7 +22,7 @@ use crate::columns::get_column_role;
 use crate::privacy::find_row_mark;
 use crate::row_errors::SuspiciousRow;
 use crate::rows::{RowCollector, RowLink};
-use crate::{Inclusion, QuestionKind, Quotes};
+use crate::{CORE_ID_COLUMN, Inclusion, QuestionKind, Quotes};
 
 struct ZipReader<'a> {
     zip: ZipArchive<&'a File>,
@@ -69,6 +71,38 @@ impl ZipReader<'_> {
         check_file_size(entry.size())?;
         let source = self.input.track_entry(entry.size(), entry);
         TableFile::new(LineReader::new(source, encoding, terminator), table)
+    }
+
+    /// Whether `extension` has values, and its core rows have each of them under the same name.
+    fn repeats_core_rows(
+        &mut self,
+        extension: &DescriptorTable,
+        core: &DescriptorTable,
+    ) -> anyhow::Result<bool> {
+        let hasher = RandomState::new();
+        let hash_values = |table: &DescriptorTable, row: &Row| {
+            let id = table.key_index.map(|index| row.get_text(index));
+            let mut cells = name_cells(&table.fields, row);
+            cells.retain(|(name, text)| {
+                !text.is_empty() && ![CORE_ID_COLUMN, ROW_TYPE_NAME].contains(name)
+            });
+            Vec::from_iter(cells.iter().map(|cell| hasher.hash_one((id, cell))))
+        };
+        let mut unmatched_hashes = foldhash::HashSet::default();
+        self.scan_table(extension, |row, _| {
+            unmatched_hashes.extend(hash_values(extension, row));
+            Ok(())
+        })?;
+        if unmatched_hashes.is_empty() {
+            return Ok(false);
+        }
+        self.scan_table(core, |row, _| {
+            for hash in hash_values(core, row) {
+                unmatched_hashes.remove(&hash);
+            }
+            Ok(())
+        })?;
+        Ok(unmatched_hashes.is_empty())
     }
 
     /// Passes each row of an omitted table to `visit_row`, with the mark that its header reveals, and
@@ -128,19 +162,11 @@ pub fn read_archive(input: &InputFile, collector: &mut RowCollector) -> anyhow::
         } else if table.is_core || options.core_only {
             (!table.is_core).then_some("of --core-only")
         } else {
-            let is_verbatim = table.is_verbatim_version(&tables);
-            if !is_verbatim && !table.row_type.is_empty() && table.row_type == tables[0].row_type {
-                let message = format!(
-                    "{name:?} in the archive has the rowType of the core, so it may repeat its rows"
-                );
-                bail!(
-                    QuestionKind::Layout
-                        .ask(message)
-                        .with_choice("Import only the core", "core_only", true)
-                        .with_choice("Import every table", "table", names.clone())
-                );
-            }
-            is_verbatim.then_some("it repeats the rows of another table. --table can select it")
+            // A table that cannot be compared stays selected, so that reading it reports the error.
+            let is_repeat = table.is_verbatim_version(&tables)
+                || table.may_repeat_core(&tables[0])
+                    && matches!(archive.repeats_core_rows(table, &tables[0]), Ok(true));
+            is_repeat.then_some("it repeats the rows of another table. --table can select it")
         };
         omission_causes.push(cause);
         file_count += cause.map_or(table.locations.len(), |_| 0);

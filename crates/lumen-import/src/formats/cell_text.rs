@@ -23,12 +23,46 @@ const SERIAL_DATE_1904_01_01: f64 = 1462.0;
 const DAYS_PER_2000_YEARS: f64 = 730_485.0;
 
 const SECONDS_PER_DAY: f64 = 86_400.0;
-/// A smaller distance from a whole second is the error of a calculation and of the storage with 15 digits.
-const MIN_FRACTION_SECONDS: f64 = 0.00099;
+/// The error that one addition and the storage with 15 digits can add to a serial date.
+const MAX_STEP_ERROR_MS: f64 = 0.01;
+/// A series such as `=A1+1/24` accumulates less rounding error, and needs more rows to reach 1 ms.
+const MAX_SERIES_ERROR_MS: f64 = 250.0;
+const MIN_SERIES_LENGTH: usize = 100;
 /// No smaller font, in points, is legible.
 const MIN_FONT_SIZE: f64 = 2.0;
 
-/// The text of a cell, and what its format displays instead, if the user must choose between them.
+/// Tells whether the fractions of a second in a column are rounding errors. Those are all small, and
+/// unlike entered fractions they are no whole milliseconds.
+#[derive(Clone, Copy, Default)]
+pub struct TimeSeries {
+    inexact_count: usize,
+    has_large_fraction: bool,
+}
+
+impl TimeSeries {
+    pub fn add_serial_date(&mut self, serial: f64) {
+        let error_ms = get_fraction_ms(serial);
+        self.has_large_fraction |= error_ms.abs() > MAX_SERIES_ERROR_MS;
+        self.inexact_count += usize::from((error_ms - error_ms.round()).abs() > MAX_STEP_ERROR_MS);
+    }
+
+    /// Rounds `serial` to a whole second if its fraction is a rounding error.
+    fn remove_error(&self, serial: f64) -> f64 {
+        let is_series = self.inexact_count >= MIN_SERIES_LENGTH && !self.has_large_fraction;
+        match is_series || get_fraction_ms(serial).abs() < 1.0 - MAX_STEP_ERROR_MS {
+            true => serial.trunc() + (serial.fract() * SECONDS_PER_DAY).round() / SECONDS_PER_DAY,
+            false => serial,
+        }
+    }
+}
+
+/// The distance of `serial` from the nearest whole second.
+fn get_fraction_ms(serial: f64) -> f64 {
+    let seconds = serial.fract() * SECONDS_PER_DAY;
+    1000.0 * (seconds - seconds.round())
+}
+
+/// The text of a cell, and that text with the label that its format adds, if there is one.
 pub type CellText = (String, Option<String>);
 
 /// The meaning of a workbook's serial dates.
@@ -95,7 +129,8 @@ impl CellFormatter {
         self.has_tiny_font || colors.any(|&color| is_illegible(color, self.background_color))
     }
 
-    pub fn format_value(&self, value: &DataRef) -> anyhow::Result<CellText> {
+    /// `series` belongs to the column of `value`.
+    pub fn format_value(&self, value: &DataRef, series: &TimeSeries) -> anyhow::Result<CellText> {
         let Some(format) = &self.format else {
             bail!("the number format exceeds the maximum of {MAX_FORMAT_CODE_BYTES} bytes");
         };
@@ -104,7 +139,7 @@ impl CellFormatter {
             let is_exempt = text.trim().is_empty() || matches!(value, DataRef::Error(_));
             return match format.get_text_section().filter(|_| !is_exempt) {
                 Some(section) if !section.shows_value() => format_label(section),
-                Some(section) => Ok(add_affixes(text, section)),
+                Some(section) => Ok(add_affixes(text, section, false)),
                 None => Ok((text, None)),
             };
         };
@@ -113,7 +148,7 @@ impl CellFormatter {
         let is_time = matches!(value, DataRef::DateTime(_));
         // The East Asian built-in formats have no code.
         if section.tokens.iter().any(FormatToken::is_time) || is_time && self.code == "General" {
-            self.format_serial_date(number, section)
+            Ok((self.format_serial_date(number, section, series)?, None))
         } else if section.shows_value() {
             Ok(format_number(number, section))
         } else if number == 0.0
@@ -128,7 +163,12 @@ impl CellFormatter {
     }
 
     /// Uses ISO 8601, because the displayed form depends on the locale of the reader.
-    fn format_serial_date(&self, serial: f64, section: &Section) -> anyhow::Result<CellText> {
+    fn format_serial_date(
+        &self,
+        serial: f64,
+        section: &Section,
+        series: &TimeSeries,
+    ) -> anyhow::Result<String> {
         let is_1904 = self.date_system == DateSystem::Excel1904;
         let days = serial + if is_1904 { SERIAL_DATE_1904_01_01 } else { 0.0 };
         let has_part = |letter| section.has_token(DateTime(letter));
@@ -149,7 +189,7 @@ impl CellFormatter {
             // A formula that refers to an empty cell has the result 0.
             || !is_1904 && (0.0..1.0).contains(&serial)
         {
-            return Ok((format_duration(serial, has_digits), None));
+            return Ok(format_duration(serial, has_digits));
         }
         let (serial, year_offset) = match self.date_system {
             _ if days >= SERIAL_DATE_1900_03_01 && serial >= 0.0 => (serial, 0),
@@ -159,17 +199,12 @@ impl CellFormatter {
             ),
             _ => (serial + DAYS_PER_2000_YEARS, 2000),
         };
-        let format_date = |serial| format_date(serial, is_1904, year_offset);
-        let seconds = serial.fract() * SECONDS_PER_DAY;
-        let rounded_text = format_date(serial.trunc() + seconds.round() / SECONDS_PER_DAY);
-        // A larger fraction may be measured, or be the error of a long series such as `=A1+1/24`.
-        Ok(
-            match (seconds - seconds.round()).abs() < MIN_FRACTION_SECONDS {
-                _ if has_digits => (format_date(serial), None),
-                true => (rounded_text, None),
-                false => (format_date(serial), Some(rounded_text)),
-            },
-        )
+        let serial = match has_digits {
+            true => serial,
+            false => series.remove_error(serial),
+        };
+        let time = ExcelDateTime::new(serial, ExcelDateTimeType::DateTime, is_1904);
+        Ok(format_date(&time, year_offset))
     }
 }
 
@@ -210,19 +245,40 @@ fn format_label(section: &Section) -> anyhow::Result<CellText> {
     Ok((join_literals(&section.tokens), None))
 }
 
-/// A sign, as in `<0.5`, belongs to `value`. Any other literal around it could be a unit as in `7 g`,
-/// or belong to it as in `P12`, `007 B` and `33.5 S`.
-fn add_affixes(value: String, section: &Section) -> CellText {
+/// Joins `value` with the literals around it if they form a code, as in `P12`, or a sign, as in `<0.5`.
+/// Any other literal could be a unit as in `7 g`, or belong to the value as in `007 B` and `33.5 S`.
+fn add_affixes(value: String, section: &Section, is_padded: bool) -> CellText {
     let (mut prefix, mut suffix) = section.get_affixes();
     if value.starts_with('-') {
         // These repeat the sign.
         prefix.retain(|character| !"-−(".contains(character));
         suffix.retain(|character| !"-−)".contains(character));
     }
-    let labeled_value = format!("{prefix}{value}{suffix}").trim().to_owned();
+    let displayed_value = format!("{prefix}{value}{suffix}");
+    let labeled_value = displayed_value.trim().to_owned();
+    let prefix = prefix.trim_start();
+    let has_token = |is_match: fn(&FormatToken) -> bool| section.tokens.iter().any(is_match);
+    let has_digits = has_token(FormatToken::is_digit);
+    let is_code_character = |next: char| next.is_alphanumeric() || "-_".contains(next);
+    // Digit placeholders form a code only from an integer.
+    let has_code_prefix = (prefix.contains(char::is_alphabetic)
+        || has_digits && prefix.contains(char::is_numeric))
+        && prefix.chars().all(is_code_character)
+        && !has_token(|token| matches!(token, Notation(_) | Percent))
+        && !value.starts_with('-')
+        && !(value.contains('.') && has_digits);
+    let may_be_unit = prefix.is_empty()
+        && suffix.starts_with(' ')
+        && value.bytes().all(|byte| byte.is_ascii_digit());
+    if has_code_prefix && !has_digits {
+        return (displayed_value, None);
+    }
+    if has_code_prefix || is_padded && !may_be_unit {
+        return (labeled_value, None);
+    }
     let number = value.trim_end_matches('%').parse().unwrap_or(0.0);
     let is_positive = !section.has_token(Text) && number > 0.0;
-    let value = match prefix.trim() {
+    let value = match prefix.trim_end() {
         sign @ ("-" | "−" | "<" | ">" | "≤" | "≥") if is_positive => format!("{sign}{value}"),
         _ => value,
     };
@@ -233,7 +289,7 @@ fn add_affixes(value: String, section: &Section) -> CellText {
 /// Applies only the formats that change the meaning: percentages, and codes such as `001-234`.
 fn format_number(number: f64, section: &Section) -> CellText {
     if section.has_token(Percent) {
-        return add_affixes(format_decimal(100.0 * number) + "%", section);
+        return add_affixes(format_decimal(100.0 * number) + "%", section, false);
     }
     let mut digits = format_decimal(number);
     let tokens = &section.tokens;
@@ -247,7 +303,7 @@ fn format_number(number: f64, section: &Section) -> CellText {
         .contains(|character: char| !character.is_whitespace() && !"'’".contains(character));
     let is_integer = digits.bytes().all(|byte| byte.is_ascii_digit());
     if zeros.count() < 2 && !has_infix || has_notation || !is_integer {
-        return add_affixes(digits, section);
+        return add_affixes(digits, section, false);
     }
     let mut reversed_text = String::new();
     for token in tokens.iter().rev() {
@@ -260,7 +316,7 @@ fn format_number(number: f64, section: &Section) -> CellText {
         }
     }
     digits.extend(reversed_text.chars().rev());
-    add_affixes(digits.trim().into(), section)
+    add_affixes(digits.trim().into(), section, true)
 }
 
 fn format_decimal(number: f64) -> String {
@@ -281,9 +337,8 @@ fn format_duration(days: f64, has_milliseconds: bool) -> String {
     sign.to_owned() + &format_clock(milliseconds)
 }
 
-/// Subtracts `year_offset` from the year of `serial`.
-fn format_date(serial: f64, is_1904: bool, year_offset: u16) -> String {
-    let time = ExcelDateTime::new(serial, ExcelDateTimeType::DateTime, is_1904);
+/// Subtracts `year_offset` from the year of `time`.
+fn format_date(time: &ExcelDateTime, year_offset: u16) -> String {
     let (year, month, day, hour, minute, second, millisecond) = time.to_ymd_hms_milli();
     let date = format!("{:04}-{month:02}-{day:02}", year - year_offset);
     let seconds = 3600 * u64::from(hour) + 60 * u64::from(minute) + u64::from(second);

@@ -41,9 +41,16 @@ pub struct DescriptorTable {
     /// The index of the `id` or `coreid` in a row.
     pub key_index: Option<usize>,
     pub fields: Vec<DescriptorField>,
+    terms: Vec<String>,
 }
 
 impl DescriptorTable {
+    /// Whether the declarations allow that this extension repeats `core`. Only its rows can show it.
+    pub fn may_repeat_core(&self, core: &Self) -> bool {
+        !self.row_type.is_empty() && self.row_type == core.row_type
+            || self.terms.len() > 1 && self.terms.iter().all(|term| core.terms.contains(term))
+    }
+
     /// Whether this extension is the uninterpreted version of one of `tables`, as GBIF names them.
     pub fn is_verbatim_version(&self, tables: &[Self]) -> bool {
         let is_verbatim = |table: &Self| {
@@ -161,6 +168,7 @@ fn parse_table(node: Node, is_core: bool) -> anyhow::Result<DescriptorTable> {
         date_format: Some(get_attribute("dateFormat", "")).filter(|format| !format.is_empty()),
         key_index: None,
         fields: Vec::new(),
+        terms: Vec::new(),
     };
     let key_name = if is_core { ID_NAME } else { CORE_ID_COLUMN };
     parse_fields(node, key_name, &mut table)?;
@@ -187,7 +195,10 @@ fn parse_fields(node: Node, key_name: &str, table: &mut DescriptorTable) -> anyh
         let Ok(index) = index.transpose() else {
             bail!("the index of {term:?} is not a number")
         };
-        table.key_index = if is_key { index } else { table.key_index };
+        match is_key {
+            true => table.key_index = index,
+            false => table.terms.push(term.into()),
+        }
         table.fields.push(DescriptorField {
             name: segment.unwrap_or(term).into(),
             index,

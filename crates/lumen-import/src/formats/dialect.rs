@@ -33,6 +33,23 @@ impl DialectSample {
         !has_digits(header) && !sample.is_empty() && sample.iter().all(has_digits)
     }
 
+    /// Whether a space follows each comma of the header, as in `weight, g`, and each later comma is in
+    /// a number. A separator has the same spacing in all rows.
+    fn has_units_and_decimal_commas(&self) -> bool {
+        let Layout { header, sample, .. } = &self.layout;
+        let has_only_decimal_commas = |row: &Row| {
+            row.iter_values()
+                .all(|text| !text.contains(',') || text.replace(',', ".").parse::<f64>().is_ok())
+        };
+        header.get_width() > 1
+            && self.has_distinct_header()
+            && header.text.contains(", ")
+            && header.text.matches(',').count() == header.text.matches(", ").count()
+            && sample.iter().all(|row| {
+                row.get_cell_count() == header.get_cell_count() && has_only_decimal_commas(row)
+            })
+    }
+
     /// Whether this reading explains the separator of `other` as text in its titles and cells, and
     /// `other` cannot do the reverse. The number of split rows is no evidence: decimal commas are in all.
     fn excludes_reading(&self, other: &Self) -> bool {
@@ -43,6 +60,7 @@ impl DialectSample {
         if self.dialect.separator == '\t' && self.splits_row(other_header)
             || !rows.iter().chain([header]).any(|row| other.splits_row(row))
             || header.get_width() > 1 && other_header.get_width() == 1
+            || other.dialect.separator == ',' && self.has_units_and_decimal_commas()
         {
             return true;
         } else if other.splits_row(header) {

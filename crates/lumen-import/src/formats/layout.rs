@@ -1,5 +1,7 @@
 //! Finds the header among the first rows of a delimited file or a sheet.
 
+use std::ops::Range;
+
 use anyhow::{bail, ensure};
 
 use super::row::Row;
@@ -92,9 +94,10 @@ impl Layout {
             bail!(ask(message).with_choice(&label, "header_line", row.line_number));
         } else if let Some(value) = self.header.iter_values().find(|value| is_numeric(value)) {
             bail!(ask(describe_value(format!("the value {value:?}"))));
-        } else if let Some(column_number) = self.find_gap_between_tables() {
+        } else if let Some(index) = self.find_gap_between_tables() {
+            let column_number = index + 1;
             bail!(ask(format!(
-                "{location} may start two tables, side by side, because column {column_number} has no name. If so, move one to its own file"
+                "{location} seems to start two tables, side by side, because the columns after column {column_number} have another number of rows. Move one to its own file"
             )));
         } else if let Some(value) = self.find_name_among_values() {
             let message = describe_value(format!("{value:?}, which resembles the values below it"));
@@ -201,10 +204,23 @@ impl Layout {
         }
     }
 
-    /// The number of a column without a name that has several columns on each side.
+    /// Finds a column without a name after which several columns end earlier than those before it, or later.
     fn find_gap_between_tables(&self) -> Option<usize> {
-        let mut indexes = 2..self.header.get_width().saturating_sub(2);
-        Some(indexes.find(|&index| self.header.is_blank_at(index))? + 1)
+        let (width, last_row) = (self.header.get_width(), self.sample.last()?);
+        let is_blank =
+            |row: &Row, indexes: &Range<usize>| indexes.clone().all(|index| row.is_blank_at(index));
+        let ends_early = |indexes: Range<usize>| {
+            let mut rows = self
+                .sample
+                .iter()
+                .skip_while(|row| !is_blank(row, &indexes));
+            !is_blank(&self.sample[0], &indexes)
+                && is_blank(last_row, &indexes)
+                && rows.all(|row| is_blank(row, &indexes))
+        };
+        (2..width.saturating_sub(2)).find(|&index| {
+            self.header.is_blank_at(index) && (ends_early(0..index) || ends_early(index + 1..width))
+        })
     }
 
     /// Finds a name that is also a value of its column, or that has the shape of a scientific name, as

@@ -7,7 +7,7 @@ use std::io::BufReader;
 use anyhow::ensure;
 use calamine::XlsxCellReader;
 
-use super::cell_text::{CellFormatter, DateSystem, format_stored_value};
+use super::cell_text::{CellFormatter, DateSystem, TimeSeries, format_stored_value};
 use super::colors::{BLACK, WHITE};
 use super::lines::MAX_ROW_BYTES;
 use super::row::Row;
@@ -172,7 +172,9 @@ impl<'a, 'file> SheetReader<'a, 'file> {
             if stored_text.trim().is_empty() {
                 continue;
             }
-            let ((text, labeled_text), error) = match formatter.format_value(value) {
+            let series = self.scan.time_series.get(&column_index).copied();
+            let result = formatter.format_value(value, &series.unwrap_or_default());
+            let ((text, labeled_text), error) = match result {
                 Ok(texts) => (texts, None),
                 Err(error) => ((stored_text.clone(), None), Some(error.to_string())),
             };

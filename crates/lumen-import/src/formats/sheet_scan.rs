@@ -12,7 +12,7 @@ use quick_xml::events::BytesStart;
 use roxmltree::{Document, Node};
 use zip::ZipArchive;
 
-use super::cell_text::DateSystem;
+use super::cell_text::{DateSystem, TimeSeries};
 use super::colors::{Color, ColorScanner, ConditionalStyle};
 use super::comments::read_entry;
 use super::descriptor::find_elements;
@@ -50,6 +50,8 @@ pub struct SheetScan {
     pub conditional_formats: Vec<(CellRange, ConditionalStyle)>,
     /// The totals rows of tables, and the rows with a formula that aggregates its own column.
     pub total_rows: BTreeSet<u32>,
+    /// By column.
+    pub time_series: foldhash::HashMap<u32, TimeSeries>,
     pub hidden_rows: BTreeSet<u32>,
     /// The last row and column of each merged cell, by its first.
     pub merged_ranges: BTreeMap<(u32, u32), (u32, u32)>,
@@ -64,6 +66,8 @@ pub struct SheetScan {
 }
 
 pub struct WorkbookProperties {
+    /// By the path of an entry, the one that the cell reader expects: it resolves no `.` or `..`.
+    pub path_aliases: Vec<(String, String)>,
     /// The entry of each sheet, by its name.
     pub sheet_paths: HashMap<String, String>,
     pub date_system: DateSystem,
@@ -91,7 +95,14 @@ pub fn read_workbook_properties(
     let find_elements = |name| find_elements(workbook.root(), name);
     let get_property = |element, name| find_elements(element).find_map(|node| node.attribute(name));
     let is_set = |element, name| matches!(get_property(element, name), Some("1" | "true"));
+    let targets = (relationships.descendants()).filter_map(|node| node.attribute("Target"));
+    let path_aliases = targets.filter_map(|target| {
+        let alias = (target.strip_prefix('/')).map_or_else(|| format!("xl/{target}"), String::from);
+        Some((resolve_path("xl", target), alias))
+            .filter(|(path, alias)| path != alias && target.contains("./"))
+    });
     Ok(WorkbookProperties {
+        path_aliases: path_aliases.collect(),
         sheet_paths: find_elements("sheet").filter_map(find_path).collect(),
         date_system: match get_property("fileVersion", "appName") {
             _ if is_set("workbookPr", "date1904") => DateSystem::Excel1904,
@@ -157,6 +168,10 @@ pub fn scan_sheet(
             }
             ("v" | "t", XmlEvent::Text(text)) => {
                 cell.has_value = true;
+                if let Some(Ok(serial)) = text.contains('.').then(|| text.parse()) {
+                    let series = scan.time_series.entry(position.1);
+                    series.or_default().add_serial_date(serial);
+                }
                 cell.lacks_result &= text.is_empty() || needs_recalculation && text == "0";
                 if cell.is_shared_string && !text.is_empty() {
                     // The cell reader would take the first string.

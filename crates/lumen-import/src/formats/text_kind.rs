@@ -1,6 +1,6 @@
 //! Tells tables and JSON from markup, prose and other text.
 
-use anyhow::{bail, ensure};
+use anyhow::bail;
 use encoding_rs::UTF_8;
 
 use super::delimited::Dialect;
@@ -36,8 +36,9 @@ const MIN_WORDS_IN_WRAPPED_LINE: usize = 8;
 /// `prefix` is the start of the file.
 pub fn infer_text_format(prefix: &[u8], options: &ImportOptions) -> anyhow::Result<ImportFormat> {
     // This byte order mark starts with that of UTF-16LE.
-    let is_utf32 = prefix.starts_with(&[0xff, 0xfe, 0, 0]);
-    ensure!(!is_utf32, refuse_content("text in UTF-32 instead of UTF-8"));
+    if prefix.starts_with(&[0xff, 0xfe, 0, 0]) {
+        bail!(refuse_content("text in UTF-32 instead of UTF-8"));
+    }
     let text = UTF_8.decode(prefix).0.trim_start().to_lowercase();
     if is_markup(&text) {
         let kind = MARKUP_KINDS.iter().find(|(tag, _)| text.contains(tag));
@@ -113,38 +114,60 @@ fn is_prose(line: &str) -> bool {
 /// Any text is a table with one column, and most prose and source code is one with two. So a header
 /// without a usual name must at least consist of names.
 /// `dialect` is `None` for a sheet.
-pub fn check_for_plain_text(layout: &Layout, dialect: Option<Dialect>) -> anyhow::Result<()> {
+pub fn check_for_plain_text(layout: &Layout, dialect: Option<Dialect>) -> Result<(), Question> {
     let Layout { header, sample, .. } = layout;
-    let is_usual = |name| count_words(name) <= 2 && is_observation_column(name);
-    let has_usual_name = header.iter_values().any(is_usual);
+
+    let has_usual_name = header
+        .iter_values()
+        .any(|name| count_words(name) <= 2 && is_observation_column(name));
     let is_plain_text = if header.get_width() == 1 {
         let name = header.get_text(0).trim();
         let is_free_text = |row: &&Row| {
-            let (text, word_count) = (row.text.trim(), count_words(&row.text));
+            let text = row.get_text(0).trim();
             let is_list_item = text.starts_with(['-', '*', '#'])
                 || text.contains([':', '=']) && text.contains(char::is_alphabetic);
             // Columns that are separated by spaces have as many words as their header.
-            let has_columns = count_words(name) > 1 && text.contains(char::is_numeric);
-            word_count > 1 && (is_list_item || has_columns) || word_count > MAX_WORDS_IN_VALUE
+            let has_columns = count_words(name) > 1
+                && count_words(text) >= count_words(name)
+                && text.contains(char::is_numeric);
+            is_list_item && count_words(text) > 1
+                || has_columns
+                || count_words(text) > MAX_WORDS_IN_VALUE
         };
-        // A title above short lines, as in a shopping list, has the shape of a table too. The check of
-        // the header asks about one with a blank line below it.
-        let is_title = !has_usual_name && name.len() > 1 || has_listed_word(NOTES_WORDS, name);
-        is_title && sample.first().is_some_and(|row| row.blank_line_count == 0)
+        // A title above short lines, as in a shopping list, has the shape of a table too.
+        let count_values = |is_counted: fn(&str) -> bool| {
+            let texts = sample.iter().map(|row| row.text.trim());
+            texts.filter(|text| is_counted(text)).count()
+        };
+        let is_list = if has_listed_word(NOTES_WORDS, name) {
+            2 * count_values(|text| text.contains(' ')) > sample.len()
+        } else {
+            let code_count =
+                count_values(|text| text.contains(char::is_numeric) && !text.contains(' '));
+            !has_usual_name
+                && name.len() > 1
+                && (2 * code_count < sample.len() || !name.starts_with(char::is_alphabetic))
+        };
+        // The check of the header asks about a title with a blank line below it.
+        is_list && sample.first().is_some_and(|row| row.blank_line_count == 0)
             || name.contains(['.', ':', '=', '#', '[', '*', '!', ','])
-            || !has_usual_name && (header.get_cell_count() > 1 || count_words(name) > 1)
+            || name.contains("  ")
+            || header.get_cell_count() > 1 && !has_usual_name
+            || count_words(name) > 1 && !has_usual_name
             || 2 * sample.iter().filter(is_free_text).count() >= sample.len().max(1)
     } else {
-        let has_comma_spaces =
-            dialect.is_some_and(|it| it.has_separator_space && it.separator == ',');
         let is_fragment = |name: &str| {
             name.matches(['(', '[', '{']).count() != name.matches([')', ']', '}']).count()
-                || has_comma_spaces && count_words(name) > 2
+                || dialect
+                    .is_some_and(|dialect| dialect.has_separator_space && dialect.separator == ',')
+                    && count_words(name) > 2
         };
         !has_usual_name && header.iter_values().any(is_fragment)
     };
-    ensure!(!is_plain_text, refuse_plain_text(header.line_number));
-    Ok(())
+    match is_plain_text {
+        true => Err(refuse_plain_text(header.line_number)),
+        false => Ok(()),
+    }
 }
 
 fn refuse_plain_text(header_line: u64) -> Question {

@@ -2,11 +2,12 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::io::{self, BufReader};
 
 use anyhow::{Context, bail, ensure};
 use calamine::{Reader, SheetType, SheetVisible, Xlsx};
-use zip::ZipArchive;
+use zip::{ZipArchive, ZipWriter};
 
 use super::annotations::TitleScanner;
 use super::colors::ColorScanner;
@@ -27,8 +28,6 @@ use crate::{Inclusion, QuestionKind, format_excerpt, format_names};
 
 pub const WORKBOOK_PATH: &str = "xl/workbook.xml";
 const DAMAGED_WORKBOOK: &str = "the workbook is damaged";
-const UNREADABLE_SHEET: &str =
-    "cannot open a sheet. Save the workbook again in a spreadsheet program";
 const COLOR_PATHS: [&str; 3] = [
     "xl/theme/theme1.xml",
     "xl/styles.xml",
@@ -82,7 +81,9 @@ pub fn read_workbook(input: &InputFile, collector: &mut RowCollector) -> anyhow:
             scan.and_then(|it| scan_sheet(source, it, is_stale, &mut colors)),
         );
     }
-    let mut workbook = Xlsx::new(BufReader::new(&input.file)).context(DAMAGED_WORKBOOK)?;
+    let copy = copy_with_aliases(&mut archive, &properties.path_aliases)?;
+    let file = copy.as_ref().unwrap_or(&input.file);
+    let mut workbook = Xlsx::new(BufReader::new(file)).context(DAMAGED_WORKBOOK)?;
     let mut sheets = workbook.sheets_metadata().to_vec();
     sheets.retain(|sheet| sheet.typ == SheetType::WorkSheet && scans.contains_key(&sheet.name));
     // A sheet that cannot be scanned stays selectable, so that reading it reports the error.
@@ -134,13 +135,32 @@ pub fn read_workbook(input: &InputFile, collector: &mut RowCollector) -> anyhow:
         if let Some(mark) = scan.sheet_mark.as_ref().or(workbook_mark.as_ref()) {
             collector.table_mark = Some(mark.clone());
         }
-        let cells = workbook
-            .worksheet_cells_reader(name)
-            .context(UNREADABLE_SHEET)?;
+        let cells = workbook.worksheet_cells_reader(name)?;
         let rows = SheetReader::new(cells, &scan, properties.date_system);
         read_sheet(rows, collector).with_context(describe_sheet)?;
     }
     Ok(())
+}
+
+/// A temporary archive that also has each entry under its alias. `None` if no entry has one.
+fn copy_with_aliases(
+    archive: &mut ZipArchive<&File>,
+    path_aliases: &[(String, String)],
+) -> anyhow::Result<Option<File>> {
+    let aliases = BTreeMap::from_iter(
+        (path_aliases.iter()).filter_map(|(path, alias)| Some((find_entry(archive, path)?, alias))),
+    );
+    if aliases.is_empty() {
+        return Ok(None);
+    }
+    let mut writer = ZipWriter::new(tempfile::tempfile()?);
+    for index in 0..archive.len() {
+        writer.raw_copy_file(archive.by_index_raw(index)?)?;
+        if let Some(alias) = aliases.get(&index) {
+            writer.raw_copy_file_rename(archive.by_index_raw(index)?, alias)?;
+        }
+    }
+    Ok(Some(writer.finish()?))
 }
 
 pub fn check_entry_size(path: &str, entry_bytes: u64, max_bytes: u64) -> anyhow::Result<()> {
@@ -259,7 +279,7 @@ fn read_sheet(mut reader: SheetReader, collector: &mut RowCollector) -> anyhow::
                     let value = row.get_text(index);
                     bail!(QuestionKind::Layout
                         .ask(format!("row {row_number}, column {name:?}: the number format displays {value:?} as {text:?}"))
-                        .with_choice("Publish such cells as they are displayed", "cell_labels", "include")
+                        .with_choice("Publish such cells with their labels or units", "cell_labels", "include")
                         .with_choice("Publish only their values", "cell_labels", "drop"));
                 }
                 _ => {}

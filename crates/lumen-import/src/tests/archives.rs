@@ -153,21 +153,19 @@ fn table_that_repeats_another_is_counted_but_published_only_on_request() {
 }
 
 #[test]
-fn extension_with_the_row_type_of_the_core_needs_a_decision() {
-    let create_file = |input: &str| {
-        let [row_type, rows] = split_input(input);
+fn extension_is_a_repeat_only_if_its_rows_are() {
+    let cases = r"a,x,2024\n | | rows 2
+        a,x,2024\na,z,1980\n | | rows 4
+        b,x,2024\n | | rows 3";
+    for row_type in ["Identification", "Occurrence"] {
         let terms = r#"dwc/name"/><field index="2" term="dwc/date"#;
         let extension = create_extension(row_type, "e.txt", terms);
-        let files = [("e.txt", rows.as_bytes())];
-        create_extended_archive("", "a\tx\t2024\nb\ty\t2024\n", &extension, &files)
-    };
-    let cases = r"Identification & a,x,2024\n ~ Identification & b,x,2024\n | | rows 3
-        Identification & a,x,2024\na,z,1980\n | | rows 4
-        Occurrence & a,x,2024\n ~ Occurrence & b,x,2024\n | | choices core_only table
-            | --core-only | rows 2
-            | --table o.txt --table e.txt | rows 3
-        Occurrence & a,x,2024\na,z,1980\n | --table o.txt --table e.txt | rows 4";
-    assert_files(create_file, cases);
+        let create_file = |rows: &str| {
+            let files = [("e.txt", rows.as_bytes())];
+            create_extended_archive("", "a\tx\t2024\nb\ty\t2024\n", &extension, &files)
+        };
+        assert_files(create_file, cases);
+    }
 }
 
 #[test]

@@ -104,12 +104,10 @@ fn binary_file_that_is_no_table_is_refused_by_name() {
 fn tables_that_resemble_other_content_are_read() {
     let cases = r"a,b\n1,x\u{0}y\n2,z\n ~ BMI,site\n1,a\n2,b\n ~ <5 mm,>5 mm\n1,2\n3,4\n
         Spring survey.\nCounted by Ann.\nAll are adults.\nIt rained.\n\na;b\n1;2\n3;4\n
-        [Spring survey]\n\na,b\n1,2\n3,4\n ~ Bird\nHeron\nStork\n
+        [Spring survey]\n\na,b\n1,2\n3,4\n ~ Bird\nHeron\nStork\n ~ ring\nA123\nB456\n
         species\nParus major\nArdea cinerea Linnaeus\n
         Scientific name\nParus major\nArdea cinerea\n
         species, note\nHeron, it flew off.\nStork, it stayed.\n | | rows 2
-        ring\nA123\nB456\n | | error pass --header-line 1
-            | --header-line 1 | rows 2
         Field notes!\nIt rained.\n | --header-line 1 | rows 1";
     assert_texts(cases);
 }

@@ -10,8 +10,7 @@ fn decimal_commas_do_not_become_the_separator() {
     let cases = r#"Ringing, Ghent;;\nRingers: Ann, Bo;;\nspecies;weight;notes\n@
         species;weight;notes\n@Owl;1,5;"a\nb, c\nd, e"\n | | columns species,weight,notes
         species;weight;notes\nOwl;1,5;"Old oak" path\n@ | | error line 2, column 3
-        laji;paino, g;muuta\n@ ~ Ringing, Ghent\nlaji;paino, g;muuta\n@ | | error pass --separator semicolon
-            | --separator semicolon | columns laji,paino, g,muuta
+        laji;paino, g;muuta\n@ ~ Ringing, Ghent\nlaji;paino, g;muuta\n@ | | columns laji,paino, g,muuta
         laji;paino,g;muuta\n@ ~ Ringing, Ghent\nlaji;paino,g;muuta\n@ | | error pass --separator semicolon"#;
     let rows = "Heron;17,5;ring A\nStork;18,5;ring B\nCrane;19,5;ring C\n";
     assert_files(|input| input.replace('@', rows), cases);

@@ -67,10 +67,9 @@ fn line_after_a_footer_does_not_cancel_its_mark() {
 }
 
 #[test]
-fn mark_in_the_title_or_header_of_a_later_table_needs_a_decision() {
+fn marks_of_a_later_table_do_not_apply_to_the_first() {
     let cases = r"Confidential sites\nsite,count\nOak,3\nPond,4 ~ site,count,private\nOak,3,yes\nPond,4,no
-        site,count,notes\nOak,3,private\nPond,4,do not publish | --last-line 3 | error has the note
-            | --last-line 3 --private-rows include | rows 2";
+        site,count,notes\nOak,3,private\nPond,4,do not publish | --last-line 3 | rows 2";
     assert_template(&format!("{HEADER}{ROWS}\n{{}}\n"), cases);
 }
 

@@ -36,18 +36,17 @@ fn formatted_value_keeps_its_meaning() {
         0.0009658564814814815 & mm:ss.00 | | cells Heron,00:01:23.450
         1.0208333333333333 & hh:mm | | cells Heron,24:30
         400 & [h]:mm | | cells Heron,9600:00
-        45657.9999999884 & yyyy-mm-dd | --cell-labels drop | cells Heron,2024-12-31 23:59:59.999
-            | | error "2024-12-31 23:59:59.999" as "2025-01-01"
-        45657.0000001157 & yyyy-mm-dd h:mm:ss | --cell-labels drop | cells Heron,2024-12-31 00:00:00.010
+        45657.9999999884 & yyyy-mm-dd | | cells Heron,2024-12-31 23:59:59.999
+        45657.0000001157 & yyyy-mm-dd h:mm:ss | | cells Heron,2024-12-31 00:00:00.010
         0.25 & 0\ % | | cells Heron,25%
         -0.25 & 0%_);\(0%\) | | cells Heron,-25%
         1234 & 000\-000 | | cells Heron,001-234
-        7 & "P"000 | --cell-labels include | cells Heron,P007
-        12345 & "P"000 | --cell-labels include | cells Heron,P12345
-        12 & "P"0 | --cell-labels include | cells Heron,P12
-        12 & \P\-# | --cell-labels include | cells Heron,P-12
-        12 & "Plot"General | --cell-labels include | cells Heron,Plot12
-        12 & "P"@"a" | --cell-labels include | cells Heron,P12a
+        7 & "P"000 | | cells Heron,P007
+        12345 & "P"000 | | cells Heron,P12345
+        12 & "P"0 | | cells Heron,P12
+        12 & \P\-# | | cells Heron,P-12
+        12 & "Plot"General | | cells Heron,Plot12
+        12 & "P"@"a" | | cells Heron,P12a
         33.5 & \-0.0 | | cells Heron,-33.5
         0.5 & "<"0.0 | | cells Heron,<0.5
         12 & \-000 | | cells Heron,-012
@@ -62,9 +61,8 @@ fn formatted_value_keeps_its_meaning() {
         50.25 & "on request" | | cells Heron,on request
         2 & [=1]"male";[=2]"female";General | | cells Heron,female
         3 & [=1]"male";[=2]"female";General | | cells Heron,3
-        TEXT & "P"@ | | error "12b" as "P12b"
-            | --cell-labels include | cells Heron,P12b
-        TEXT & "P"@\\u{20} | --cell-labels include | payloads {"species":"Heron","value":"P12b"}
+        TEXT & "P"@ | | cells Heron,P12b
+        TEXT & "P"@\\u{20} | | payloads {"species":"Heron","value":"P12b "}
         TEXT & "P"0 ~ TEXT & "P"0;@ | | cells Heron,12b"#;
     assert_files(create_formatted_cell, &cases.replace("TEXT", TEXT_CELL));
 }
@@ -137,32 +135,32 @@ fn value_that_is_not_displayed_is_refused_unless_it_is_dropped() {
 }
 
 /// The published texts of a column of `serials` in a format without fractions of a second.
-fn format_time_column(serials: impl IntoIterator<Item = f64>, arguments: &str) -> Vec<String> {
+fn format_time_column(serials: impl IntoIterator<Item = f64>) -> Vec<String> {
     let format_cell = |serial| format!(r#"<c s="5"><v>{serial:.10}</v></c>"#);
     let cells = Vec::from_iter(serials.into_iter().map(format_cell)).join("\nHeron,");
     let workbook = create_formatted_cell(&format!("{cells} & yyyy-mm-dd hh:mm:ss"));
-    let payloads = read_payloads(&validate_content(workbook, arguments).unwrap());
+    let payloads = read_payloads(&validate_content(workbook, "").unwrap());
     let get_time = |payload: &String| payload.rsplit('"').nth(1).unwrap().into();
     payloads.iter().map(get_time).collect()
 }
 
 #[test]
 fn calculated_time_loses_its_rounding_error() {
-    assert_eq!(format_time_column([45_512.999_999_99], ""), ["2024-08-09"]);
+    assert_eq!(format_time_column([45_512.999_999_99]), ["2024-08-09"]);
     // The error of a year of hours reaches 2 ms.
     let hours = std::iter::successors(Some(45_292.0), |serial| Some(serial + 1.0 / 24.0));
     let serials = Vec::from_iter(hours.take(366 * 24 + 1));
-    let mut texts = format_time_column(serials.iter().copied(), "--cell-labels include");
+    let mut texts = format_time_column(serials.iter().copied());
     assert_eq!(texts.iter().find(|text| text.contains('.')), None);
     assert_eq!(texts[366 * 24], "2025-01-01");
     texts.reverse();
-    assert!(format_time_column(serials.into_iter().rev(), "--cell-labels include") == texts);
+    assert!(format_time_column(serials.into_iter().rev()) == texts);
 }
 
 #[test]
 fn measured_milliseconds_are_no_rounding_error() {
     let serials = (-2..=1).map(|offset_ms| 45_658.0 + f64::from(offset_ms) / 86_400_000.0);
-    let texts = format_time_column(serials, "--cell-labels drop");
+    let texts = format_time_column(serials);
     assert_eq!(
         texts[..2],
         ["2024-12-31 23:59:59.998", "2024-12-31 23:59:59.999"]

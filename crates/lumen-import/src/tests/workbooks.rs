@@ -140,8 +140,8 @@ fn checksum_of_every_entry_is_verified() {
 }
 
 #[test]
-fn sheet_path_with_a_dot_segment_is_refused_with_a_remedy() {
+fn sheet_path_may_have_a_dot_segment() {
     let workbook = create_formatted_cell("1 & 0");
     let workbook = replace_xml(&workbook, "worksheets/", "./worksheets/");
-    assert_file(workbook, "| | error Save the workbook again");
+    assert_file(workbook, "| | rows 1");
 }

@@ -8,10 +8,9 @@ use std::ops::RangeInclusive;
 
 use lumen_core::{IdPrefix, VerifiedRecord};
 use lumen_query::{MAX_FILTER_PATH_COUNT, MissingCounts};
-use lumen_store::compute_author_tag;
 use serde::{Deserialize, Serialize};
 
-/// The encoded size of a listed record: its ID, its author tag, and a count for each condition.
+/// The encoded size of a listed record: its ID, and a count for each condition.
 pub(super) const MAX_INCOMPLETE_RECORD_BYTES: usize = 20 + MAX_FILTER_PATH_COUNT;
 
 /// The records of a range that lack a field of a filter.
@@ -21,8 +20,8 @@ pub struct MissingValues {
     pub(super) lists_records: bool,
     /// The sum of the records that are not listed.
     counts: MissingCounts,
-    /// The author tag and the counts of each listed record.
-    records: BTreeMap<IdPrefix, (u16, MissingCounts)>,
+    /// The counts of each listed record.
+    records: BTreeMap<IdPrefix, MissingCounts>,
 }
 
 impl MissingValues {
@@ -34,17 +33,12 @@ impl MissingValues {
     }
 
     /// Adds a record that does not match. Returns a bound on the bytes that it adds to a page.
-    pub(super) fn add_record(
-        &mut self,
-        id: IdPrefix,
-        author_tag: u16,
-        counts: &MissingCounts,
-    ) -> usize {
+    pub(super) fn add_record(&mut self, id: IdPrefix, counts: &MissingCounts) -> usize {
         if !self.lists_records || counts.0.is_empty() {
             self.counts.add_counts(counts);
             return 0;
         }
-        self.records.insert(id, (author_tag, counts.clone()));
+        self.records.insert(id, counts.clone());
         MAX_INCOMPLETE_RECORD_BYTES
     }
 
@@ -60,22 +54,18 @@ impl MissingValues {
         !self.counts.0.is_empty()
     }
 
-    /// Adds to the sum the listed records among `ids` that no retraction in `records` withdraws.
+    /// Adds to the sum the listed records among `ids` that no matched retraction in `records` withdraws.
     pub(super) fn count_records(
         &mut self,
         ids: RangeInclusive<IdPrefix>,
         records: &[VerifiedRecord],
     ) -> MissingCounts {
-        for record in records {
-            if let Some(id) = record.retraction().map(|it| it.target.prefix())
-                && let Some(&(author_tag, _)) = self.records.get(&id)
-                && author_tag == compute_author_tag(&record.author(), &id)
-            {
-                self.records.remove(&id);
-            }
+        let matched_records = records.iter().filter(|it| !it.is_unmatched_retraction());
+        for retraction in matched_records.filter_map(|it| it.retraction()) {
+            self.records.remove(&retraction.target.prefix());
         }
         let mut total = self.counts.clone();
-        for (_, (_, counts)) in self.records.range(ids) {
+        for (_, counts) in self.records.range(ids) {
             total.add_counts(counts);
         }
         total

@@ -7,7 +7,7 @@ use std::time::Duration;
 use lumen_core::{Address, AddressRange, IdPrefix, Record, Timestamp};
 use lumen_net::MAX_BATCH_BYTES;
 use lumen_query::{Filter, MissingCounts};
-use lumen_store::{Store, StoreError, compute_author_tag};
+use lumen_store::{Store, StoreError};
 use lumen_sync::{IndexEntry, RegionIndex};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -296,9 +296,7 @@ impl StoreScan {
             self.visited_count += 1;
             entries.extend(is_selected.then_some(entry));
             if let Some(counts) = cached_counts {
-                self.record_bytes +=
-                    self.missing_values
-                        .add_record(entry.id, entry.author_tag, counts);
+                self.record_bytes += self.missing_values.add_record(entry.id, counts);
             }
         }
         (self.absent_ids.iter_mut()).for_each(|ids| ids.extend(known_ids.by_ref()));
@@ -325,9 +323,7 @@ impl StoreScan {
                     self.discarded_bytes += record.bytes().len();
                     if (self.scope.author).is_none_or(|author| record.author() == author) {
                         let id = record.id().prefix();
-                        let author_tag = compute_author_tag(&record.author(), &id);
-                        self.record_bytes +=
-                            self.missing_values.add_record(id, author_tag, &counts);
+                        self.record_bytes += self.missing_values.add_record(id, &counts);
                     }
                     rejected.push((record.id().prefix(), counts));
                 }

@@ -232,13 +232,14 @@ fn record_without_the_filtered_field_counts_unless_its_author_has_withdrawn_it()
         let records =
             [1, 2, 3].map(|time| VerifiedRecord::sign(&key, Timestamp(time), b"{}").unwrap());
         store_records(&peers, &records);
-        for (record, key) in records.iter().zip([key, other_key]) {
-            let retraction = Retraction {
-                target: record.id(),
-                successor: None,
-            };
-            let retraction = VerifiedRecord::sign_retraction(&key, record.timestamp(), retraction);
-            store_records(&peers[1..], &[retraction]);
+        // Only the first has the author and the timestamp of its target.
+        let claims = [(&key, 1), (&other_key, 2), (&key, 4)];
+        for (record, (key, time)) in records.iter().zip(claims) {
+            let (target, successor) = (record.id(), None);
+            let retraction = Retraction { target, successor };
+            let retraction = VerifiedRecord::sign_retraction(key, Timestamp(time), retraction);
+            let unmatched_form = retraction.to_unmatched_form();
+            store_records(&peers[1..], &[unmatched_form]);
         }
         let query = ListQuery {
             filter: create_filter("..0"),
