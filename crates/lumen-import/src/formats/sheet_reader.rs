@@ -7,7 +7,7 @@ use std::io::BufReader;
 use anyhow::ensure;
 use calamine::XlsxCellReader;
 
-use super::cell_text::{CellFormatter, DateSystem, TimeSeries, format_stored_value};
+use super::cell_text::{CellFormatter, DateSystem, format_stored_value};
 use super::colors::{BLACK, WHITE};
 use super::lines::MAX_ROW_BYTES;
 use super::row::Row;

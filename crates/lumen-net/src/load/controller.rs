@@ -360,13 +360,7 @@ impl LoadController {
             }
             // A transfer keeps the disk and the link busy by design, and its checks follow at once.
             Priority::Poll | Priority::CatchUp => self.get_queuing_delay().as_secs_f64(),
-            Priority::Maintenance => self.peak_seconds,
-            // A client waits for it, and each step measures the delay again.
-            Priority::Listing => {
-                let service_delay =
-                    (self.service_times).get_queuing_delay(self.now, MAX_SAMPLE_AGE);
-                service_delay.max(self.get_queuing_delay()).as_secs_f64()
-            }
+            Priority::Maintenance | Priority::Listing => self.peak_seconds,
         }
     }
 }
