@@ -226,7 +226,10 @@ pub(super) async fn count_pending_records(
     let is_damaged = status.lost_write_count > 0
         || status.has_uncounted_loss
         || status.store.missing_pending_record_count > 0;
-    let is_pending = |id: &&IdPrefix| is_damaged || pending_ids.contains(id);
+    // A retraction may be pending in its unmatched form.
+    let is_pending = |id: &&IdPrefix| {
+        is_damaged || pending_ids.contains(id) || pending_ids.contains(&id.to_other_form())
+    };
     Ok(ids.iter().filter(is_pending).unique().count())
 }
 

@@ -114,7 +114,11 @@ pub fn read_backup(input: &InputFile, collector: &mut RowCollector) -> anyhow::R
             is_sorted &= last_id.replace(record.id()) < Some(record.id());
             addresses.add_address(record.id().address().into());
             match record.check_timestamp(input.timestamp_limit) {
-                Ok(()) => collector.add_entry(record.bytes())?,
+                Ok(()) => {
+                    collector.summary.retraction_count +=
+                        usize::from(record.retraction().is_some());
+                    collector.add_entry(record.bytes())?
+                }
                 Err(_) => future_record_count += 1,
             }
         }

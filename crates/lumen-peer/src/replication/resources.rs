@@ -7,6 +7,7 @@ use std::sync::atomic::AtomicU64;
 use lumen_core::IdPrefix;
 use tokio::sync::{Semaphore, watch};
 
+use super::dictionaries::ServedEncoders;
 use super::verification::VerificationQueue;
 
 /// The uncompressed size of the batches that all rounds together verify and append at once.
@@ -22,6 +23,7 @@ pub(super) struct SharedResources {
     pub(super) encode_jobs: Semaphore,
     pub(super) discovery_jobs: Semaphore,
     pub(super) claims: Claims,
+    pub encoders: ServedEncoders,
     pub(super) verification_queue: VerificationQueue,
     pub(super) reserved_bytes: Arc<AtomicU64>,
 }
@@ -33,6 +35,7 @@ impl Default for SharedResources {
             encode_jobs: Semaphore::new(MAX_ENCODE_JOBS),
             discovery_jobs: Semaphore::new(MAX_DISCOVERY_JOBS),
             claims: Claims::default(),
+            encoders: ServedEncoders::default(),
             verification_queue: Default::default(),
             reserved_bytes: Arc::default(),
         }

@@ -61,6 +61,7 @@ impl MockInitiator {
             is_fallback: false,
             is_probe: false,
             is_low_on_space: false,
+            predecessor: None,
             ballot_request: None,
             range,
             message: Bytes::new(),
@@ -107,6 +108,7 @@ impl MockInitiator {
             is_fallback: false,
             is_probe: false,
             is_low_on_space: false,
+            predecessor: None,
             ballot_request: Some(BallotRequest {
                 known_histories: KnownHistories::default(),
                 timestamp_limit,

@@ -1,7 +1,8 @@
-//! The transfer of a catch-up: one round per work unit, all at once, spread over the sources.
+//! The transfer of a catch-up: one round per work unit, spread over the sources.
 
 mod assignment;
 mod preemption;
+mod queue;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use futures::future::{AbortHandle, Abortable, Aborted};
 use futures::stream::FuturesUnordered;
 use lumen_core::ranges::{get_incomplete_ranges, iter_complete_ranges, subtract_ranges};
 use lumen_core::{AddressRange, ChunkState, IdPrefix, PeerId};
-use lumen_net::Task;
+use lumen_net::{NetError, Task};
 use lumen_store::StoreError;
 use tokio::time::{Instant, sleep};
 
@@ -23,10 +24,11 @@ use super::work_units::{PROGRESS_CHECK_INTERVAL, UnitBoundaries, list_due_ranges
 use crate::membership::PeerRecord;
 use crate::replication::frame::Purpose;
 use crate::replication::initiator::Initiator;
-use crate::replication::monitor::RoundMonitor;
+use crate::replication::monitor::{RoundMonitor, STALL_TIMEOUT};
 use crate::replication::statistics::estimate_remaining_records;
 use crate::replication::{Replication, RoundOutcome, SyncError};
 
+const MAX_ROUND_COUNT: u64 = 32;
 /// At one uplink's rate. A shorter transfer would end before further sources deliver much.
 const MIN_LARGE_TRANSFER_TIME: Duration = Duration::from_secs(5);
 
@@ -48,6 +50,7 @@ struct RunningUnit {
     has_idle_source_since: Option<Instant>,
     hop_count: u32,
     has_response: bool,
+    has_successor: bool,
     is_found_at_once: bool,
     started_at: Instant,
 }
@@ -146,14 +149,32 @@ impl Transfer<'_> {
             }
             self.penalize_untested_sources(&mut sources);
             let mut forecast = self.create_forecast(&sources);
-            let is_waiting_for_dial =
-                self.assign_units(incomplete, slice.range().length(), &sources, &mut forecast);
+            let (unassigned, slice_length) = (
+                self.list_unassigned_ranges(incomplete.clone(), &sources),
+                slice.range().length(),
+            );
+            // Under a low download limit, there is no room for successors.
+            let uses_queue =
+                matches!(demand, Demand::Large) && self.get_max_round_count() == MAX_ROUND_COUNT;
+            let mut queue = Vec::new();
+            let is_waiting_for_dial = if uses_queue {
+                queue = self.assign_queued_units(unassigned, slice_length, &sources, &incomplete);
+                queue
+                    .iter()
+                    .any(|range| self.is_dial_awaited(&sources, *range))
+            } else {
+                self.assign_units(unassigned, slice_length, &sources, &mut forecast)
+            };
             if self.running.is_empty() && !is_waiting_for_dial {
                 return Ok(());
             }
-            if !self.check_throttling() {
-                self.rebalance_units(&sources, &mut forecast);
-                self.preempt_units(&sources);
+            if !self.check_throttling() && self.get_max_round_count() > 1 {
+                if !uses_queue {
+                    self.rebalance_units(&sources, &mut forecast);
+                }
+                if queue.is_empty() {
+                    self.preempt_units(&sources);
+                }
             }
             self.publish_status();
             let overload_delay = self.replication.network.get_overload_delay();
@@ -207,16 +228,17 @@ impl Transfer<'_> {
         range: AddressRange,
         source: &CatchUpSource,
         sample: &DifferenceSample,
+        monitor: Arc<RoundMonitor>,
     ) {
-        let expected_missing_count = Some(sample.estimate_missing_count(range));
+        // Sketches would save a successor only a round trip that overlaps its predecessor.
+        let expected_missing_count = Some(match monitor.predecessor {
+            Some(_) => 0,
+            None => sample.estimate_missing_count(range),
+        });
         self.replication
             .is_catching_up
             .store(true, Ordering::Relaxed);
-        let (replication, peer, monitor) = (
-            self.replication.clone(),
-            source.peer.clone(),
-            RoundMonitor::new(),
-        );
+        let (replication, peer) = (self.replication.clone(), source.peer.clone());
         let (abort_handle, registration) = AbortHandle::new_pair();
         tracing::trace!(?range, peer_id = ?peer.peer_id(), source.hop_count, "starting a work unit");
         self.running.push(RunningUnit {
@@ -227,6 +249,7 @@ impl Transfer<'_> {
             has_idle_source_since: None,
             hop_count: source.hop_count,
             has_response: false,
+            has_successor: false,
             is_found_at_once: sample.estimate_work(range, 0).is_found_at_once,
             started_at: Instant::now(),
         });
@@ -266,6 +289,7 @@ impl Transfer<'_> {
             return Ok(());
         };
         unit.add_to_sample(&mut self.past_sample);
+        self.adjust_round_limit(&unit, &result);
         match result {
             Ok(Ok(outcome))
                 if subtract_ranges(vec![range], iter_complete_ranges(&outcome.remote_chunks))
@@ -290,6 +314,23 @@ impl Transfer<'_> {
             }
         }
         Ok(())
+    }
+
+    /// On a very slow downlink, concurrent rounds all time out before their first batch is complete.
+    fn adjust_round_limit(&mut self, unit: &RunningUnit, result: &RoundResult) {
+        let (duration, shift) = (
+            unit.started_at.elapsed(),
+            &mut self.sources.round_limit_shift,
+        );
+        match result {
+            Ok(Ok(_)) if duration < STALL_TIMEOUT / 8 => *shift = shift.saturating_sub(1),
+            Ok(Err(SyncError::Net(NetError::Timeout)))
+                if duration >= STALL_TIMEOUT && unit.monitor.get_progress().batch_bytes == 0 =>
+            {
+                *shift = MAX_ROUND_COUNT.ilog2().min(*shift + 1)
+            }
+            _ => {}
+        }
     }
 
     fn is_slow(&self, source: &CatchUpSource) -> bool {
