@@ -139,6 +139,8 @@ pub(super) struct LoadController {
     peak_seconds: f64,
     /// The same without the constant part of the round trips, which fewer writes would not reduce.
     variable_peak_seconds: f64,
+    /// The peak of the round trips' delay while a listing ran, which that may have caused.
+    listing_peak_seconds: f64,
     write_bytes: f64,
     total_bytes: f64,
     saved_record_count: f64,
@@ -165,6 +167,7 @@ impl LoadController {
             timer_delays: Default::default(),
             peak_seconds: 0.0,
             variable_peak_seconds: 0.0,
+            listing_peak_seconds: 0.0,
             write_bytes: 0.0,
             total_bytes: 0.0,
             saved_record_count: 0.0,
@@ -185,6 +188,11 @@ impl LoadController {
         let service_delay = self.service_times.get_queuing_delay(now, MAX_SAMPLE_AGE);
         let delay = service_delay.max(self.get_queuing_delay());
         self.peak_seconds = delay.as_secs_f64().max(self.peak_seconds * decay);
+        self.listing_peak_seconds *= decay;
+        if self.buckets[Priority::Listing as usize].running_count > 0 {
+            let delay_seconds = self.get_queuing_delay().as_secs_f64();
+            self.listing_peak_seconds = self.listing_peak_seconds.max(delay_seconds);
+        }
         let constant_delay = self.round_trips.get_constant_delay();
         let mut variable_delay =
             service_delay.max(self.get_queuing_delay().saturating_sub(constant_delay));
@@ -388,7 +396,13 @@ impl LoadController {
             }
             // A transfer keeps the disk and the link busy by design, and its checks follow at once.
             Priority::Poll | Priority::CatchUp => self.get_queuing_delay().as_secs_f64(),
-            Priority::Maintenance | Priority::Listing => self.peak_seconds,
+            Priority::Maintenance => self.peak_seconds,
+            // A client waits, so the peak of other work that has ended does not count.
+            Priority::Listing => {
+                let delay = (self.service_times).get_queuing_delay(self.now, MAX_SAMPLE_AGE);
+                let delay_seconds = delay.max(self.get_queuing_delay()).as_secs_f64();
+                delay_seconds.max(self.listing_peak_seconds)
+            }
         }
     }
 }

@@ -87,6 +87,19 @@ fn listing_takes_a_step_per_second_under_a_short_delay() {
 }
 
 #[test]
+fn listing_resumes_as_soon_as_the_delay_of_other_work_has_ended() {
+    let mut controller = create_controller(1500, 100);
+    advance_step(&mut controller, 0, 0);
+    let mut started_count = 0;
+    for _ in 0..8 {
+        started_count = start_all_work(&mut controller, Priority::Listing);
+        advance_step(&mut controller, 0, 0);
+        (0..started_count).for_each(|_| controller.finish_work(Priority::Listing, 1, ROUND_TRIP));
+    }
+    assert!(started_count >= 16, "{started_count}");
+}
+
+#[test]
 fn no_priority_starves() {
     for priority in Priority::ALL {
         let expected_counts = match priority {
