@@ -136,3 +136,6 @@ so there was nothing to profile, and the guess stands unchecked.
 3. Do look-ups, changes of voters, `lumen recover` and the catch-up's tail hold among 40,000 peers? Only [the full run](full-network.md) can show it.
 
 Only 500 machines were available for the third question, not 1,000. With 80 peers per core instead of 40, they still show a ring of 40,000, but with half of the planned CPU time per peer.
+
+[The full run](run-of-40000-peers.md) left two questions that one machine cannot answer. Does `lumen recover` end among 40,000 peers once neighbors probe the voters? That needs no archive and little load, so 400 machines with 100 peers each do.
+And does the change to admission end the collapse of 4,000 peers under 100 times the load? That takes 100 more.

@@ -18,7 +18,7 @@ use crate::ring_walk::walk_ring;
 use crate::services::Services;
 use crate::slice::SliceManager;
 use crate::voting::MissingQuorum;
-use crate::voting::protocol::RecoveryStep;
+use crate::voting::protocol::{RecoveryStep, VotingRequest};
 
 const MAX_CONCURRENT_RECOVERY_COUNT: usize = 16;
 const MAX_CONCURRENT_REDELIVERY_COUNT: usize = 128;
@@ -120,10 +120,36 @@ impl RingRecovery {
         self.inspect_ring(&Mutex::default()).await
     }
 
+    /// Has one of `peers` probe the voters of `range`, which are its neighbors. To probe them all itself,
+    /// this peer would have to connect to most of the ring.
+    async fn is_quorum_confirmed(&self, range: AddressRange, peers: &[Arc<PeerRecord>]) -> bool {
+        let known_range = self.services.membership.get_neighborhood().known_range;
+        let own_id = self.services.identity.peer_key.peer_id();
+        let delegates = (peers.iter()).filter(|it| it.peer_id() != own_id);
+        // A public peer takes one round trip less to dial.
+        let delegate = delegates.min_by_key(|it| {
+            let distance = it.position().abs_diff(range.start());
+            (
+                !it.slice.range().overlaps(range),
+                !it.address.is_public,
+                distance,
+            )
+        });
+        let Some(delegate) = delegate.filter(|_| !known_range.contains_range(range)) else {
+            return false;
+        };
+        let request = VotingRequest::HasQuorum(range);
+        let response = self.services.voting.send_request(delegate, &request).await;
+        response.unwrap_or(false)
+    }
+
     /// Returns ascending ranges. Adjacent ones are joined up to the length of the own known range.
     async fn inspect_ring(&self, progress: &Mutex<RecoveryProgress>) -> Vec<MissingQuorum> {
-        let inspect_step = |range: AddressRange, _| async move {
-            let missing = self.reconfiguration.inspect_range(range).await;
+        let inspect_step = |range: AddressRange, peers: Vec<Arc<PeerRecord>>| async move {
+            let missing = match self.is_quorum_confirmed(range, &peers).await {
+                true => Vec::new(),
+                false => self.reconfiguration.inspect_range(range).await,
+            };
             let mut progress = progress.lock();
             progress.inspected_length += range.length();
             progress.missing_length += missing.iter().map(|it| it.range.length()).sum::<u64>();

@@ -7,6 +7,7 @@ use tokio::time::timeout;
 
 use super::Reconfiguration;
 use crate::timeouts::REQUEST_TIMEOUT;
+use crate::voting::MissingQuorum;
 use crate::voting::protocol::{MAX_REQUEST_BYTES, VotingRequest};
 
 /// Serves one request.
@@ -40,6 +41,11 @@ pub(crate) async fn handle_stream(
         VotingRequest::CheckDisk => {
             let is_faulty = reconfiguration.is_own_disk_faulty().await;
             sender.send_message(&is_faulty).await
+        }
+        VotingRequest::HasQuorum(range) => {
+            let probe = timeout(REQUEST_TIMEOUT / 2, reconfiguration.probe_range(range)).await;
+            let has_quorum = probe.is_ok_and(|it| MissingQuorum::list_from_tally(&it).is_empty());
+            sender.send_message(&has_quorum).await
         }
         VotingRequest::LastHolders(range) => {
             let last_holders = reconfiguration.list_last_holders(range);

@@ -42,6 +42,8 @@ pub enum VotingRequest {
     CheckDisk,
     /// Answered with the last holders that a release without voters has stored for the range.
     LastHolders(AddressRange),
+    /// Answered with whether the receiver's own probe finds a quorum for the whole range.
+    HasQuorum(AddressRange),
 }
 
 /// What `lumen recover` asks of a peer, in this order.
