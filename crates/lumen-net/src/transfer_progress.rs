@@ -41,7 +41,6 @@ struct ProgressState {
     throttled_count: usize,
     throttled_duration: Duration,
     has_response: bool,
-    is_acknowledged: bool,
 }
 
 impl Default for ProgressState {
@@ -53,7 +52,6 @@ impl Default for ProgressState {
             throttled_count: 0,
             throttled_duration: Duration::ZERO,
             has_response: false,
-            is_acknowledged: false,
         }
     }
 }
@@ -117,11 +115,6 @@ impl TransferProgress {
         self.lock_state().has_response
     }
 
-    /// Whether the remote side has confirmed that it is working on a request.
-    pub fn is_acknowledged(&self) -> bool {
-        self.lock_state().is_acknowledged
-    }
-
     /// Runs `future`, and fails with `Timeout` once the requests have been silent for `timeout`, or
     /// have fallen behind 1 kB/s by that long. Earlier progress does not count.
     pub async fn run_until_stall<T>(
@@ -145,10 +138,6 @@ impl TransferProgress {
             deadline = (deadline + (state.credit - used_credit)).min(state.active_at + timeout);
             used_credit = state.credit;
         }
-    }
-
-    pub(crate) fn record_acknowledgement(&self) {
-        self.update_states(|state| state.is_acknowledged = true);
     }
 
     pub(crate) fn record_response(&self) {

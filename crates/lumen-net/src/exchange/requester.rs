@@ -195,8 +195,7 @@ impl<'a> OutgoingRequest<'a> {
             self.delivery
                 .update_traffic(|traffic| traffic.bytes_received += byte_count);
             match (progress, &reply) {
-                (None, _) | (_, ExchangeReply::Closed) => {}
-                (Some(progress), ExchangeReply::Pending) => progress.record_acknowledgement(),
+                (None, _) | (_, ExchangeReply::Closed | ExchangeReply::Pending) => {}
                 (Some(progress), _) => progress.record_response(),
             }
             let (token, fragment) = match reply {
