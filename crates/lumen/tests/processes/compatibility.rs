@@ -5,6 +5,7 @@ use std::path::Path;
 use anyhow::Result;
 use lumen::api::WriteStatus;
 use lumen::cluster::{PeerProcess, PeerSpec};
+use lumen_net::Ticket;
 
 use crate::support::{BINARY, TestCluster, assert_failure, build_command, get_json};
 
@@ -51,7 +52,7 @@ async fn assert_peer_restored(peer: &PeerProcess, expected: ExpectedPeer) -> Res
         let write_result = peer.client().get_write_result(id.parse()?).await?;
         assert_eq!(write_result.map(|result| result.status), expected_status);
     }
-    let ticket: lumen_net::Ticket = peer.client().create_ticket().await?.parse()?;
+    let ticket: Ticket = peer.client().create_ticket().await?.parse()?;
     assert!(ticket.contacts.len() > 1, "the stored contacts are lost");
     assert_state_files_readable(peer)
 }
@@ -197,6 +198,78 @@ async fn backup_from_after_release_0_2_0_is_restored() -> Result<()> {
         .success();
 
     assert_eq!(cluster.get_client(0).get_status().await?.record_count, 6);
+    Ok(())
+}
+
+/// The record that the peer of release 0.3.0 withdrew after it had exported its manifest.
+const WITHDRAWN_ID: &str = "b1a6b8866b7a96423b2fd05005b675d33ac86b00a8fbfe9a48d3196517f99a4c";
+
+/// As for release 0.2.0. Before its import of 4 rows, the peer imported 3 rows as the dataset `garden` and
+/// replaced them with 2, of which one is a correction. It then exported `export.manifest`, withdrew
+/// a record of that, and wrote `all.backup` and `ticket`. It is one of 5 voters, and has an unmatched
+/// retraction from another network.
+#[tokio::test]
+async fn data_directory_of_release_0_3_0_opens_whole() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let peer = start_peer_from_copy("release-0.3.0", directory.path()).await?;
+    let data_directory = &peer.spec.data_directory;
+    assert_peer_restored(
+        &peer,
+        ExpectedPeer {
+            peer_id: "7a2895884eaacda88d4ba4d8d8d508e1e2a6da8add782f0f6eab3c5ef83890c4",
+            author: "a3b8e4503bd5f8c57319ccc0f582b3c5706f932051c867b059a617f9a5209a06",
+            record_count: 13,
+            saved_id: "3ada8997aed742ee89c5880e78a5d1ffc9850777f974d7e6dbbfd1c28d8ed20e",
+            replica_id: "c8f08cbdbe7642087765d4479a9406351dcb9a9caa413d9be26516f64161684a",
+            pending_id: "d5afef65a85358c34c9e9ff1da013bf0ad86dbd89b27185475f6bddd201b2f19",
+        },
+    )
+    .await?;
+    assert_settings_imports_and_cursor_restored(&peer).await?;
+    assert_eq!(peer.client().get_status().await?.min_voter_count, 5);
+    let result = peer
+        .client()
+        .get_write_result(WITHDRAWN_ID.parse()?)
+        .await?;
+    assert_eq!(result.unwrap().error.unwrap().code, "withdrawn");
+
+    // The dataset supplies the key and the dropped column.
+    let arguments = ["import", "-", "--dataset=garden", "--replace", "--dry-run"];
+    let rows = "id,species,observer_email\n1,Robin,a@example.org\n2,Jay,a@example.org\n";
+    let mut command = build_command(data_directory, &arguments);
+    let result = get_json(command.arg("--duplicate-check=local").write_stdin(rows));
+    assert_eq!(result["duplicate_count"], 1);
+    assert_eq!(result["corrected_count"], 1);
+    assert_eq!(result["dropped_columns"][0], "observer_email");
+
+    let ticket = std::fs::read_to_string(data_directory.join("ticket"))?;
+    let ticket: Ticket = ticket.trim().parse()?;
+    let new_ticket: Ticket = peer.client().create_ticket().await?.parse()?;
+    assert!(ticket.secret == new_ticket.secret);
+    assert_eq!(ticket.replication, 12);
+    assert_eq!(ticket.contacts[0].peer_id, new_ticket.contacts[0].peer_id);
+    Ok(())
+}
+
+#[tokio::test]
+async fn backup_and_manifest_of_release_0_3_0_are_readable() -> Result<()> {
+    let cluster = TestCluster::start(4).await?;
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data/release-0.3.0");
+
+    cluster
+        .build_command(0, &["import", "all.backup"])
+        .current_dir(&fixture)
+        .assert()
+        .success();
+
+    // The backup has 8 records and 4 retractions.
+    assert_eq!(cluster.get_client(0).get_status().await?.record_count, 12);
+    let export = (cluster.build_command(1, &["export", "--from-manifest=export.manifest"]))
+        .current_dir(&fixture)
+        .output()?;
+    assert_eq!(String::from_utf8(export.stdout)?.lines().count(), 8);
+    let stderr = String::from_utf8(export.stderr)?;
+    assert!(stderr.contains(WITHDRAWN_ID), "{stderr}");
     Ok(())
 }
 
