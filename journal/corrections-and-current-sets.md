@@ -87,3 +87,31 @@ Each is one run. Three runs with 100,000 rows gave 2.2 to 2.4 for replacing ever
 
 The first listing after 100,000 withdrawals waits for 2 to 9 s without using the CPU, also without a cursor. The wrong guess was the second listing above: the wait is the same without it. A trace shows one step per second for about 4 s, and then 60 to 80.
 That is the pace at which load control admits listings after congestion, but no run without that control has confirmed the cause.
+
+## Three wrong answers, and the slow export
+
+This supersedes the rule for counting above, the cost of cursors, and the times in bold.
+
+**Missing values.** The largest count among the holders was 800 where 1,200 records lacked the field, if each of 6 voters had two of three sets (simulation). Counts cannot be united, and IDs can.
+So the first store still sends only a sum, and every other store lists the IDs of the lacking records that it reads. Usually those are just the few that the first one lacks.
+If it had to read all, or delivers a retraction, the step is repeated with a list from the first store too. While the holders agree, no ID is sent.
+The same test showed that the count could be too high, by a record whose retraction the first store had missed. My first fix accepted any retraction with the record's author tag.
+The tester, a model, lowered the count with retractions that have a wrong timestamp. Only matched ones count now.
+
+**An abandoned `--replace`.** The hashes of withdrawn rows are durable before the retractions, and were one set. Removing the hashes of rows that are still published would also forget a withdrawn twin.
+So each entry names its record (24 B instead of 16), and is ignored while that record is published.
+
+**A later dataset.** The plans of `withdraw --dataset` and of `--replace` name each other dataset that loses records. Keeping those records instead would let a copy protect a mistaken original.
+
+**The export after withdrawals** had three causes.
+
+| Cause | Change | Evidence |
+|---|---|---|
+| A cursor keeps its erased records, so no voter's digest matched, and each got ever larger sketches | The first store names the known IDs that it lacks, and the digest omits them. A lie can only cause a mismatch. | Simulation, 6,000 erased IDs among 8,000, 16 peers: 890 kB on the wire before, under 383 kB now |
+| The own store got at most 4,096 IDs per step, like a remote one, and each step listed the rest of its range again | It gets the whole list | Real processes, a run without news: 2.0 to 3.0 s at 200,000 rows before, 0.55 s at 1 million after |
+| Listings reacted to the decaying peak of all delays. Below half speed, a step returns less than its token, so they took one step per second for up to 11 s (arithmetic). | The peak counts only if a listing ran during it; otherwise the present delay does | With the first change, the export after a withdrawal of 200,000 fell from 7 to 13 s to 2.6 to 3.3 s. Their separate gains were not measured. |
+
+Without any peak, listings congested their own link: `listings_yield_to_writes` had write times of up to 3 s.
+
+**Replacing every row** saves two records per row, and compares first. Retractions now go in ID order (12.0 s against 14.7 to 16.9 s at 200,000 rows, one run against three), a batch of only retractions builds no set of them,
+and corrections are paired through a hash map instead of binary searches. Timestamp order, which reads the log sequentially, was no faster on a tmpfs.

@@ -148,3 +148,41 @@ an import that runs there at the same time.
 
 The files `import-cache-*` in the data directory speed up small imports. They take 24 B per record, and can be deleted at any time.
 `dataset-records-v1` takes as much, and says which dataset each record belongs to. `datasets-v1.json` has the options, and up to 130 B of hashes for each withheld row.
+
+## The second attempt at 14,000 lines
+
+The crate had 16,014 lines of Rust, 2,400 of them tests. It now has about 15,480, with the fixes below, so the aim is still missed.
+
+| Change without an effect on any payload or question | Lines, estimated |
+|---|--:|
+| One `Comparison` instead of three structs, one listing of the author's records, and separate functions for a backup and for rows | −230 |
+| One XML walker that passes the path, instead of three event loops with flags | −90 |
+| Cache entries whose ID is masked by their digest, instead of blocks with a length and a hash. Damage then gives the ID of no record. | −65 |
+| One enum for drop and include, one collector of example rows, and smaller duplicates | −200 |
+
+I then replaced ten interpretations by questions or refusals, which saved about 300 lines and reached 15,150 (commit 0ea58eaf). All were restored.
+
+| Deleted | What went wrong |
+|---|---|
+| Code prefixes, as in `"P"0`, in favor of `--cell-labels` | 0.2.0 published `P12`. The tester, a model, upgraded and repeated such an import: with a unit column beside it, no answer gave the earlier payloads, so every row was published again. |
+| `./` in the path of a sheet | A workbook of the earlier fault scripts was refused. |
+| Trailing separators in some rows | Spreadsheets save those, and the question comes once per row. |
+| One JSON object with a list | A script that pipes one observation would stop. |
+| Rounding errors of a series of times; extensions that repeat the core | They change payloads, or add rows, as the prefixes did. |
+| Tables side by side, marks of a later table, units with decimal commas, a single column with an unusual name | They only ask more. But they would break released scripts without reaching the aim. |
+
+My wrong guess was that a question is free. After a release, a reader's output is the identity of a published row, so an interpretation can go only if one answer reproduces every earlier payload of a file.
+By my estimate, deleting all further candidates (conditional colors, headings, the inference of titles and of date parts, the statistics of record streams) would have ended near 14,000, with weaker protection of private data.
+
+**The samples**, on 4 real peers, 5 alternating runs with a load of over 150 on 32 cores. The 15,814 payloads were equal in all. Medians in ms:
+
+| File | First import: ab73845, 47e6cf01, now | Repeated |
+|---|---|---|
+| Butterflies | **214, 259, 258** | 132, 83, 88 |
+| Bioblitz | 386, 248, 274 | 171, 122, 123 |
+| Darwin Core Archive | 418, 205, 221 | 160, 94, 111 |
+| GBIF download | 1,218, 673, 726 | 479, 351, 382 |
+| Snails | 158, 105, 98 | 82, 51, 53 |
+
+The butterflies are the first import into a new cluster, and their validation alone takes 22 ms instead of 17. The rest of that difference is not traced.
+Of 254 generated variants of four samples, the previews (the count and the first 5 rows) differed only where a value or name was typed differently, and 18 were refused with their cause.

@@ -57,7 +57,7 @@ pub struct WithdrawalReport {
     pub repeated_count: usize,
     /// The records of the dataset that stay, because an earlier dataset has them too.
     pub shared_count: usize,
-    /// One sentence for each later dataset that loses some of the withdrawn records too.
+    /// One sentence for each later dataset that loses some of the records too, and for an ignored successor.
     pub notes: Vec<String>,
     /// The retractions, also earlier ones, that are on the peer's disk but not yet saved.
     pub pending_count: usize,
@@ -200,6 +200,10 @@ async fn find_targets(
     }
     let ids = targets.iter().map(|((_, it), _)| it.target.prefix());
     report.notes = block_in_place(|| datasets.describe_shared_records(ids, tag))?;
+    if successor.is_some() && targets.is_empty() {
+        let note = "The record was withdrawn before, so its successor stays as it was.";
+        report.notes.push(note.into());
+    }
     report.withdrawn_count = targets.len();
     Ok((targets, report))
 }

@@ -42,10 +42,13 @@ pub(super) async fn run_command(
                 report.shared_count
             );
         }
-        if request.dry_run {
+        // Otherwise the plan has shown them.
+        if request.dry_run || report.withdrawn_count == 0 {
             for note in &report.notes {
                 text += &format!("\n{}", escape_control_characters(note));
             }
+        }
+        if request.dry_run {
             text += &format!("\n{WITHDRAWAL_LIMITS}\nDry run: nothing was withdrawn.");
         }
         text
