@@ -14,6 +14,7 @@ use lumen_quorum::{
     Rule, Tally,
 };
 use parking_lot::Mutex;
+use rand::RngExt;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Reconfiguration;
@@ -25,6 +26,8 @@ use crate::replication::{run_collect_round, run_spread_round};
 
 /// A probe is repeated if a peer has seen its epoch.
 const MAX_PROBE_COUNT: usize = 3;
+/// The repetition draws one of this many epochs.
+const RETRY_EPOCH_COUNT: Epoch = 16;
 /// How long a probe waits for the remaining peers once it has its quorums.
 const PROBE_GRACE_PERIOD: Duration = Duration::from_secs(1);
 
@@ -83,7 +86,10 @@ impl Reconfiguration {
                 return None;
             } else if let Some(retry_epoch) = probe.find_retry_epoch() {
                 tracing::debug!(epoch, retry_epoch, "a voter has seen the epoch of a probe");
-                epoch = retry_epoch;
+                // Two proposers with equal epochs would both fail again.
+                let environment = &self.services.environment;
+                let offset = environment.with_rng(|rng| rng.random_range(0..RETRY_EPOCH_COUNT));
+                epoch = retry_epoch.saturating_add(offset);
                 continue;
             }
             let voter_ids = changes.iter().flat_map(|it| &it.voters).map(|it| it.0);

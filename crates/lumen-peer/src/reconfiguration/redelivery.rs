@@ -99,6 +99,14 @@ impl Reconfiguration {
         let is_delivered = |(id, count): (&IdPrefix, &usize)| {
             *count > 0 || self.services.store.is_write_pending(id)
         };
+        // The holders that the recovery has provided are gone.
+        let lacks_holder = |(id, count): (&IdPrefix, &usize)| {
+            let mut peers = holders.peers.iter();
+            !is_delivered((id, count)) && !peers.any(|it| it.slice.range().contains(id.address()))
+        };
+        if copy_counts.iter().any(lacks_holder) {
+            return Err(RecoveryError::HoldersChanged);
+        }
         let machine_id: Arc<str> = self.services.config.machine_id.clone();
         (copy_counts.iter().all(is_delivered).then_some(()))
             .ok_or(RecoveryError::DeliveryFailed(machine_id))

@@ -2,7 +2,7 @@
 //!
 //! Membership needs up to 20 s for each failure, in which fast churn can use up a quorum.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,11 +19,13 @@ use crate::voting::VoterView;
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// How long the checks last after a failure.
 const CHECK_DURATION: Duration = Duration::from_secs(12);
+/// The same while the failed voter is still named, which covers its suspicion and the delay of its replacement.
+const MAX_CHECK_DURATION: Duration = Duration::from_secs(32);
 
 #[derive(Default)]
 struct Checks {
-    /// The watched voters that had failed at the previous check.
-    failed_ids: BTreeSet<PeerId>,
+    /// The watched voters that had failed at the previous check, and since when.
+    failure_times: BTreeMap<PeerId, Instant>,
     /// Until when the voters of an address are pinged, also those that are named meanwhile.
     deadlines: RingMap<Instant>,
 }
@@ -44,7 +46,7 @@ impl Checks {
         view: &VoterView,
         ledger: &Ledger,
     ) -> Vec<PeerId> {
-        let previous_ids = std::mem::take(&mut self.failed_ids);
+        let (previous_times, now) = (std::mem::take(&mut self.failure_times), Instant::now());
         let mut peer_ids = BTreeSet::new();
         let own_ranges = (planner.watched_histories.iter()).map(|(range, it)| (range, it, None));
         let standby_ranges = ledger.histories().iter().filter_map(|(range, history)| {
@@ -55,10 +57,17 @@ impl Checks {
             let voters = history.iter_configurations().flat_map(|it| it.voters());
             let (failed_ids, other_ids): (Vec<_>, Vec<_>) =
                 (voters.map(|it| it.peer_id)).partition(|id| planner.has_failed(view, *id));
-            if failed_ids.iter().any(|id| !previous_ids.contains(id)) {
-                (self.deadlines).insert(range, Instant::now() + CHECK_DURATION);
+            for id in failed_ids {
+                let failed_at = *previous_times.get(&id).unwrap_or(&now);
+                self.failure_times.insert(id, failed_at);
+                let deadline = (failed_at + CHECK_DURATION)
+                    .max(now + CHECK_INTERVAL * 3 / 2)
+                    .min(failed_at + MAX_CHECK_DURATION);
+                let is_later = self.deadlines.iter_range(range).all(|it| *it.1 < deadline);
+                if deadline > now && is_later {
+                    self.deadlines.insert(range, deadline);
+                }
             }
-            self.failed_ids.extend(failed_ids);
             if self.deadlines.iter_range(range).next().is_some() {
                 peer_ids.extend(proposer_ids.unwrap_or(other_ids));
             }
