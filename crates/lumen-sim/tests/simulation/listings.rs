@@ -232,13 +232,14 @@ fn record_without_the_filtered_field_counts_unless_its_author_has_withdrawn_it()
         let records =
             [1, 2, 3].map(|time| VerifiedRecord::sign(&key, Timestamp(time), b"{}").unwrap());
         store_records(&peers, &records);
-        for (record, key) in records.iter().zip([key, other_key]) {
-            let retraction = Retraction {
-                target: record.id(),
-                successor: None,
-            };
-            let retraction = VerifiedRecord::sign_retraction(&key, record.timestamp(), retraction);
-            store_records(&peers[1..], &[retraction]);
+        // Only the first has the author and the timestamp of its target.
+        let claims = [(&key, 1), (&other_key, 2), (&key, 4)];
+        for (record, (key, time)) in records.iter().zip(claims) {
+            let (target, successor) = (record.id(), None);
+            let retraction = Retraction { target, successor };
+            let retraction = VerifiedRecord::sign_retraction(key, Timestamp(time), retraction);
+            let unmatched_form = retraction.to_unmatched_form();
+            store_records(&peers[1..], &[unmatched_form]);
         }
         let query = ListQuery {
             filter: create_filter("..0"),
@@ -265,6 +266,21 @@ fn incremental_listing_is_exact_for_any_known_ids() {
                 measure_listing(&simulation, &peers[0], query, &records[..new_count]).await;
             }
         }
+    });
+}
+
+#[test]
+fn known_ids_of_erased_records_are_sent_to_one_holder_only() {
+    run_simulation(3, async |simulation| {
+        simulation.set_replication(5);
+        let peers = simulation.add_peers(16).await;
+        sleep(Duration::from_secs(60)).await;
+        let records = create_records(&simulation, 8000);
+        store_records(&peers, &records[..2000]);
+        let query = create_query(&records[20..]);
+        let id_bytes = size_of_val(&query.known_ids[..]) as u64;
+        let [_, wire_bytes] = measure_listing(&simulation, &peers[15], query, &records[..20]).await;
+        assert!(wire_bytes < 3 * id_bytes, "{wire_bytes}");
     });
 }
 
