@@ -283,7 +283,7 @@ fn assert_majorities_online(simulation: &Simulation) {
 /// Five voters die within the time that membership needs to confirm one failure.
 #[test]
 fn one_dead_voter_in_each_4500_ms_ends_no_quorum() {
-    for seed in [2, 7, 9, 21] {
+    for seed in [2, 7, 9, 21, 96] {
         run_simulation(seed, async |simulation| {
             start_ring(&simulation, 24).await;
             for _ in 0..12 {
