@@ -21,16 +21,29 @@ Two staying holders beside stopping ones still get 3 voters, or they would have 
 
 ## Fast churn
 
-The oldest of 24 peers dies every 4.5 s, 30 times, and a new one joins. The suspect was the 10 s delay for a single failed voter. It was the cause in none of the three failing seeds, and it stays, with its savings.
+The oldest of 24 peers dies every 4.5 s, 30 times, and a new one joins. The suspect was the 10 s delay for a single failed voter. It stays, with its savings; the traces showed other causes.
 
 | Seed | Cause | Change |
 |---|---|---|
 | 19, 21 | Only the first two proposers pinged. Both had died, so nobody did until membership noticed that. | For 12 s after a failure, the later voters ping the first two proposers. A voter is exempt if the loss of all earlier ones ends the quorum anyway. |
 | 9 | Two proposers failed their probes in lockstep for 20 s. Each waited 1 s for dead voters before it retried with the next epoch, which the other had reserved by then. | A probe whose epoch is taken is repeated as soon as it has a quorum. |
 
-Seed 9's cause is inferred from the times of the failed probes. The two changes were measured only together.
+With both, 48 seeds passed, and I took that for the end. The next 48 had 4 failures. A log line for each taken epoch showed that the second change had only made the duel faster:
 
-CHURN_TABLE
+| Seed | Cause | Change |
+|---|---|---|
+| 51, 54, 57, 96 | Two or three proposers retried with the same epoch, so each was second at some voter, every time. | The retry draws one of 16 epochs. The greater one succeeds. |
+| 57 | The pings ended after 12 s, while the failed voter was still named for 10 s more. The next deaths went unnoticed. | They last while it is named, for up to 32 s. |
+
+Seeds that lost a quorum; each pair of changes was measured only together:
+
+| One death in | Before | First pair | Both pairs |
+|---|---|---|---|
+| 4.5 s | 3 of 24 | 4 of 96 | 1 of 96 |
+| 3.5 s | 10 of 24 | 6 of 24 | 4 of 24 |
+
+All 5 remaining failures are at the fifth death, 14 or 18 s after the first. In seed 51, before the second pair, membership took 12.8 s to suspect the first. Only faster heartbeats would help, which every idle peer pays for.
+
 
 ## Clean shutdowns of all holders
 
@@ -60,6 +73,9 @@ A recovery asks every online peer, so one stalled disk anywhere failed it for th
 |---|---|
 | Skip a peer that does not answer for 60 s | Not built: the path may be at fault, and that peer may have the only copy. |
 | A stalled disk is advertised like a failed one | Not built: on overloaded machines, many would be at once, and their neighbors would grow. |
-| Ask the peer whose request has failed, and go on without it after 45 s if it reports a faulty disk | Kept. The same question selects the peer that runs a step. |
+| Ask the peer whose request has failed, and go on without it after 45 s if it reports a faulty disk | Built as 8547410c, and reverted. The fault tester, a model, stalled an author's disk among 56 real peers: the recovery succeeded, and 108 of its 300 saved records were `not_found` until the stall ended. Naming the machine would only be a warning. |
 
-A peer whose ledger write has lasted 30 s also gives empty ballots, like one whose disk has failed. It cannot store the recovery, and its old lineage would block each requester that learns of it.
+So the recovery still fails, and its error names the machine and the remedy. Stopping that peer is the operator's declaration that its records are gone.
+One fix remains. A step noticed a stall only during a write of records, so an idle holder's stall hung the recovery for over 600 s. Each step now probes its disk every 30 s.
+
+The tester also killed the only holders between their growth and the redelivery. The recovery blamed a healthy author; it now starts over.

@@ -3,7 +3,6 @@
 //! `planning` decides what to propose and when, and `proposal` runs one change. `recovery`,
 //! `recovery_requests` and `redelivery` serve `lumen recover`, and `upgrade` the first start after a release without voters.
 
-mod disk_checks;
 mod planning;
 mod proposal;
 mod proposer;

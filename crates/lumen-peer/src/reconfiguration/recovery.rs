@@ -24,8 +24,8 @@ use crate::voting::MissingQuorum;
 use crate::voting::protocol::VotingRequest;
 
 pub(super) const MAX_RECOVERY_COUNT: usize = 64;
-/// How long a recovery waits for single records that a holder does not send, and for a holder with a faulty
-/// disk. By then, only those records remain that are dated in the future, or on a disk that has failed whole.
+/// How long a recovery waits for single records that a holder does not send. By then, the holder has taken
+/// an unreadable one for damaged, so only those remain that are dated in the future.
 const WITHHELD_RECORD_TIMEOUT: Duration = Duration::from_secs(45);
 
 /// Which addresses a recovery restarts.
@@ -148,13 +148,8 @@ impl Reconfiguration {
             let withheld_at =
                 (plans.get_mut(&range)).map(|it| *it.withheld_at.get_or_insert_with(Instant::now));
             if withheld_at.is_none_or(|time| time.elapsed() < WITHHELD_RECORD_TIMEOUT) {
-                return Err(RecoveryError::RecordsWithheld(holder.machine_id.clone()));
+                return Err(RecoveryError::HolderFailed(holder.machine_id.clone()));
             }
-            let machine_ids = Vec::from_iter(withholding_holders.iter().map(|it| &it.machine_id));
-            tracing::warn!(
-                ?machine_ids,
-                "recovering without the records that these holders cannot send"
-            );
         }
         attempt.start_spread_under(proposals.clone());
         let epoch = proposals.iter().map(|it| it.1.get_max_epoch()).max();
@@ -265,8 +260,8 @@ impl Reconfiguration {
         })
     }
 
-    /// Reserves an unused epoch at all `holders`, and adds their ballots to `tally`. One whose disk is
-    /// faulty cannot take part.
+    /// Reserves an unused epoch at all `holders`, and adds their ballots to `tally`. One whose disk has
+    /// failed cannot take part.
     async fn probe_holders(
         &self,
         holders: &[Arc<PeerRecord>],
@@ -288,7 +283,7 @@ impl Reconfiguration {
                         tally.add_ballot(holder.peer_id(), &reply.ballot);
                         probe.add_reply(holder.peer_id(), reply);
                     }
-                    None if is_unfit(holder) || self.has_faulty_disk(holder).await => {}
+                    None if is_unfit(holder) => {}
                     None => return Err(self.report_failed_holder(holder)),
                 }
             }
@@ -308,17 +303,15 @@ impl Reconfiguration {
         let is_accepted = match holder.peer_id() == self.services.identity.peer_key.peer_id() {
             true => voting.accept_recovery(proposals).await,
             false => {
-                let request = VotingRequest::AcceptRecovery(proposals.clone());
-                match voting.send_request(holder, &request).await {
-                    Err(_) if self.has_faulty_disk(holder).await => true,
-                    response => response?,
-                }
+                voting
+                    .send_request(holder, &VotingRequest::AcceptRecovery(proposals.clone()))
+                    .await?
             }
         };
         is_accepted.then_some(()).ok_or(RecoveryError::Conflict)
     }
 
-    /// Returns false if the holder has withheld single records, or any because its disk is faulty.
+    /// Returns false if the holder has withheld single records.
     async fn collect_from_holder(
         &self,
         holder: &PeerRecord,
@@ -342,11 +335,8 @@ impl Reconfiguration {
         if self.slice.has_room_shortage(REQUEST_TIMEOUT) {
             return Err(RecoveryError::SpreadFailed);
         }
-        match gaps {
-            Some(gaps) if gaps.iter().all(|it| it.length() == 1) => Ok(gaps.is_empty()),
-            _ if self.has_faulty_disk(holder).await => Ok(false),
-            _ => Err(self.report_failed_holder(holder)),
-        }
+        let gaps = gaps.filter(|gaps| gaps.iter().all(|it| it.length() == 1));
+        (gaps.map(|gaps| gaps.is_empty())).ok_or_else(|| self.report_failed_holder(holder))
     }
 
     fn report_failed_holder(&self, holder: &PeerRecord) -> RecoveryError {

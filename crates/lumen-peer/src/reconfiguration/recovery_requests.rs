@@ -37,7 +37,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_RESPONSE_DELAY: Duration = Duration::from_secs(1);
 
 impl Reconfiguration {
-    /// Has the nearest sound peer of each part of `range` run the step that `create_step` returns for it.
+    /// Has the nearest peer of each part of `range` run the step that `create_step` returns for it.
     pub async fn request_recovery(
         self: &Arc<Self>,
         range: AddressRange,
@@ -59,28 +59,19 @@ impl Reconfiguration {
         let boundaries = peers
             .iter()
             .map(|peer| create_suffix(range, peer.position()));
-        let request_part = async |part: AddressRange| {
-            let mut runners = Vec::from_iter(&peers);
-            runners.sort_by_cached_key(|peer| {
-                let distance = part.start().wrapping_sub(peer.position());
-                (
-                    is_unfit(peer),
-                    !peer.slice.range().contains_range(part),
-                    distance,
-                )
-            });
-            let mut runner = runners[0];
-            for candidate in runners.into_iter().take(COPY_COUNT) {
-                if !self.has_faulty_disk(candidate).await {
-                    runner = candidate;
-                    break;
-                }
-            }
-            self.request_step(runner, create_step(part)).await
-        };
         let requests = split_at_boundaries(range, boundaries)
             .into_iter()
-            .map(request_part);
+            .map(|part| {
+                let runner = peers.iter().min_by_key(|peer| {
+                    let distance = part.start().wrapping_sub(peer.position());
+                    (
+                        is_unfit(peer),
+                        !peer.slice.range().contains_range(part),
+                        distance,
+                    )
+                });
+                self.request_step(runner.expect("the list has this peer"), create_step(part))
+            });
         join_all(requests).await.into_iter().collect()
     }
 
@@ -129,10 +120,6 @@ impl Reconfiguration {
         loop {
             match (self.request_step(peer, RecoveryStep::Redeliver(ranges.to_vec()))).await {
                 Err(RecoveryError::Network(_)) => membership.report_unreachable(peer.peer_id()),
-                Err(error @ RecoveryError::DiskFailed(_)) => {
-                    tracing::warn!(%error, "recovering without the records of that peer");
-                    return Ok(());
-                }
                 result => return result,
             }
             sleep(MAX_RESPONSE_DELAY).await;
@@ -196,22 +183,20 @@ impl Reconfiguration {
         step: &RecoveryStep,
     ) -> Result<(), RecoveryError> {
         let wait_for_stall = async {
-            sleep(RETRY_DURATION / 2).await;
-            while self.probe_own_disk(RETRY_DURATION / 2).await.is_some() {
+            loop {
                 sleep(RETRY_DURATION / 2).await;
+                let store = self.services.store.clone();
+                let probe = (self.services.executor()).run_disk_job(move || store.probe_disk());
+                if timeout(RETRY_DURATION / 2, probe).await.is_err() {
+                    return RecoveryError::HolderFailed(self.services.config.machine_id.clone());
+                }
             }
         };
-        let disk_error = RecoveryError::DiskFailed(self.services.config.machine_id.clone());
-        let error = tokio::select! {
+        tokio::select! {
             biased;
-            result = self.run_step(step) => match result {
-                Ok(()) => return Ok(()),
-                Err(error) => error,
-            },
-            () = wait_for_stall => return Err(disk_error),
-        };
-        let is_unreadable = self.services.store.get_statistics().unreadable_bytes > 0;
-        Err(if is_unreadable { disk_error } else { error })
+            result = self.run_step(step) => result,
+            error = wait_for_stall => Err(error),
+        }
     }
 
     async fn run_step(self: &Arc<Self>, step: &RecoveryStep) -> Result<(), RecoveryError> {
@@ -257,12 +242,13 @@ impl Reconfiguration {
             tracing::debug!(?step, %error, "a step of a recovery failed");
             // Another cause shows progress: unreadable records can hold up the collect, and then the spread.
             let cause = discriminant(&error);
-            if latest_cause.replace(cause) != Some(cause) {
+            if latest_cause.replace(cause).is_some_and(|it| it != cause) {
                 changed_at = Instant::now();
             }
             // The sender of a forwarded step knows better which peers are worth a retry.
             if matches!(step, RecoveryStep::ForwardRedelivery { .. })
-                || error == RecoveryError::HoldersChanged
+                // A redelivery may not have seen the new holders yet.
+                || error == RecoveryError::HoldersChanged && !matches!(step, RecoveryStep::Redeliver(_))
                 || Instant::now() > deadline.min(changed_at + RETRY_DURATION)
             {
                 return Err(error);

@@ -16,18 +16,14 @@ pub enum RecoveryError {
     Network(String),
     /// The holder on this machine is online, but did not take part.
     #[error(
-        "the holder on machine {0:?} is online, but does not answer or cannot send its records"
+        "the holder on machine {0:?} is online, but does not answer or cannot send its records; \
+        repair its disk or stop its peer, then recover again"
     )]
     HolderFailed(Arc<str>),
-    /// The holder on this machine has not yet sent some records, for which the recovery waits only a while.
-    #[error("the holder on machine {0:?} cannot send some of its records")]
-    RecordsWithheld(Arc<str>),
-    /// A step has failed on this machine, whose disk is faulty. The repetition chooses another peer.
-    #[error("the disk of machine {0:?} is stalled or cannot be read")]
-    DiskFailed(Arc<str>),
     /// The peer on this machine is online, but no holder has received its records.
     #[error(
-        "the peer on machine {0:?} is online, but does not answer or cannot deliver its records to the holders"
+        "the peer on machine {0:?} is online, but does not answer or cannot deliver its records to the holders; \
+        repair its disk or stop its peer, then recover again"
     )]
     DeliveryFailed(Arc<str>),
     /// Another recovery or proposal interfered.
@@ -47,10 +43,7 @@ pub enum RecoveryError {
 impl RecoveryError {
     /// Whether a repetition of all steps may succeed.
     pub fn is_transient(&self) -> bool {
-        matches!(
-            self,
-            Self::Network(_) | Self::HoldersChanged | Self::DiskFailed(_)
-        )
+        matches!(self, Self::Network(_) | Self::HoldersChanged)
     }
 }
 

@@ -38,10 +38,6 @@ pub(crate) async fn handle_stream(
             let progress = reconfiguration.poll_step(step).await;
             sender.send_message(&progress).await
         }
-        VotingRequest::CheckDisk => {
-            let is_faulty = reconfiguration.is_own_disk_faulty().await;
-            sender.send_message(&is_faulty).await
-        }
         VotingRequest::HasQuorum(range) => {
             let probe = timeout(REQUEST_TIMEOUT / 2, reconfiguration.probe_range(range)).await;
             let has_quorum = probe.is_ok_and(|it| MissingQuorum::list_from_tally(&it).is_empty());

@@ -13,7 +13,6 @@ mod tasks;
 mod view;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use lumen_core::ranges::RangeSet;
 use lumen_core::{AddressRange, PeerId};
@@ -34,8 +33,6 @@ use crate::membership::Membership;
 
 /// The cache of histories outside the slice is emptied beyond this many ranges, about 1 MB.
 const MAX_CACHED_RANGE_COUNT: usize = 1024;
-/// A peer gives no ballot while a write of its ledger has lasted longer.
-const STALL_DURATION: Duration = Duration::from_secs(30);
 
 struct VotingState {
     voter: VoterState,
@@ -45,8 +42,6 @@ struct VotingState {
     damage_count: u64,
     /// When this peer last accepted the proposals of a recovery.
     recovery_accepted_at: Option<Instant>,
-    /// When the running write of the ledger was requested.
-    write_started_at: Option<Instant>,
 }
 
 /// Issues this peer's ballots, and collects those of others.
@@ -124,13 +119,10 @@ impl Voting {
 
     /// Call this after the work is durable.
     pub fn close_ballot(&self, open: OpenBallot, known: &KnownHistories) -> Ballot {
-        // A failed disk may have lost any record that the index lists. Its stamps go too, like those of a
-        // stalled one: it cannot store a recovery, so its old lineage would block every requester that learns of it.
-        let state = self.lock_state();
-        let is_stalled = (state.write_started_at).is_some_and(|it| it.elapsed() > STALL_DURATION);
-        let ballot = state.voter.close_ballot(&open, known);
-        drop(state);
-        match is_stalled || self.store.has_disk_failed() {
+        // A failed disk may have lost any record that the index lists. Its stamps go too: it cannot store a
+        // recovery, so its old lineage would block every requester that learns of it.
+        let ballot = self.read_state(|state| state.close_ballot(&open, known));
+        match self.store.has_disk_failed() {
             true => Ballot::default(),
             false => ballot,
         }

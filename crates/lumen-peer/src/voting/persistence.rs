@@ -9,7 +9,7 @@ use lumen_quorum::{Configuration, HistoryMap, Ledger, Lineage, Voter, VoterHisto
 use lumen_store::{StateFiles, Store, StoreError};
 use parking_lot::Mutex;
 use rand::RngExt;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::{Voting, VotingState};
 use crate::Environment;
@@ -56,7 +56,6 @@ impl Voting {
             damaged_ranges: Default::default(),
             damage_count: 0,
             recovery_accepted_at: None,
-            write_started_at: None,
         };
         Arc::new(Self {
             own_id,
@@ -98,7 +97,6 @@ impl Voting {
         if self.acknowledge_stored_damage() {
             return Ok(());
         }
-        self.lock_state().write_started_at = Some(Instant::now());
         // The job holds the lock, because it also runs if the caller is canceled.
         let voting = self.clone();
         let write_file = move |files: StateFiles| {
@@ -107,9 +105,7 @@ impl Voting {
                 let state = voting.lock_state();
                 (state.voter.ledger().clone(), state.damage_count)
             };
-            let result = files.write_value(STATE_FILE, FORMAT_VERSION, &ledger);
-            voting.lock_state().write_started_at = None;
-            result?;
+            files.write_value(STATE_FILE, FORMAT_VERSION, &ledger)?;
             voting.lock_state().voter.mark_as_stored(ledger);
             voting.store.acknowledge_damage(damage_count);
             Ok(())

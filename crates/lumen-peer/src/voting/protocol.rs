@@ -38,8 +38,6 @@ pub enum VotingRequest {
     AcceptRecovery(HistoryMap),
     /// Answered with a `RecoveryProgress`; the sender repeats the request until that is final.
     Recover(RecoveryStep),
-    /// Answered with whether the receiver's disk is stalled, takes no write or has unreadable records.
-    CheckDisk,
     /// Answered with the last holders that a release without voters has stored for the range.
     LastHolders(AddressRange),
     /// Answered with whether the receiver's own probe finds a quorum for the whole range.

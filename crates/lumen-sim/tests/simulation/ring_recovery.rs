@@ -258,6 +258,36 @@ fn check_recovery_from_the_author(is_disk_read_only: bool) {
     });
 }
 
+#[test]
+fn recovery_starts_over_if_its_only_holders_die_before_the_redelivery() {
+    run_simulation(5, async |simulation| {
+        let (mut peers, records) = start_ring(&simulation, 40).await;
+        let author = peers.pop().unwrap();
+        let holds =
+            |peer: &SimulatedPeer, address| peer.peer().get_status().slice.contains(address);
+        let record = (records.iter().find(|it| !holds(&author, it.address()))).unwrap();
+        let (lost_peers, mut survivors): (Vec<_>, Vec<_>) =
+            peers.into_iter().partition(|it| it.has_record(record.id()));
+        lost_peers.iter().for_each(SimulatedPeer::kill);
+        sleep(Duration::from_secs(60)).await;
+        survivors.sort_by_key(|it| record.address().wrapping_sub(it.peer_id().position()));
+        let kill_holders = async {
+            while !survivors.iter().any(|it| holds(it, record.address())) {
+                sleep(Duration::from_millis(5)).await;
+            }
+            author.suspend();
+            sleep(Duration::from_secs(4)).await;
+            (survivors.iter().filter(|it| holds(it, record.address())))
+                .for_each(SimulatedPeer::kill);
+            author.resume();
+        };
+        let operator = &survivors[survivors.len() / 2];
+        tokio::join!(biased; operator.force_recovery(), kill_holders);
+        author.kill();
+        assert!(operator.peer().read_record(record.id()).await.is_ok());
+    });
+}
+
 /// The only holder finds damage in its copy as soon as it has received that from the author.
 #[test]
 fn repeated_restart_collects_from_the_author_again() {
@@ -420,38 +450,44 @@ fn recovery_collects_from_a_holder_whose_disk_takes_no_writes() {
     });
 }
 
-/// The faulty peer is the nearest one of a part of the range, and in one run the operator's.
-fn check_recovery_beside_a_faulty_disk(break_disk: fn(&SimulatedPeer)) {
-    for operator_index in [0, 1] {
-        run_simulation(1, async |simulation| {
-            let peers = add_voters(&simulation, 9).await;
-            let records = simulation.create_records(300, 100);
-            peers[8].save_records(&records).await;
-            let (survivors, lost_peers) = peers.split_at(4);
-            append_records(&survivors[1..2], &simulation.create_records(300, 100));
-            lost_peers.iter().for_each(SimulatedPeer::kill);
-            break_disk(&survivors[1]);
-            sleep(Duration::from_secs(60)).await;
-            let recovery = survivors[operator_index].force_recovery();
-            (tokio::time::timeout(Duration::from_mins(5), recovery).await).unwrap();
-            let (ids, uncovered_ranges) = list_all_pages(&survivors[0], UNFILTERED_QUERY).await;
-            assert_eq!(uncovered_ranges, []);
-            assert!(records.iter().all(|record| ids.contains(&record.id())));
-        });
-    }
+#[test]
+fn recovery_ends_and_names_a_holder_whose_disk_has_stalled() {
+    check_recovery_beside_a_stalled_disk(true);
 }
 
 #[test]
-fn recovery_goes_on_without_a_holder_whose_disk_has_stalled() {
-    check_recovery_beside_a_faulty_disk(|peer| {
-        (peer.process()).set_disk_latency(Duration::from_hours(100));
-    });
+fn recovery_ends_and_names_an_idle_holder_whose_disk_has_stalled() {
+    check_recovery_beside_a_stalled_disk(false);
 }
 
-#[test]
-fn recovery_goes_on_without_a_holder_whose_log_is_unreadable() {
-    check_recovery_beside_a_faulty_disk(|peer| {
-        (peer.disk()).set_unreadable_range("records-0000000.log", 0..1 << 30);
+fn check_recovery_beside_a_stalled_disk(has_write: bool) {
+    run_simulation(1, async |simulation| {
+        let peers = simulation.add_peers(9).await;
+        sleep(Duration::from_secs(60)).await;
+        let (survivors, lost_peers) = peers.split_at(4);
+        lost_peers.iter().for_each(SimulatedPeer::kill);
+        sleep(Duration::from_secs(60)).await;
+        let stalled = survivors[1].peer();
+        (survivors[1].process()).set_disk_latency(Duration::from_hours(100));
+        if has_write {
+            let write = stalled.write_payload("payload".into(), None, Duration::from_secs(1));
+            assert!(write.await.is_err());
+        }
+        let options = RecoveryOptions {
+            is_dry_run: false,
+            is_forced: true,
+        };
+        let recovery = survivors[0].peer();
+        let recovery = tokio::time::timeout(Duration::from_mins(5), recovery.recover_ring(options));
+        let report = recovery.await.expect("the recovery ends").unwrap();
+        let machine_name = format!("{:?}", stalled.get_status().machine_id);
+        assert!(
+            report
+                .failures
+                .iter()
+                .any(|it| it.message.contains(&machine_name)),
+            "{report:?}"
+        );
     });
 }
 

@@ -85,7 +85,7 @@ fn format_report(report: &RecoveryReport, arguments: &RecoverArguments) -> Strin
         1 => "its voters on 1 machine".into(),
         count => format!("its voters on {count} machines"),
     };
-    let consequence = "A record that no online holder can read is not found until one of them returns or its author delivers it.";
+    let consequence = "A record that no online holder has is not found until one of them returns or its author delivers it.";
     let recovered_length: u64 = report.completed_ranges.iter().map(|it| it.length()).sum();
     if arguments.dry_run {
         let share = format_ring_share(missing.iter().map(|it| it.range.length()).sum());
