@@ -83,6 +83,12 @@ pub(super) async fn plan_steps(reads: &Reads, mut range: StepRange) -> Vec<StepR
     ranges
 }
 
+/// Whether this peer has no neighborhood, also after the wait for one.
+pub(super) async fn is_offline(reads: &Reads, address: Address) -> bool {
+    !reads.membership.get_neighborhood().is_known
+        && find_step_holders(reads, address).await.is_none()
+}
+
 /// `None` if the look-up fails. An offline peer waits for its neighborhood only once.
 async fn find_step_holders(reads: &Reads, address: Address) -> Option<Arc<Holders>> {
     let neighborhood = reads.membership.get_neighborhood();

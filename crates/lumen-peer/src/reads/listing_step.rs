@@ -21,7 +21,7 @@ use tokio::time::timeout;
 use super::comparison::{COMPARISON_TIMEOUT, Scan, StepComparison};
 use super::hedging::ask_hedged;
 use super::id_summary::IdSummary;
-use super::listing_plan::StepRange;
+use super::listing_plan::{StepRange, is_offline};
 use super::message::ScanScope;
 use super::replicas::find_possible_replicas;
 use super::request_group::{RequestGroup, TRANSFER_HEDGE_DELAY};
@@ -123,6 +123,9 @@ async fn run_step(
     loop {
         let mut share = window.reserve_share(count_shares, is_exclusive).await;
         query.target_bytes = share.byte_count;
+        // The look-up preceded the wait for the share. Each silent holder would cost a timeout.
+        let is_offline = is_offline(reads, query.scope.first_id.address()).await;
+        let holders = holders.filter(|_| !is_offline);
         let mut large_record_found = pin!(group.large_record_found.notified());
         let result = tokio::select! {
             biased;

@@ -412,3 +412,23 @@ fn offline_peer_waits_for_its_neighborhood_once() {
         );
     });
 }
+
+#[test]
+fn queued_steps_do_not_ask_their_holders_once_the_peer_is_offline() {
+    run_simulation(13, async |simulation| {
+        let peers = simulation.add_peers(13).await;
+        let records = simulation.create_records(2_000, 3_000);
+        peers[0].save_records(&records).await;
+        let readers = simulation.add_configured_peers(1, |it| it.store.quota_bytes = 1_000_000);
+        let reader = readers.await.remove(0);
+        sleep(Duration::from_secs(60)).await;
+        peers.iter().for_each(SimulatedPeer::suspend);
+
+        // The window admits only a few of these listings at once, but each looks up its holders now.
+        let listing = timeout(Duration::from_secs(60), list_concurrently(&reader)).await;
+
+        let (_, uncovered_ranges) = listing.expect("the listings end");
+        let lengths = uncovered_ranges.iter().map(|range| range.length());
+        assert!(lengths.sum::<u64>() >= RING_LENGTH);
+    });
+}
