@@ -139,3 +139,98 @@ Only 500 machines were available for the third question, not 1,000. With 80 peer
 
 [The full run](run-of-40000-peers.md) left two questions that one machine cannot answer. Does `lumen recover` end among 40,000 peers once neighbors probe the voters? That needs no archive and little load, so 400 machines with 100 peers each do.
 And does the change to admission end the collapse of 4,000 peers under 100 times the load? That takes 100 more.
+
+## The tables and the set-up at 47e6cf01
+
+### 12,000 peers with machine loss and a partition
+
+300 machines run 40 peers each, at 0c3ce6e0. They take 900 writes/s and 300 reads/s. A slice has about 10,000 records, 1% of its full size.
+Fifteen machines die for good, and later half are cut off for a minute.
+
+![Latency, requests and complete holders over time](images/scale-12000-real.svg)
+
+| Measure | Target | Measured |
+|---|---|---|
+| Lost records of 284,885; `not_found` in 112,084 reads of saved records | 0; 0 | 0; 0 |
+| Valid writes saved in time, outside the partition | 99.9% | 99.97% |
+| 583 returns that lack up to 10,000 records: p50, p99, maximum | p99 2 s | 0.92 s, 1.68 s, 1.96 s |
+| Write p50, p99 before any failure; p99 after the loss | p99 0.6 s; 1 s | 0.39 s, **0.8 to 1.3 s**; **1.4 s** |
+| Read p50, p99 before any failure | p99 0.6 s | 0.28 s, **0.7 to 1.1 s** |
+| During the partition: writes saved in time; `unavailable` reads of saved records | | 68%; 1% |
+| From the heal until the p99 of reads and writes is under 1.5 s | 60 s | 10 s |
+| All peers restart at once after a week: p50, p99, maximum | | 18 s, 30 s, 72 s |
+| Violations | 0 | **68** |
+
+| Cause of the violations | Count |
+|---|---|
+| The dead machines had 5 of the 9 voters of 0.02% of the ring, and nobody ran `lumen recover`. | 42 |
+| One new peer never joined, probably because its tickets named only departed peers. Five others needed a second ticket. | 24 |
+| A write was not on 4 machines in time. | 2 |
+
+A loss of 5% leaves 0.003% of the ring [without a quorum](../docs/guarantees.md#availability) on average. Among 40,000 peers, expect that to hit some range.
+
+### Overload
+
+100 machines run 40 peers each, at 3b4432af.
+
+| Case | Target | Measured |
+|---|---|---|
+| 30% of the peers return at once: p50, p99; write p99 | p99 6 s; double | **17 s, 28 s; 18 s** |
+| 100 times the load for 20 s | Normal within 15 s | **80% of the normal load was saved after 70 s.** The burst left 108,000 writes pending, because admission allows each of the 40 peers a backlog. |
+
+[Single requests](../docs/performance.md#single-requests) has the cost of a write and the capacity of one core.
+
+### A network with an archive
+
+`lumen-bench machine --archive-records N` gives the peers their records before the load starts. Every machine generates the whole archive from the
+seed and stores its own peers' part, so nothing is copied, and each machine can check any disk. `lumen-bench archive` prints the same records.
+
+| Step | Duration | What happens |
+|---|---|---|
+| Formation | `--join-seconds`, and at least 40 s | The peers join with empty stores, and with clocks that are a week slow. |
+| Replacement, only with `--returns` | The same again, with at most 120 s of replacements | A quarter of the peers save their contacts. New peers at new addresses replace the others. |
+| Loading | `--loading-seconds` | All peers are killed. Each store gets the records of its slice. |
+| Restart | `--settling-seconds` | All peers start with their real clocks, and behind NAT with new addresses. `--start-time` follows. |
+
+| Scheduled fault, in seconds after `--start-time` | Effect |
+|---|---|
+| `--returns START:END:COUNT` | Each peer exits 30 s before its return. It gets back its week-old contacts, slice and voter state, and loses 10,000 random records of the archive. |
+| `--returns TIME:TIME:COUNT` | The same for peers drawn from all. Three in four have week-old addresses of neighbors that still exist. |
+| `--outage START:END:MACHINES` | Their peers are killed, and restart at END if the run lasts that long. |
+| `--partition START:END:MACHINES` | The emulated network drops the packets between them and the others. |
+
+Half of the reads then go to the archive, and `not_found` is a violation. Each inspection of a running peer compares its recovered index with the archive
+in every complete range, and reads and verifies the records of the load and those that the peer had lost. The report times each return
+and names the logs of the slowest.
+
+| Cost on one core | Measured |
+|---|---|
+| Generating and hashing the whole archive, during the formation | 4 to 9 µs per record, and 2 B of memory |
+| Generating, verifying and storing a machine's part | 9 to 21 µs per copy |
+| Disk | 550 B per copy |
+
+The signatures are valid, but their nonces come from a table of 262,144, which saves a curve operation per record.
+
+### Simulation of the whole peer
+
+```sh
+lumen-sim load --peers 1000 --load-seconds 660 --failure-seconds 30 --jobs 3    # 10 minutes
+```
+
+The peer and store code run unchanged in virtual time, in a home network. Each peer takes 0.075 writes/s and 0.025 reads/s, with 20% churn per hour. Then 5% of
+the machines lose power, and half are cut off for a minute. With `--jobs` above 1, a seed does not replay its run. For larger networks, `--capacity 75` gives a machine of 40 peers one queue for
+2,100 to 4,200 datagrams/s, like a one-core virtual machine. `--packet-kinds` adds the packets of each 10 s by message.
+
+| Measure | Target | Simulated, for release 0.2.0 |
+|---|---|---|
+| Violations; `not_found` for saved records; unsaved writes | 0; 0; 0.1% | 0; 0; 0 of 54,724 |
+| Write p50, p99 | 0.25 s, 0.6 s | 0.18 s, 0.59 s |
+| Read p50, p99 | p99 0.6 s | 0.25 s, **0.73 s** |
+| Write p99; read p99 while 5% of the machines die | | 0.63 s; 0.70 s |
+| Catch-up of 300 returns: p99, maximum | | 1.6 s, 1.9 s |
+| During the partition: unavailable reads; write p99 | | 2.1%; 11 s |
+| Convergence after the heal | 180 s | 16 s |
+| Idle bytes sent | 1 kB/s | 0.49 kB/s |
+
+The simulator leaves out CPU time other than per datagram, QUIC packets, congestion control and HTTP. Stores start empty, and a returning peer was away for 20 s.
+Larger runs sample the fsynced copies and the deletions. The [slice model](../docs/performance.md#membership) has the data that slice changes move at full archive size.
