@@ -35,17 +35,24 @@ pub(super) enum RecoveryScope {
     /// The same after a redelivery, which counts only while the earlier proposals hold.
     Redelivered,
     WithoutHistory,
+    /// The same, but no address if any has a history.
+    WithoutAnyHistory,
 }
 
 impl RecoveryScope {
+    fn is_upgrade(self) -> bool {
+        matches!(self, Self::WithoutHistory | Self::WithoutAnyHistory)
+    }
+
     fn select_ranges(self, tally: &Tally) -> Vec<AddressRange> {
         let lost_ranges = tally.list_lost_ranges();
+        let mut started = (tally.histories().iter())
+            .filter(|it| !it.1.branches().values().all(Branch::is_unfinished))
+            .peekable();
         match self {
             Self::WithoutQuorum | Self::Redelivered => lost_ranges,
-            Self::WithoutHistory => {
-                let histories = tally.histories().iter();
-                let started =
-                    histories.filter(|it| !it.1.branches().values().all(Branch::is_unfinished));
+            Self::WithoutAnyHistory if started.peek().is_some() => Vec::new(),
+            Self::WithoutHistory | Self::WithoutAnyHistory => {
                 subtract_ranges(lost_ranges, started.map(|it| it.0))
             }
         }
@@ -162,7 +169,7 @@ impl Reconfiguration {
             });
         }
         self.unfinished_recoveries.lock().remove(&range);
-        if scope != RecoveryScope::WithoutHistory && !ranges.is_empty() {
+        if !scope.is_upgrade() && !ranges.is_empty() {
             tracing::warn!(?ranges, "the voters were restarted from the online holders");
             let _ = timeout(
                 REQUEST_TIMEOUT / 2,
@@ -231,11 +238,7 @@ impl Reconfiguration {
         }
         let id: u64 = self.services.environment.with_rng(|rng| rng.random());
         // No operator has declared anything lost in an upgrade, so it supersedes no other origin.
-        let origin_id = if scope == RecoveryScope::WithoutHistory {
-            !id
-        } else {
-            0
-        };
+        let origin_id = if scope.is_upgrade() { !id } else { 0 };
         let mut proposals = HistoryMap::default();
         for range in scope.select_ranges(tally) {
             let candidates = list_candidates(holders, &probe, range);

@@ -32,6 +32,9 @@ type HolderSets = Vec<(AddressRange, LastHolders)>;
 pub(super) async fn run_upgrade_loop(reconfiguration: Arc<Reconfiguration>) {
     let (services, slice) = (&reconfiguration.services, &reconfiguration.slice);
     let started_at = Instant::now();
+    let own_id = services.identity.peer_key.peer_id();
+    let is_sole_holder = (slice.get_last_holders().iter_range(AddressRange::FULL))
+        .all(|(_, holders)| holders.peer_ids == [own_id]);
     while slice.get_last_holders() != RingMap::default() {
         let interval = (started_at.elapsed() / 4).clamp(MIN_INTERVAL, MAX_INTERVAL);
         let factor = services
@@ -40,7 +43,11 @@ pub(super) async fn run_upgrade_loop(reconfiguration: Arc<Reconfiguration>) {
         sleep(interval.mul_f64(factor)).await;
         for (range, history) in services.voting.get_ledger().histories().iter() {
             if history.iter_installed().next().is_some() {
-                slice.erase_last_holders(range);
+                slice.erase_last_holders(if is_sole_holder {
+                    AddressRange::FULL
+                } else {
+                    range
+                });
             }
         }
         // Peers of the earlier release may still be saving records.
@@ -52,9 +59,21 @@ pub(super) async fn run_upgrade_loop(reconfiguration: Arc<Reconfiguration>) {
         {
             continue;
         }
-        for range in reconfiguration.list_due_ranges(started_at.elapsed()) {
+        // A sole last holder may run on a founder's old disk image. If it left out the ranges that
+        // have voters, no peer would see both origins at one address.
+        let (ranges, scope) = match is_sole_holder {
+            true => (
+                vec![slice.get_slice().range()],
+                RecoveryScope::WithoutAnyHistory,
+            ),
+            false => (
+                reconfiguration.list_due_ranges(started_at.elapsed()),
+                RecoveryScope::WithoutHistory,
+            ),
+        };
+        for range in ranges.into_iter().filter(|range| !range.is_empty()) {
             for part in reconfiguration.find_returned_ranges(range).await {
-                let recovery = reconfiguration.try_recovery(part, RecoveryScope::WithoutHistory);
+                let recovery = reconfiguration.try_recovery(part, scope);
                 if let Err(error) = Box::pin(recovery).await {
                     tracing::debug!(?part, %error, "the first voters were not installed");
                 }

@@ -1,10 +1,12 @@
-//! A backup of 0.2.0 that is copied over a later data directory.
+//! Backups of earlier releases that replace a later data directory, or are copied over it.
 
 use std::time::Duration;
 
-use lumen_core::RingMap;
-use lumen_sim::run_simulation;
+use lumen_core::{AddressRange, RING_LENGTH, RingMap, Timestamp};
+use lumen_peer::reads::ReadError;
+use lumen_sim::{SimulatedPeer, run_simulation};
 use lumen_store::{Origin, StateFiles};
+use tokio::time::sleep;
 
 #[test]
 fn backup_of_release_0_2_0_keeps_the_replicas_that_were_deleted_since() {
@@ -48,5 +50,69 @@ fn backup_of_release_0_2_0_keeps_the_replicas_that_were_deleted_since() {
                 .count();
             assert_eq!(missing_count, 0);
         }
+    });
+}
+
+/// Leaves the keys, the contacts and the slice state of a founder of 0.1.0 that has had no other holder.
+fn restore_lone_founder_of_release_0_1_0(founder: &SimulatedPeer) {
+    let (disk, peer_id) = (founder.disk(), founder.get_last_peer_id().unwrap());
+    let kept_names = ["peer-key", "author-key", "network", "contacts"];
+    for name in disk.clone_image().read_files().keys() {
+        if !kept_names.contains(&name.trim_end_matches(".state")) {
+            disk.mount().remove_file(name).unwrap();
+        }
+    }
+    let sizer = (
+        Duration::ZERO,
+        Duration::ZERO,
+        Vec::<u64>::new(),
+        None::<Duration>,
+    );
+    let holders = vec![(peer_id, "founder".to_owned(), AddressRange::FULL)];
+    let claims = RingMap::from_iter([(AddressRange::FULL, (Timestamp(1), holders))]);
+    StateFiles::new(disk.mount())
+        .write_value("slice", 2, &((RING_LENGTH, 0f64, sizer), claims))
+        .unwrap();
+}
+
+#[test]
+fn lone_founder_of_release_0_1_0_denies_no_record_beside_later_members() {
+    run_simulation(1, async |simulation| {
+        simulation.set_replication(5);
+        let peers = simulation.add_peers(20).await;
+        sleep(Duration::from_secs(120)).await;
+        let records = simulation.create_records(50, 100);
+        peers[1].save_records(&records).await;
+        let mut members = peers[2..].to_vec();
+        members.sort_by_key(|peer| peer.peer().get_status().slice.length());
+        peers.iter().for_each(SimulatedPeer::kill);
+        restore_lone_founder_of_release_0_1_0(&peers[0]);
+
+        for peer in [&members[0], &members[1], &peers[0]] {
+            peer.start().await;
+        }
+        sleep(Duration::from_secs(180)).await;
+
+        assert_eq!(peers[0].peer().get_status().neighbor_count, 2);
+        for record in &records {
+            let result = members[0].peer().read_record(record.id()).await;
+            assert_ne!(result.err(), Some(ReadError::NotFound));
+        }
+    });
+}
+
+#[test]
+fn lone_founder_of_release_0_1_0_saves_records_once_others_join() {
+    run_simulation(1, async |simulation| {
+        let founder = simulation.add_peers(1).await.remove(0);
+        founder.kill();
+        restore_lone_founder_of_release_0_1_0(&founder);
+        founder.start().await;
+
+        simulation.add_peers(4).await;
+
+        founder
+            .save_records(&simulation.create_records(5, 100))
+            .await;
     });
 }
