@@ -92,7 +92,7 @@ plant_bug submission-not-matched 'random-crash Retraction.* (by its author|forei
 plant_bug withdrawn-record-accepted 'random-crash Retraction.* took withdrawn' \
     lumen-store/src/writes.rs 'retraction.is_none()' true
 plant_bug retraction-not-returned 'random-crash Retraction.* missed saved record' \
-    lumen-peer/src/reads/server.rs 'reads.store.may_be_withdrawn(&id.prefix())' false
+    lumen-peer/src/reads/server.rs 'reads.services.store.may_be_withdrawn(&id.prefix())' false
 
 export CARGO_TARGET_DIR=$copy/target CARGO_PROFILE_RELEASE_LTO=off
 packages=(--quiet --release --package lumen-sim --package lumen-peer)

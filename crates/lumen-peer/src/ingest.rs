@@ -11,7 +11,7 @@ use tokio::sync::Notify;
 
 use crate::arrivals::Arrivals;
 use crate::disk_monitor::DiskMonitor;
-use crate::services::{Services, deref_to_services};
+use crate::services::Services;
 use crate::slice::SliceManager;
 
 /// Up to this many records are verified without a switch to a compute thread.
@@ -74,7 +74,7 @@ pub(crate) async fn verify_records(
 
 /// The state of the ingest path.
 pub(crate) struct Ingest {
-    services: Arc<Services>,
+    pub services: Arc<Services>,
     slice: Arc<SliceManager>,
     pub arrivals: Arrivals,
     /// Signals a new replica that was signed with this peer's author key.
@@ -82,8 +82,6 @@ pub(crate) struct Ingest {
     pub disk: DiskMonitor,
     received_record_count: Arc<AtomicU64>,
 }
-
-deref_to_services!(Ingest);
 
 impl Ingest {
     pub fn new(services: Arc<Services>, slice: Arc<SliceManager>) -> Self {
@@ -111,17 +109,17 @@ impl Ingest {
     ) -> Result<Vec<Result<IngestedRecord, RecordError>>, StoreError> {
         // A round is already bounded by the initiator's or both timestamp limits, and catch-up must not wait.
         if !source.is_round() {
-            self.wait_for_first_neighborhood().await;
+            self.services.wait_for_first_neighborhood().await;
         }
         // A holder's refusal is retried, but a client's is final.
         if source == IngestSource::Client {
-            self.membership.wait_for_network_time().await;
+            self.services.membership.wait_for_network_time().await;
         }
-        let mut timestamp_limit = self.membership.get_timestamp_limit();
+        let mut timestamp_limit = self.services.membership.get_timestamp_limit();
         if source == IngestSource::Client
             && (verified.iter().flatten()).any(|record| record.timestamp() > timestamp_limit)
         {
-            timestamp_limit = self.membership.verify_timestamp_limit().await;
+            timestamp_limit = self.services.membership.verify_timestamp_limit().await;
         }
         let accept =
             |record: VerifiedRecord| record.check_timestamp(timestamp_limit).map(|()| record);
@@ -144,11 +142,12 @@ impl Ingest {
             // A replica that has become an own write may have had this store's vote.
             let known = results.iter().flatten().filter(|it| !it.is_new);
             (self
+                .services
                 .voting
                 .cover_own_records(known.map(|it| it.record.id().prefix())))
             .await;
         }
-        let author = self.identity.author_key.public_key();
+        let author = self.services.identity.author_key.public_key();
         let is_new_author_record =
             |ingested: &IngestedRecord| ingested.is_new && ingested.record.author() == author;
         if source != IngestSource::Client && results.iter().flatten().any(is_new_author_record) {
@@ -168,9 +167,11 @@ impl Ingest {
         }
         if !source.is_round() {
             let ids = records.iter().map(|record| record.id().prefix());
-            let new_ids = ids.filter(|id| !self.store.contains_record(id));
-            self.arrivals
-                .add_arrivals(new_ids.collect(), self.environment.clock.get_time());
+            let new_ids = ids.filter(|id| !self.services.store.contains_record(id));
+            self.arrivals.add_arrivals(
+                new_ids.collect(),
+                self.services.environment.clock.get_time(),
+            );
         }
         let append = move |store: &Store, records: &[VerifiedRecord]| match source {
             IngestSource::Client => store.append_records(records, Origin::Own),
@@ -182,7 +183,7 @@ impl Ingest {
         let received_count = self.received_record_count.clone();
         let result = self
             .disk
-            .run_write(self, move |store| {
+            .run_write(&self.services, move |store| {
                 let new_flags = append(store, &records)?;
                 // The write outlives a cancelled caller.
                 if source != IngestSource::Client {
@@ -202,7 +203,7 @@ impl Ingest {
             (self.slice).report_unstored_records(addresses.iter().copied());
             if let Err(StoreError::Full) = result {
                 self.slice
-                    .report_room_shortage(&addresses, self.store.get_bulk_room_bytes());
+                    .report_room_shortage(&addresses, self.services.store.get_bulk_room_bytes());
             }
         }
         result

@@ -333,6 +333,7 @@ impl Peer {
     /// The voters that this peer knows in its slice, without dormant lineages.
     pub fn get_voter_histories(&self) -> lumen_quorum::HistoryMap {
         self.reads
+            .services
             .voting
             .read_state(|it| it.ledger().histories().clone())
     }

@@ -53,17 +53,3 @@ impl Services {
         }
     }
 }
-
-/// Lets a module's handle, which has a field `services`, be used as those [`Services`].
-macro_rules! deref_to_services {
-    ($handle:ty) => {
-        impl std::ops::Deref for $handle {
-            type Target = $crate::services::Services;
-
-            fn deref(&self) -> &Self::Target {
-                &self.services
-            }
-        }
-    };
-}
-pub(crate) use deref_to_services;

@@ -44,11 +44,15 @@ pub(crate) async fn run_maintenance_loop(services: Arc<Services>) {
 /// Reads the log in a slow cycle. It can take longer than a process runs, so the number of its current
 /// log file is stored. Damage is likeliest in new bytes and near other damage, so fast passes read those.
 pub(crate) async fn run_scrub_loop(slice: Arc<SliceManager>) {
-    let store = &slice.store;
+    let store = &slice.services.store;
     let (mut unverified_cursor, mut damaged_count) = (store.get_end_cursor(), 0);
     sleep(SCRUB_START_DELAY).await;
     let read_number = |files: StateFiles| files.read_value(SCRUB_FILE, FORMAT_VERSION);
-    let stored = slice.environment.run_state_file_job(read_number).await;
+    let stored = slice
+        .services
+        .environment
+        .run_state_file_job(read_number)
+        .await;
     let mut stored_number = stored.ok().flatten().unwrap_or(0);
     let mut cursor = LogCursor::from_file_number(stored_number);
     let mut scrub = BackgroundScrub {
@@ -77,7 +81,12 @@ pub(crate) async fn run_scrub_loop(slice: Arc<SliceManager>) {
             let write_number = move |files: StateFiles| {
                 files.write_value(SCRUB_FILE, FORMAT_VERSION, &stored_number)
             };
-            if let Err(error) = slice.environment.run_state_file_job(write_number).await {
+            if let Err(error) = slice
+                .services
+                .environment
+                .run_state_file_job(write_number)
+                .await
+            {
                 tracing::warn!(%error, "the scrub position was not stored");
             }
         }
@@ -94,11 +103,11 @@ struct BackgroundScrub<'a> {
 impl BackgroundScrub<'_> {
     /// Reads from `start` to the end of the log, within [`FAST_PASS_DURATION`].
     async fn run_fast_pass(&mut self, start: LogCursor) {
-        let pass_bytes = self.slice.store.count_bytes_after(start);
+        let pass_bytes = self.slice.services.store.count_bytes_after(start);
         let duration =
             FAST_PASS_DURATION.min(Duration::from_secs(pass_bytes / SCRUB_BYTES_PER_SECOND));
         // Appends can outrun the pass, and the next one reads them.
-        let (end, mut cursor) = (self.slice.store.get_end_cursor(), Some(start));
+        let (end, mut cursor) = (self.slice.services.store.get_end_cursor(), Some(start));
         while let Some(current) = cursor.filter(|cursor| *cursor < end) {
             cursor = self.run_step(current, pass_bytes, duration).await;
         }
@@ -114,7 +123,14 @@ impl BackgroundScrub<'_> {
     ) -> Option<LogCursor> {
         sleep_until(self.next_step_at).await;
         if Instant::now() >= self.next_power_check_at {
-            while self.slice.environment.executor.is_on_battery().await {
+            while self
+                .slice
+                .services
+                .environment
+                .executor
+                .is_on_battery()
+                .await
+            {
                 sleep(POWER_CHECK_INTERVAL).await;
                 self.next_step_at = Instant::now();
             }
@@ -154,8 +170,9 @@ async fn run_scrub_step(
     cursor: LogCursor,
     is_background: bool,
 ) -> Result<(ScrubReport, Option<LogCursor>), StoreError> {
-    let executor = slice.environment.executor.clone();
+    let executor = slice.services.environment.executor.clone();
     let result = slice
+        .services
         .run_store_job(move |store| {
             store.scrub_log_with(cursor, SCRUB_STEP_BYTES, |scan| match is_background {
                 true => executor.run_at_low_priority(scan),

@@ -118,7 +118,12 @@ impl<'a> StepComparison<'a> {
                 let mut ids = scan.list_known_ids(query);
                 ids.retain(|id| absent_ids.binary_search(id).is_err());
                 let create_digest = move || IdSummary::create_digest(&ids);
-                group.reads.executor().run_compute_job(create_digest).await
+                group
+                    .reads
+                    .services
+                    .executor()
+                    .run_compute_job(create_digest)
+                    .await
             }
         };
         Self {
@@ -146,7 +151,7 @@ impl<'a> StepComparison<'a> {
         let ask = |voter: Arc<PeerRecord>, _, known| async move {
             self.compare_peer(&voter, &known).await
         };
-        let voting = self.group.reads.voting.collect_votes(tally, ask);
+        let voting = self.group.reads.services.voting.collect_votes(tally, ask);
         self.run_until_stall(voting).await == Some(true)
     }
 
@@ -158,7 +163,7 @@ impl<'a> StepComparison<'a> {
     }
 
     pub async fn compare_own_store(&self) {
-        let own_record = self.group.reads.membership.get_own_record();
+        let own_record = self.group.reads.services.membership.get_own_record();
         if !self.merged_ids.lock().contains(&own_record.peer_id()) {
             let comparing = self.compare_peer(&own_record, self.query.known_histories);
             self.run_until_stall(comparing).await;
@@ -168,7 +173,7 @@ impl<'a> StepComparison<'a> {
     async fn run_until_stall<T>(&self, future: impl Future<Output = T>) -> Option<T> {
         let (group, mut future) = (self.group, pin!(future));
         self.open_mismatch_count.store(0, Ordering::Relaxed);
-        let timeout = COMPARISON_TIMEOUT + get_saturation_margin(group.reads);
+        let timeout = COMPARISON_TIMEOUT + get_saturation_margin(&group.reads.services);
         let mut result = group.run_until_stall(timeout, &mut future).await;
         if result.is_err() && self.open_mismatch_count.load(Ordering::Relaxed) > 0 {
             result = group.run_until_stall(REQUEST_TIMEOUT, future).await;
@@ -215,7 +220,7 @@ impl<'a> StepComparison<'a> {
     /// Each stall of the running transfers admits one more.
     async fn acquire_transfer_permit(&self) -> Option<SemaphorePermit<'_>> {
         let _head = self.queue_head.lock().await;
-        let delay = TRANSFER_HEDGE_DELAY + get_saturation_margin(self.group.reads);
+        let delay = TRANSFER_HEDGE_DELAY + get_saturation_margin(&self.group.reads.services);
         let acquiring = self.transfer_permits.acquire();
         if let Ok(permit) = self.group.run_until_stall(delay, acquiring).await {
             return permit.ok();

@@ -29,7 +29,7 @@ struct ReportedSlices<'a> {
 impl ReportedSlices<'_> {
     async fn fetch_slice(&self, holder: &PeerRecord) -> Slice {
         let (group, reads) = (&self.group, self.group.reads);
-        if holder.peer_id() == reads.identity.peer_key.peer_id() {
+        if holder.peer_id() == reads.services.identity.peer_key.peer_id() {
             return reads.slice.watch_reported_slice().borrow().clone();
         }
         let request_slice = async || {
@@ -55,7 +55,7 @@ pub(crate) async fn measure_coverage(reads: &Reads) -> Vec<CoverageRange> {
         let slices = join_all(peers.iter().map(|peer| reported.fetch_slice(peer))).await;
         count_holders(&peers, &slices, range.start(), range.end().wrapping_sub(1))
     };
-    let mut ranges = walk_ring(reads, count_step).await;
+    let mut ranges = walk_ring(&reads.services, count_step).await;
     ranges.dedup_by(|next, previous| {
         let has_equal_counts = *next
             == CoverageRange {

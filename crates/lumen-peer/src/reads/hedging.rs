@@ -121,7 +121,7 @@ async fn ask_in_order<'a, T, F: Future<Output = Option<T>>>(
         };
         // Only a holder that a later one overtakes is reported, because the own link may be slow.
         for overtaken_id in silent_ids.into_iter().take_while(|id| *id != peer_id) {
-            report_failure(group.reads, overtaken_id, &NetError::Timeout);
+            report_failure(&group.reads.services, overtaken_id, &NetError::Timeout);
         }
         return Some((peer_id, answer));
     }

@@ -39,7 +39,7 @@ pub(crate) async fn list_records(
     query.known_ids.sort_unstable_by_key(|id| id.to_u128());
     query.known_ids.dedup();
     query.max_record_count = query.max_record_count.max(1);
-    reads.wait_for_first_neighborhood().await;
+    reads.services.wait_for_first_neighborhood().await;
     let mut builder = PageBuilder::new(reads, &query);
     while !builder.is_finished() {
         builder.start_tasks();

@@ -52,7 +52,7 @@ impl StepRange {
 
 /// Shortens `range` to about what one look-up covers, and returns the remainder.
 pub(super) fn split_lookup_range(reads: &Reads, range: &mut StepRange) -> Option<StepRange> {
-    let neighborhood = reads.membership.get_neighborhood();
+    let neighborhood = reads.services.membership.get_neighborhood();
     let known_length = neighborhood.known_range.length();
     if !neighborhood.is_known || known_length == RING_LENGTH {
         return None;
@@ -68,7 +68,7 @@ pub(super) async fn plan_steps(reads: &Reads, mut range: StepRange) -> Vec<StepR
     let holders = find_step_holders(reads, address).await;
     let last_address = (holders.as_ref())
         .and_then(|holders| get_last_address(holders.range, address))
-        .unwrap_or_else(|| get_last_unknown_address(reads, address));
+        .unwrap_or_else(|| get_last_unknown_address(&reads.services, address));
     let remainder = range.split_off_after(get_last_id(last_address));
     range.holders = Some(holders);
     let split_step = |range: &mut StepRange| {
@@ -85,18 +85,19 @@ pub(super) async fn plan_steps(reads: &Reads, mut range: StepRange) -> Vec<StepR
 
 /// Whether this peer has no neighborhood, also after the wait for one.
 pub(super) async fn is_offline(reads: &Reads, address: Address) -> bool {
-    !reads.membership.get_neighborhood().is_known
+    !reads.services.membership.get_neighborhood().is_known
         && find_step_holders(reads, address).await.is_none()
 }
 
 /// `None` if the look-up fails. An offline peer waits for its neighborhood only once.
 async fn find_step_holders(reads: &Reads, address: Address) -> Option<Arc<Holders>> {
-    let neighborhood = reads.membership.get_neighborhood();
+    let neighborhood = reads.services.membership.get_neighborhood();
     let epoch = (!neighborhood.is_known).then_some(neighborhood.epoch);
     if epoch.is_some() && epoch == *reads.offline_epoch.lock() {
         return None;
     }
     let result = reads
+        .services
         .membership
         .find_holders(address, Freshness::Cached)
         .await;

@@ -117,7 +117,11 @@ async fn run_step(
     let window = &reads.listing_window;
     let group = RequestGroup::new(reads, Some(window));
     let count_shares = || reads.count_listings() * step_count;
-    let acquiring = reads.network.load().acquire_permit(Priority::Listing);
+    let acquiring = reads
+        .services
+        .network
+        .load()
+        .acquire_permit(Priority::Listing);
     let _load_permit = timeout(MAX_PERMIT_WAIT, acquiring).await;
     let mut is_exclusive = false;
     loop {
@@ -163,12 +167,15 @@ async fn scan_holders(
     if is_predictable && let Some(result) = scan_own_store(group, holders.is_some(), query).await {
         return result;
     }
-    let tally = reads.voting.create_tally(Rule::Read, &[query.ballot_range]);
+    let tally = reads
+        .services
+        .voting
+        .create_tally(Rule::Read, &[query.ballot_range]);
     let first_query = StepQuery {
         known_histories: &tally.get_known_histories(),
         ..query
     };
-    let ranked = holders.map_or(Vec::new(), |holders| rank_holders(reads, holders));
+    let ranked = holders.map_or(Vec::new(), |holders| rank_holders(&reads.services, holders));
     let uses_own_store = is_own_store_complete && !is_predictable;
     let first_page = scan_complete_holder(group, ranked, uses_own_store, first_query).await;
     compare_stores(group, holders.is_some(), query, first_page).await
@@ -202,7 +209,7 @@ async fn scan_own_store(
         absent_ids: Vec::new(),
         missing_values: Default::default(),
     };
-    let first_page = Some((reads.identity.peer_key.peer_id(), planned_page));
+    let first_page = Some((reads.services.identity.peer_key.peer_id(), planned_page));
     let planned_query = StepQuery {
         known_ids: &ids,
         ..query
@@ -225,7 +232,10 @@ async fn compare_stores(
         query.scope.last_id = page.last_id;
         query.ballot_range = get_inclusive_range(address, page.last_id.address());
     }
-    let mut tally = reads.voting.create_tally(Rule::Read, &[query.ballot_range]);
+    let mut tally = reads
+        .services
+        .voting
+        .create_tally(Rule::Read, &[query.ballot_range]);
     // A planned page has no ballot, so its store is asked like any other voter.
     if let Some((peer_id, page)) = &first_page
         && page.ballot != Ballot::default()
@@ -258,14 +268,18 @@ async fn scan_complete_holder(
         (query.summarize_known_ids(reads, IdSummary::create_digest)).await
     } else {
         // Concurrent steps then use different disks and uplinks, instead of one connected holder.
-        reads.environment.with_rng(|rng| holders.shuffle(rng));
-        holders.sort_by_cached_key(|holder| !reads.network.is_recent_peer(&holder.peer_id()));
+        reads
+            .services
+            .environment
+            .with_rng(|rng| holders.shuffle(rng));
+        holders
+            .sort_by_cached_key(|holder| !reads.services.network.is_recent_peer(&holder.peer_id()));
         IdSummary::List(Vec::new())
     };
     if uses_own_store {
         let scanning = ScanSource::OwnStore.scan_records(group, query, summary.clone());
         if let Ok(Some(page)) = timeout(COMPARISON_TIMEOUT, scanning).await {
-            return Some((reads.identity.peer_key.peer_id(), page));
+            return Some((reads.services.identity.peer_key.peer_id(), page));
         }
     }
     if query.filter.is_some() {
@@ -273,8 +287,9 @@ async fn scan_complete_holder(
         holders.sort_by_key(|it| (address.wrapping_sub(it.slice.range().start()), it.peer_id()));
     }
     holders.sort_by_cached_key(|holder| reads.slow_holders.contains(holder.peer_id()));
-    let get_delay =
-        |holder: &PeerRecord| get_hedge_delay(reads, holder.peer_id()) + TRANSFER_HEDGE_DELAY;
+    let get_delay = |holder: &PeerRecord| {
+        get_hedge_delay(&reads.services, holder.peer_id()) + TRANSFER_HEDGE_DELAY
+    };
     let (peer_id, page) = ask_hedged(group, &holders, get_delay, |holder| {
         ScanSource::Holder(holder).scan_records(group, query, summary.clone())
     })

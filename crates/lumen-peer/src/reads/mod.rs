@@ -46,7 +46,7 @@ pub(crate) use self::retraction_requests::{fetch_retractions, poll_retractions};
 pub(crate) use self::server::handle_stream;
 use self::trial_limiter::TrialLimiter;
 use crate::byte_budget::ByteBudget;
-use crate::services::{Services, deref_to_services};
+use crate::services::Services;
 use crate::slice::SliceManager;
 
 /// The most client reads in progress.
@@ -145,7 +145,7 @@ pub struct CoverageRange {
 
 /// The state of the read path, as reader and as holder.
 pub(crate) struct Reads {
-    services: Arc<Services>,
+    pub services: Arc<Services>,
     slice: Arc<SliceManager>,
     read_permits: Semaphore,
     listing_permits: Semaphore,
@@ -164,8 +164,6 @@ pub(crate) struct Reads {
     /// The responses being prepared or sent for other peers.
     response_budget: ByteBudget<{ 32 << 20 }, { 96 << 20 }>,
 }
-
-deref_to_services!(Reads);
 
 impl Reads {
     pub fn new(services: Arc<Services>, slice: Arc<SliceManager>) -> Self {
@@ -196,14 +194,18 @@ impl Reads {
 /// Whether `record` is too far ahead of this peer's network time to be returned. The margin beyond the
 /// timestamp limit allows for a holder whose network time is later.
 fn is_future_record(reads: &Reads, record: &VerifiedRecord) -> bool {
-    let timestamp_limit = reads.membership.get_timestamp_limit();
+    let timestamp_limit = reads.services.membership.get_timestamp_limit();
     record.timestamp() > timestamp_limit.saturating_add(MAX_FUTURE_OFFSET)
 }
 
 /// Members of another wire version save without voters, so a peer that hears them confirms no absence.
 fn close_ballot(reads: &Reads, open: OpenBallot, known: &KnownHistories) -> Ballot {
-    let mut ballot = reads.voting.close_ballot(open, known);
-    let incompatible_version = reads.network.transport().get_incompatible_version();
+    let mut ballot = reads.services.voting.close_ballot(open, known);
+    let incompatible_version = reads
+        .services
+        .network
+        .transport()
+        .get_incompatible_version();
     ballot.withhold_votes(incompatible_version.map(|_| AddressRange::FULL));
     ballot
 }

@@ -70,7 +70,7 @@ pub(crate) async fn read_record(reads: &Reads, id: RecordId) -> Result<Record, R
     });
     let group = &search.group;
     let mut is_absent = group.run_until_stall(READ_TIMEOUT, &mut reading).await;
-    if is_absent.is_err() && reads.network.is_saturated() {
+    if is_absent.is_err() && reads.services.network.is_saturated() {
         is_absent = (group.run_until_stall(REQUEST_TIMEOUT - READ_TIMEOUT, reading)).await;
     }
     let retractions = search.list_matched_retractions();
@@ -117,7 +117,7 @@ impl RecordSearch<'_> {
 
     async fn wait_for_fallback_timeout(&self) {
         let record = self.fallback_copy.wait().await;
-        sleep(FALLBACK_TIMEOUT + get_saturation_margin(self.group.reads)).await;
+        sleep(FALLBACK_TIMEOUT + get_saturation_margin(&self.group.reads.services)).await;
         if self.is_withdrawn(record) {
             std::future::pending().await
         }
@@ -126,7 +126,7 @@ impl RecordSearch<'_> {
     /// Returns whether a quorum has confirmed the absence.
     async fn ask_all_stores(&self) -> bool {
         let (reads, no_histories) = (self.group.reads, KnownHistories::default());
-        let own_record = reads.membership.get_own_record();
+        let own_record = reads.services.membership.get_own_record();
         let mut local_read = pin!(self.ask_peer(&own_record, no_histories).map(drop).fuse());
         let _ = timeout(LOCAL_READ_TIMEOUT, &mut local_read).await;
         if self.record.initialized() {
@@ -143,12 +143,12 @@ impl RecordSearch<'_> {
 
     async fn ask_other_peers(&self) -> bool {
         let reads = self.group.reads;
-        reads.wait_for_first_neighborhood().await;
+        reads.services.wait_for_first_neighborhood().await;
         for retry_count in 0.. {
             if self.ask_holders().await {
                 return true;
             }
-            if retry_count == MAX_SATURATED_RETRY_COUNT || !reads.network.is_saturated() {
+            if retry_count == MAX_SATURATED_RETRY_COUNT || !reads.services.network.is_saturated() {
                 break;
             }
             sleep(SATURATED_RETRY_DELAY).await;
@@ -160,9 +160,9 @@ impl RecordSearch<'_> {
     async fn ask_holders(&self) -> bool {
         let (group, reads) = (&self.group, self.group.reads);
         let range = AddressRange::new(self.id.address(), 1);
-        let mut tally = reads.voting.create_tally(Rule::Read, &[range]);
+        let mut tally = reads.services.voting.create_tally(Rule::Read, &[range]);
         let mut first_answer = pin!(self.ask_one_holder(tally.get_known_histories()).fuse());
-        let first_timeout = FIRST_HOLDER_TIMEOUT + get_saturation_margin(reads);
+        let first_timeout = FIRST_HOLDER_TIMEOUT + get_saturation_margin(&reads.services);
         let result = group
             .run_until_stall(first_timeout, &mut first_answer)
             .await;
@@ -190,7 +190,7 @@ impl RecordSearch<'_> {
         let get_delay = |holder: &PeerRecord| {
             HEDGE_DELAY_PER_HOP * count_hops(reads, holder)
                 + HEDGE_MARGIN
-                + get_saturation_margin(reads)
+                + get_saturation_margin(&reads.services)
         };
         let ask = |holder| self.ask_peer(holder, known.clone());
         ask_hedged(&self.group, &holders, get_delay, ask).await
@@ -200,7 +200,8 @@ impl RecordSearch<'_> {
     async fn ask_voters(&self, tally: &mut Tally) -> bool {
         let (group, reads) = (&self.group, self.group.reads);
         let deferred_ids = &self.select_deferred_voters(tally).await;
-        let deferred_until = Instant::now() + REMAINING_VOTER_DELAY + get_saturation_margin(reads);
+        let deferred_until =
+            Instant::now() + REMAINING_VOTER_DELAY + get_saturation_margin(&reads.services);
         let ask = |voter: Arc<PeerRecord>, _, known| async move {
             if deferred_ids.contains(&voter.peer_id()) {
                 sleep_until(deferred_until).await;
@@ -210,7 +211,7 @@ impl RecordSearch<'_> {
         let voting_failed = Notify::new();
         let mut ask_replicas = pin!(
             async {
-                let delay = REPLICA_SEARCH_DELAY + get_saturation_margin(reads);
+                let delay = REPLICA_SEARCH_DELAY + get_saturation_margin(&reads.services);
                 let _ = group.run_until_stall(delay, voting_failed.notified()).await;
                 let mut peers = find_possible_replicas(reads, self.id.address()).await;
                 peers.retain(|peer| !self.asked_ids.lock().contains(&peer.peer_id()));
@@ -219,7 +220,7 @@ impl RecordSearch<'_> {
             }
             .fuse()
         );
-        let mut voting = pin!(reads.voting.collect_votes(tally, ask));
+        let mut voting = pin!(reads.services.voting.collect_votes(tally, ask));
         let has_quorum = tokio::select! {
             biased;
             has_quorum = &mut voting => has_quorum,
@@ -240,7 +241,7 @@ impl RecordSearch<'_> {
             .unwrap_or_default();
         let missing_ids = tally.list_voters_to_ask();
         unasked.retain(|holder| missing_ids.contains_key(&holder.peer_id()));
-        let own_record = reads.membership.get_own_record();
+        let own_record = reads.services.membership.get_own_record();
         let has_quorum = |asked: &[Arc<PeerRecord>]| {
             history.iter_configurations().all(|configuration| {
                 configuration.has_quorum(|voter| {
@@ -263,7 +264,7 @@ impl RecordSearch<'_> {
     async fn ask_peer(&self, peer: &PeerRecord, known: KnownHistories) -> Option<Ballot> {
         let (reads, id) = (self.group.reads, self.id);
         self.asked_ids.lock().insert(peer.peer_id());
-        let result = match peer.peer_id() == reads.identity.peer_key.peer_id() {
+        let result = match peer.peer_id() == reads.services.identity.peer_key.peer_id() {
             true => (read_local_record(reads, id, &known).await)
                 .map(|record| (!can_miss_retraction(reads, &record), record)),
             false => match (self.group.send_request(peer, ReadRequest::Get(id, known))).await? {
@@ -301,7 +302,7 @@ async fn verify_retractions(
     id: RecordId,
     encoded: Vec<Bytes>,
 ) -> Option<Vec<Record>> {
-    let results = verify_records(reads, encoded).await.into_iter();
+    let results = verify_records(&reads.services, encoded).await.into_iter();
     let records = results.map(|result| result.ok().map(VerifiedRecord::into_record));
     let is_valid = |record: &Record| record.retraction().is_some_and(|it| it.target == id);
     records.map(|record| record.filter(is_valid)).collect()
@@ -315,7 +316,7 @@ fn verify_copy(reads: &Reads, peer_id: PeerId, id: RecordId, bytes: Bytes) -> Op
         .filter(|it| it.id() == id)
     else {
         let error = NetError::Protocol(format!("the response is not the valid record {id}"));
-        report_failure(reads, peer_id, &error);
+        report_failure(&reads.services, peer_id, &error);
         return None;
     };
     (!is_future_record(reads, &record)).then(|| record.into_record())
@@ -323,7 +324,7 @@ fn verify_copy(reads: &Reads, peer_id: PeerId, id: RecordId, bytes: Bytes) -> Op
 
 /// 2 if a request to `holder` passes a forwarder, and otherwise 1.
 fn count_hops(reads: &Reads, holder: &PeerRecord) -> u32 {
-    let (network, peer_id) = (&reads.network, holder.peer_id());
+    let (network, peer_id) = (&reads.services.network, holder.peer_id());
     let is_direct = match network.is_recent_peer(&peer_id) {
         true => !network.transport().is_forwarded(peer_id),
         false => holder.address.introducers.is_empty(),
@@ -335,11 +336,12 @@ fn count_hops(reads: &Reads, holder: &PeerRecord) -> u32 {
 /// not slow, then those without a forwarder, then the likely voters, which get a new record first.
 async fn find_ranked_holders(reads: &Reads, id: RecordId) -> Option<Vec<Arc<PeerRecord>>> {
     let holders = reads
+        .services
         .membership
         .find_holders(id.address(), Freshness::Cached)
         .await
         .ok()?;
-    let mut ranked = rank_holders(reads, &holders);
+    let mut ranked = rank_holders(&reads.services, &holders);
     ranked.retain(|holder| holder.slice.range().contains(id.address()));
     let mut seniors = ranked.clone();
     sort_by_seniority(&mut seniors, id.address());

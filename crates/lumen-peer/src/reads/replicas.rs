@@ -16,6 +16,7 @@ pub(super) async fn find_possible_replicas(
     address: Address,
 ) -> Vec<Arc<PeerRecord>> {
     let found = reads
+        .services
         .membership
         .find_holders(address, Freshness::Fresh)
         .await;

@@ -107,7 +107,7 @@ impl<'a> RequestGroup<'a> {
             (self.reads.trial_limiter).record_transfer(byte_count, started_at.elapsed());
         }
         result
-            .inspect_err(|error| report_failure(self.reads, peer_id, error))
+            .inspect_err(|error| report_failure(&self.reads.services, peer_id, error))
             .ok()
     }
 
@@ -117,7 +117,7 @@ impl<'a> RequestGroup<'a> {
         request: &ReadRequest,
         progress: &TransferProgress,
     ) -> Result<Response, NetError> {
-        let (network, address) = (&self.reads.network, &peer.address);
+        let (network, address) = (&self.reads.services.network, &peer.address);
         let exchange_on_stream = || {
             // Most requests need no stream, so its large future is allocated on first use.
             Box::pin(self.run_part_until_stall(progress, REQUEST_TIMEOUT, async {
@@ -144,7 +144,8 @@ impl<'a> RequestGroup<'a> {
         // Without a datagram path, the size of the response is unknown.
         if progress.has_response() && !self.trial_ids.lock().contains(&peer.peer_id()) {
             let _guard = self.stream_lock.lock().await;
-            let delay = get_hedge_delay(self.reads, peer.peer_id()) + TRANSFER_HEDGE_DELAY;
+            let delay =
+                get_hedge_delay(&self.reads.services, peer.peer_id()) + TRANSFER_HEDGE_DELAY;
             if let Ok(result) = self.run_until_stall(delay, &mut transfer).await {
                 return result?;
             }

@@ -45,17 +45,20 @@ pub(super) fn list_changes(
     range: AddressRange,
     cursor: Option<RetractionCursor>,
 ) -> Option<RetractionChanges> {
-    let draw_id = || reads.environment.with_rng(|rng| rng.random());
+    let draw_id = || reads.services.environment.with_rng(|rng| rng.random());
     let log_id = *reads.retraction_log_id.get_or_init(draw_id);
-    let changes = reads.store.read_retraction_log(|log| RetractionChanges {
-        end_cursor: RetractionCursor {
-            log_id,
-            position: log.end_position(),
-        },
-        addresses: (cursor.filter(|it| it.log_id == log_id))
-            .and_then(|it| log.list_addresses(it.position, range))
-            .filter(|addresses| addresses.len() <= MAX_TARGET_COUNT),
-    });
+    let changes = reads
+        .services
+        .store
+        .read_retraction_log(|log| RetractionChanges {
+            end_cursor: RetractionCursor {
+                log_id,
+                position: log.end_position(),
+            },
+            addresses: (cursor.filter(|it| it.log_id == log_id))
+                .and_then(|it| log.list_addresses(it.position, range))
+                .filter(|addresses| addresses.len() <= MAX_TARGET_COUNT),
+        });
     (reads.slice.get_slice().range().contains_range(range)).then_some(changes)
 }
 
@@ -70,7 +73,7 @@ pub(super) async fn read_page(
     }
     let read_page =
         move |store: &Store| store.read_retraction_page(targets, first_id, MAX_PAGE_ENTRY_COUNT);
-    let (records, next_id) = reads.run_store_job(read_page).await.ok()?;
+    let (records, next_id) = reads.services.run_store_job(read_page).await.ok()?;
     Some(RetractionPage {
         retractions: records.iter().map(|it| it.bytes().clone()).collect(),
         next_id,
@@ -99,14 +102,14 @@ pub(crate) async fn fetch_retractions(
         let mut next_id = Some(IdPrefix([0; 16]));
         while let Some(first_id) = next_id {
             let targets = ids.iter().filter(|id| {
-                id.address() >= first_id.address() && ingest.store.contains_record(id)
+                id.address() >= first_id.address() && ingest.services.store.contains_record(id)
             });
             let targets = Vec::from_iter(targets.map(shorten_id));
             if targets.is_empty() {
                 break;
             }
             let request = ReadRequest::Retractions(targets, first_id);
-            let response = send_request(ingest, holder, &request, REQUEST_TIMEOUT).await;
+            let response = send_request(&ingest.services, holder, &request, REQUEST_TIMEOUT).await;
             let Some(page): Option<RetractionPage> = response else {
                 return false;
             };
@@ -125,7 +128,7 @@ async fn store_retractions(ingest: &Ingest, encoded: Vec<Bytes>) -> Result<(), S
     if encoded.is_empty() {
         return Ok(());
     }
-    let verified = verify_records(ingest, encoded).await;
+    let verified = verify_records(&ingest.services, encoded).await;
     let select_effective = move |store: &Store| {
         let (mut own_records, mut replicas) = (Vec::new(), Vec::new());
         for record in verified.into_iter().flatten() {
@@ -142,7 +145,7 @@ async fn store_retractions(ingest: &Ingest, encoded: Vec<Bytes>) -> Result<(), S
         }
         Ok::<_, StoreError>((own_records, replicas))
     };
-    let (own_records, replicas) = ingest.run_store_job(select_effective).await?;
+    let (own_records, replicas) = ingest.services.run_store_job(select_effective).await?;
     ingest
         .accept_records(own_records, IngestSource::Client)
         .await?;

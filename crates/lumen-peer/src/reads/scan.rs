@@ -40,14 +40,14 @@ pub(super) async fn scan_local_records(
     reads: &Reads,
     request: ScanRequest,
 ) -> Option<ScanOutcome<Vec<Record>>> {
-    let open_ballot = reads.voting.open_ballot(&[request.ballot_range]);
+    let open_ballot = reads.services.voting.open_ballot(&[request.ballot_range]);
     let known_histories = request.known_histories.clone();
     let result = run_scan(reads, request, CandidateSelector::new(reads)).await;
     let mut ballot = close_ballot(reads, open_ballot, &known_histories);
     match result {
         Ok(Ok((scan, candidates))) => {
             let missing_ids =
-                (scan.missing_ids.iter()).filter(|id| !reads.store.may_be_withdrawn(id));
+                (scan.missing_ids.iter()).filter(|id| !reads.services.store.may_be_withdrawn(id));
             ballot.withhold_votes(missing_ids.map(|id| AddressRange::new(id.address(), 1)));
             let page = ScanPage {
                 last_id: scan.last_id,
@@ -98,7 +98,7 @@ async fn run_index_job<T: Send + 'static>(
     job: impl FnOnce() -> T + Send + 'static,
 ) -> T {
     let _permit = reads.index_job_permits.acquire().await;
-    reads.executor().run_compute_job(job).await
+    reads.services.executor().run_compute_job(job).await
 }
 
 /// Each disk job reads at most one batch, so that other jobs run between them.
@@ -118,7 +118,10 @@ async fn run_scan(
         (entries, scan) = run_index_job(reads, move || (scan.take_entries(first_id), scan)).await;
         if !entries.is_empty() {
             let _permit = reads.disk_job_permits.acquire().await;
-            scan = (reads.run_store_job(move |store| scan.read_entries(store, &entries))).await?;
+            scan = (reads
+                .services
+                .run_store_job(move |store| scan.read_entries(store, &entries)))
+            .await?;
         }
         if scan.is_full() || started_at.elapsed() > MAX_READ_DURATION {
             break;
@@ -150,11 +153,11 @@ struct CandidateSelector {
 
 impl CandidateSelector {
     fn new(reads: &Reads) -> Self {
-        let timestamp_limit = reads.membership.get_timestamp_limit();
+        let timestamp_limit = reads.services.membership.get_timestamp_limit();
         Self {
-            store: reads.store.clone(),
+            store: reads.services.store.clone(),
             filter_cache: reads.filter_cache.clone(),
-            omission_time: reads.voting.get_omission_time(timestamp_limit),
+            omission_time: reads.services.voting.get_omission_time(timestamp_limit),
         }
     }
 

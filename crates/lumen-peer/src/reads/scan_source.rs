@@ -54,7 +54,11 @@ impl StepQuery<'_> {
         summarize: impl FnOnce(&[IdPrefix]) -> T + Send + 'static,
     ) -> T {
         let ids = self.scope.select_ids(self.known_ids).to_vec();
-        (reads.executor().run_compute_job(move || summarize(&ids))).await
+        (reads
+            .services
+            .executor()
+            .run_compute_job(move || summarize(&ids)))
+        .await
     }
 }
 
@@ -79,7 +83,7 @@ pub(super) enum ScanSource<'a> {
 
 impl<'a> ScanSource<'a> {
     pub fn from_peer(reads: &Reads, peer: &'a PeerRecord) -> Self {
-        match peer.peer_id() == reads.identity.peer_key.peer_id() {
+        match peer.peer_id() == reads.services.identity.peer_key.peer_id() {
             true => Self::OwnStore,
             false => Self::Holder(peer),
         }
@@ -214,7 +218,8 @@ impl<'a> ScanSource<'a> {
         }
         Some(match response {
             ScanOutcome::Page(page, Some(batch)) => {
-                let decoding = (reads.executor()).run_compute_job(move || decode_batch(&batch));
+                let decoding =
+                    (reads.services.executor()).run_compute_job(move || decode_batch(&batch));
                 ScanOutcome::Page(page, decoding.await.ok()?)
             }
             ScanOutcome::Page(page, None) => ScanOutcome::Page(page, Vec::new()),
@@ -235,7 +240,7 @@ async fn verify_new_records(
         let get_id = |bytes: &Bytes| RecordId::from_record_bytes(bytes).prefix();
         encoded.retain(|bytes| known_ids.binary_search(&get_id(bytes)).is_err());
     }
-    let results = verify_records(reads, encoded).await.into_iter();
+    let results = verify_records(&reads.services, encoded).await.into_iter();
     let records: Vec<_> = results
         .map(|result| result.ok().filter(|it| query.scope.contains_record(it)))
         .collect::<Option<_>>()?;
@@ -248,5 +253,9 @@ async fn verify_new_records(
         });
         is_valid.then_some(records)
     };
-    reads.executor().run_compute_job(check_payloads).await
+    reads
+        .services
+        .executor()
+        .run_compute_job(check_payloads)
+        .await
 }

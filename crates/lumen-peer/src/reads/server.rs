@@ -88,6 +88,7 @@ pub(crate) async fn handle_stream(reads: &Reads, mut stream: Stream) -> Result<(
                 }
                 Some(ScanOutcome::Page(page, records)) => {
                     let encoding = reads
+                        .services
                         .executor()
                         .run_compute_job(move || encode_batch(&records));
                     ScanOutcome::Page(page, Some(encoding.await))
@@ -111,17 +112,19 @@ pub(super) async fn read_local_record(
     known: &KnownHistories,
 ) -> Result<Record, (Ballot, Vec<Record>)> {
     let range = AddressRange::new(id.address(), 1);
-    let open_ballot = reads.voting.open_ballot(&[range]);
+    let open_ballot = reads.services.voting.open_ballot(&[range]);
     let (mut retractions, mut is_unreadable) = (Vec::new(), false);
     // A retraction is indexed before its target is removed, so it is looked up second.
-    if reads.store.contains_record(&id.prefix()) || reads.store.may_be_withdrawn(&id.prefix()) {
+    if reads.services.store.contains_record(&id.prefix())
+        || reads.services.store.may_be_withdrawn(&id.prefix())
+    {
         let read = move |store: &Store| {
             (
                 store.read_submitted_record(&id),
                 store.read_retractions(&id),
             )
         };
-        let (record, result) = reads.run_store_job(read).await;
+        let (record, result) = reads.services.run_store_job(read).await;
         if let Some(error) = record.as_ref().err().or(result.as_ref().err()) {
             tracing::warn!(%id, %error, "reading a record failed");
             is_unreadable = true;

@@ -40,7 +40,10 @@ pub(super) async fn run_delivery_job(repair: &Repair, job: RepairJob) -> JobProg
         progress.remaining_length = job.range.length();
         return progress;
     }
-    let write_position = repair.store.read_write_log(AddressLog::end_position);
+    let write_position = repair
+        .services
+        .store
+        .read_write_log(AddressLog::end_position);
     let (mut entries, mut has_more) = list_entries(repair, job).await;
     let Some(first_address) = entries.first().map(|entry| entry.id.address()) else {
         return progress;
@@ -50,7 +53,11 @@ pub(super) async fn run_delivery_job(repair: &Repair, job: RepairJob) -> JobProg
     } else {
         Freshness::Cached
     };
-    let holders = (repair.membership.find_holders(first_address, freshness)).await;
+    let holders = (repair
+        .services
+        .membership
+        .find_holders(first_address, freshness))
+    .await;
     let is_covered = |entry: &&IndexEntry| {
         let address = entry.id.address();
         address == first_address
@@ -87,13 +94,13 @@ pub(super) async fn run_delivery_job(repair: &Repair, job: RepairJob) -> JobProg
         // Replicas whose handoff stalls must not outlast their retractions.
         fetch_retractions(&repair.replication.ingest, holder, &ids).await;
     }
-    entries.retain(|entry| !repair.store.may_be_withdrawn(&entry.id));
+    entries.retain(|entry| !repair.services.store.may_be_withdrawn(&entry.id));
     let (min_state, required_count) = match job.task {
         RepairTask::Handoff => (ChunkState::Complete, HANDOFF_MACHINE_COUNT),
         // Gossip spreads a record from one holder.
         _ => (ChunkState::Partial, 1),
     };
-    let machine_id = repair.config.machine_id.clone();
+    let machine_id = repair.services.config.machine_id.clone();
     let mut confirmations = Confirmations::new(entries, machine_id, min_state, required_count);
     offer_records(repair, range, peers, &mut confirmations, &mut progress).await;
     let is_confirmed = confirmations.list_unconfirmed(range).is_empty();
@@ -114,7 +121,7 @@ pub(super) async fn run_delivery_job(repair: &Repair, job: RepairJob) -> JobProg
 
 /// The lineages of the addresses of `range` whose voter history is known.
 async fn fetch_lineages(repair: &Repair, range: AddressRange) -> RingMap<Vec<Lineage>> {
-    let histories = repair.voting.refresh_histories(&[range]).await;
+    let histories = repair.services.voting.refresh_histories(&[range]).await;
     (histories
         .iter()
         .map(|(part, it)| (part, it.branches().keys().copied().collect())))
@@ -130,7 +137,7 @@ fn is_audited(repair: &Repair, range: AddressRange, lineages: &RingMap<Vec<Linea
 
 fn get_epoch_time(slice: &SliceManager) -> EpochTime {
     EpochTime {
-        epoch: slice.membership.get_neighborhood().epoch,
+        epoch: slice.services.membership.get_neighborhood().epoch,
         monotonic_time: Instant::now(),
     }
 }
@@ -163,12 +170,12 @@ async fn list_handoff_entries(
     range: AddressRange,
     max_count: usize,
 ) -> Vec<IndexEntry> {
-    let index = repair.store.get_index();
+    let index = repair.services.store.get_index();
     if index.count_range(range) == 0 {
         return Vec::new();
     }
-    let timestamp_limit = repair.membership.get_timestamp_limit();
-    let (store, departure) = (repair.store.clone(), repair.get_departure());
+    let timestamp_limit = repair.services.membership.get_timestamp_limit();
+    let (store, departure) = (repair.services.store.clone(), repair.get_departure());
     let list_entries = move || {
         let is_pending = |entry: &IndexEntry| match (Store::get_origin(entry), &departure) {
             (Origin::Own, Some(departure)) => {
@@ -181,12 +188,16 @@ async fn list_handoff_entries(
         let entries = index.iter_range(range);
         (entries.filter(is_pending).take(max_count)).collect()
     };
-    repair.executor().run_compute_job(list_entries).await
+    repair
+        .services
+        .executor()
+        .run_compute_job(list_entries)
+        .await
 }
 
 /// The saves that `job` covers, without those that the store has lost.
 async fn list_save_entries(repair: &Repair, job: RepairJob, max_count: usize) -> Vec<IndexEntry> {
-    let index = repair.store.get_index();
+    let index = repair.services.store.get_index();
     let list_entries = move |store: &Store| {
         let first_id = u128::from(job.range.start()) << 96;
         let mut cursor = first_id.checked_sub(1).map(IdPrefix::from_u128);
@@ -201,13 +212,13 @@ async fn list_save_entries(repair: &Repair, job: RepairJob, max_count: usize) ->
             entries.extend(ids.iter().filter_map(|id| index.get(id)));
         }
     };
-    repair.run_store_job(list_entries).await
+    repair.services.run_store_job(list_entries).await
 }
 
 /// The suspected holders come last.
 fn order_holders(repair: &Repair, holders: &Holders) -> Vec<Arc<PeerRecord>> {
-    let mut peers = rank_holders(repair, holders);
-    let neighborhood = repair.membership.get_neighborhood();
+    let mut peers = rank_holders(&repair.services, holders);
+    let neighborhood = repair.services.membership.get_neighborhood();
     peers.sort_by_key(|peer| neighborhood.suspected_ids.contains(&peer.peer_id()));
     peers
 }
@@ -224,20 +235,25 @@ async fn offer_records(
         let mut snapshot = RegionIndex::default();
         snapshot.insert_batch(&offered);
         let kind = RoundKind::Handoff(snapshot);
-        let _permit = (repair.network.load().acquire_permit(Priority::Maintenance)).await;
+        let _permit = (repair
+            .services
+            .network
+            .load()
+            .acquire_permit(Priority::Maintenance))
+        .await;
         let started_at = get_epoch_time(&repair.slice);
         let result = run_round(&repair.replication, &peer, range, kind).await;
         (offered, started_at, result)
     };
     let (mut peers, mut rounds) = (peers.into_iter(), FuturesUnordered::new());
-    let count_sent_bytes = || repair.network.transport().get_traffic().bytes_sent;
+    let count_sent_bytes = || repair.services.network.transport().get_traffic().bytes_sent;
     let mut may_hedge = true;
     while !confirmations.list_unconfirmed(range).is_empty() {
         let select_records = |peer: Arc<PeerRecord>| {
             let offered = confirmations.list_unconfirmed(peer.slice.range());
             (!offered.is_empty()).then_some((peer, offered))
         };
-        if (rounds.is_empty() || may_hedge && !repair.network.is_saturated())
+        if (rounds.is_empty() || may_hedge && !repair.services.network.is_saturated())
             && let Some((peer, offered)) = peers.find_map(select_records)
         {
             progress.offered_count += offered.len();
@@ -249,7 +265,7 @@ async fn offer_records(
         may_hedge = match &result {
             Ok(round) => matches!(round, Some((_, _, Ok(_)))),
             // With over half of the upload limit in use, another round would mostly slow the others.
-            Err(_) => (repair.config.limits.upload_bytes_per_second).is_none_or(|limit| {
+            Err(_) => (repair.services.config.limits.upload_bytes_per_second).is_none_or(|limit| {
                 2 * (count_sent_bytes() - initial_bytes) / hedge_delay.as_secs() < limit
             }),
         };

@@ -32,7 +32,7 @@ struct RepairDriver {
 pub(super) async fn run_driver(repair: Arc<Repair>) {
     let mut slice_changes = repair.slice.watch_slice();
     let mut duty_changes = repair.slice.watch_duties();
-    let mut quorum_changes = repair.voting.watch_missing_quorums();
+    let mut quorum_changes = repair.services.voting.watch_missing_quorums();
     let mut driver = RepairDriver {
         repair: repair.clone(),
         jobs: BTreeMap::new(),
@@ -49,11 +49,11 @@ pub(super) async fn run_driver(repair: Arc<Repair>) {
             // The first sizing in an epoch need not change the slice.
             _ = duty_changes.changed() => {}
             // The pending writes of a partition's smaller side are at no voter, so no catch-up fetches them.
-            Ok(()) = quorum_changes.changed() => if quorum_changes.borrow().is_empty() && !repair.network.is_saturated() {
+            Ok(()) = quorum_changes.changed() => if quorum_changes.borrow().is_empty() && !repair.services.network.is_saturated() {
                 repair.request_task(RepairTask::Gossip);
             },
             // Other holders may lack the same record.
-            () = repair.replication.wait_for_gossip_repair() => if !repair.network.is_saturated() {
+            () = repair.replication.wait_for_gossip_repair() => if !repair.services.network.is_saturated() {
                 repair.request_task(RepairTask::Gossip);
             },
             () = sleep_until(wake_time.unwrap_or(Instant::now() + MAX_INTERVAL)) => {}
@@ -65,7 +65,10 @@ impl RepairDriver {
     /// Applies the slice and the epoch, and starts the due jobs. Returns when the next is due.
     fn update_jobs(&mut self, slice_range: AddressRange) -> Option<Instant> {
         let repair = &self.repair;
-        let (now, epoch) = (Instant::now(), repair.membership.get_neighborhood().epoch);
+        let (now, epoch) = (
+            Instant::now(),
+            repair.services.membership.get_neighborhood().epoch,
+        );
         let RepairState {
             queue,
             audited_lineages,
@@ -80,7 +83,10 @@ impl RepairDriver {
             (*audited_lineages, self.audit_reset_at) = (Default::default(), now);
         }
         while let Some(job) = queue.poll_job(now) {
-            let spawned = repair.executor().spawn_task(run_job(repair.clone(), job));
+            let spawned = repair
+                .services
+                .executor()
+                .spawn_task(run_job(repair.clone(), job));
             self.jobs.insert(job.id, spawned);
         }
         self.jobs.retain(|id, _| queue.is_running(*id));
@@ -94,7 +100,8 @@ async fn run_job(repair: Arc<Repair>, job: RepairJob) {
         _ => Box::pin(delivery::run_delivery_job(&repair, job)).await,
     };
     // Under saturation, records are more often late than lost. Handoff frees space, so it goes on.
-    progress.has_repaired &= job.task == RepairTask::Handoff || !repair.network.is_saturated();
+    progress.has_repaired &=
+        job.task == RepairTask::Handoff || !repair.services.network.is_saturated();
     (repair.state.lock().queue).handle_progress(Instant::now(), job.id, progress);
     repair.state_changed.notify_one();
 }
@@ -121,7 +128,7 @@ impl Repair {
             state_changed: Notify::new(),
             has_left: RwLock::default(),
         });
-        (repair.executor()).spawn_detached(run_driver(repair.clone()));
+        (repair.services.executor()).spawn_detached(run_driver(repair.clone()));
         repair
     }
 }

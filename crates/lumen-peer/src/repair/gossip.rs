@@ -47,7 +47,7 @@ pub(super) async fn run_gossip_job(repair: &Repair) -> JobProgress {
 }
 
 fn is_store_full(repair: &Repair) -> bool {
-    repair.store.get_bulk_room_bytes() < MAX_RECORD_BYTES as u64
+    repair.services.store.get_bulk_room_bytes() < MAX_RECORD_BYTES as u64
 }
 
 /// Draws a holder of an address that the job has not compared yet. The round covers their whole
@@ -68,7 +68,7 @@ fn choose_round(
         return None;
     }
     let mut candidates = Vec::new();
-    for peer in &repair.membership.get_neighborhood().neighbors {
+    for peer in &repair.services.membership.get_neighborhood().neighbors {
         for chunk in clip_chunks(peer.slice.chunks(), &own_ranges) {
             if chunk.state > ChunkState::Syncing
                 && !failed_peers.contains(&peer.peer_id())
@@ -78,11 +78,12 @@ fn choose_round(
             }
         }
     }
-    let connected_peers = repair.network.get_connected_peers();
+    let connected_peers = repair.services.network.get_connected_peers();
     let needs_no_dial = |(peer, _): &(Arc<PeerRecord>, _)| {
-        connected_peers.contains(&peer.peer_id()) || repair.network.has_datagram_path(&peer.address)
+        connected_peers.contains(&peer.peer_id())
+            || repair.services.network.has_datagram_path(&peer.address)
     };
-    repair.environment.with_rng(|rng| {
+    repair.services.environment.with_rng(|rng| {
         if candidates.iter().any(needs_no_dial) && !rng.random_bool(UNRESTRICTED_CHOICE_PROBABILITY)
         {
             candidates.retain(needs_no_dial);

@@ -45,8 +45,8 @@ impl Repair {
                 let mut progress = self.measure_progress(&departure).await;
                 let is_handed_off = progress == LeaveProgress::default();
                 // Read last, so that it includes every write that has left the outbox unsaved.
-                progress.lost_write_count = self.store.get_lost_write_count();
-                progress.has_uncounted_loss = self.store.has_uncounted_loss();
+                progress.lost_write_count = self.services.store.get_lost_write_count();
+                progress.has_uncounted_loss = self.services.store.has_uncounted_loss();
                 *has_left |= progress == LeaveProgress::default();
                 if *has_left {
                     departure.state.lock().is_finished = true;
@@ -88,8 +88,8 @@ impl Repair {
     async fn measure_progress(&self, departure: &Arc<Departure>) -> LeaveProgress {
         // Until the withdrawal, this peer votes for further writes.
         let is_withdrawn = self.slice.is_withdrawn();
-        departure.discard_earlier_epochs(self.membership.get_neighborhood().epoch);
-        let statistics = self.store.get_statistics();
+        departure.discard_earlier_epochs(self.services.membership.get_neighborhood().epoch);
+        let statistics = self.services.store.get_statistics();
         let handed_off_count = if is_withdrawn {
             departure.state.lock().handed_off_ids.len() as u64
         } else {
@@ -105,12 +105,16 @@ impl Repair {
         };
         if progress == LeaveProgress::default() {
             // The counts mislead if the store has lost a record that was handed off.
-            let (index, departure) = (self.store.get_index(), departure.clone());
+            let (index, departure) = (self.services.store.get_index(), departure.clone());
             let count_records = move || {
                 let entries = index.iter_range(AddressRange::FULL);
                 (entries.filter(|entry| !departure.is_handed_off(&entry.id))).count() as u64
             };
-            progress.pending_handoff_count = self.executor().run_compute_job(count_records).await;
+            progress.pending_handoff_count = self
+                .services
+                .executor()
+                .run_compute_job(count_records)
+                .await;
         }
         progress
     }

@@ -26,7 +26,7 @@ use self::queue::{RepairQueue, RepairTask};
 use crate::placement::HANDOFF_MACHINE_COUNT;
 use crate::reads::RetractionCursor;
 use crate::replication::Replication;
-use crate::services::{Services, deref_to_services};
+use crate::services::Services;
 use crate::slice::SliceManager;
 
 /// The state of the repair queue.
@@ -54,7 +54,7 @@ impl RepairStatus {
 
 /// The handle of a peer's repair queue.
 pub(crate) struct Repair {
-    services: Arc<Services>,
+    pub services: Arc<Services>,
     slice: Arc<SliceManager>,
     pub replication: Arc<Replication>,
     state: Mutex<RepairState>,
@@ -63,8 +63,6 @@ pub(crate) struct Repair {
     /// Whether a departure has finished. Each append of own records holds the read lock.
     has_left: RwLock<bool>,
 }
-
-deref_to_services!(Repair);
 
 struct RepairState {
     queue: RepairQueue,

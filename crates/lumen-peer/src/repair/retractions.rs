@@ -26,7 +26,7 @@ pub(super) async fn check_retractions(
             .iter_range(get_address_span(ids))
             .next()
             .map(|(_, checkpoint)| checkpoint.peer_id);
-        let suspected_ids = &repair.membership.get_neighborhood().suspected_ids;
+        let suspected_ids = &repair.services.membership.get_neighborhood().suspected_ids;
         let rank_holder = |(index, holder): (usize, &Arc<PeerRecord>)| {
             let (peer_id, state) = (holder.peer_id(), holder.slice.get_state_at(first_address)?);
             let is_suspected = suspected_ids.contains(&peer_id);
@@ -72,10 +72,10 @@ async fn ask_holder(
     );
     let iter_checkpoints = || checkpoints.iter_range(range).map(|(_, it)| it);
     let cursor = (iter_checkpoints().map(|it| it.cursor)).min_by_key(|it| it.position);
-    let changes = poll_retractions(repair, holder, range, cursor).await?;
+    let changes = poll_retractions(&repair.services, holder, range, cursor).await?;
     let written_addresses =
         (iter_checkpoints().map(|it| it.write_position).min()).and_then(|position| {
-            (repair.store).read_write_log(|log| log.list_addresses(position, range))
+            (repair.services.store).read_write_log(|log| log.list_addresses(position, range))
         });
     let changed_addresses = (changes.addresses.zip(written_addresses))
         .map(|(retracted, written)| BTreeSet::from_iter(retracted.into_iter().chain(written)));

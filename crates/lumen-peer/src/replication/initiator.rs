@@ -172,7 +172,7 @@ impl Initiator<'_> {
     async fn send_datagram_probe(&self, meter: &TrafficMeter) -> Result<ProbeOutcome, SyncError> {
         let (round, request) = self.create_probe().await;
         self.monitor.start_waiting();
-        let response = (self.replication.network)
+        let response = (self.replication.services.network)
             .exchange_messages(
                 &self.peer.address,
                 Service::Sync,
@@ -198,7 +198,7 @@ impl Initiator<'_> {
         &self,
         request: &SessionRequest,
     ) -> Result<SessionResponse, NetError> {
-        let (network, address) = (&self.replication.network, &self.peer.address);
+        let (network, address) = (&self.replication.services.network, &self.peer.address);
         let progress = self.monitor.create_request_progress();
         let exchange = async {
             let response_bytes = match request.ballot_request {
@@ -283,7 +283,10 @@ impl Initiator<'_> {
                 error,
                 SyncError::Net(NetError::Timeout | NetError::Unreachable(_))
             ) {
-                self.replication.membership.report_unreachable(peer_id);
+                self.replication
+                    .services
+                    .membership
+                    .report_unreachable(peer_id);
             }
         }
         result
@@ -349,7 +352,7 @@ impl Initiator<'_> {
 
     async fn open_stream(&self, datagram_meter: Option<&TrafficMeter>) -> Result<Stream, NetError> {
         self.monitor.start_waiting();
-        let (network, address) = (&self.replication.network, &self.peer.address);
+        let (network, address) = (&self.replication.services.network, &self.peer.address);
         let mut stream = match datagram_meter {
             Some(meter) => network.open_short_stream(address, Service::Sync, meter),
             None => network.open_stream(address, Service::Sync).await,
@@ -370,11 +373,16 @@ impl Initiator<'_> {
             self.ballot_request,
         );
         let options = RoundOptions {
-            salt: self.replication.environment.with_rng(|rng| rng.random()),
+            salt: self
+                .replication
+                .services
+                .environment
+                .with_rng(|rng| rng.random()),
             excludes_recent_arrivals: self.purpose == Purpose::Gossip,
         };
         let (round, message) = self
             .replication
+            .services
             .executor()
             .run_compute_job(move || initiate(input, options))
             .await;

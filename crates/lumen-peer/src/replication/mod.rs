@@ -42,7 +42,7 @@ use tokio::sync::{Notify, Semaphore};
 pub(crate) use voting_rounds::{run_collect_round, run_spread_round};
 
 use crate::ingest::Ingest;
-use crate::services::{Services, deref_to_services};
+use crate::services::Services;
 use crate::slice::SliceManager;
 pub(crate) use tasks::start_tasks;
 
@@ -139,7 +139,7 @@ pub(crate) enum RoundKind {
 
 /// The state that all rounds of one peer share.
 pub(crate) struct Replication {
-    services: Arc<Services>,
+    pub services: Arc<Services>,
     slice: Arc<SliceManager>,
     pub ingest: Arc<Ingest>,
     status: Mutex<ReplicationStatus>,
@@ -155,8 +155,6 @@ pub(crate) struct Replication {
     is_catching_up: AtomicBool,
     repair_signal: Notify,
 }
-
-deref_to_services!(Replication);
 
 impl Replication {
     pub fn new(services: Arc<Services>, slice: Arc<SliceManager>, ingest: Arc<Ingest>) -> Self {

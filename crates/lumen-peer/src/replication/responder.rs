@@ -108,14 +108,18 @@ async fn serve_round(
     let omits_histories = sketch_request.as_ref().is_some_and(|it| it.omits_histories);
     if sketch_request.is_some() {
         // Stamps show only stored histories, and the initiator may have just sent newer ones.
-        let _ = timeout(LEDGER_WRITE_TIMEOUT, replication.voting.persist_state()).await;
+        let _ = timeout(
+            LEDGER_WRITE_TIMEOUT,
+            replication.services.voting.persist_state(),
+        )
+        .await;
     }
     let version = replication.slice.get_version();
     let slice_range = replication.slice.get_slice().range();
     request.is_low_on_space |= is_low_on_space(replication);
     let is_handoff = request.purpose == Purpose::Handoff;
     let ranges = Vec::from_iter(request.range.intersect(slice_range));
-    let voting = &replication.voting;
+    let voting = &replication.services.voting;
     let ballot_request = request.ballot_request.as_ref();
     let open_ballot = || ballot_request.map(|it| (voting.open_ballot(&[request.range]), it));
     let close_ballot =
@@ -169,7 +173,7 @@ async fn serve_round(
         chunks: get_chunks(),
         message: message.unwrap_or_default().into(),
         is_low_on_space: request.is_low_on_space,
-        machine_id: is_handoff.then(|| replication.config.machine_id.clone()),
+        machine_id: is_handoff.then(|| replication.services.config.machine_id.clone()),
         ballot: snapshot_ballot,
     };
     stream

@@ -54,7 +54,7 @@ pub(crate) async fn run_background_round(
     if is_redundant || replication.detached_rounds.lock().contains(&peer_id) {
         return BackgroundRoundResult::Postponed;
     }
-    let load = replication.network.load();
+    let load = replication.services.network.load();
     let _permit = load.acquire_permit(Priority::Maintenance).await;
     let monitor = RoundMonitor::new();
     let stall_timeout = compute_silence_timeout(replication);
@@ -70,7 +70,7 @@ pub(crate) async fn run_background_round(
             Err(_) => BackgroundRoundResult::Failed,
         },
         () = monitor.wait_for_remote_stall(stall_timeout) => {
-            replication.membership.report_unreachable(peer_id);
+            replication.services.membership.report_unreachable(peer_id);
             // The records of an accepted round may be queued on a slow link.
             if monitor.get_received_bytes() == 0 {
                 return BackgroundRoundResult::Failed;
@@ -80,7 +80,7 @@ pub(crate) async fn run_background_round(
     }
     replication.detached_rounds.lock().insert(peer_id);
     let task_replication = replication.clone();
-    replication.executor().spawn_detached(async move {
+    replication.services.executor().spawn_detached(async move {
         drop(round.await);
         task_replication.detached_rounds.lock().remove(&peer_id);
     });
@@ -88,7 +88,7 @@ pub(crate) async fn run_background_round(
 }
 
 pub(super) fn compute_silence_timeout(replication: &Replication) -> Duration {
-    REQUEST_TIMEOUT + STALL_QUEUING_DELAY_FACTOR * replication.network.get_queuing_delay()
+    REQUEST_TIMEOUT + STALL_QUEUING_DELAY_FACTOR * replication.services.network.get_queuing_delay()
 }
 
 /// Lists the round among the running ones, which can replace it if it is gossip.
@@ -134,7 +134,10 @@ async fn probe_and_run_round(
         monitor,
         expected_missing_count: None,
     };
-    let has_path = replication.network.has_datagram_path(&peer.address);
+    let has_path = replication
+        .services
+        .network
+        .has_datagram_path(&peer.address);
     let probed_outcome = match handoff_snapshot {
         _ if !has_path => None,
         None => Some(initiator.probe_and_reconcile().await?),
@@ -157,15 +160,16 @@ pub(crate) async fn sync_with_peer(
 ) -> Result<SyncReport, SyncError> {
     let range = replication.slice.get_slice().range();
     let peer = match peer_id {
-        Some(peer_id) if peer_id == replication.identity.peer_key.peer_id() => None,
-        Some(peer_id) => replication.membership.find_peer(peer_id).await,
+        Some(peer_id) if peer_id == replication.services.identity.peer_key.peer_id() => None,
+        Some(peer_id) => replication.services.membership.find_peer(peer_id).await,
         None => {
-            let neighborhood = replication.membership.get_neighborhood();
+            let neighborhood = replication.services.membership.get_neighborhood();
             let overlapping = neighborhood
                 .neighbors
                 .iter()
                 .filter(|peer| peer.slice.range().overlaps(range));
             replication
+                .services
                 .environment
                 .with_rng(|rng| overlapping.choose(rng))
                 .cloned()

@@ -100,11 +100,18 @@ impl Initiator<'_> {
     pub async fn request_sketch(&self, omits_histories: bool) -> Result<VoterSketch, SyncError> {
         let probe = async {
             let (replication, range) = (self.replication, self.range);
-            let salt = replication.environment.with_rng(|rng| rng.random());
+            let salt = replication
+                .services
+                .environment
+                .with_rng(|rng| rng.random());
             let input = create_round_input(replication, range, self.purpose, self.ballot_request);
             let record_count = input.index.count_range(range) as u64;
             let compute_digest = move || input.index.compute_digest(range, Timestamp::MAX, salt);
-            let digest = replication.executor().run_compute_job(compute_digest).await;
+            let digest = replication
+                .services
+                .executor()
+                .run_compute_job(compute_digest)
+                .await;
             let message = encode_message(&SketchRequest {
                 salt,
                 digest,
@@ -161,12 +168,20 @@ impl Initiator<'_> {
         }
         let replication = self.replication;
         let fetches = replication.fetches.get_fetches();
-        let is_forwarded = !replication.network.has_direct_path(&self.peer.address);
+        let is_forwarded = !replication
+            .services
+            .network
+            .has_direct_path(&self.peer.address);
         let claim_delay =
             sleep(voter.response_time * (1 + u32::from(is_forwarded)) / CLAIM_DELAY_DIVISOR);
-        let (sketch, index) = (voter.sketch.clone(), replication.store.get_index());
+        let (sketch, index) = (voter.sketch.clone(), replication.services.store.get_index());
         let compare = move || sketch.compare(index, &omitted_ids);
-        let Some(mut containment) = replication.executor().run_compute_job(compare).await else {
+        let Some(mut containment) = replication
+            .services
+            .executor()
+            .run_compute_job(compare)
+            .await
+        else {
             return Ok(ProbeVerdict::Overflow);
         };
         identify_own_records(replication, &fetches, &mut containment).await;
@@ -184,7 +199,7 @@ impl Initiator<'_> {
         let fetched_ids = self
             .fetch_records(&fetches, &containment.tags, voter.response_time)
             .await?;
-        let is_stored = |id| replication.store.contains_record(id);
+        let is_stored = |id| replication.services.store.contains_record(id);
         let is_proven = fetched_ids.iter().all(is_stored) && containment.is_proven_by(&fetched_ids);
         Ok(match is_proven {
             true => ProbeVerdict::Contained,
@@ -201,8 +216,9 @@ impl Initiator<'_> {
     ) -> Result<Vec<IdPrefix>, SyncError> {
         let mut changes = fetches.subscribe();
         loop {
-            let hedge_delay =
-                response_time * 3 / 2 + HEDGE_MARGIN + get_saturation_margin(self.replication);
+            let hedge_delay = response_time * 3 / 2
+                + HEDGE_MARGIN
+                + get_saturation_margin(&self.replication.services);
             let (mut stored_ids, mut claimed_tags) = (Vec::new(), Vec::new());
             let (mut hedge_times, mut is_refused) = (Vec::new(), false);
             changes.mark_unchanged();
@@ -252,7 +268,7 @@ impl Initiator<'_> {
     async fn fetch_claimed_records(&self, mut claim: TagClaim<'_>) -> Result<(), SyncError> {
         let message = encode_message(&FetchRequest {
             tags: claim.tags.clone(),
-            timestamp_limit: self.replication.membership.get_timestamp_limit(),
+            timestamp_limit: self.replication.services.membership.get_timestamp_limit(),
         })?;
         let request = SessionRequest {
             purpose: Purpose::Fetch,
@@ -279,9 +295,11 @@ impl Initiator<'_> {
 
 /// Marks the `tags` as stored whose records have arrived by a write or a push meanwhile.
 fn add_arrived_records(replication: &Replication, fetches: &Fetches, tags: &[u32]) {
-    let wall_time = replication.environment.clock.get_time();
+    let wall_time = replication.services.environment.clock.get_time();
     let mut ids = replication.ingest.arrivals.get_recent_arrivals(wall_time);
-    ids.retain(|id| tags.contains(&compute_tag(id)) && replication.store.contains_record(id));
+    ids.retain(|id| {
+        tags.contains(&compute_tag(id)) && replication.services.store.contains_record(id)
+    });
     let to_state = |id| (compute_tag(&id), FetchState::Stored(id));
     fetches.send_modify(|states| states.extend(ids.into_iter().map(to_state)));
 }
@@ -306,9 +324,13 @@ async fn identify_own_records(
     if has_surplus(containment) {
         let mut tags = Vec::from_iter(std::mem::take(&mut *shared.unsearched_tags.lock()));
         tags.extend(&containment.tags);
-        let index = replication.store.get_index();
+        let index = replication.services.store.get_index();
         let search = move || find_tagged_entries(index, AddressRange::FULL, &tags);
-        let entries = replication.executor().run_compute_job(search).await;
+        let entries = replication
+            .services
+            .executor()
+            .run_compute_job(search)
+            .await;
         let ids = entries.iter().map(|entry| entry.id);
         let to_state = |id| (compute_tag(&id), FetchState::Stored(id));
         fetches.send_modify(|states| states.extend(ids.clone().map(to_state)));
@@ -345,7 +367,7 @@ pub(super) fn answer_sketch_request(
     let missing_count = (index.count_range(range)).saturating_sub(remote.record_count as usize);
     let mut recent_tags = Vec::new();
     if missing_count >= MISSING_RECORDS_PER_RECENT_TAG {
-        let wall_time = replication.environment.clock.get_time();
+        let wall_time = replication.services.environment.clock.get_time();
         let arrivals = replication.ingest.arrivals.get_recent_arrivals(wall_time);
         let arrivals = (arrivals.iter().rev())
             .filter(|id| range.contains(id.address()) && index.get(id).is_some());
@@ -355,7 +377,7 @@ pub(super) fn answer_sketch_request(
     if missing_count < MISSING_RECORDS_PER_RECENT_TAG * recent_tags.len() {
         recent_tags.clear();
     }
-    replication.executor().run_compute_job(move || {
+    replication.services.executor().run_compute_job(move || {
         let sketch = SetSketch::encode(index, range, remote.salt, remote.digest).into();
         encode_message(&SketchResponse {
             sketch,
@@ -371,9 +393,9 @@ pub(super) async fn answer_fetch_request(
 ) -> Result<Vec<u8>, SyncError> {
     let mut fetch: FetchRequest = decode_message(&request.message)?;
     fetch.tags.truncate(MAX_FETCH_TAG_COUNT);
-    let (index, range) = (replication.store.get_index(), request.range);
+    let (index, range) = (replication.services.store.get_index(), request.range);
     // Most requested records have just arrived, and then need no scan.
-    let wall_time = replication.environment.clock.get_time();
+    let wall_time = replication.services.environment.clock.get_time();
     let arrivals = replication.ingest.arrivals.get_recent_arrivals(wall_time);
     let arrivals = BTreeSet::from_iter(
         arrivals
@@ -383,7 +405,11 @@ pub(super) async fn answer_fetch_request(
     let mut entries = Vec::from_iter(arrivals.into_iter().filter_map(|id| index.get(id)));
     if entries.len() < fetch.tags.len() {
         let find_entries = move || find_tagged_entries(index, range, &fetch.tags);
-        entries = replication.executor().run_compute_job(find_entries).await;
+        entries = replication
+            .services
+            .executor()
+            .run_compute_job(find_entries)
+            .await;
     }
     entries.retain(|entry| fetch.timestamp_limit >= { entry.timestamp });
     let session = create_fetch_session(replication, SessionRole::Responder, request);

@@ -15,9 +15,10 @@ const FIRST_REPORT_DELAY: Duration = Duration::from_secs(10);
 /// Starts catch-up, which makes every chunk `Complete`.
 pub(crate) fn start_tasks(replication: &Arc<Replication>) {
     replication
+        .services
         .executor()
         .spawn_detached(catch_up::run_catch_up_loop(replication.clone()));
-    (replication.executor()).spawn_detached(log_catch_ups(replication.clone()));
+    (replication.services.executor()).spawn_detached(log_catch_ups(replication.clone()));
 }
 
 /// Logs the first catch-up, and each later one that lasts `FIRST_REPORT_DELAY`.
@@ -26,8 +27,8 @@ async fn log_catch_ups(replication: Arc<Replication>) {
     let is_complete =
         |slice: &Slice| slice.get_lowest_state(slice.range()) == Some(ChunkState::Complete);
     let mut slice_changes = replication.slice.watch_reported_slice();
-    let mut neighborhood_changes = replication.membership.watch_neighborhood();
-    let mut opening_duration = Some(replication.opening_duration);
+    let mut neighborhood_changes = replication.services.membership.watch_neighborhood();
+    let mut opening_duration = Some(replication.services.opening_duration);
     loop {
         let (started_at, initial_status) = (Instant::now(), replication.get_status());
         let log_progress = |message| {

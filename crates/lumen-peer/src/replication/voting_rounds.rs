@@ -86,7 +86,7 @@ impl<'a> VotingRound<'a> {
         mut self,
         known_histories: KnownHistories,
     ) -> Result<Ballot, SyncError> {
-        let voting = &self.replication.voting;
+        let voting = &self.replication.services.voting;
         if self.is_local() {
             return Ok(voting.close_ballot(voting.open_ballot(&[self.range]), &known_histories));
         }
@@ -98,7 +98,7 @@ impl<'a> VotingRound<'a> {
     }
 
     pub fn is_local(&self) -> bool {
-        self.peer.peer_id() == self.replication.identity.peer_key.peer_id()
+        self.peer.peer_id() == self.replication.services.identity.peer_key.peer_id()
     }
 
     /// Sends the probe of a collect, for [`Self::early_sketch`]. Without `known_histories`, the ballot has none.
@@ -131,7 +131,7 @@ impl<'a> VotingRound<'a> {
     }
 
     async fn create_request(&self, known_histories: KnownHistories) -> BallotRequest {
-        let membership = &self.replication.membership;
+        let membership = &self.replication.services.membership;
         membership.wait_for_network_time().await;
         BallotRequest {
             known_histories,
@@ -163,7 +163,7 @@ impl<'a> VotingRound<'a> {
     ) -> Result<Ballot, SyncError> {
         let permits = &self.replication.large_collect_permits;
         let (mut load_permit, mut permit) = (None, None);
-        let network = &self.replication.network;
+        let network = &self.replication.services.network;
         let has_path = || network.has_datagram_path(&self.peer.address);
         loop {
             // Each wait for a permit starts anew, because the rounds that run meanwhile usually fetch the
@@ -181,7 +181,12 @@ impl<'a> VotingRound<'a> {
                     ProbeVerdict::Overflow if is_outdated => continue,
                     ProbeVerdict::Overflow | ProbeVerdict::Unproven => {}
                 }
-                let own_count = self.replication.store.get_index().count_range(self.range);
+                let own_count = self
+                    .replication
+                    .services
+                    .store
+                    .get_index()
+                    .count_range(self.range);
                 let remote_count = sketch.record_count();
                 (
                     remote_count.abs_diff(own_count),
@@ -228,7 +233,7 @@ async fn run_until_silence<T>(
     initiator: &Initiator<'_>,
     round: impl Future<Output = Result<T, SyncError>>,
 ) -> Result<T, SyncError> {
-    let network = &initiator.replication.network;
+    let network = &initiator.replication.services.network;
     let silence_timeout = compute_silence_timeout(initiator.replication);
     tokio::select! {
         biased;

@@ -26,7 +26,7 @@ fn is_partial_change(advertised: &Slice, current: &Slice) -> bool {
 impl SliceManager {
     /// Advertises `slice`, unless it is a partial change, and the limits of `state`.
     pub(super) fn advertise_urgent_changes(&self, state: &SliceState, slice: &Slice) {
-        let advertised = &self.membership.get_own_record().slice;
+        let advertised = &self.services.membership.get_own_record().slice;
         match is_partial_change(advertised, slice) {
             true => self.advertise_slice(state, advertised.clone()),
             false => self.advertise_slice(state, slice.clone()),
@@ -38,8 +38,10 @@ impl SliceManager {
             true => AddressRange::EMPTY,
             false => state.target_range,
         };
-        (self.membership).advertise_slice(slice, state.max_slice_length);
-        self.membership.advertise_target_range(target_range);
+        (self.services.membership).advertise_slice(slice, state.max_slice_length);
+        self.services
+            .membership
+            .advertise_target_range(target_range);
     }
 }
 
@@ -47,7 +49,7 @@ impl SliceManager {
 pub(super) async fn run_advertisement_loop(slice: Arc<SliceManager>) {
     let mut changes = slice.watch_slice();
     while changes.changed().await.is_ok() {
-        sleep(4 * UPDATE_INTERVAL + 8 * slice.network.get_queuing_delay()).await;
+        sleep(4 * UPDATE_INTERVAL + 8 * slice.services.network.get_queuing_delay()).await;
         let state = slice.lock_state();
         let current = changes.borrow_and_update().clone();
         slice.advertise_slice(&state, current);

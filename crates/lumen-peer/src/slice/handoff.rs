@@ -26,7 +26,7 @@ impl SliceManager {
         has_expired: impl FnOnce(&Self) -> bool + Send + 'static,
     ) -> Result<usize, StoreError> {
         // After a crash, no stored voter history may name this peer where its records are gone.
-        self.voting.persist_state().await?;
+        self.services.voting.persist_state().await?;
         self.persist_state().await?;
         // The job also finishes if the caller is canceled.
         let manager = self.clone();
@@ -44,7 +44,7 @@ impl SliceManager {
             manager.cover_named_ranges(&mut state);
             result
         };
-        self.run_store_job(delete_records).await
+        self.services.run_store_job(delete_records).await
     }
 
     /// Whether this peer has no vote and no range that another holder must take over.

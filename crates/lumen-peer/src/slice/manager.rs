@@ -16,7 +16,7 @@ use crate::placement::{
     align_outward, compute_chunk_length, compute_covering_length, measure_length_through,
     round_outward,
 };
-use crate::services::{Services, deref_to_services};
+use crate::services::Services;
 
 pub(super) struct SliceState {
     pub table: ChunkTable,
@@ -55,7 +55,7 @@ pub(super) struct SliceState {
 
 /// Owns the slice. Every method first applies a new epoch and store damage, so no result is stale.
 pub(crate) struct SliceManager {
-    services: Arc<Services>,
+    pub services: Arc<Services>,
     state: Mutex<SliceState>,
     slice: watch::Sender<Slice>,
     reported_slice: watch::Sender<Slice>,
@@ -63,8 +63,6 @@ pub(crate) struct SliceManager {
     pub(super) persistence_request: Notify,
     pub(super) persistence_lock: tokio::sync::Mutex<()>,
 }
-
-deref_to_services!(SliceManager);
 
 impl SliceManager {
     /// Starts with the stored slice and every range that names this peer as a voter, all `Syncing`.
@@ -220,15 +218,15 @@ impl SliceManager {
     }
 
     pub(super) fn get_position(&self) -> Address {
-        self.identity.peer_key.peer_id().position()
+        self.services.identity.peer_key.peer_id().position()
     }
 
     /// Locks the state, and first brings it up to date with the membership epoch and the store.
     pub(super) fn lock_state(&self) -> MutexGuard<'_, SliceState> {
         let mut state = self.state.lock();
-        let mut reset_ranges = align_to_chunks(&state, self.voting.take_damaged_ranges());
-        let epoch = self.membership.get_neighborhood().epoch;
-        let has_disk_failed = self.store.has_disk_failed();
+        let mut reset_ranges = align_to_chunks(&state, self.services.voting.take_damaged_ranges());
+        let epoch = self.services.membership.get_neighborhood().epoch;
+        let has_disk_failed = self.services.store.has_disk_failed();
         if (state.epoch, state.has_disk_failed) != (epoch, has_disk_failed) {
             state.is_sized &= state.epoch == epoch;
             (state.epoch, state.has_disk_failed) = (epoch, has_disk_failed);
@@ -245,13 +243,18 @@ impl SliceManager {
 
     /// The shortest length of a slice that covers every range that names this peer as a voter.
     pub(super) fn compute_named_length(&self) -> u64 {
-        compute_covering_length(self.get_position(), &self.voting.list_named_ranges())
+        compute_covering_length(
+            self.get_position(),
+            &self.services.voting.list_named_ranges(),
+        )
     }
 
     /// Grows the slice if a voter history names this peer outside it.
     pub(super) fn cover_named_ranges(&self, state: &mut SliceState) {
         let range = state.table.range();
-        if !(self.voting.list_named_ranges().iter()).all(|named| range.contains_range(*named)) {
+        if !(self.services.voting.list_named_ranges().iter())
+            .all(|named| range.contains_range(*named))
+        {
             let length = (state.persisted.sizing.length).max(self.compute_named_length());
             self.set_length(state, length);
             self.publish_slice(state);
@@ -268,7 +271,7 @@ impl SliceManager {
         let old_range = state.table.range();
         if range != old_range {
             if state.running_deletion_count > 0 && !old_range.contains_range(range)
-                || !self.voting.try_set_held_range(range)
+                || !self.services.voting.try_set_held_range(range)
             {
                 return;
             }
@@ -308,8 +311,8 @@ impl SliceManager {
 
 /// Covers each range that names this peer at once, and demotes the ranges that lose their quorum.
 pub(super) async fn run_voting_loop(slice: Arc<SliceManager>) {
-    let mut history_changes = slice.voting.watch_changes();
-    let mut quorum_changes = slice.voting.watch_missing_quorums();
+    let mut history_changes = slice.services.voting.watch_changes();
+    let mut quorum_changes = slice.services.voting.watch_missing_quorums();
     let mut demoted_ranges = Vec::new();
     loop {
         let missing_ranges = quorum_changes.borrow_and_update().clone();

@@ -20,7 +20,7 @@ pub(crate) use resizing::ROOM_SHORTAGE_DURATION;
 pub(crate) use server::handle_stream;
 
 pub(crate) fn start_tasks(slice: &Arc<SliceManager>) {
-    let executor = slice.executor();
+    let executor = slice.services.executor();
     executor.spawn_detached(manager::run_voting_loop(slice.clone()));
     executor.spawn_detached(resizing::run_resizing_loop(slice.clone()));
     executor.spawn_detached(resizing::run_density_loop(slice.clone()));

@@ -63,7 +63,10 @@ impl SliceManager {
         let persisted = self.lock_state().persisted.clone();
         let write_file =
             move |files: StateFiles| files.write_value(STATE_FILE, FORMAT_VERSION, &persisted);
-        self.environment.run_state_file_job(write_file).await
+        self.services
+            .environment
+            .run_state_file_job(write_file)
+            .await
     }
 
     /// See [`PersistedState::last_holders`].

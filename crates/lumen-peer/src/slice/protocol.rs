@@ -17,7 +17,7 @@ pub(super) async fn request_density(
     slice: &SliceManager,
     peer: &PeerRecord,
 ) -> Result<f64, NetError> {
-    let request = slice.network.send_short_request(
+    let request = slice.services.network.send_short_request(
         &peer.address,
         Service::Slice,
         &SliceRequest::Density,

@@ -40,12 +40,12 @@ const DENSITY_SOURCE_COUNT: usize = 3;
 pub(crate) const ROOM_SHORTAGE_DURATION: Duration = Duration::from_mins(3);
 
 pub(super) async fn run_resizing_loop(slice: Arc<SliceManager>) {
-    let mut neighborhood_changes = slice.membership.watch_neighborhood();
-    let mut history_changes = slice.voting.watch_changes();
+    let mut neighborhood_changes = slice.services.membership.watch_neighborhood();
+    let mut history_changes = slice.services.voting.watch_changes();
     let mut resized_at: Option<Instant> = None;
     loop {
         update_max_slice_length(&slice);
-        let neighborhood = slice.membership.get_neighborhood();
+        let neighborhood = slice.services.membership.get_neighborhood();
         let mut interval = SETTLED_RESIZE_INTERVAL;
         if neighborhood.is_known {
             if resized_at.is_none() {
@@ -65,7 +65,7 @@ pub(super) async fn run_resizing_loop(slice: Arc<SliceManager>) {
             } else {
                 UPDATE_INTERVAL / 4
             };
-            let overload_delay = slice.network.get_overload_delay();
+            let overload_delay = slice.services.network.get_overload_delay();
             sleep(overload_delay.map_or(delay, |_| 4 * UPDATE_INTERVAL)).await;
         } else {
             resized_at = None;
@@ -83,6 +83,7 @@ pub(super) async fn run_resizing_loop(slice: Arc<SliceManager>) {
 /// or while it lacks room. Catch-up does not wait for the answer.
 pub(super) async fn run_density_loop(slice: Arc<SliceManager>) {
     let _ = (slice
+        .services
         .membership
         .watch_neighborhood()
         .wait_for(|it| it.is_known))
@@ -107,14 +108,14 @@ async fn fetch_density(slice: &SliceManager) -> Option<f64> {
         let ranges = iter_complete_ranges(peer.slice.chunks());
         ranges.map(|range| range.length()).sum()
     };
-    let neighborhood = slice.membership.get_neighborhood();
+    let neighborhood = slice.services.membership.get_neighborhood();
     let neighbors = neighborhood.neighbors.iter();
     let mut sources = Vec::from_iter(neighbors.filter(|peer| sum_complete_lengths(peer) > 0));
     if sources.is_empty() {
         return None;
     }
     sources.sort_by_cached_key(|peer| {
-        let needs_dial = !slice.network.is_connected(&peer.peer_id());
+        let needs_dial = !slice.services.network.is_connected(&peer.peer_id());
         let lacks_room = peer.allowance_bytes.is_some();
         (lacks_room, needs_dial, Reverse(sum_complete_lengths(peer)))
     });
@@ -138,8 +139,9 @@ impl SliceManager {
     pub fn report_room_shortage(&self, addresses: &[Address], room_bytes: u64) {
         let mut state = self.lock_state();
         let range = state.table.range();
-        if !self.store.has_disk_failed() && addresses.iter().any(|it| range.contains(*it)) {
-            let min_bytes = self.store.estimate_range_bytes(range) + room_bytes as f64;
+        if !self.services.store.has_disk_failed() && addresses.iter().any(|it| range.contains(*it))
+        {
+            let min_bytes = self.services.store.estimate_range_bytes(range) + room_bytes as f64;
             raise_density(&mut state, min_bytes / range.length() as f64);
             state.room_shortage_at = Some(Instant::now());
         }
@@ -164,7 +166,7 @@ impl SliceManager {
 /// Applies a changed density or `is_leaving` without waiting for the resizing loop.
 pub(super) fn resize_now(slice: &SliceManager) {
     update_max_slice_length(slice);
-    let neighborhood = slice.membership.get_neighborhood();
+    let neighborhood = slice.services.membership.get_neighborhood();
     if neighborhood.is_known {
         resize_slice(slice, &neighborhood, Duration::ZERO);
     }
@@ -175,8 +177,8 @@ pub(super) fn resize_now(slice: &SliceManager) {
 /// slice with few records would grow over the dense range that it has just withdrawn.
 pub(super) fn estimate_density(slice: &SliceManager, state: &SliceState) -> f64 {
     let range = state.table.range();
-    let record_count = slice.store.get_index().count_range(range) as f64;
-    let stored_bytes = slice.store.estimate_range_bytes(range);
+    let record_count = slice.services.store.get_index().count_range(range) as f64;
+    let stored_bytes = slice.services.store.estimate_range_bytes(range);
     let max_bytes = if record_count > 0.0 {
         // Three standard deviations of a Poisson count.
         stored_bytes * (record_count.sqrt() + 1.5).powi(2) / record_count
@@ -204,7 +206,7 @@ fn has_all_records(state: &SliceState) -> bool {
 
 /// An empty store that has been complete may have lost records, unless it has caught up since its latest reset.
 pub(super) fn has_nothing_to_hand_off(slice: &SliceManager, state: &SliceState) -> bool {
-    slice.store.get_index().is_empty()
+    slice.services.store.get_index().is_empty()
         && (state.persisted.sizing.stored_length == 0 || state.table.has_been_complete())
 }
 
@@ -213,13 +215,14 @@ fn update_max_slice_length(slice: &SliceManager) {
     state.persisted.sizing.bytes_per_address = estimate_density(slice, &state);
     // With 0, the neighbors' placement does not count this peer as a holder.
     let max_slice_length =
-        if state.is_leaving || state.needs_successors || slice.store.has_disk_failed() {
+        if state.is_leaving || state.needs_successors || slice.services.store.has_disk_failed() {
             0
         } else {
             // Rounding can lengthen a slice by a quarter, to 7/8 of the unreserved bytes.
             compute_max_slice_length(
-                slice.store.get_capacity_bytes(),
-                slice.store.estimate_permanent_bytes() + slice.store.get_headroom_bytes() / 7 * 8,
+                slice.services.store.get_capacity_bytes(),
+                slice.services.store.estimate_permanent_bytes()
+                    + slice.services.store.get_headroom_bytes() / 7 * 8,
                 state.persisted.sizing.bytes_per_address,
             )
         };
@@ -251,8 +254,9 @@ fn list_ranges_beyond_room(
     let Some(first_offset) = unfetched_ranges.iter().map(get_offset).min() else {
         return Vec::new();
     };
-    let missing_bytes = MISSING_BYTES_FACTOR * slice.store.estimate_range_bytes(range) as u64;
-    let room_bytes = slice.store.get_bulk_room_bytes();
+    let missing_bytes =
+        MISSING_BYTES_FACTOR * slice.services.store.estimate_range_bytes(range) as u64;
+    let room_bytes = slice.services.store.get_bulk_room_bytes();
     let lacks_room =
         (state.room_shortage_at).is_some_and(|time| time.elapsed() < ROOM_SHORTAGE_DURATION);
     if room_bytes >= missing_bytes || !(lacks_room || snapshot.awaits_complete_holders(range)) {
@@ -275,7 +279,7 @@ fn end_catch_up_deadlock(
     state: &mut SliceState,
     snapshot: &NeighborhoodSnapshot,
 ) {
-    let is_blocked = slice.store.get_bulk_room_bytes() < MAX_RECORD_BYTES as u64
+    let is_blocked = slice.services.store.get_bulk_room_bytes() < MAX_RECORD_BYTES as u64
         && (state.room_shortage_at).is_some_and(|time| time.elapsed() < ROOM_SHORTAGE_DURATION)
         && !state.table.list_unfetched_ranges().is_empty()
         && snapshot.awaits_complete_holders(state.table.range());
@@ -301,17 +305,17 @@ fn resize_slice(slice: &SliceManager, neighborhood: &Neighborhood, elapsed: Dura
     let sizing = &mut state.persisted.sizing;
     let snapshot = NeighborhoodSnapshot {
         position: slice.get_position(),
-        machine_id: &slice.config.machine_id,
-        replication: slice.membership.replication(),
+        machine_id: &slice.services.config.machine_id,
+        replication: slice.services.membership.replication(),
         neighborhood,
-        is_saturated: slice.network.is_saturated(),
+        is_saturated: slice.services.network.is_saturated(),
         slice: &state.table.build_slice(),
         length: sizing.length,
         stored_length: sizing.stored_length,
         max_slice_length: state.max_slice_length,
     };
     let mut target = snapshot.compute_target(&mut sizing.sizer, elapsed);
-    let room_length = slice.store.get_bulk_room_bytes() as f64 / sizing.bytes_per_address;
+    let room_length = slice.services.store.get_bulk_room_bytes() as f64 / sizing.bytes_per_address;
     let relief_length = snapshot.compute_relief_length(room_length as u64);
     target.length = target.length.max(relief_length);
     state.target_range = round_outward(snapshot.position, target.voting_length.max(relief_length));
@@ -378,7 +382,7 @@ fn plan_range(
     if due_range.contains_range(snapshot.slice.range()) {
         return (due_length, due_range, due_range);
     }
-    let named_ranges = slice.voting.list_named_ranges();
+    let named_ranges = slice.services.voting.list_named_ranges();
     let is_propagated = state.max_length_reduced_at.elapsed() >= MAX_LENGTH_PROPAGATION_DELAY;
     let can_withdraw = |range| {
         (is_propagated || !is_source(range))

@@ -49,9 +49,9 @@ impl WriteAttempt {
     ) -> Self {
         let mut sender = BatchSender::new(
             writes,
-            writes.config.machine_id.clone(),
-            writes.environment.with_rng(|rng| rng.random()),
-            rank_holders(writes, holders),
+            writes.services.config.machine_id.clone(),
+            writes.services.environment.with_rng(|rng| rng.random()),
+            rank_holders(&writes.services, holders),
             batch,
         );
         sender.temporary_holders = temporary_holders;
@@ -62,9 +62,9 @@ impl WriteAttempt {
         sender.is_sparse = previous_time.is_none_or(|time| time.elapsed() >= MIN_SPARSE_INTERVAL);
         sender.starts_minimal = sender.is_sparse && can_coordinate(writes, &sender.batch);
         let (has_ended, sender) = (sender.updates.subscribe(), Arc::new(sender));
-        let mut neighborhood = writes.membership.watch_neighborhood();
+        let mut neighborhood = writes.services.membership.watch_neighborhood();
         let task_sender = sender.clone();
-        let task = writes.executor().spawn_task(async move {
+        let task = writes.services.executor().spawn_task(async move {
             let sender = task_sender;
             tokio::select! {
                 biased;
@@ -117,9 +117,9 @@ impl WriteAttempt {
     /// Caches the histories, and lets the remaining requests end if they outlast the save.
     pub fn finish_attempt(mut self) {
         let writes = self.sender.writes.clone();
-        (writes.voting).learn_histories(&self.sender.tally.lock().votes);
+        (writes.services.voting).learn_histories(&self.sender.tally.lock().votes);
         if self.outlasts_save && !*self.has_ended.borrow() {
-            writes.executor().spawn_detached(async move {
+            writes.services.executor().spawn_detached(async move {
                 let _ = timeout(SLOW_SAVE_LATENCY, self.has_ended.wait_for(|it| *it)).await;
                 drop(self.task);
             });
@@ -133,8 +133,13 @@ fn can_coordinate(writes: &Writes, batch: &WriteBatch) -> bool {
     let range = writes.slice.get_slice().range();
     batch.is_short()
         && writes.is_busy()
-        && !writes.network.is_saturated()
-        && writes.membership.get_own_record().address.is_public
+        && !writes.services.network.is_saturated()
+        && writes
+            .services
+            .membership
+            .get_own_record()
+            .address
+            .is_public
         && (batch.ids.iter()).all(|id| range.contains(id.address()) && !writes.has_copies(id))
 }
 
@@ -172,7 +177,10 @@ impl BatchSender {
     /// Adds the author's vote for the replicated records that lack only it. It costs a read of the records, so it
     /// is given only if the other voters are late.
     async fn add_own_vote(&self) {
-        let (writes, own_id) = (&self.writes, self.writes.identity.peer_key.peer_id());
+        let (writes, own_id) = (
+            &self.writes,
+            self.writes.services.identity.peer_key.peer_id(),
+        );
         let mut indices = Vec::from_iter(0..self.batch.ids.len());
         {
             let tally = self.tally.lock();
@@ -183,12 +191,15 @@ impl BatchSender {
         }
         // A vote counts only with a stamp that has the configurations of the others.
         let histories = self.tally.lock().votes.histories().clone();
-        if !writes.voting.answer_merge(&histories).await {
+        if !writes.services.voting.answer_merge(&histories).await {
             return;
         }
         // A pending write that has had this vote must be in every later one, even if it is dated in the future.
-        let open_ballot = writes.voting.open_ballot(&histories.list_ranges());
-        let ballot = writes.voting.close_ballot(open_ballot, &Default::default());
+        let open_ballot = writes.services.voting.open_ballot(&histories.list_ranges());
+        let ballot = writes
+            .services
+            .voting
+            .close_ballot(open_ballot, &Default::default());
         (self.tally.lock()).retain_decisive_indices(own_id, &ballot, &mut indices);
         if !indices.is_empty() {
             let ids = &Vec::from_iter(indices.iter().map(|&index| self.batch.ids[index]));

@@ -43,7 +43,7 @@ impl BatchSender {
     /// Whether a body on a stream must reach a holder that is beyond its download limit. Only
     /// the author's fan-out limits the concurrent requests to such a holder.
     fn needs_avoided_holder(&self, indices: &[usize]) -> bool {
-        let is_avoided = |peer: &Arc<PeerRecord>| is_avoided(&self.writes, peer);
+        let is_avoided = |peer: &Arc<PeerRecord>| is_avoided(&self.writes.services, peer);
         let mut holders = self.rank_recipients(indices, false);
         !self.batch.is_short() && holders.iter().any(is_avoided) && {
             let needed = (self.tally.lock()).select_holders(indices, &mut holders, &[], |_| false);
@@ -58,18 +58,21 @@ impl BatchSender {
         // The uplinks of the few connected holders would limit an import, and an exchange needs no
         // connection. Voters are not preferred, because they already get most requests.
         if self.batch.is_short() || self.batch.count_bytes() > MIN_SPREAD_BATCH_BYTES {
-            writes.environment.with_rng(|rng| holders.shuffle(rng));
+            writes
+                .services
+                .environment
+                .with_rng(|rng| holders.shuffle(rng));
         }
         if self.batch.is_short() {
             holders.sort_by_cached_key(|peer| {
                 let timeliness = writes.late_holders.lock().get_timeliness(&peer.peer_id());
                 let request_count = writes.late_holders.lock().count_requests(&peer.peer_id());
                 // The peer that has just answered the look-up is online, and shares a key with this one.
-                let arrival_time = writes.network.get_arrival_time(&peer.peer_id());
+                let arrival_time = writes.services.network.get_arrival_time(&peer.peer_id());
                 let has_answered = arrival_time.is_some_and(|it| it.elapsed() < ROUND_TRIP_TIME);
                 (
                     timeliness == Timeliness::Silent,
-                    !writes.network.has_direct_path(&peer.address),
+                    !writes.services.network.has_direct_path(&peer.address),
                     !peer.address.introducers.is_empty(),
                     timeliness,
                     request_count,
@@ -125,8 +128,8 @@ impl BatchSender {
         // Hedging because of the own backlog would add to it.
         let queuing_delay = writes.queue.lock().estimate_queuing_delay();
         // A large request is canceled if it is not accepted in time, so it gets longer.
-        let accept_delay =
-            get_hedge_delay(writes, peer_id) + if is_large { HEDGE_DELAY } else { queuing_delay };
+        let accept_delay = get_hedge_delay(&writes.services, peer_id)
+            + if is_large { HEDGE_DELAY } else { queuing_delay };
         let get_quorum_delay = || {
             if is_large {
                 return ATTEMPT_TIMEOUT / 2;
@@ -134,8 +137,8 @@ impl BatchSender {
             let peak_latency = writes.late_holders.lock().get_peak_latency();
             (2 * peak_latency).clamp(HEDGE_DELAY + 2 * ROUND_TRIP_TIME, SLOW_SAVE_LATENCY)
                 + queuing_delay
-                + writes.network.load().get_backlog_margin()
-                + get_saturation_margin(writes)
+                + writes.services.network.load().get_backlog_margin()
+                + get_saturation_margin(&writes.services)
         };
         // The channel closes when the request ends. An exchange has no `Accepted`.
         let (accepted_sender, mut is_accepted) = watch::channel(is_short);
@@ -144,7 +147,7 @@ impl BatchSender {
         let request = async move {
             let _counted_request = writes.late_holders.lock().add_request(peer_id);
             let started_at = Instant::now();
-            let author_machine_id = writes.config.machine_id.clone();
+            let author_machine_id = writes.services.config.machine_id.clone();
             let role = ReceiverRole::Coordinator { author_machine_id };
             let request = self.create_request(&coordinators[0], role);
             let result = request.send_body(body, |response| {
@@ -158,7 +161,7 @@ impl BatchSender {
                 }
             });
             if let Err(error) = result.await {
-                report_failure(writes, peer_id, &error);
+                report_failure(&writes.services, peer_id, &error);
             }
         };
         let (request, request_handle) = abortable(request);
@@ -190,7 +193,7 @@ impl BatchSender {
                 }
                 Ok(false) => max_coordinator_count - 1,
                 Err(_) => {
-                    report_failure(writes, peer_id, &NetError::Timeout);
+                    report_failure(&writes.services, peer_id, &NetError::Timeout);
                     if is_large {
                         request_handle.abort();
                     }

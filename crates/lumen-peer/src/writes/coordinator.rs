@@ -25,12 +25,20 @@ pub(super) async fn coordinate_write(
     storing: impl Future<Output = Acknowledgement> + Send,
     frame_sender: FrameSender,
 ) {
-    let mut holders = writes.membership.get_neighborhood().neighbors.clone();
+    let mut holders = writes
+        .services
+        .membership
+        .get_neighborhood()
+        .neighbors
+        .clone();
     holders.retain(|peer| {
         let range = peer.slice.range();
         peer.peer_id() != author_id && batch.ids.iter().any(|id| range.contains(id.address()))
     });
-    writes.environment.with_rng(|rng| holders.shuffle(rng));
+    writes
+        .services
+        .environment
+        .with_rng(|rng| holders.shuffle(rng));
     let indices = Vec::from_iter(0..batch.ids.len());
     let (relay, acknowledgements) = mpsc::unbounded();
     let mut sender = BatchSender::new(writes, author_machine_id, header.nonce, holders, batch);

@@ -40,7 +40,7 @@ pub(super) async fn run_dispatch_loop(writes: Arc<Writes>) {
             .await;
         let earlier_page_count = MAX_PAGE_COUNT - 1 - page_permits.available_permits();
         let page_writes = writes.clone();
-        writes.executor().spawn_detached(async move {
+        writes.services.executor().spawn_detached(async move {
             save_page(&page_writes, page).await;
             drop(permit);
         });
@@ -57,7 +57,7 @@ async fn save_page(writes: &Arc<Writes>, mut unsaved: Vec<OutgoingRecord>) {
     };
     for freshness in [Freshness::Cached, Freshness::Fresh] {
         unsaved = group_by_holders(
-            writes,
+            &writes.services,
             unsaved,
             (freshness, Priority::Write),
             max_group_bytes,
@@ -76,8 +76,8 @@ async fn save_page(writes: &Arc<Writes>, mut unsaved: Vec<OutgoingRecord>) {
             return;
         }
         unsaved.sort();
-        if writes.network.is_saturated() {
-            sleep(get_saturation_margin(writes).min(MAX_RETRY_INTERVAL)).await;
+        if writes.services.network.is_saturated() {
+            sleep(get_saturation_margin(&writes.services).min(MAX_RETRY_INTERVAL)).await;
         }
     }
     writes.update_queue(|queue| {
@@ -111,21 +111,26 @@ async fn save_group(
     let mut ids = Vec::from_iter(records.iter().map(|record| record.id));
     ids.retain(|id| needs_attempt(writes, &holders, id));
     if !ids.is_empty()
-        && !writes.network.is_paused()
+        && !writes.services.network.is_paused()
         && (allows_temporary_holders || !holders.peers.is_empty())
     {
         let temporary_holders = match allows_temporary_holders {
-            true => list_temporary_holders(writes, &holders, ids[0].address()),
+            true => list_temporary_holders(&writes.services, &holders, ids[0].address()),
             false => Vec::new(),
         };
         let sent_count = ids.len();
         let finished_ids = run_attempt(writes, &holders, temporary_holders, ids).await;
         let byte_count: usize = records.iter().map(|record| record.byte_count).sum();
         records.retain(|record| !finished_ids.contains(&record.id));
-        let (latency, is_saturated) = (started_at.elapsed(), writes.network.is_saturated());
+        let (latency, is_saturated) =
+            (started_at.elapsed(), writes.services.network.is_saturated());
         let unfinished_count = sent_count - finished_ids.len();
         tracing::trace!(byte_count, unfinished_count, ?latency, "attempt ended");
-        writes.network.load().add_saved_records(finished_ids.len());
+        writes
+            .services
+            .network
+            .load()
+            .add_saved_records(finished_ids.len());
         writes.update_queue(|queue| {
             finished_ids.iter().for_each(|id| queue.release_record(id));
             // Without saturation, a short batch is slow because of offline peers and not of the link.
@@ -140,20 +145,21 @@ async fn save_group(
         });
     }
     if let Some(record) = records.first() {
-        let obstacle = find_obstacle(writes, &holders, record.id.address());
+        let obstacle = find_obstacle(&writes.services, &holders, record.id.address());
         let ids = Vec::from_iter(records.iter().map(|record| record.id));
-        (writes.obstacles.lock()).set_obstacle(&writes.store, Some(obstacle), &ids);
+        (writes.obstacles.lock()).set_obstacle(&writes.services.store, Some(obstacle), &ids);
     }
     records
 }
 
 /// Whether an attempt can add a replica or a vote to the record `id`.
 fn needs_attempt(writes: &Writes, holders: &Holders, id: &IdPrefix) -> bool {
-    let can_replicate = can_replicate(writes, holders, id.address());
+    let can_replicate = can_replicate(&writes.services, holders, id.address());
     if !writes.has_copies(id) {
         return can_replicate;
     }
-    let has_full_holders = find_obstacle(writes, holders, id.address()) == Obstacle::FullHolders;
+    let has_full_holders =
+        find_obstacle(&writes.services, holders, id.address()) == Obstacle::FullHolders;
     let copies = &mut writes.queue.lock().copies;
     !has_full_holders
         || can_replicate && !copies.lacks_only_quorum(id)
@@ -183,7 +189,7 @@ async fn try_run_attempt(
     finished_ids: &mut BTreeSet<IdPrefix>,
 ) -> Result<(), StoreError> {
     let _permit = writes.attempt_permits.acquire().await;
-    let batch = read_batch(writes, ids).await?;
+    let batch = read_batch(&writes.services, ids).await?;
     let record_count = batch.ids.len();
     let mut attempt = WriteAttempt::start(writes, holders, temporary_holders, batch);
     let publish_replicas = |attempt: &WriteAttempt| {
@@ -207,9 +213,9 @@ async fn try_run_attempt(
     for (ids, replicas) in publish_replicas(&attempt) {
         if replicas.len() == REPLICA_COUNT {
             // Full voters keep a replicated record from its quorum.
-            let obstacle = Some(find_obstacle(writes, holders, ids[0].address()));
+            let obstacle = Some(find_obstacle(&writes.services, holders, ids[0].address()));
             let obstacle = obstacle.filter(|it| *it == Obstacle::FullHolders);
-            (writes.obstacles.lock()).set_obstacle(&writes.store, obstacle, &ids);
+            (writes.obstacles.lock()).set_obstacle(&writes.services.store, obstacle, &ids);
             writes.update_queue(|queue| ids.iter().for_each(|id| queue.copies.park_record(id)));
             finished_ids.extend(ids);
         }
@@ -223,9 +229,9 @@ async fn store_receipts(
     writes: &Writes,
     receipts: Vec<Receipt>,
 ) -> Result<impl Iterator<Item = IdPrefix>, StoreError> {
-    let saved_at = writes.membership.get_network_time();
+    let saved_at = writes.services.membership.get_network_time();
     let receipts = (writes.ingest.disk)
-        .run_write(writes, move |store| {
+        .run_write(&writes.services, move |store| {
             store.mark_saved(&receipts, saved_at)?;
             Ok::<_, StoreError>(receipts)
         })
@@ -237,7 +243,7 @@ async fn store_receipts(
 /// Queues the whole outbox after the start and after failures: with exponential backoff, or
 /// sooner when the neighborhood changes.
 pub(super) async fn run_retry_loop(writes: Arc<Writes>) {
-    let mut neighborhood = writes.membership.watch_neighborhood();
+    let mut neighborhood = writes.services.membership.watch_neighborhood();
     let mut interval = HEDGE_DELAY;
     loop {
         let _ = neighborhood
@@ -257,11 +263,12 @@ pub(super) async fn run_retry_loop(writes: Arc<Writes>) {
 async fn enqueue_outbox(writes: &Writes) {
     let mut cursor = None;
     loop {
-        let timestamp_limit = writes.membership.get_timestamp_limit();
+        let timestamp_limit = writes.services.membership.get_timestamp_limit();
         // Listing under the queue's lock cannot return a record that was saved and released.
         let listing = writes.wait_for_queue(|queue| {
             queue.has_capacity_for_retries().then(|| {
                 let entries = writes
+                    .services
                     .store
                     .list_pending_writes(cursor, RETRY_PAGE_RECORD_COUNT);
                 for entry in &entries {

@@ -65,7 +65,7 @@ impl BatchSender {
         own_work: Option<BoxFuture<'_, ()>>,
     ) {
         let writes = &*self.writes;
-        tracing::trace!(is_coordinator = self.is_coordinator(), queuing_delay = ?writes.network.get_queuing_delay(), "fan-out started");
+        tracing::trace!(is_coordinator = self.is_coordinator(), queuing_delay = ?writes.services.network.get_queuing_delay(), "fan-out started");
         let needs_offer = delivery == DeliveryState::Repeated || self.uploads_in_turns();
         let mut unasked = self.rank_recipients(indices, needs_offer);
         let mut unasked_temporary = self.temporary_holders.clone();
@@ -82,7 +82,7 @@ impl BatchSender {
         let mut first_latency = has_response.then_some(ROUND_TRIP_TIME);
         let (mut selection_count, mut extra_selection_count) = (1, 0);
         if let Some(own_work) = own_work {
-            let own_record = writes.membership.get_own_record();
+            let own_record = writes.services.membership.get_own_record();
             let event = FanOutEvent::Finished(own_record.peer_id(), Ok(()));
             requests.push(own_work.map(|()| event).boxed());
             silent_ids.insert(own_record.peer_id());
@@ -91,7 +91,7 @@ impl BatchSender {
         // Until this time, only a quorum and one spare are asked.
         let mut minimal_until = self
             .starts_minimal
-            .then(|| asked_at + REMAINING_VOTER_DELAY + get_saturation_margin(writes));
+            .then(|| asked_at + REMAINING_VOTER_DELAY + get_saturation_margin(&writes.services));
         let mut needs_spare = minimal_until.is_some() && needs_push;
         if minimal_until.is_some() {
             self.sort_by_request_cost(&mut unasked);
@@ -128,7 +128,7 @@ impl BatchSender {
                 let voter = self.find_holder(peer_id);
                 let revote_count = revote_counts.entry(peer_id).or_default();
                 if voter.is_none() && needs_search && awaited.is_empty() {
-                    let search = writes.membership.find_peer(peer_id);
+                    let search = writes.services.membership.find_peer(peer_id);
                     requests.push(search.map(FanOutEvent::VoterFound).boxed());
                 } else if let Some(voter) = voter
                     && !stored_indices.is_empty()
@@ -164,13 +164,13 @@ impl BatchSender {
             let latency = first_latency.filter(|_| !self.is_exchange_coordinator);
             let hedge_delay = latency.map_or(SLOW_SAVE_LATENCY, |latency| {
                 HEDGE_DELAY + HEDGE_LATENCY_FACTOR * latency
-            }) + get_saturation_margin(writes);
+            }) + get_saturation_margin(&writes.services);
             let is_silent = |peer: &Arc<PeerRecord>| silent_ids.contains(&peer.peer_id());
             let can_park = delivery == DeliveryState::First
                 && !self.is_coordinator()
                 && awaited.is_empty()
                 // Such a holder is late because it has asked for a delay.
-                && !(silent_ids.iter()).any(|id| writes.network.write_backoffs().is_avoided(id))
+                && !(silent_ids.iter()).any(|id| writes.services.network.write_backoffs().is_avoided(id))
                 && self.tally.lock().lack_only_quorum(indices);
             // The voters have had one request's time already if a coordinator has asked them.
             let parking_delay = hedge_delay * if has_response { 1 } else { 2 };
@@ -186,14 +186,14 @@ impl BatchSender {
                     for peer in awaited.extract_if(.., |peer| is_silent(peer)) {
                         if first_latency.is_some()
                             && first_ask_times.contains_key(&peer.peer_id())
-                            && !writes.network.is_saturated()
+                            && !writes.services.network.is_saturated()
                         {
-                            report_failure(writes, peer.peer_id(), &NetError::Timeout);
+                            report_failure(&writes.services, peer.peer_id(), &NetError::Timeout);
                         }
                     }
                     let is_replicated = indices.iter().all(|&it| self.tally.lock().is_replicated(it));
                     // Further uploads on streams would compete with the late ones.
-                    if !is_replicated && self.batch.is_short() && !self.is_coordinator() && !writes.network.is_saturated() {
+                    if !is_replicated && self.batch.is_short() && !self.is_coordinator() && !writes.services.network.is_saturated() {
                         selection_count = MAX_SELECTION_COUNT.min(SELECTION_GROWTH_FACTOR * selection_count);
                         extra_selection_count = selection_count - 1;
                     }
@@ -221,7 +221,7 @@ impl BatchSender {
                     silent_ids.remove(&peer_id);
                     match result {
                         Ok(()) => first_latency = first_latency.or(get_latency(peer_id)),
-                        Err(error) => report_failure(writes, peer_id, &error),
+                        Err(error) => report_failure(&writes.services, peer_id, &error),
                     }
                 }
                 Some(FanOutEvent::VoterFound(voter)) => {
@@ -234,22 +234,25 @@ impl BatchSender {
 
     /// Gossip delivers the copies that a saturated coordinator omits. For a short batch it would cost more.
     pub(super) fn is_push_enabled(&self) -> bool {
-        self.writes.config.is_push_enabled
+        self.writes.services.config.is_push_enabled
             && (self.batch.is_short()
                 || !self.is_coordinator()
-                || !self.writes.network.is_saturated())
+                || !self.writes.services.network.is_saturated())
     }
 
     /// Puts the holders first that respond in time and need no forwarder. Equal ones share the load.
     fn sort_by_request_cost(&self, holders: &mut [Arc<PeerRecord>]) {
         let writes = &*self.writes;
-        writes.environment.with_rng(|rng| holders.shuffle(rng));
+        writes
+            .services
+            .environment
+            .with_rng(|rng| holders.shuffle(rng));
         holders.sort_by_cached_key(|peer| {
             (
                 peer.allowance_bytes.is_some(),
                 self.rate_downlink(peer),
                 writes.late_holders.lock().get_timeliness(&peer.peer_id()) == Timeliness::Silent,
-                !writes.network.has_direct_path(&peer.address),
+                !writes.services.network.has_direct_path(&peer.address),
             )
         });
     }
@@ -269,8 +272,10 @@ impl BatchSender {
         holders.retain(|peer| includes_full_holders || !peer.is_full());
         // Without spares, a fixed order would repeat a choice of holders that refuse or are
         // beyond their download limits.
-        let has_avoided_holder = holders.iter().any(|peer| is_avoided(&self.writes, peer));
-        if self.writes.config.is_push_enabled && !has_avoided_holder {
+        let has_avoided_holder = holders
+            .iter()
+            .any(|peer| is_avoided(&self.writes.services, peer));
+        if self.writes.services.config.is_push_enabled && !has_avoided_holder {
             sort_by_seniority(&mut holders, self.batch.ids[indices[0]].address());
         }
         holders
@@ -282,7 +287,7 @@ impl BatchSender {
     pub(super) fn rate_downlink(&self, peer: &PeerRecord) -> (bool, Option<Instant>) {
         let slow_time = (self.writes.slow_receivers.lock()).get_slow_time(peer.peer_id());
         (
-            is_avoided(&self.writes, peer),
+            is_avoided(&self.writes.services, peer),
             slow_time.filter(|_| !self.batch.is_short()),
         )
     }

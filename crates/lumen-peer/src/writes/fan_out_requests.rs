@@ -63,7 +63,10 @@ impl BatchSender {
         indices: &[usize],
     ) -> FanOutEvent {
         let event = self.upload_records(recipient.clone(), indices).await;
-        if self.batch.is_small() && self.is_push_enabled() && !self.writes.network.is_saturated() {
+        if self.batch.is_small()
+            && self.is_push_enabled()
+            && !self.writes.services.network.is_saturated()
+        {
             let (holder, needed_indices) = (
                 &recipient.peer,
                 self.list_needed_indices(&recipient, indices),
@@ -86,7 +89,7 @@ impl BatchSender {
     ) -> FanOutEvent {
         let indices = self.list_needed_indices(&recipient, indices);
         match self.send_ids(&recipient.peer, &indices).await {
-            Ok(()) if has_room(&self.writes, &recipient.peer) => {
+            Ok(()) if has_room(&self.writes.services, &recipient.peer) => {
                 FanOutEvent::OfferAnswered(Recipient {
                     has_answered_offer: true,
                     ..recipient
@@ -116,7 +119,12 @@ impl BatchSender {
         };
         let request = async {
             if let Some(histories) = histories {
-                (self.writes.voting.send_history_map(&voter, &histories)).await?;
+                (self
+                    .writes
+                    .services
+                    .voting
+                    .send_history_map(&voter, &histories))
+                .await?;
             }
             self.send_ids(&voter, &indices).await
         };
@@ -135,6 +143,7 @@ impl BatchSender {
                 // Other holders may save the records during the delay.
                 (self
                     .writes
+                    .services
                     .network
                     .write_backoffs()
                     .wait_for_delay(&peer_id))
@@ -142,7 +151,7 @@ impl BatchSender {
                 let needed_indices = self.list_needed_indices(&recipient, indices);
                 // The pushes omit a selected holder, also if the save precedes its request.
                 if needed_indices.is_empty()
-                    && self.writes.config.is_push_enabled
+                    && self.writes.services.config.is_push_enabled
                     && !(recipient.is_temporary || recipient.has_answered_offer)
                 {
                     let holders = std::slice::from_ref(&recipient.peer);
@@ -170,6 +179,7 @@ impl BatchSender {
         }
         let (writes, peer_id) = (&*self.writes, recipient.peer.peer_id());
         let _permit = writes
+            .services
             .network
             .write_backoffs()
             .acquire_permit(&peer_id)
@@ -236,7 +246,7 @@ impl BatchSender {
         for holder in holders {
             let mut indices = indices.to_vec();
             indices.retain(|&index| can_store(holder, &self.batch.ids[index]));
-            if indices.is_empty() || is_avoided(writes, holder) {
+            if indices.is_empty() || is_avoided(&writes.services, holder) {
                 continue;
             }
             match self.batch.is_short() && writes.is_busy() {

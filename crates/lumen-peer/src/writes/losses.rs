@@ -21,11 +21,11 @@ pub(crate) async fn get_write_result(
     id: RecordId,
 ) -> Result<Option<PeerWriteResult>, WriteError> {
     // A retraction may be stored in its unmatched form, and its matched form may be saved later.
-    let (store, other_id) = (&writes.store, id.to_other_form());
+    let (store, other_id) = (&writes.services.store, id.to_other_form());
     let read_other_form = move |store: &lumen_store::Store| store.read_record(&other_id);
     let is_unmatched = store.is_known_write(&other_id.prefix())
         && !store.was_write_saved(&id.prefix())
-        && (writes.run_store_job(read_other_form).await?)
+        && (writes.services.run_store_job(read_other_form).await?)
             .is_none_or(|record| record.is_unmatched_retraction());
     let stored_id = if is_unmatched { other_id } else { id };
     let result = get_stored_write_result(writes, reads, stored_id).await?;
@@ -38,7 +38,7 @@ async fn get_stored_write_result(
     id: RecordId,
 ) -> Result<Option<PeerWriteResult>, WriteError> {
     // The store is keyed by ID prefix; reading the record compares the whole ID, and finds damage.
-    let reading = writes.run_store_job(move |store| {
+    let reading = writes.services.run_store_job(move |store| {
         let record = store.read_record(&id)?;
         match record.is_none() && store.contains_record(&id.prefix()) {
             true => Ok((None, false)),
@@ -57,7 +57,7 @@ async fn get_stored_write_result(
         (Some(WriteState::Pending), _) => writes.add_pending_replicas([&mut result]),
         (Some(WriteState::Saved { replicas, .. }), _) => result.set_saved(replicas),
         (Some(WriteState::Withdrawn), _) => result.status = WITHDRAWN_STATUS,
-        (None, false) if !writes.store.has_unidentified_writes() => return Ok(None),
+        (None, false) if !writes.services.store.has_unidentified_writes() => return Ok(None),
         (None, is_lost) => result = Box::pin(recover_write(writes, reads, id, is_lost)).await?,
     }
     Ok(Some(result))
@@ -71,7 +71,7 @@ async fn recover_write(
     id: RecordId,
     is_lost: bool,
 ) -> Result<PeerWriteResult, WriteError> {
-    let author = writes.identity.author_key.public_key();
+    let author = writes.services.identity.author_key.public_key();
     match read_record(reads, id).await {
         Ok(record) if is_lost || record.author() == author => {
             let records = vec![record.bytes().clone()];

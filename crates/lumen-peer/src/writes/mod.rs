@@ -62,7 +62,7 @@ use crate::byte_budget::ByteBudget;
 use crate::ingest::Ingest;
 use crate::placement::REPLICA_COUNT;
 use crate::repair::Repair;
-use crate::services::{Services, deref_to_services};
+use crate::services::Services;
 use crate::slice::SliceManager;
 
 /// The memory of all client requests in progress; further ones are refused as overloaded.
@@ -157,7 +157,7 @@ pub enum WriteError {
 
 /// The state of the write path, as author and as holder.
 pub(crate) struct Writes {
-    services: Arc<Services>,
+    pub services: Arc<Services>,
     slice: Arc<SliceManager>,
     ingest: Arc<Ingest>,
     repair: Arc<Repair>,
@@ -182,8 +182,6 @@ pub(crate) struct Writes {
     /// The records that this peer coordinates or pushes, until their requests end.
     forwarding_budget: ByteBudget<{ 4 << 20 }, { 64 << 20 }>,
 }
-
-deref_to_services!(Writes);
 
 impl Writes {
     pub fn new(
@@ -218,15 +216,16 @@ impl Writes {
 
     /// Why own records stay pending, unless the cause is a pause or a lack of neighbors.
     pub fn find_problems(&self) -> Vec<Problem> {
-        let neighborhood = self.membership.get_neighborhood();
+        let neighborhood = self.services.membership.get_neighborhood();
         let mut machine_ids =
             BTreeSet::from_iter(neighborhood.neighbors.iter().map(|peer| &peer.machine_id));
-        machine_ids.remove(&self.config.machine_id);
-        if self.network.is_paused() || machine_ids.len() < REPLICA_COUNT {
+        machine_ids.remove(&self.services.config.machine_id);
+        if self.services.network.is_paused() || machine_ids.len() < REPLICA_COUNT {
             return Vec::new();
         }
-        let network_time = self.membership.get_network_time();
-        let mut problems = (self.obstacles.lock()).find_problems(&self.store, network_time);
+        let network_time = self.services.membership.get_network_time();
+        let mut problems =
+            (self.obstacles.lock()).find_problems(&self.services.store, network_time);
         let copies = &self.queue.lock().copies;
         if copies.is_quorum_missing() {
             problems.push(describe_missing_quorum(copies.count_replicated_records()));
@@ -251,7 +250,8 @@ impl Writes {
 
     /// Whether another peer has acknowledged the own record `id` before.
     fn has_copies(&self, id: &IdPrefix) -> bool {
-        self.store.was_write_saved(id) || !self.queue.lock().copies.get_replicas(id).is_empty()
+        self.services.store.was_write_saved(id)
+            || !self.queue.lock().copies.get_replicas(id).is_empty()
     }
 
     fn lacks_only_quorum(&self, id: &IdPrefix) -> bool {
@@ -266,7 +266,7 @@ impl Writes {
     /// Network time, which differs for each call.
     pub fn allocate_timestamp(&self) -> Timestamp {
         let mut clock = self.signing_clock.lock();
-        clock.allocate_timestamp(self.membership.get_network_time())
+        clock.allocate_timestamp(self.services.membership.get_network_time())
     }
 
     fn update_queue(&self, update: impl FnOnce(&mut WriteQueue)) {

@@ -65,13 +65,13 @@ pub(super) async fn run_push_sending_loop(writes: Arc<Writes>) {
 /// Sends `body` at once. A holder that is avoided, or has too many running requests, gets it by gossip.
 pub(super) fn start_push(writes: &Arc<Writes>, holder: &Arc<PeerRecord>, body: EncodedBatch) {
     let reservation = (writes.forwarding_budget).try_reserve(holder.peer_id(), body.frame.len());
-    if reservation.is_none() || is_avoided(writes, holder) {
+    if reservation.is_none() || is_avoided(&writes.services, holder) {
         return;
     }
     let (task_writes, holder) = (writes.clone(), holder.clone());
-    writes.executor().spawn_detached(async move {
+    writes.services.executor().spawn_detached(async move {
         let request = WriteRequestHead {
-            services: &task_writes,
+            services: &task_writes.services,
             peer: &holder,
             nonce: Default::default(),
             known: Default::default(),
@@ -79,7 +79,7 @@ pub(super) fn start_push(writes: &Arc<Writes>, holder: &Arc<PeerRecord>, body: E
             is_redundant: false,
         };
         if let Ok(Err(error)) = timeout(ATTEMPT_TIMEOUT, request.send_body(body, drop)).await {
-            report_failure(&task_writes, holder.peer_id(), &error);
+            report_failure(&task_writes.services, holder.peer_id(), &error);
         }
         drop(reservation);
     });

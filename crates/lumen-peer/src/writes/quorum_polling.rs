@@ -40,7 +40,7 @@ pub(super) async fn run_waiter_polling_loop(writes: Arc<Writes>) {
             true => HEDGE_DELAY,
             false => TARGET_SAVE_LATENCY.min(2 * pause),
         };
-        sleep(pause + get_saturation_margin(&writes).min(SLOW_SAVE_LATENCY)).await;
+        sleep(pause + get_saturation_margin(&writes.services).min(SLOW_SAVE_LATENCY)).await;
     }
 }
 
@@ -48,13 +48,13 @@ pub(super) async fn run_waiter_polling_loop(writes: Arc<Writes>) {
 pub(super) async fn run_full_polling_loop(writes: Arc<Writes>) {
     for round in 0.. {
         (writes.wait_for_queue(|queue| queue.copies.iter_ids().next())).await;
-        sleep(FULL_POLL_INTERVAL + get_saturation_margin(&writes)).await;
+        sleep(FULL_POLL_INTERVAL + get_saturation_margin(&writes.services)).await;
         let mut ids = {
             let queue = &mut *writes.queue.lock();
             let awaited_ids = queue.list_awaited_ids();
             // Damage can remove a record from the outbox, and a resubmission enters it only at its timeout.
             queue.copies.retain_records(|id| {
-                writes.store.is_write_pending(id) || awaited_ids.binary_search(id).is_ok()
+                writes.services.store.is_write_pending(id) || awaited_ids.binary_search(id).is_ok()
             });
             Vec::from_iter(queue.copies.iter_ids())
         };
@@ -87,11 +87,16 @@ async fn poll_voters(
     // The size does not matter to a poll.
     let create_record = |id| OutgoingRecord { id, byte_count: 0 };
     let records = ids.into_iter().map(create_record).collect();
-    let ready_ids = group_by_holders(writes, records, (freshness, Priority::Poll), usize::MAX)
-        .map(|group| select_ids_with_quorum(writes, group, poll_timeout))
-        .buffer_unordered(MAX_CONCURRENT_POLL_COUNT)
-        .concat()
-        .await;
+    let ready_ids = group_by_holders(
+        &writes.services,
+        records,
+        (freshness, Priority::Poll),
+        usize::MAX,
+    )
+    .map(|group| select_ids_with_quorum(writes, group, poll_timeout))
+    .buffer_unordered(MAX_CONCURRENT_POLL_COUNT)
+    .concat()
+    .await;
     let has_progressed = is_idle || !ready_ids.is_empty();
     enqueue_parked_records(writes, [ready_ids, overdue_ids].concat()).await;
     has_progressed
@@ -106,7 +111,7 @@ async fn select_ids_with_quorum(
     let Some(holders) = &group.holders else {
         return Vec::new();
     };
-    let voting = &writes.voting;
+    let voting = &writes.services.voting;
     let hints = voting.create_tally(Rule::Write, &list_ballot_ranges(&ids));
     ids.retain(|id| {
         suggests_quorum(
@@ -116,14 +121,14 @@ async fn select_ids_with_quorum(
         )
     });
     // In an overload, the quorum is late and not missing, and the probes cost as much as the attempt.
-    if writes.network.load().is_shedding() {
+    if writes.services.network.load().is_shedding() {
         return ids;
     }
     let mut tally = voting.create_tally(Rule::Write, &list_ballot_ranges(&ids));
     let probe_voter = |voter: Arc<PeerRecord>, ranges: Vec<AddressRange>, known| async move {
         Some(voting.probe_peer(&voter, ranges, 0, known).await?.ballot)
     };
-    let max_wait = poll_timeout + get_saturation_margin(writes);
+    let max_wait = poll_timeout + get_saturation_margin(&writes.services);
     let _ = timeout(max_wait, voting.collect_votes(&mut tally, probe_voter)).await;
     let ranges = tally.list_decided_ranges();
     ids.retain(|id| ranges.iter().any(|range| range.contains(id.address())));
@@ -149,7 +154,7 @@ fn suggests_quorum(holders: &Holders, history: &VoterHistory, address: Address) 
 
 async fn enqueue_parked_records(writes: &Writes, ids: Vec<IdPrefix>) {
     let entries = {
-        let index = writes.store.get_index();
+        let index = writes.services.store.get_index();
         Vec::from_iter(ids.into_iter().filter_map(|id| index.get(&id)))
     };
     let mut entries = entries.into_iter().peekable();

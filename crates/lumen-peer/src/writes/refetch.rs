@@ -34,9 +34,9 @@ pub(crate) async fn run_refetch_loop(reads: Arc<Reads>, ingest: Arc<Ingest>) {
     let (mut previous_counts, mut interval, mut ended_at) = (None, MIN_INTERVAL, Instant::now());
     loop {
         sleep(MIN_INTERVAL).await;
-        let store = ingest.store.get_statistics();
+        let store = ingest.services.store.get_statistics();
         let missing_count = store.missing_saved_record_count + store.missing_pending_record_count;
-        if missing_count == 0 || ingest.network.is_paused() {
+        if missing_count == 0 || ingest.services.network.is_paused() {
             continue;
         }
         let counts = (missing_count, store.damaged_record_count);
@@ -57,9 +57,14 @@ pub(crate) async fn run_refetch_loop(reads: Arc<Reads>, ingest: Arc<Ingest>) {
 /// The IDs for one pass: the next few of `absent_ids`, and all other missing ones. Dismissed lost
 /// writes join `absent_ids` without a request.
 async fn select_missing_ids(ingest: &Ingest, absent_ids: &mut VecDeque<IdPrefix>) -> Vec<IdPrefix> {
-    let mut ids = BTreeSet::from_iter(ingest.run_store_job(Store::list_missing_own_records).await);
+    let mut ids = BTreeSet::from_iter(
+        ingest
+            .services
+            .run_store_job(Store::list_missing_own_records)
+            .await,
+    );
     absent_ids.retain(|id| ids.remove(id));
-    absent_ids.extend(ids.extract_if(.., |id| ingest.store.is_write_dismissed(id)));
+    absent_ids.extend(ids.extract_if(.., |id| ingest.services.store.is_write_dismissed(id)));
     let retry_count = absent_ids.len().min(ABSENT_IDS_PER_PASS);
     ids.extend(absent_ids.iter().take(retry_count));
     absent_ids.rotate_left(retry_count);
@@ -96,7 +101,10 @@ async fn fetch_missing_records(
         }
         ingest.accept_records(records, IngestSource::Client).await?;
         if !withdrawn_ids.is_empty() {
-            (ingest.run_store_job(|store| store.mark_withdrawn(withdrawn_ids))).await?;
+            (ingest
+                .services
+                .run_store_job(|store| store.mark_withdrawn(withdrawn_ids)))
+            .await?;
         }
     }
     Ok(())
@@ -104,10 +112,10 @@ async fn fetch_missing_records(
 
 /// Lists the address, because a read needs the whole ID, of which the store keeps only the prefix.
 async fn fetch_record(reads: &Reads, id: IdPrefix) -> FetchResult {
-    if reads.store.is_own_record(&id) {
+    if reads.services.store.is_own_record(&id) {
         return FetchResult::Inconclusive;
     }
-    let author = reads.identity.author_key.public_key();
+    let author = reads.services.identity.author_key.public_key();
     // Only a record that has reached another peer can have a matched retraction.
     let is_withdrawal = |record: &Record| {
         (record.retraction()).is_some_and(|it| it.target.prefix() == id)

@@ -67,7 +67,7 @@ async fn serve_request(writes: &Arc<Writes>, mut stream: Stream) -> Result<(), N
             if matches!(header.role, ReceiverRole::Coordinator { .. }) {
                 sender.send_message(&ReceiverResponse::Accepted).await?;
             }
-            if let Some(notice) = writes.network.count_incoming_write(content_bytes) {
+            if let Some(notice) = writes.services.network.count_incoming_write(content_bytes) {
                 // The body is of use also if its sender has stopped reading.
                 drop(
                     sender
@@ -102,7 +102,7 @@ async fn serve_request(writes: &Arc<Writes>, mut stream: Stream) -> Result<(), N
             _ => store_records(writes, records, writes.slice.get_slice().range()).await,
         };
         drop(reservation);
-        (writes.network.load()).add_service_time(received_at.elapsed(), content_bytes);
+        (writes.services.network.load()).add_service_time(received_at.elapsed(), content_bytes);
         stored_indices
     };
     match &header.role {
@@ -135,32 +135,40 @@ pub(super) async fn acknowledge_work(
 ) -> Acknowledgement {
     let ranges = list_ballot_ranges(ids);
     // The ballot covers each history whole, so that the author learns how far it extends.
-    let extents = writes.voting.read_state(|state| {
+    let extents = writes.services.voting.read_state(|state| {
         let extents = state.ledger().histories().iter().map(|(extent, _)| extent);
         Vec::from_iter(extents.filter(|extent| ranges.iter().any(|it| it.overlaps(*extent))))
     });
-    let open_ballot = (writes.voting).open_ballot(&merge_ranges([ranges, extents].concat()));
+    let open_ballot =
+        (writes.services.voting).open_ballot(&merge_ranges([ranges, extents].concat()));
     let indices = work.await;
     (writes
+        .services
         .voting
         .cover_own_records(indices.iter().map(|index| ids[*index])))
     .await;
-    let ballot = writes.voting.close_ballot(open_ballot, known);
-    let (key, machine_id) = (&writes.identity.peer_key, writes.config.machine_id.clone());
+    let ballot = writes.services.voting.close_ballot(open_ballot, known);
+    let (key, machine_id) = (
+        &writes.services.identity.peer_key,
+        writes.services.config.machine_id.clone(),
+    );
     let mut acknowledgement = Acknowledgement::sign(key, machine_id, ballot, nonce, ids, &indices);
     acknowledgement.has_retraction =
-        (indices.iter()).any(|it| writes.store.may_be_withdrawn(&ids[*it]));
+        (indices.iter()).any(|it| writes.services.store.may_be_withdrawn(&ids[*it]));
     acknowledgement
 }
 
 /// The indices of the `ids` whose records the disk returns intact.
 pub(super) async fn verify_copies(writes: &Writes, ids: &[IdPrefix]) -> Vec<usize> {
     let mut stored_ids = ids.to_vec();
-    stored_ids.retain(|id| writes.store.contains_record(id));
+    stored_ids.retain(|id| writes.services.store.contains_record(id));
     if stored_ids.is_empty() {
         return Vec::new();
     }
-    let intact_ids = (writes.run_store_job(|store| store.find_intact_records(stored_ids))).await;
+    let intact_ids = (writes
+        .services
+        .run_store_job(|store| store.find_intact_records(stored_ids)))
+    .await;
     Vec::from_iter((0..ids.len()).filter(|&index| intact_ids.contains(&ids[index])))
 }
 
@@ -182,6 +190,7 @@ async fn decode_records(
         decode_batch(&frame)?
     } else {
         writes
+            .services
             .executor()
             .run_compute_job(move || decode_batch(&frame))
             .await?
@@ -197,7 +206,10 @@ async fn verify_all_records(
     writes: &Writes,
     encoded: Vec<Bytes>,
 ) -> Result<(WriteBatch, Vec<VerifiedRecord>), NetError> {
-    let records: Result<Vec<_>, _> = verify_records(writes, encoded).await.into_iter().collect();
+    let records: Result<Vec<_>, _> = verify_records(&writes.services, encoded)
+        .await
+        .into_iter()
+        .collect();
     let records = records.map_err(|error| NetError::Protocol(error.to_string()))?;
     let batch =
         WriteBatch::from_records(records.iter().map(|record| Record::clone(record)).collect());
@@ -209,10 +221,10 @@ pub(super) async fn run_push_loop(writes: Arc<Writes>) {
     loop {
         let encoded = writes.push_buffer.take_batch(&writes.ingest.arrivals).await;
         let (started_at, byte_count) = (Instant::now(), encoded.iter().map(Bytes::len).sum());
-        let results = verify_records(&writes, encoded).await;
+        let results = verify_records(&writes.services, encoded).await;
         let records = results.into_iter().flatten().collect();
         store_records(&writes, records, writes.slice.get_slice().range()).await;
-        (writes.network.load()).add_service_time(started_at.elapsed(), byte_count);
+        (writes.services.network.load()).add_service_time(started_at.elapsed(), byte_count);
     }
 }
 
@@ -225,7 +237,7 @@ async fn store_records(
     let covered =
         (records.into_iter().enumerate()).filter(|(_, record)| range.contains(record.address()));
     let mut stored_indices = Vec::new();
-    let parts = (writes.allowances.lock()).split_records(&writes.store, covered);
+    let parts = (writes.allowances.lock()).split_records(&writes.services.store, covered);
     for (part, source) in parts.into_iter().filter(|(part, _)| !part.is_empty()) {
         let (indices, records): (Vec<_>, _) = part
             .into_iter()
@@ -239,7 +251,8 @@ async fn store_records(
             }
             Err(error) => {
                 tracing::debug!(%error, "pushed records were not stored");
-                (writes.membership).set_allowance(get_allowance_bytes(&writes.store));
+                (writes.services.membership)
+                    .set_allowance(get_allowance_bytes(&writes.services.store));
             }
         }
     }

@@ -61,12 +61,22 @@ impl BatchSender {
     ) -> Self {
         let ballot_ranges = list_ballot_ranges(&batch.ids);
         // The tally extends beyond the batch, so that the cached histories serve writes to nearby addresses.
-        let margin = writes.membership.get_own_record().slice.range().length() / 8;
+        let margin = writes
+            .services
+            .membership
+            .get_own_record()
+            .slice
+            .range()
+            .length()
+            / 8;
         let tally_ranges = Vec::from_iter(ballot_ranges.iter().map(|range| {
             let length = RING_LENGTH.min(range.length() + 2 * margin);
             AddressRange::new(range.start().wrapping_sub(margin as Address), length)
         }));
-        let votes = writes.voting.create_tally(Rule::Write, &tally_ranges);
+        let votes = writes
+            .services
+            .voting
+            .create_tally(Rule::Write, &tally_ranges);
         let timeout = match batch.is_short() {
             true => ATTEMPT_TIMEOUT,
             false => LONG_ATTEMPT_TIMEOUT,
@@ -83,7 +93,7 @@ impl BatchSender {
             starts_minimal: false,
             ballot_ranges,
             nonce,
-            epoch: writes.membership.get_neighborhood().epoch,
+            epoch: writes.services.membership.get_neighborhood().epoch,
             deadline: Instant::now() + timeout,
             retraction_sources: Mutex::default(),
             bodies: Mutex::default(),
@@ -102,7 +112,7 @@ impl BatchSender {
         role: ReceiverRole,
     ) -> WriteRequestHead<'a> {
         WriteRequestHead {
-            services: &self.writes,
+            services: &self.writes.services,
             peer,
             nonce: self.nonce,
             known: (self.tally.lock().votes).get_known_histories_in(&self.ballot_ranges),
@@ -114,7 +124,7 @@ impl BatchSender {
     /// Encodes the records at `indices`.
     pub async fn encode_body(&self, indices: &[usize]) -> EncodedBatch {
         let cell = (self.bodies.lock().entry(indices.to_vec()).or_default()).clone();
-        let encode = || self.batch.encode_body(&self.writes, indices);
+        let encode = || self.batch.encode_body(&self.writes.services, indices);
         cell.get_or_init(encode).await.clone()
     }
 
@@ -125,7 +135,8 @@ impl BatchSender {
             let is_known = self.find_signer(&acknowledgement.replica).is_some();
             let indices = acknowledgement.select_indices(request_indices);
             if !is_known && let Some(&index) = indices.first() {
-                (self.writes.membership).invalidate_holders(self.batch.ids[index].address());
+                (self.writes.services.membership)
+                    .invalidate_holders(self.batch.ids[index].address());
             }
             if is_known
                 && self.is_current()
@@ -171,6 +182,6 @@ impl BatchSender {
     /// After a suspend, buffered responses can be read before the timeout is noticed.
     pub fn is_current(&self) -> bool {
         Instant::now() < self.deadline
-            && self.writes.membership.get_neighborhood().epoch == self.epoch
+            && self.writes.services.membership.get_neighborhood().epoch == self.epoch
     }
 }

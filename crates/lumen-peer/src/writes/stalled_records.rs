@@ -39,11 +39,11 @@ pub(super) async fn run_deadline_loop(writes: Arc<Writes>) {
     loop {
         (writes.wait_for_queue(|_| deadlines.has_requests().then_some(()))).await;
         sleep(CHECK_INTERVAL).await;
-        let delay = SHEDDING_DELAY * u32::from(writes.network.load().is_shedding());
+        let delay = SHEDDING_DELAY * u32::from(writes.services.network.load().is_shedding());
         let records = deadlines.take_due_records(delay, |id| lacks_copies(&writes, id));
         if !records.is_empty() && is_online(&writes) {
             let task_writes = writes.clone();
-            (writes.executor())
+            (writes.services.executor())
                 .spawn_detached(async move { copy_records(&task_writes, records).await });
         }
     }
@@ -65,8 +65,8 @@ pub(super) async fn run_minority_loop(writes: Arc<Writes>) {
         previous = records;
         if is_stalled
             && is_online(&writes)
-            && !writes.network.is_saturated()
-            && writes.membership.is_in_minority().await
+            && !writes.services.network.is_saturated()
+            && writes.services.membership.is_in_minority().await
         {
             copy_records(&writes, list_unreplicated_records(&writes)).await;
         }
@@ -74,20 +74,20 @@ pub(super) async fn run_minority_loop(writes: Arc<Writes>) {
 }
 
 fn is_online(writes: &Writes) -> bool {
-    writes.membership.get_neighborhood().is_known && !writes.network.is_paused()
+    writes.services.membership.get_neighborhood().is_known && !writes.services.network.is_paused()
 }
 
 fn lacks_copies(writes: &Writes, id: &IdPrefix) -> bool {
-    writes.store.is_write_pending(id)
+    writes.services.store.is_write_pending(id)
         && writes.queue.lock().copies.get_replicas(id).len() < REPLICA_COUNT
 }
 
 /// The pending records that lack copies and that other peers would accept, in ID order.
 fn list_unreplicated_records(writes: &Writes) -> Vec<OutgoingRecord> {
-    let timestamp_limit = writes.membership.get_timestamp_limit();
+    let timestamp_limit = writes.services.membership.get_timestamp_limit();
     let (mut records, mut cursor) = (Vec::new(), None);
     while records.len() < MAX_RECORD_COUNT {
-        let entries = (writes.store).list_pending_writes(cursor, RETRY_PAGE_RECORD_COUNT);
+        let entries = (writes.services.store).list_pending_writes(cursor, RETRY_PAGE_RECORD_COUNT);
         let Some(last_entry) = entries.last() else {
             break;
         };
@@ -107,21 +107,31 @@ fn list_unreplicated_records(writes: &Writes) -> Vec<OutgoingRecord> {
 
 /// The peers to copy to. The neighbors that have just sent a datagram are first, and cost no ping.
 async fn find_recipients(writes: &Writes) -> Vec<Arc<PeerRecord>> {
-    let mut peers = writes.membership.get_neighborhood().neighbors.clone();
-    let get_arrival_time = |peer: &PeerRecord| writes.network.get_arrival_time(&peer.peer_id());
+    let mut peers = writes
+        .services
+        .membership
+        .get_neighborhood()
+        .neighbors
+        .clone();
+    let get_arrival_time =
+        |peer: &PeerRecord| writes.services.network.get_arrival_time(&peer.peer_id());
     let are_responsive = |peers: &[Arc<PeerRecord>]| {
         let responsive = (peers.iter())
             .filter(|peer| get_arrival_time(peer).is_some_and(|it| it.elapsed() <= MAX_SILENCE));
-        has_enough_machines(writes, responsive.cloned())
+        has_enough_machines(&writes.services, responsive.cloned())
     };
     if !are_responsive(&peers) {
-        let sample =
-            (writes.environment).with_rng(|rng| Vec::from_iter(peers.sample(rng, PING_COUNT)));
-        let pings = join_all(sample.into_iter().map(|it| writes.membership.ping_peer(it)));
+        let sample = (writes.services.environment)
+            .with_rng(|rng| Vec::from_iter(peers.sample(rng, PING_COUNT)));
+        let pings = join_all(
+            sample
+                .into_iter()
+                .map(|it| writes.services.membership.ping_peer(it)),
+        );
         let _ = timeout(TARGET_SAVE_LATENCY, pings).await;
     }
-    if !are_responsive(&peers) && !writes.network.is_saturated() {
-        return writes.membership.find_responsive_peers().await;
+    if !are_responsive(&peers) && !writes.services.network.is_saturated() {
+        return writes.services.membership.find_responsive_peers().await;
     }
     peers.sort_by_cached_key(|peer| Reverse(get_arrival_time(peer)));
     peers
@@ -130,7 +140,7 @@ async fn find_recipients(writes: &Writes) -> Vec<Arc<PeerRecord>> {
 async fn copy_records(writes: &Arc<Writes>, records: Vec<OutgoingRecord>) {
     let mut peers = find_recipients(writes).await;
     retain_temporary_holders(&mut peers);
-    if !has_enough_machines(writes, peers.iter().cloned()) {
+    if !has_enough_machines(&writes.services, peers.iter().cloned()) {
         return;
     }
     let holders = &Holders {

@@ -34,10 +34,10 @@ pub(crate) async fn write_payload(
     timestamp: Option<Timestamp>,
     timeout: Duration,
 ) -> Result<PeerWriteResult, WriteError> {
-    writes.wait_for_first_neighborhood().await;
-    writes.membership.wait_for_network_time().await;
+    writes.services.wait_for_first_neighborhood().await;
+    writes.services.membership.wait_for_network_time().await;
     let timestamp = timestamp.unwrap_or_else(|| writes.allocate_timestamp());
-    match VerifiedRecord::sign(&writes.identity.author_key, timestamp, &payload) {
+    match VerifiedRecord::sign(&writes.services.identity.author_key, timestamp, &payload) {
         Ok(record) => Ok(
             write_records(writes, vec![record.bytes().clone()], timeout.into())
                 .await?
@@ -79,11 +79,11 @@ async fn save_records(
         return Err(FULL_QUEUE_ERROR);
     }
     // In an overload, the records that wait for a retry or a poll are load too.
-    let count_backlog = || match writes.network.load().is_shedding() {
-        true => writes.store.get_statistics().pending_write_count as usize,
+    let count_backlog = || match writes.services.network.load().is_shedding() {
+        true => writes.services.store.get_statistics().pending_write_count as usize,
         false => writes.queue.lock().get_first_submission_count(),
     };
-    let load_permit = (writes.network.load())
+    let load_permit = (writes.services.network.load())
         .admit_request(
             records.len(),
             (timeout.total / 4).min(2 * SLOW_SAVE_LATENCY),
@@ -94,14 +94,14 @@ async fn save_records(
     if writes.queue.lock().is_overloaded() {
         return Err(FULL_QUEUE_ERROR);
     }
-    let mut verified = verify_records(writes, records.clone()).await;
+    let mut verified = verify_records(&writes.services, records.clone()).await;
     if (verified.iter().flatten()).any(|record| record.retraction().is_some()) {
         let match_retractions = move |store: &lumen_store::Store| {
             let result =
                 store.match_retractions(&mut Vec::from_iter(verified.iter_mut().flatten()));
             result.map(|()| verified)
         };
-        verified = writes.run_store_job(match_retractions).await?;
+        verified = writes.services.run_store_job(match_retractions).await?;
     }
     let append_guard = (writes.repair.acquire_append_guard().await).ok_or(WriteError::PeerLeft)?;
     // Waiters are added before the append, after which the retry loop may save the records.
@@ -141,7 +141,11 @@ async fn save_records(
         }
     }
     for result in &mut results {
-        if writes.store.is_write_withdrawn(&result.id.prefix()) {
+        if writes
+            .services
+            .store
+            .is_write_withdrawn(&result.id.prefix())
+        {
             *result = PeerWriteResult::new(result.id, WITHDRAWN_STATUS);
         }
     }
@@ -156,16 +160,23 @@ async fn save_records(
 /// A resubmitted record is sent like a new one, because its holders may have lost it. If it is to be
 /// reported as pending, it returns to the outbox, and its old receipt confirms nothing.
 async fn revoke_old_receipts(writes: &Writes, mut ids: Vec<IdPrefix>) -> Result<(), StoreError> {
-    ids.retain(|id| !writes.store.is_write_pending(id));
+    ids.retain(|id| !writes.services.store.is_write_pending(id));
     if ids.is_empty() {
         return Ok(());
     }
-    if ids.iter().any(|id| !writes.store.contains_record(id)) {
+    if ids
+        .iter()
+        .any(|id| !writes.services.store.contains_record(id))
+    {
         let message = "a record was damaged on disk before it was saved; submit it again";
         return Err(std::io::Error::other(message).into());
     }
     let revoke_receipts = move |store: &lumen_store::Store| store.revoke_receipts(ids);
-    writes.ingest.disk.run_write(writes, revoke_receipts).await
+    writes
+        .ingest
+        .disk
+        .run_write(&writes.services, revoke_receipts)
+        .await
 }
 
 struct Waiter {
@@ -267,7 +278,7 @@ impl<'a> Waiters<'a> {
                 }
                 self.remaining.pop_front();
             }
-            let store = &self.writes.store;
+            let store = &self.writes.services.store;
             self.remove_if(|waiter| store.is_write_withdrawn(&waiter.key.0));
         }
     }

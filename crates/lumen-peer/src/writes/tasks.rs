@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::{Writes, dispatch, pushes, quorum_polling, replica, stalled_records};
 
 pub(crate) fn start_tasks(writes: &Arc<Writes>) {
-    let executor = writes.executor();
+    let executor = writes.services.executor();
     executor.spawn_detached(dispatch::run_dispatch_loop(writes.clone()));
     executor.spawn_detached(dispatch::run_retry_loop(writes.clone()));
     executor.spawn_detached(quorum_polling::run_waiter_polling_loop(writes.clone()));

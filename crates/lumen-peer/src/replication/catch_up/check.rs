@@ -81,13 +81,13 @@ impl QuorumCheck {
     fn request_speculative_sketches(&self) -> BTreeMap<PeerId, SpeculativeSketch> {
         let replication = &self.replication;
         let ranges = subtract_ranges(self.ranges.clone(), replication.slice.list_lagging_ranges());
-        let index = replication.store.get_index();
+        let index = replication.services.store.get_index();
         let ranges = Vec::from_iter(ranges.into_iter().filter(|it| index.count_range(*it) > 0));
-        let holders = &replication.membership.get_neighborhood().neighbors;
+        let holders = &replication.services.membership.get_neighborhood().neighbors;
         let request_sketch = |peer: &Arc<PeerRecord>| {
             let range = self.find_round_range(list_complete_ranges(peer, &self.ranges))?;
             let (peer_id, peer, replication) = (peer.peer_id(), peer.clone(), replication.clone());
-            let response = self.replication.executor().spawn_task(async move {
+            let response = self.replication.services.executor().spawn_task(async move {
                 let round = VotingRound::new(&replication, &peer, range, Purpose::Collect);
                 round.request_sketch(None).await
             });
@@ -105,7 +105,7 @@ impl QuorumCheck {
 
     /// Asks a few holders for their histories, until the known voters that are online would be a quorum.
     async fn find_voters(&self) {
-        let voting = &self.replication.voting;
+        let voting = &self.replication.services.voting;
         let mut changes = voting.watch_changes();
         let suggests_quorums = || {
             let (view, ledger) = (voting.get_view(), voting.get_ledger());
@@ -126,7 +126,7 @@ impl QuorumCheck {
     }
 
     async fn collect_votes(&self) {
-        let (voting, slice) = (&self.replication.voting, &self.replication.slice);
+        let (voting, slice) = (&self.replication.services.voting, &self.replication.slice);
         let sketches = Mutex::new(self.request_speculative_sketches());
         self.find_voters().await;
         tracing::trace!("asking the voters");
@@ -165,7 +165,7 @@ impl QuorumCheck {
         let chunks = clip_chunks(slice.get_slice().chunks(), &undecided_ranges);
         let new_chunks = chunks.iter().filter(|it| it.state == ChunkState::Syncing);
         let new_ranges = merge_ranges(new_chunks.map(|chunk| chunk.range));
-        let neighborhood = self.replication.membership.get_neighborhood();
+        let neighborhood = self.replication.services.membership.get_neighborhood();
         let mut holders = neighborhood.neighbors.clone();
         holders.retain(|peer| !asked_ids.lock().contains(&peer.peer_id()));
         let fetch_records = async |peer: Arc<PeerRecord>| {

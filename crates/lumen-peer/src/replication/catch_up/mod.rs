@@ -64,8 +64,8 @@ struct Retry {
 pub(super) async fn run_catch_up_loop(replication: Arc<Replication>) {
     let mut slice_changes = replication.slice.watch_slice();
     let mut duty_changes = replication.slice.watch_duties();
-    let mut neighborhood_changes = replication.membership.watch_neighborhood();
-    let mut history_changes = replication.voting.watch_changes();
+    let mut neighborhood_changes = replication.services.membership.watch_neighborhood();
+    let mut history_changes = replication.services.voting.watch_changes();
     let mut catch_up = CatchUp {
         sources: Sources::new(replication.clone()),
         replication,
@@ -116,7 +116,7 @@ impl CatchUp {
             self.backoff = SourceBackoff::default();
         }
         // Every round would only find the same records that do not fit.
-        if replication.store.get_bulk_room_bytes() < MAX_RECORD_BYTES as u64
+        if replication.services.store.get_bulk_room_bytes() < MAX_RECORD_BYTES as u64
             && get_incomplete_ranges(&replication.slice.get_slice()).is_empty()
             && replication.slice.has_room_shortage(FULL_STORE_RETRY_DELAY)
         {
@@ -161,7 +161,7 @@ impl CatchUp {
             version,
             ranges,
         };
-        let task = self.replication.executor().spawn_task(async move {
+        let task = self.replication.services.executor().spawn_task(async move {
             check.run_check().await;
             check.ranges
         });
@@ -179,7 +179,8 @@ impl CatchUp {
         self.delayed_ranges.extend(remaining_ranges);
         let delay = self.backoff.record_failure().min(MAX_RETRY_DELAY);
         self.backoff.retry_at = None;
-        let min_delay = (self.replication.network.get_overload_delay()).unwrap_or_default();
+        let min_delay =
+            (self.replication.services.network.get_overload_delay()).unwrap_or_default();
         let now = Instant::now();
         let retry = Retry {
             time: now + delay.max(min_delay),

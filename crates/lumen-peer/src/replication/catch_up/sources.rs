@@ -169,7 +169,7 @@ impl Sources {
             source_states: BTreeMap::new(),
             dials: FuturesUnordered::new(),
             slice_changes: replication.slice.watch_slice(),
-            neighborhood_changes: replication.membership.watch_neighborhood(),
+            neighborhood_changes: replication.services.membership.watch_neighborhood(),
             listed_at: Instant::now(),
             round_limit_shift: 0,
             replication,
@@ -179,7 +179,7 @@ impl Sources {
     /// Lists the sources for `ranges`, and dials more if too few are usable. Work goes only to
     /// connected sources, so a dead neighbor costs no more than its dial.
     pub fn find_sources(&mut self, ranges: &[AddressRange], demand: Demand) -> Vec<CatchUpSource> {
-        let neighborhood = self.replication.membership.get_neighborhood();
+        let neighborhood = self.replication.services.membership.get_neighborhood();
         if std::mem::replace(&mut self.epoch, neighborhood.epoch) != neighborhood.epoch
             || ranges.is_empty()
         {
@@ -202,7 +202,7 @@ impl Sources {
         self.source_states
             .retain(|peer_id, _| holders.contains_key(peer_id));
         let (mut sources, mut undialed) = (Vec::new(), Vec::new());
-        let network = &self.replication.network;
+        let network = &self.replication.services.network;
         let transport = network.transport();
         let is_tcp_only = transport.get_reachability() == Reachability::TcpOnly;
         for (peer_id, peer) in holders {
@@ -240,6 +240,7 @@ impl Sources {
             }
         }
         self.replication
+            .services
             .environment
             .with_rng(|rng| undialed.shuffle(rng));
         undialed.sort_by_cached_key(|source| {
@@ -250,7 +251,12 @@ impl Sources {
             )
         });
         let hedge_delay = self.get_hedge_delay();
-        let is_overloaded = self.replication.network.get_overload_delay().is_some();
+        let is_overloaded = self
+            .replication
+            .services
+            .network
+            .get_overload_delay()
+            .is_some();
         for source in undialed {
             // The pool would refuse the dial, which would count as a failure of the source.
             if is_overloaded && !self.dials.is_empty() {
@@ -272,16 +278,17 @@ impl Sources {
     }
 
     pub fn get_hedge_delay(&self) -> Duration {
-        DIAL_HEDGE_DELAY + get_saturation_margin(&self.replication)
+        DIAL_HEDGE_DELAY + get_saturation_margin(&self.replication.services)
     }
 
     fn start_dial(&mut self, peer: Arc<PeerRecord>) {
-        let network = self.replication.network.clone();
+        let network = self.replication.services.network.clone();
         let source_state = self.source_states.entry(peer.peer_id()).or_default();
         source_state.dial_started_at =
             Some(Instant::now() - network.get_dial_silence(&peer.address));
         self.dials.push(
             self.replication
+                .services
                 .executor()
                 .spawn_task(async move { (peer.peer_id(), connect_peer(&network, &peer).await) }),
         );
@@ -300,7 +307,7 @@ impl Sources {
 
     /// Waits until [`Sources::find_sources`] may give another result. Cancel-safe.
     pub async fn wait_for_change(&mut self) {
-        if let Some(delay) = self.replication.network.get_overload_delay() {
+        if let Some(delay) = self.replication.services.network.get_overload_delay() {
             sleep_until(self.listed_at + delay).await;
         }
         let hedge_delay = self.get_hedge_delay();
@@ -326,7 +333,7 @@ impl Sources {
                     self.record_failure(peer_id);
                 }
                 if let Err(NetError::Timeout | NetError::Unreachable(_)) = result {
-                    self.replication.membership.report_unreachable(peer_id);
+                    self.replication.services.membership.report_unreachable(peer_id);
                 }
             }
             Ok(()) = self.slice_changes.changed() => {}

@@ -45,7 +45,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(4);
 
 /// Whether the store may lack the room for the batches that a round without offers has in flight.
 pub(super) fn is_low_on_space(replication: &Replication) -> bool {
-    replication.store.get_bulk_room_bytes() < MAX_INGEST_BYTES as u64
+    replication.services.store.get_bulk_room_bytes() < MAX_INGEST_BYTES as u64
 }
 
 /// Takes the snapshot on which a round runs.
@@ -56,27 +56,27 @@ pub(super) fn create_round_input(
     ballot_request: Option<&BallotRequest>,
 ) -> RoundInput {
     let mut input = RoundInput {
-        index: replication.store.get_index(),
+        index: replication.services.store.get_index(),
         range,
-        timestamp_limit: replication.membership.get_timestamp_limit(),
+        timestamp_limit: replication.services.membership.get_timestamp_limit(),
         recent_arrivals: Vec::new(),
     };
     if let Some(request) = ballot_request {
         let limit = input.timestamp_limit.max(request.timestamp_limit);
         if purpose == Purpose::Spread {
-            replication.voting.raise_timestamp_bound(limit);
+            replication.services.voting.raise_timestamp_bound(limit);
         }
-        let limit = replication.voting.get_omission_time(limit);
+        let limit = replication.services.voting.get_omission_time(limit);
         let future_ids = input
             .index
             .iter_later_entries(range, limit)
             .map(|entry| entry.id);
         let pending_ids =
-            Vec::from_iter(future_ids.filter(|id| replication.store.is_write_pending(id)));
+            Vec::from_iter(future_ids.filter(|id| replication.services.store.is_write_pending(id)));
         input.index.remove_batch(&pending_ids);
         input.timestamp_limit = Timestamp::MAX;
     } else if purpose == Purpose::Gossip {
-        let wall_time = replication.environment.clock.get_time();
+        let wall_time = replication.services.environment.clock.get_time();
         input.recent_arrivals = replication.ingest.arrivals.get_recent_arrivals(wall_time);
     }
     input
@@ -220,7 +220,12 @@ impl Session {
                 .sort_unstable_by_key(|entry| entry.location);
             Ok::<_, SyncError>((step, round.min_missing_count()))
         };
-        let (step, missing_count) = self.replication.executor().run_compute_job(job).await?;
+        let (step, missing_count) = self
+            .replication
+            .services
+            .executor()
+            .run_compute_job(job)
+            .await?;
         self.monitor.set_min_missing_count(missing_count as u64);
         self.count_discovery_bytes(received_bytes + step.message.as_ref().map_or(0, Vec::len));
         Ok(step)
@@ -238,7 +243,7 @@ impl Session {
         let record_count = step.records_to_send.len();
         if self.purpose == Purpose::Gossip && record_count > 1 {
             // The receivers of a slow source get different records, which they then exchange.
-            let environment = &self.replication.environment;
+            let environment = &self.replication.services.environment;
             let offset = environment.with_rng(|rng| rng.random_range(..record_count));
             step.records_to_send.rotate_left(offset);
         }
@@ -254,7 +259,7 @@ impl Session {
         withheld: Withheld,
     ) -> Result<Vec<IndexEntry>, SyncError> {
         let mut round = self.get_round()?.clone().lock_owned().await;
-        let store = self.replication.store.clone();
+        let store = self.replication.services.store.clone();
         let is_withheld = move |entry: &IndexEntry| match withheld {
             Withheld::PendingWrites => store.is_write_pending(&entry.id),
             Withheld::After(limit) => limit < { entry.timestamp },
@@ -265,7 +270,12 @@ impl Session {
             round.withhold_records(&unsent);
             (unsent, others)
         };
-        let (unsent, others) = self.replication.executor().run_compute_job(job).await;
+        let (unsent, others) = self
+            .replication
+            .services
+            .executor()
+            .run_compute_job(job)
+            .await;
         if let (Withheld::After(_), Some(unconfirmed)) = (withheld, &self.unconfirmed) {
             let future = &mut unconfirmed.lock().future;
             (unsent.iter()).for_each(|entry| future.add_address({ entry.id }.address()));
@@ -320,6 +330,7 @@ impl Session {
         if let Some(round) = self.round.clone().filter(|_| !records.is_empty()) {
             let mut round = round.lock_owned().await;
             self.replication
+                .services
                 .executor()
                 .run_compute_job(move || round.handle_received_records(&records))
                 .await;

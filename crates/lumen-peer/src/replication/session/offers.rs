@@ -80,7 +80,7 @@ fn decline_records(
     missing_ids: &mut BTreeSet<IdPrefix>,
 ) -> Bitmap {
     let reserved_bytes = replication.resources.reserved_bytes.load(Ordering::Relaxed);
-    let store = &replication.store;
+    let store = &replication.services.store;
     let [bulk_room_bytes, voting_room_bytes] =
         [store.get_bulk_room_bytes(), store.get_voting_room_bytes()]
             .map(|it| it.saturating_sub(reserved_bytes) * u64::from(!store.has_disk_failed()));
@@ -138,14 +138,14 @@ fn create_selection(
 /// The offered records of which the disk returns no intact copy. The answer to a handoff confirms
 /// the others, and its sender may then delete them.
 async fn find_unverified_ids(replication: &Replication, offers: &[Offer]) -> BTreeSet<IdPrefix> {
-    let store = &replication.store;
+    let store = &replication.services.store;
     let ids = offers.iter().flatten().map(|(id, _)| *id);
     let (indexed_ids, mut unverified_ids): (Vec<_>, _) =
         ids.partition(|id| store.contains_record(id));
     if !indexed_ids.is_empty() {
         let queue = &replication.resources.verification_queue;
         let intact_ids = queue
-            .find_intact_records(replication, indexed_ids.clone())
+            .find_intact_records(&replication.services, indexed_ids.clone())
             .await;
         unverified_ids.extend(indexed_ids.iter().filter(|id| !intact_ids.contains(id)));
     }
@@ -252,13 +252,13 @@ pub(super) async fn answer_offers(
         if session.purpose == Purpose::CatchUp
             && addresses.iter().any(|it| accepted_range.contains(*it))
         {
-            let room_bytes = replication.store.get_bulk_room_bytes();
+            let room_bytes = replication.services.store.get_bulk_room_bytes();
             (replication.slice).report_room_shortage(&addresses, room_bytes);
         }
         // A handoff has no digest that would reveal a record that another session failed to fetch.
         if session.purpose != Purpose::Handoff && deferred_ids.len() < MAX_CLAIM_COUNT {
             let foreign_ids = owner.claim_ids(&missing_ids, |id| {
-                session.replication.store.contains_record(id)
+                session.replication.services.store.contains_record(id)
             });
             missing_ids.retain(|id| !foreign_ids.contains(id));
             deferred_ids.extend(foreign_ids);
@@ -294,7 +294,7 @@ pub(super) async fn answer_offers(
 /// Moves the IDs that the store holds from `ids` into the session's final digest.
 async fn remove_stored_ids(session: &Session, ids: &mut BTreeSet<IdPrefix>) {
     let mut stored = Vec::new();
-    let index = session.replication.store.get_index();
+    let index = session.replication.services.store.get_index();
     ids.retain(|id| {
         index
             .get(id)

@@ -165,14 +165,18 @@ async fn start_ingest(
     let (records, permit) = admit_batch(session, &batch, decoder).await?;
     let ingest_guard = session.monitor.start_ingest().await;
     let task_session = session.clone();
-    session.replication.executor().spawn_detached(async move {
-        let cost = compute_cost(batch.record_count, batch.record_bytes);
-        if let Err(error) = ingest_batch(&task_session, records, permit).await {
-            task_session.ingest_error.lock().get_or_insert(error);
-        }
-        task_session.reservation.lock().release_bytes(cost);
-        drop(ingest_guard);
-    });
+    session
+        .replication
+        .services
+        .executor()
+        .spawn_detached(async move {
+            let cost = compute_cost(batch.record_count, batch.record_bytes);
+            if let Err(error) = ingest_batch(&task_session, records, permit).await {
+                task_session.ingest_error.lock().get_or_insert(error);
+            }
+            task_session.reservation.lock().release_bytes(cost);
+            drop(ingest_guard);
+        });
     Ok(())
 }
 
@@ -184,7 +188,8 @@ async fn ingest_batch(
     let replication = &session.replication;
     let times = &replication.activity_times;
     // Concurrent batches occupy the cores, so each is verified whole, which costs less than in parts.
-    let verification = (replication.executor()).run_compute_job(move || verify_batch(records));
+    let verification =
+        (replication.services.executor()).run_compute_job(move || verify_batch(records));
     let verified = (times.run_activity(CatchUpActivity::Verification, verification)).await;
     let ids = Vec::from_iter(verified.iter().flatten().map(|record| record.id().prefix()));
     ids.iter().try_for_each(|id| session.check_range(*id))?;
@@ -237,7 +242,7 @@ fn count_records(session: &Session, records: &[&IngestedRecord]) {
     }
     let (slice_range, now) = (
         replication.slice.get_slice().range(),
-        replication.membership.get_network_time(),
+        replication.services.membership.get_network_time(),
     );
     replication.region_counts.lock().add_records(
         new_records.clone().map(get_key),

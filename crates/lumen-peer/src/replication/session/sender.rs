@@ -32,7 +32,7 @@ pub(super) async fn send_frames(
                 && let Some((entries, remaining_count)) = queue.take_batch()
             {
                 let task = prepare_batch(session.clone(), encoder.take(), entries, remaining_count);
-                preparation = Some(replication.executor().spawn_task(task));
+                preparation = Some(replication.services.executor().spawn_task(task));
             }
             (prepared.take().map(SyncFrame::Batch))
                 .or_else(|| queue.take_frame(entries, preparation.is_some()))
@@ -92,7 +92,9 @@ async fn prepare_batch(
     let replication = &session.replication;
     let _permit = replication.resources.encode_jobs.acquire().await;
     let ids = Vec::from_iter(entries.iter().map(|entry| entry.id));
-    let read = replication.run_store_job(move |store| store.read_available_records(ids));
+    let read = replication
+        .services
+        .run_store_job(move |store| store.read_available_records(ids));
     let records = match read.await {
         Err(_) if session.unconfirmed.is_some() => Vec::new(),
         result => result?,
@@ -104,7 +106,7 @@ async fn prepare_batch(
         let unread = Vec::from_iter(entries.into_iter().filter(|it| !read_ids.contains(&it.id)));
         // The retraction is not in the snapshot, so a withdrawal during the round costs a vote too.
         if !session.add_unconfirmed_records(unread.iter().map(|entry| entry.id))
-            && !(unread.iter()).all(|entry| replication.store.may_be_withdrawn(&entry.id))
+            && !(unread.iter()).all(|entry| replication.services.store.may_be_withdrawn(&entry.id))
         {
             return Err(SyncError::RecordMissing);
         }
@@ -121,7 +123,11 @@ async fn prepare_batch(
         };
         (encoder, batch)
     };
-    Ok(replication.executor().run_compute_job(encode).await)
+    Ok(replication
+        .services
+        .executor()
+        .run_compute_job(encode)
+        .await)
 }
 
 fn count_batch(session: &Session, batch: &CompressedBatch) {

@@ -78,7 +78,12 @@ impl Transfer<'_> {
     }
 
     pub(super) fn get_max_round_count(&self) -> u64 {
-        let limit = self.replication.config.limits.download_bytes_per_second;
+        let limit = self
+            .replication
+            .services
+            .config
+            .limits
+            .download_bytes_per_second;
         let count = limit.unwrap_or(u64::MAX) / MIN_BYTES_PER_SECOND_PER_ROUND;
         count
             .max(2)

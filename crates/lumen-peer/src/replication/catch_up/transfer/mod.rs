@@ -112,7 +112,12 @@ pub(super) async fn transfer_ranges(
         response_times: Vec::new(),
         slow_sources: BTreeSet::new(),
         rebalanced_at: None,
-        bytes_received: replication.network.transport().get_traffic().bytes_received,
+        bytes_received: replication
+            .services
+            .network
+            .transport()
+            .get_traffic()
+            .bytes_received,
         throttled_until: Instant::now(),
     };
     let result = transfer.run_rounds().await;
@@ -144,7 +149,11 @@ impl Transfer<'_> {
             if !sources.is_empty() && !std::mem::replace(&mut has_network_time, true) {
                 // With a slow clock the rounds would omit the latest timestamps, and every check would
                 // find them. The dials proceed meanwhile.
-                self.replication.membership.wait_for_network_time().await;
+                self.replication
+                    .services
+                    .membership
+                    .wait_for_network_time()
+                    .await;
                 continue;
             }
             self.penalize_untested_sources(&mut sources);
@@ -177,7 +186,7 @@ impl Transfer<'_> {
                 }
             }
             self.publish_status();
-            let overload_delay = self.replication.network.get_overload_delay();
+            let overload_delay = self.replication.services.network.get_overload_delay();
             let ended_round = tokio::select! {
                 biased;
                 Some(round) = self.rounds.next() => Some(round),
@@ -207,7 +216,9 @@ impl Transfer<'_> {
             .map(|it| sample.estimate_transfer_time(*it, 0));
         if transfer_times.sum::<Duration>() > MIN_LARGE_TRANSFER_TIME {
             Demand::Large
-        } else if sample.missing_count > 0 || !self.replication.store.get_index().is_empty() {
+        } else if sample.missing_count > 0
+            || !self.replication.services.store.get_index().is_empty()
+        {
             Demand::Small
         } else {
             // The ranges of a new network are empty, and further handshakes would gain nothing there.
@@ -254,7 +265,7 @@ impl Transfer<'_> {
             started_at: Instant::now(),
         });
         self.rounds
-            .push(self.replication.executor().spawn_task(async move {
+            .push(self.replication.services.executor().spawn_task(async move {
                 let initiator = Initiator {
                     replication: &replication,
                     peer: &peer,

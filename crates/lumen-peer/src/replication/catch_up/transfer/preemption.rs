@@ -52,11 +52,18 @@ fn count_uplinks(sources: &[CatchUpSource], peer_ids: &BTreeSet<PeerId>) -> usiz
 impl Transfer<'_> {
     /// Whether the download limit is the bottleneck. Every source then looks slow or stalled.
     pub(super) fn check_throttling(&mut self) -> bool {
-        let Some(limit) = self.replication.config.limits.download_bytes_per_second else {
+        let Some(limit) = self
+            .replication
+            .services
+            .config
+            .limits
+            .download_bytes_per_second
+        else {
             return false;
         };
         let bytes_received = self
             .replication
+            .services
             .network
             .transport()
             .get_traffic()
@@ -72,15 +79,15 @@ impl Transfer<'_> {
 
     /// Cancels the stalled and straggling rounds, and else the slowest one, if idle sources can take over.
     pub(super) fn preempt_units(&mut self, sources: &[CatchUpSource]) {
-        let round_trip_time =
-            get_median_round_trip_time(sources) + self.replication.network.get_queuing_delay();
+        let round_trip_time = get_median_round_trip_time(sources)
+            + self.replication.services.network.get_queuing_delay();
         let restart_time = 4 * round_trip_time + RESTART_MARGIN;
         // A small unit has too few batches for a rate estimate, so it is compared with the others.
         let straggler_age = (self.finished.len() >= 3 * self.running.len())
             .then(|| self.longest_unit_duration * 5 / 4 + 2 * round_trip_time + STRAGGLER_MARGIN);
         let lagging_ids = self.list_lagging_sources();
         let response_time = (self.response_times.get(self.response_times.len() / 2))
-            .map(|time| *time + self.replication.network.get_queuing_delay());
+            .map(|time| *time + self.replication.services.network.get_queuing_delay());
         let sample = self.sample_difference();
         let downlink_time = self.estimate_downlink_time();
         let busy_ids = self.list_busy_sources(restart_time);
