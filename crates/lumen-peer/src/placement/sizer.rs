@@ -60,6 +60,9 @@ pub struct Sizer {
     /// The age until which a joining peer, which still learns its neighborhood, takes any required length.
     #[serde(skip)]
     join_end_age: Duration,
+    /// The age until which it takes a shorter one, because it may be in a partition.
+    #[serde(skip)]
+    provisional_end_age: Duration,
     /// The age before which the slice does not grow by another step. `None` before the first update.
     #[serde(skip)]
     next_step_age: Option<Duration>,
@@ -173,13 +176,14 @@ impl Sizer {
         repair_length.min(length + GROWTH_STEP_CHUNK_COUNT * chunk_length)
     }
 
-    /// Lets a peer that is still joining take any required length for another [`SHORT_GRACE_PERIOD`].
-    pub(super) fn try_prolong_join(&mut self) -> bool {
-        let is_joining = self.age < self.join_end_age;
-        if is_joining {
-            self.join_end_age = self.age + SHORT_GRACE_PERIOD;
+    /// Whether a joining peer has seen a missing quorum within [`SHORT_GRACE_PERIOD`], in which the view
+    /// refills after a heal. The join lasts for another such period.
+    pub(super) fn update_provisional_join(&mut self, is_quorum_missing: bool) -> bool {
+        if is_quorum_missing && self.age < self.join_end_age {
+            self.provisional_end_age = self.age + SHORT_GRACE_PERIOD;
+            self.join_end_age = self.age + 2 * SHORT_GRACE_PERIOD;
         }
-        is_joining
+        self.age < self.provisional_end_age
     }
 
     /// Records the online neighbors, and returns those that have gone offline within [`DEPARTURE_LIFETIME`]

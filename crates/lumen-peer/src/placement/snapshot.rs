@@ -129,7 +129,7 @@ impl NeighborhoodSnapshot<'_> {
                 == Some(ChunkState::Syncing),
         });
         // On one side of a partition, the nearest machines span a multiple of their usual length.
-        if self.is_quorum_missing() && sizer.try_prolong_join() {
+        if sizer.update_provisional_join(self.is_quorum_missing()) {
             let machine_count = self.replication.min(SUFFICIENT_COUNT_AFTER_MASS_LOSS as u8);
             let provisional_length = self.compute_length(machine_count, &NO_PEERS);
             let max_length = (provisional_length.max(writable_length)).max(length);

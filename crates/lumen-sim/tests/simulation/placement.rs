@@ -93,9 +93,14 @@ fn peer_that_joins_in_a_partition_takes_no_more_than_its_usual_slice() {
         sleep(Duration::from_mins(1)).await;
         let mut new_peers = Vec::new();
         for _ in 0..3 {
-            new_peers.push(simulation.add_peer(simulation.allocate_machine()).await);
+            let peer = simulation.create_peer(simulation.allocate_machine());
+            let network = lumen_peer::NetworkChoice::Join(vec![peers[0].peer().create_ticket()]);
+            peer.configure(|config| config.network = network);
+            peer.start().await;
+            new_peers.push(peer);
         }
         sleep(Duration::from_mins(2)).await;
+        let provisional_slices = list_slices(&new_peers);
         heal_and_converge(&simulation, &peers, &records).await;
         sleep(Duration::from_mins(1)).await;
         let statuses = simulation
@@ -103,13 +108,17 @@ fn peer_that_joins_in_a_partition_takes_no_more_than_its_usual_slice() {
             .into_iter()
             .map(|it| it.peer().get_status());
         let positions = Vec::from_iter(statuses.map(|it| it.peer_id.position()));
-        for slice in list_slices(&new_peers) {
-            let peer_count = positions.iter().filter(|it| slice.contains(**it)).count();
-            assert!(
-                (12..=18).contains(&peer_count),
-                "{peer_count} peers in {slice:?}"
-            );
-        }
+        let count_peers =
+            |slice: &AddressRange| positions.iter().filter(|it| slice.contains(**it)).count();
+        let provisional_counts = Vec::from_iter(provisional_slices.iter().map(count_peers));
+        let final_counts = Vec::from_iter(list_slices(&new_peers).iter().map(count_peers));
+        println!("the slices spanned {provisional_counts:?} peers, and then {final_counts:?}");
+        assert!(
+            provisional_counts
+                .iter()
+                .all(|count| (6..=18).contains(count))
+        );
+        assert!(final_counts.iter().all(|count| (12..=18).contains(count)));
     });
 }
 
