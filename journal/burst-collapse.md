@@ -62,9 +62,9 @@ Refusing on that signal would refuse every import on a busy laptop, whose first 
 
 ## Real processes
 
-Ten instances of `lumen-bench machine` with 40 peers each, on one busy host, with `--replication 8 --load 10@30,20@3000,50@30`. Each figure is from one run.
+Ten instances of `lumen-bench machine` with 40 peers each, on one busy host, with `--replication 8`, 30 writes/s, and 3,000 for 20 s. Each figure is from one run.
 
-| Peers per core | Build | Pending or unanswered | Saved of the normal load, 20 to 30 s after the burst |
+| Peers per core | Build | Pending or unanswered | Saved of the normal load, 30 s after the burst |
 |---|---|--:|---|
 | 80 | 47e6cf01 | 12,493 | None, until the end |
 | 80 | 2860cd4d | 11,607 | None, until the end |
