@@ -1,6 +1,8 @@
 //! The state's handling of delayed, forged and excessive entries. The protocol as a whole is tested
 //! in the simulator.
 
+mod rejoining;
+
 use std::sync::Arc;
 use std::time::Duration;
 

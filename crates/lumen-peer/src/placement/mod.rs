@@ -7,6 +7,8 @@
 mod lengths;
 mod sizer;
 mod snapshot;
+#[cfg(test)]
+mod tests;
 
 pub use lengths::{
     MIN_WRITABLE_MACHINE_COUNT, Successor, compute_chunk_length, compute_grace_period,
