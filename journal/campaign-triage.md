@@ -13,7 +13,7 @@ Each row is one campaign of `lumen-sim run`. A seed replays only on its own buil
 | 1000720636, 1000721355 | `lumen recover` after one loss | [Three voters](quorums-without-recovery.md#three-voters), one dead and one restarted | Fixed |
 | 1000720879 | Writes never saved | The same. Why the scenario ran no recovery there was not traced. | Fixed |
 | 1000720532 | `lumen recover` after one loss | The scenario. Two writes were dated 299 s ahead while most clocks were behind, so the voters rightly refused them. The simulated operator took that for a lost quorum; the recovery found no range. | Fixed in the scenario |
-| 1000720989 | A request without a response | A catch-up behind 5.7 kB/s and a slow disk stored 18 records in an hour, in 707 rounds. It starved an export on that link, which took one step per 150 s. | Given to the catch-up's rework; not rerun here |
+| 1000720989 | A request without a response | A catch-up behind 5.7 kB/s and a slow disk stored 18 records in an hour, in 707 rounds. It starved an export on that link, which took one step per 150 s. | d5becd64 halves the concurrent rounds after such timeouts |
 | 1000800233 | A request without a response | The scenario. Churn had replaced the peers that an outage was to start, so its clients waited for an online peer, and the end of the faults for the clients. | Fixed in the scenario |
 | 1000800298 | A chunk stays `partial` | Among 200 peers, an early one whose slice was 60% of the ring lacked 9 online peers near the far end of its view, for 20 minutes after a restart of all. It also kept dropping them as voters. Why no link repaired its view is unknown. | Open |
 | 1000731090 | `lumen recover` after one loss | Not traced: its build had neither the log of the histories nor the fix for three voters. All quotas were full and one machine was lost, as in 1000721355. | Unknown |

@@ -45,6 +45,16 @@ Seeds that lost a quorum; each pair of changes was measured only together:
 All 5 remaining failures are at the fifth death, 14 or 18 s after the first. In seed 51, before the second pair, membership took 12.8 s to suspect the first. Only faster heartbeats would help, which every idle peer pays for.
 
 
+The [cost in faults](cost-of-voter-changes.md) has hardly changed. This is that entry's command, one run per build, and the later build has other changes too:
+
+| Datagrams per peer and second: all; membership, with the pings; voting | 47e6cf01 | Both pairs |
+|---|---|---|
+| 5% die | 8.8; 2.8; 0.27 | 9.0; 3.2; 0.26 |
+| Partition | 21.5; 8.2; 2.6 | 21.5; 8.1; 2.6 |
+| Heal | 14.5; 3.3; 1.7 | 15.4; 3.6; 1.7 |
+
+Not changed: in seed 1000720532, with a partition and 10% packet loss, missed pings shrank configurations from 9 voters to 4 or 5 and back, every few seconds. No quorum was lost by that.
+
 ## Clean shutdowns of all holders
 
 If at most one holder of an address stayed, the others left at once, because no configuration among the holders had a quorum without them.
