@@ -38,4 +38,5 @@ Their decisions are settled, and the journal has their results. Commit 47e6cf01 
 | `lumen-bench codec` | 70 | [The batch codec](batch-columns.md) |
 | `lumen-bench pair` | 170 | None: `lumen-bench catch-up --records N --unshaped` measures the same. |
 
+Two of the models also had three tests. Their removal was an oversight, which a review found: they are back as test modules of 400 lines, without the commands.
 The models were the only reason for which placement, the routing table and the list of public contacts were public.

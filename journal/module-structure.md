@@ -30,13 +30,15 @@ No cycle remains in `lumen`, `lumen-peer` and `lumen-membership`. The other crat
 Placement, the chunk table, the repair queue, the tally of a write and the forecast of a catch-up are functions of their arguments, as are `lumen-quorum` and `lumen-sync`. The planner of voter changes does no I/O, but reads the clock.
 Fan-out, hedged reads and sessions remain async code that decides between its awaits, for the reasons in [crate-interfaces](crate-interfaces.md). `lock_state` of the slice and of the voter still applies pending damage as a side effect, so that no caller can overlook it.
 
+Six structs dereferenced to `Services`, so that `writes.store` looked like a field of the write path. They now name it: `writes.services.store`. That cost 290 lines, and six seeds had identical histories before and after.
+
 ## Size
 
-**The limit is missed.** We expected several thousand lines of dead and repeated code, and were wrong.
+**The limit is missed.** With the other fixes of release 0.3.0, the source has about 124,700 lines. We expected several thousand lines of dead and repeated code, and were wrong.
 
 | Search | Found |
 |---|---|
-| [Models and benchmarks of settled decisions](crate-interfaces.md#models-and-benchmarks-that-were-removed) | 1,200 lines |
+| [Models and benchmarks of settled decisions](crate-interfaces.md#models-and-benchmarks-that-were-removed) | 1,200 lines, of which 400 had to return as tests |
 | Every public function marked `#[deprecated]`, so that the compiler lists its callers | 2 without a caller, and 1 with only its own test: 60 lines |
 | Runs of 6 equal or same-shaped lines | 7 of 300 pairs were equal to the letter, mostly in tests. The others were mostly lists of constants. |
 | Functions with similar sequences of calls | No pair of more than 8 lines that could be one function |

@@ -28,7 +28,7 @@ const STEP: Duration = Duration::from_secs(60);
 const RESIZE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-struct ModelPeer {
+struct SliceModelPeer {
     position: Address,
     is_server: bool,
     is_online: bool,
@@ -36,7 +36,7 @@ struct ModelPeer {
     sizer: Sizer,
 }
 
-impl ModelPeer {
+impl SliceModelPeer {
     fn get_slice(&self) -> AddressRange {
         round_outward(self.position, self.length)
     }
@@ -74,11 +74,11 @@ impl ModelPeer {
 #[test]
 fn coverage_stays_within_its_bounds_for_three_days() {
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(1);
-    let create_peer = |index| ModelPeer {
+    let create_peer = |index| SliceModelPeer {
         position: rng.random(),
         is_server: index < SERVER_COUNT,
         is_online: index < PEER_COUNT,
-        ..ModelPeer::default()
+        ..SliceModelPeer::default()
     };
     let mut peers: Vec<_> = (0..2 * PEER_COUNT).map(create_peer).collect();
     peers.sort_by_key(|peer| peer.position);
@@ -113,10 +113,10 @@ fn coverage_stays_within_its_bounds_for_three_days() {
 }
 
 fn choose_laptop<'a>(
-    peers: &'a mut [ModelPeer],
+    peers: &'a mut [SliceModelPeer],
     is_online: bool,
     rng: &mut Xoshiro256PlusPlus,
-) -> &'a mut ModelPeer {
+) -> &'a mut SliceModelPeer {
     loop {
         let index = rng.random_range(0..peers.len());
         if !peers[index].is_server && peers[index].is_online == is_online {
@@ -125,14 +125,14 @@ fn choose_laptop<'a>(
     }
 }
 
-fn resize_slices(peers: &mut [ModelPeer]) {
+fn resize_slices(peers: &mut [SliceModelPeer]) {
     let positions: Vec<_> = peers
         .iter()
         .filter(|peer| peer.is_online)
         .map(|peer| peer.position)
         .collect();
     let coverage = list_coverage(peers);
-    let resize_slice = |(index, peer): (usize, &mut ModelPeer)| {
+    let resize_slice = |(index, peer): (usize, &mut SliceModelPeer)| {
         let (position, slice) = (peer.position, peer.get_slice());
         let compute_length = |machine_count: u8| {
             let successors = (1..=usize::from(machine_count)).map(|rank| Successor {
@@ -185,7 +185,7 @@ fn count_holders(
 }
 
 /// The mean and the minimum number of online holders over all addresses.
-fn measure_coverage(peers: &[ModelPeer]) -> (f64, i32) {
+fn measure_coverage(peers: &[SliceModelPeer]) -> (f64, i32) {
     let online_peers = peers.iter().filter(|peer| peer.is_online);
     let total_length: u64 = online_peers.map(|peer| peer.get_slice().length()).sum();
     let counts = list_coverage(peers).into_iter().map(|(_, count)| count);
@@ -196,7 +196,7 @@ fn measure_coverage(peers: &[ModelPeer]) -> (f64, i32) {
 }
 
 /// Ascending addresses from 0, each with the number of online holders up to the next one.
-fn list_coverage(peers: &[ModelPeer]) -> Vec<(u64, i32)> {
+fn list_coverage(peers: &[SliceModelPeer]) -> Vec<(u64, i32)> {
     let mut events = vec![(0, 0)];
     for part in peers
         .iter()
