@@ -6,7 +6,8 @@ Each row is one campaign of `lumen-sim run`. A seed replays only on its own buil
 |---|---|---|
 | About 2,000 from 1000720000 | 47e6cf01 | 11; five are below |
 | 1000800000..1000800400 | 4 voters while holders leave | 2 of 400 |
-| From 1000801000, stopped after about 200 | Successors for stopping holders | 0 |
+| From 1000801000, stopped after over 200 had started | Successors for stopping holders | 0 |
+| From 1000802000, stopped after over 300 had started | Drawn epochs for repeated probes | 0 |
 
 | Seed | Violation | Cause | State |
 |---|---|---|---|
