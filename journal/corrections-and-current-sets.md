@@ -115,3 +115,21 @@ Without any peak, listings congested their own link: `listings_yield_to_writes` 
 
 **Replacing every row** saves two records per row, and compares first. Retractions now go in ID order (12.0 s against 14.7 to 16.9 s at 200,000 rows, one run against three), a batch of only retractions builds no set of them,
 and corrections are paired through a hash map instead of binary searches. Timestamp order, which reads the log sequentially, was no faster on a tmpfs.
+
+Real processes, 5 peers on a tmpfs, at a high priority beside a load average of 60 to 400. The 1,000 rows are the median of 3 runs. The million is one run,
+and in parentheses an earlier one, which lacked the hash map and the peak during listings.
+
+| Command | 1,000 rows, ms | 1 million, s | Beside | Ratios |
+|---|--:|--:|---|---|
+| `dwca`, `geojson` | 58, 50 | 4.4, 3.3 | `csv`: 52 ms, 3.5 s | 1.1, 1.0; 1.3, 1.0 |
+| `--manifest`, `--from-manifest` | 56, 55 | 4.3, 3.4 | The same | 1.1, 1.1; 1.2, 1.0 |
+| `--range @date` | 31 | 3.9 | `--area`: 37 ms, 2.5 s | 0.8; 1.6 |
+| `--replace` of 1% | 72 | 10.5 | Repeated import: 41 ms, 7.4 s | 1.8; 1.4 |
+| `--replace` of every row | 223 | 65 (70) | Import: 130 ms, 27 (36) s | 1.7; **2.4** (2.0) |
+| `withdraw --dataset` | 127 | 30 (36) | The same | 1.0; 1.1 (1.0) |
+| `--cursor` after 1% | 30 | 0.4 | First run: 47 ms, 3.9 (4.9) s | 0.6; 0.1 |
+| `--cursor` after replacing every row | 50 | 8.2 (9.4) | The same | 1.1; **2.1** (1.9) |
+| `--cursor` after everything is withdrawn | 34 | 3.3 (5.0) | The same | 0.7; 0.8 (1.0) |
+
+What stands in the way of 2: a replacement is an import (27 s), a withdrawal (30 s) and a comparison (13 s as a dry run, with the validation that the import has too), one after another.
+The export after it carries 2 million records. Python's `read_table` was not measured again.
