@@ -234,3 +234,5 @@ the machines lose power, and half are cut off for a minute. With `--jobs` above 
 
 The simulator leaves out CPU time other than per datagram, QUIC packets, congestion control and HTTP. Stores start empty, and a returning peer was away for 20 s.
 Larger runs sample the fsynced copies and the deletions. The [slice model](../docs/performance.md#membership) has the data that slice changes move at full archive size.
+
+That ring did not form, at 138 joins per second through one ticket. One more run of 500 machines, with the final peer and the earlier 105 joins per second, has to show whether a change broke joining, and answer the question about `lumen recover`.
