@@ -64,10 +64,14 @@ Refusing on that signal would refuse every import on a busy laptop, whose first 
 
 Ten instances of `lumen-bench machine` with 40 peers each, on one busy host, with `--replication 8`, 30 writes/s, and 3,000 for 20 s. Each figure is from one run.
 
-| Peers per core | Build | Pending or unanswered | Saved of the normal load, 30 s after the burst |
-|---|---|--:|---|
-| 80 | 47e6cf01 | 12,493 | None, until the end |
-| 80 | 2860cd4d | 11,607 | None, until the end |
-| 40 | 2860cd4d | 23,418 | 70%, at a p99 of 15 s |
+| Peers per core | Requests | Build | Pending or unanswered | Saved of the normal load, 30 s after the burst |
+|---|---|---|--:|---|
+| 80 | Batches | 47e6cf01 | 12,493 | None, until the end |
+| 80 | Batches | 2860cd4d | 11,607 | None, until the end |
+| 40 | Batches | 2860cd4d | 23,418 | 70%, at a p99 of 15 s |
+| 40 | On schedule | 2860cd4d | 1 | All, at a p99 of 0.27 s |
+
+In the last run, the load generator had a higher priority than the peers, so that it could keep its schedule. It saved 66% in the first 10 s after the burst, 98% at a p99 of 1.7 s in the next, and then all.
+**That run has no control at 47e6cf01**, so only the simulation shows that the changes caused the recovery. They have not run among 4,000 peers.
 
 In the first two runs, the emulated links had no priority over the peers. Six instances with `--replication 5` on 6 cores, at 47e6cf01's admission, saved 125 writes/s per core and recovered within 20 s: a small ring with few voters does not show the collapse.

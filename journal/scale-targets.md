@@ -28,11 +28,11 @@ The method is [`lumen-bench requests`](cost-of-a-write.md#the-figures-at-47e6cf0
 
 | Case | Target | Now |
 |---|---|---|
-| Recovery after a merge of 20 groups, and after a restart of 400 peers on one core | Both scripts pass | Not run at this commit |
+| Recovery after a merge of 20 groups, and after a restart of 400 peers on one core | Both recover | After 31 s, on 4 cores; after 207 s. On loopback, at 295053c0. |
 | A partition into halves for 10 minutes, with full stores, at 3b4432af | Slices grow by under 3% of the archive | **5.5%** at members |
 | 30% of 4,000 peers return at once, at 3b4432af: p99; write p99 | 6 s; double | **28 s; 18 s**. With 8 full stores per core, **7.7 s; 2.1 times**. |
 | 5% of 12,000 peers die, at 0c3ce6e0: catch-up p99; write p99; saved in time | 3 s; 1 s; 99.9% | 1.7 s; **1.4 s**; 99.97% |
-| 100 times the load for 20 s, in single writes | Normal within 15 s | 5 to 15 s in [simulation](burst-collapse.md), at 2860cd4d |
+| 100 times the load for 20 s, in single writes | Normal within 15 s | **20 s** among [400 peers](burst-collapse.md#real-processes) at 2860cd4d, with 98% saved from 10 s on. 5 to 15 s in simulation. |
 | The same in large batches | | **Not within 30 s** |
 | A round in agreement under faults | 16 kB | At most 8.0 kB in 100 simulated runs with packet faults, at 2860cd4d |
 
@@ -41,6 +41,7 @@ The method is [`lumen-bench requests`](cost-of-a-write.md#the-figures-at-47e6cf0
 | Growth in a partition | Probably the ranges that are left on fewer than 4 machines, or 6 with a quorum, which are repaired at once. Some disks of that run were full, and it was not traced. | [No growth without a quorum, and a grace period of 10 minutes](slices-under-quorums.md#growth-without-a-quorum), from 36%. |
 | A mass return | CPU time. 12 returns per core verify 120,000 signatures and serve as many records, beside 12 starts and joins. | [Fewer advertisements, checks and probes](mass-returns.md), and [a budget for membership](membership-budget.md), from 59 s. The faster verification of 0.3.0 has not run at this size. |
 | The write p99 after a loss | It is 0.8 to 1.3 s without one, and a dead coordinator adds the hedge delay of 0.6 s. | A busy author avoids a coordinator at which its requests accumulate. An idle one cannot know. |
+| A burst of single writes | Probably the estimate of demand: a busy author sheds load until it has decayed, for up to 10 s. | [A margin on hedges, slower growth and a wider delay signal](burst-collapse.md#attempts) ended the collapse in simulation. |
 | A burst of batches | An idle author admits its first batch whole. | [Several rules of admission](burst-collapse.md#not-fixed-batches). |
 
 ### A peer that joins in a partition
@@ -53,7 +54,19 @@ The bound of 4 times the neighbors' median could not do this: it ends with the f
 
 ## Queries of the whole ring
 
-Not measured on real processes.
+25 instances of `lumen-bench machine` ran 1,000 peers on one busy host, at 2860cd4d, with 500,000 records and one write per second. `lumen-bench queries` exported through one of them.
+
+| Query | Target | Measured | Read, of the archive |
+|---|---|---|---|
+| One author's 100 records | 10 s | 5.7 and 4.4 s | 0.05% |
+| A species, 1% | 10 s | 6.4 and 4.8 s | 109% |
+| An area, 1% | 10 s | 6.0 s | 109% |
+
+The slices had about 1% of their full size, so these are the times of look-ups and votes, not of scans. The second export of the species had 5,139 records where the archive has 5,138, and the others were exact.
+The extra one is probably from the concurrent writes, which the comparison does not know; its ID was not checked. The network stopped before the other repeats.
+
+For 40,000 peers there is only [arithmetic](concurrent-listings.md#40000-peers): 1.5 minutes for an author and 3 for a filter with few matches, against a target of 5. A filter takes **15** with slow disks, because one holder scans each part,
+and **over 11** if it matches 1%. A repeated export with a cursor and a filter was not measured again.
 
 ## Four simulated runs with late writes
 
