@@ -62,3 +62,20 @@ Real processes on an AMD EPYC without AVX-512. The earlier figures are from anot
 
 **One core still misses its target.** It uses 16 µs per record and may use 13. The roofline, which includes its waits for fsync, took 10.3 µs there; the three options that were not built would give 1.2.
 The memory fell without a change that aimed at it, and 5 runs with AVX-512 peaked at 86 to 94 MiB. With 6 instead of 8 MiB of batches in ingest those took 82 to 90 MiB and about 7% more CPU time, so the limit stays.
+
+## Three further options
+
+On one core without AVX-512, the curve arithmetic had 38% of the peer's CPU time, SHA-512 7%, the kernel 17% and libc 7%. No other function had over 3%.
+Figures are µs per record for `verify_batch` there: the medians of 100 batches of 1,300 new records, in two passes.
+
+| Version | µs |
+|---|---|
+| Before | 7.28, 7.67 |
+| A cache of the square roots of 32,768 keys, 2.25 MiB | 6.87, 7.70 |
+| SHA-512 in four AVX2 lanes | 6.76, 6.75 |
+| Both (kept) | 6.42, 6.51 |
+
+Alternately with real processes, `peak_week` on one core took 7.8 instead of 8.5 s of CPU time (medians of 4 and 3 runs). A cached root is tested against the curve equation like a computed one.
+
+- **Verifying up to four waiting batches as one** (c6301957) should have saved 5% by arithmetic. It took 8.91 against 8.93 s of CPU time (6 and 5 runs), and peaked at 122 instead of 91 MiB. Neither figure was explained, and it was removed.
+- **SHA-512 as loops over arrays** was not vectorized, and about twice as slow as the `sha2` crate. One macro now gives both vector widths from intrinsics.
