@@ -40,7 +40,7 @@ These entries describe mechanisms or figures that are **gone**.
 | Topic | Entries |
 |---|---|
 | Reconciliation | [region-index](region-index.md), [discovery-sketches](discovery-sketches.md), [discovery-dense-differences](discovery-dense-differences.md), [discovery-fixed-cost](discovery-fixed-cost.md), [discovery-results](discovery-results.md), [round-cost-under-loss](round-cost-under-loss.md), [short-streams](short-streams.md) |
-| Catch-up | [where-the-time-goes](where-the-time-goes.md), [small-catch-up-latency](small-catch-up-latency.md), [catch-up-scheduling](catch-up-scheduling.md), [catch-up-round-trips](catch-up-round-trips.md), [overlapped-check](overlapped-check.md), [join-round-trips](join-round-trips.md), [catch-up-pipeline](catch-up-pipeline.md), [catch-up-memory](catch-up-memory.md), [batch-columns](batch-columns.md), [stream-dictionaries](stream-dictionaries.md), [batch-verification](batch-verification.md), [batch-hashing](batch-hashing.md), [floating-point-lanes](floating-point-lanes.md), [fewer-splits](fewer-splits.md), [pacing-headroom](pacing-headroom.md), [source-latency](source-latency.md), [mass-returns](mass-returns.md), [kitsune2-comparison](kitsune2-comparison.md) |
+| Catch-up | [catch-up-targets](catch-up-targets.md), [work-unit-queue](work-unit-queue.md), [where-the-time-goes](where-the-time-goes.md), [small-catch-up-latency](small-catch-up-latency.md), [catch-up-scheduling](catch-up-scheduling.md), [catch-up-round-trips](catch-up-round-trips.md), [overlapped-check](overlapped-check.md), [join-round-trips](join-round-trips.md), [catch-up-pipeline](catch-up-pipeline.md), [catch-up-memory](catch-up-memory.md), [batch-columns](batch-columns.md), [stream-dictionaries](stream-dictionaries.md), [batch-verification](batch-verification.md), [batch-hashing](batch-hashing.md), [floating-point-lanes](floating-point-lanes.md), [fewer-splits](fewer-splits.md), [pacing-headroom](pacing-headroom.md), [source-latency](source-latency.md), [mass-returns](mass-returns.md), [kitsune2-comparison](kitsune2-comparison.md) |
 | Voter quorums | [voter-quorums](voter-quorums.md), [voter-changes](voter-changes.md), [cost-of-voter-changes](cost-of-voter-changes.md), [quorums-without-recovery](quorums-without-recovery.md), [lineage-origins](lineage-origins.md), [rehearsal-with-voters](rehearsal-with-voters.md), [scale-targets](scale-targets.md), [catch-up-under-quorums](catch-up-under-quorums.md), [quorum-fault-test](quorum-fault-test.md), [catch-up-and-write-fault-test](catch-up-and-write-fault-test.md) |
 | Placement and repair | [slices-under-quorums](slices-under-quorums.md), [saturation-collapse](saturation-collapse.md), [room-for-votes](room-for-votes.md), [confirmations-of-full-holders](confirmations-of-full-holders.md), [slices-and-handoff](slices-and-handoff.md), [slice-hysteresis](slice-hysteresis.md), [repair-queue](repair-queue.md), [author-audit](author-audit.md), [full-network](full-network.md), [fault-recovery](fault-recovery.md) |
 | Writes, reads and load | [write-path](write-path.md), [direct-writes](direct-writes.md), [write-obstacles](write-obstacles.md), [quorum-writes](quorum-writes.md), [cheap-requests](cheap-requests.md), [writes-in-a-partition](writes-in-a-partition.md), [cost-of-a-write](cost-of-a-write.md), [faults-of-merged-changes](faults-of-merged-changes.md), [read-path](read-path.md), [quorum-reads](quorum-reads.md), [load-controller](load-controller.md) |

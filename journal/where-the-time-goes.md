@@ -268,6 +268,17 @@ The four slowest, 11.90 to 12.99 s, are all `no_udp`.
 - **Forwarded transfers miss on a quiet machine too.** They start 0.5 s later, and their last second uses about half of the downlink. [Six settings of the preemption](small-catch-up-latency.md#the-end-of-a-forwarded-transfer) did not change that.
 - **Not traced:** one return of 3.10 s with 11 million records, and one of 1.92 s without UDP under loss.
 
+## With a queue of work units: 295053c0
+
+The median end of each phase in ms, from the runs of [the targets](catch-up-targets.md), which also has the slowest runs and what stands in the way.
+
+| Case | Open | Join | Dial | First batch | Last batch | Durable | `complete` | The downlink's busy time |
+|---|---|---|---|---|---|---|---|---|
+| `overnight` | 154 | 312 | 316 | 406 | 525 | 540 | 550 | 20 |
+| `ordinary_week` | 134 | 306 | 309 | 487 | 728 | 767 | 781 | 130 |
+| `peak_week` | 113 | 317 | 322 | 498 | 5,905 | 5,934 | 5,940 | 4,800 |
+| `empty_disk` | 66 | 312 | 317 | 446 | 10,433 | 10,456 | 10,493 | 9,450 |
+
 ## Against the release
 
 ab73845 has another wire format, so it ran in its own, easier benchmark: 8 holders, a warm cache and a join of one hop. The two alternated three times on a machine without other work, five copies at a time.
