@@ -7,7 +7,7 @@ mod writer;
 use std::time::{Duration, Instant};
 
 use indicatif::HumanCount;
-use lumen_core::RING_LENGTH;
+use lumen_core::{AddressRange, RING_LENGTH};
 use lumen_peer::{NetworkChoice, PeerStatus};
 use tokio_util::sync::CancellationToken;
 
@@ -18,7 +18,7 @@ use super::format::format_ring_share;
 use crate::cluster::{ClusterSpec, LocalCluster, PeerProcess};
 use crate::workload::{ARCHIVE_DURATION, WEEK};
 
-/// The first peers take the writes. The next `CHURN_PEER_COUNT` fail during the catch-up.
+/// The first peers take the writes. `CHURN_PEER_COUNT` others fail during the catch-up.
 const WRITING_PEER_COUNT: usize = 4;
 const CHURN_PEER_COUNT: usize = 2;
 
@@ -117,12 +117,29 @@ async fn run_scenario(
     Ok(report)
 }
 
-/// Selects the largest partial slice among the peers that neither take writes nor fail. In a small
+/// Selects the largest partial slice among the peers that take no writes. In a small
 /// network, each of them can hold the whole ring.
 fn select_returning_peer(slice_lengths: &[u64]) -> usize {
-    (WRITING_PEER_COUNT + CHURN_PEER_COUNT..slice_lengths.len())
+    (WRITING_PEER_COUNT..slice_lengths.len())
         .max_by_key(|&index| (slice_lengths[index] % RING_LENGTH, slice_lengths[index]))
-        .expect("--peers exceeds the number of writing and failing peers")
+        .expect("--peers exceeds the number of writing peers")
+}
+
+/// Selects the indexes whose slices overlap least. After the returning peer's failure, a range can have
+/// only 4 voters, and would lose its quorum with 2 of them.
+fn select_failing_peers(slices: &[(usize, AddressRange)]) -> [usize; CHURN_PEER_COUNT] {
+    let pairs = (slices.iter().enumerate())
+        .flat_map(|(count, second)| slices[..count].iter().map(move |first| (first, second)));
+    let (first, second) = pairs
+        .min_by_key(|(first, second)| {
+            first
+                .1
+                .intersect(second.1)
+                .map(AddressRange::length)
+                .sum::<u64>()
+        })
+        .expect("--peers exceeds the number of writing and failing peers");
+    [first.0, second.0]
 }
 
 fn describe_failure(mut lengths: Vec<u64>, index: usize) -> String {
@@ -144,10 +161,15 @@ async fn restart_under_churn(
     let mut spec = cluster.peers[index].spec.clone();
     // The peer must find the network through the contacts on its disk.
     spec.ticket = None;
+    let mut slices = Vec::new();
+    for other_index in (WRITING_PEER_COUNT..cluster.peers.len()).filter(|&it| it != index) {
+        let status = cluster.peers[other_index].client().get_status().await?;
+        slices.push((other_index, status.slice));
+    }
     let churn = async {
-        cluster.peers[WRITING_PEER_COUNT..][..CHURN_PEER_COUNT]
-            .iter_mut()
-            .for_each(PeerProcess::kill);
+        for failing_index in select_failing_peers(&slices) {
+            cluster.peers[failing_index].kill();
+        }
         cluster.add_peers(CHURN_PEER_COUNT).await
     };
     let catch_up = async {
@@ -170,5 +192,13 @@ mod tests {
         assert_eq!(select_returning_peer(&slice_lengths), 15);
         slice_lengths[8] = RING_LENGTH / 4;
         assert_eq!(select_returning_peer(&slice_lengths), 8);
+    }
+
+    #[test]
+    fn failing_peers_share_no_address_if_two_candidates_do_not() {
+        let slices = [(4, 0), (5, 50), (7, 90), (8, 120)];
+        let slices = slices.map(|(index, start)| (index, AddressRange::new(start, 100)));
+        assert_eq!(select_failing_peers(&slices), [4, 8]);
+        assert_eq!(select_failing_peers(&slices[..3]), [4, 7]);
     }
 }
