@@ -35,7 +35,7 @@ A write took 0.42 s at p50 and a read 0.30 s, against 0.39 and 0.28 s among 12,0
 | Time | Count | Cause |
 |---|---|---|
 | Set-up | 30 | A new peer had no slice after 60 s, and needed a second invitation. 17 were on machines with no idle time. The other 13 are not traced. |
-| Load and loss, before the partition | 145 | Writes without a response, or not saved. 99 name one of 4 machines, of which at least 3 were saturated at the time or earlier. |
+| Load and loss, before the partition | 145 | Writes without a response, or not saved. 99 name one of 4 machines, of which 3 were over 90% busy. |
 | Partition, and the 2 minutes after it | 2,247 | The processors were 92 to 94% busy on average for 2 minutes. Writes missed their 4 copies within 30 s, and pending writes the 60 s after the heal. |
 | Later | 41 | `lumen recover` did not end, so 16 peers stayed `partial` where the loss had taken a quorum. |
 
