@@ -8,14 +8,15 @@ Seven copies of the benchmark shared the machine and its disk, unless a row says
 | `overnight` | 1.0 | 301 | 0.55 | 0.88 | 0.92 | 0 | p99 0.97 |
 | `ordinary_week` | 1.2 | 301 | 0.78 | 1.15 | 1.22 | 1 | p99 1.18 |
 | `peak_week` | 6.5 | 105 | 5.94 | **6.75** | 6.98 | 9 | 5.92; maximum 7.10 |
+| The same with 4 copies | 6.5 | 100 | 5.55 | 6.30 | 6.59 | 1 | |
 | `empty_disk` | 12 | 105 | 10.49 | **12.2** | 12.20 | 2 | 10.69; maximum 12.99 |
 | 11 million records (7e339b5f) | 2.0 | 15 | About 1.2 | | 1.50 | 0 | 1.33; maximum 3.10 |
 | `peak_week` on one core, beside 2 other benchmarks | 7 | 6 | **7.02** | | **7.49** | | 9.2, beside 6 |
 
 | Target | | Result | At 7c511f11 |
 |---|---|---|---|
-| Link bytes per record: `peak_week`, `empty_disk` | 120 | 119.8, 116.9 | 123, 120 |
-| CPU time over the roofline (fa00ee78, 10 runs) | 1.3 | **1.53** | 1.35 |
+| Link bytes per record: `peak_week`, `empty_disk` | 120 | 119.8 (**120.1** with 4 copies), 116.9 | 123, 120 |
+| CPU time over the roofline, alone (5 runs); at fa00ee78 beside 5 copies (10 runs) | 1.3 | **1.43**; **1.53** | 1.35 |
 | The rate over Kitsune2's, in 3 alternations | 25 | **21.9, 23.7, 21.3** | 20.2 |
 | Peak memory: home links, loopback | 94 MiB | 90 and **95**; **100** | 92; 90 |
 | The same with 11 million records | 552 MiB | 447 | 445 |
@@ -66,7 +67,7 @@ The roofline is 4 round trips and the downlink's time: 5.12 and 9.77 s. Without 
 
 Tried: [a queue of work units](work-unit-queue.md), which gained 0.2 to 0.4 s and 3 B in alternating runs; [other preemptions](small-catch-up-latency.md#the-end-of-a-forwarded-transfer); [equal shares of the downlink](link-shares.md); [several TCP connections](tcp-links.md); [columns](batch-columns.md) and [dictionaries](stream-dictionaries.md).
 
-- **The shared machine.** During the 210 large runs, its host withheld 230 s of CPU time.
+- **The shared machine.** During the 210 large runs, its host withheld 230 s of CPU time. So `peak_week` was repeated once with 4 copies, and 29 s withheld. Its median fell by 0.4 s, the 84 runs with direct paths took at most 5.70 s, and only one of 6 without UDP missed. `empty_disk` was not repeated.
 - **Forwarded rates change.** Sources share their forwarders' uplinks, so a unit that was sized by its source's past rate can end 0.7 s late. Moving it costs 0.3 to 0.6 s. Both misses of `empty_disk` were without UDP.
 - **Not built:** sending the initiator's latest timestamp saves one round trip of `peak_week`, and short hashes for keys about 0.1 s (arithmetic).
 
@@ -75,7 +76,7 @@ Tried: [a queue of work units](work-unit-queue.md), which gained 0.2 to 0.4 s an
 One core needs 13.0 µs per record, and idles for about 0.5 s of round trips. [A cache of square roots and SHA-512 in AVX2 lanes](floating-point-lanes.md#three-further-options) saved 0.8 µs, and larger equations nothing. Beside 5 other copies it took 8.3 to 9.1 s,
 so most of the difference from 7c511f11 is the quieter machine. Verification takes 6.5 µs, and no other function over 3%.
 
-The ratio to the roofline got worse, because the roofline has the same faster verification: 13.2 against 8.6 µs. The 4.6 µs between them are the index, its fingerprints, QUIC and the kernel, which the roofline leaves out. [The pipeline](catch-up-pipeline.md) has what was tried there.
+The ratio to the roofline got worse. The peer went from 14.0 to 12.6 µs, but the roofline, which has the same faster verification, from 10.3 to 8.8. The 3.8 µs between them are the index, its fingerprints, QUIC and the kernel, which the roofline leaves out. [The pipeline](catch-up-pipeline.md) has what was tried there.
 Kitsune2 takes 25.8 s, so 25 times its rate means 1.03 s, and the 6.6 to 7.6 s of CPU time alone take 0.82 to 0.95 s of 8 cores.
 
 ### Memory
@@ -84,5 +85,5 @@ The peak on loopback rose by about 10 MiB. The cache explains 2.25. On one core,
 
 ## The slowest small runs wait for the disk
 
-Of the 12 slowest among 227 traced runs, 11 had lost 0.2 to 0.7 s in opening the store or in an fsync, and one had started 1 s late. They shared the disk with a copy that reads 4.7 GB after each run.
+Of the 12 slowest among 227 traced runs, 10 had lost 0.3 to 0.7 s in opening the store or in an fsync, and 2 processes had started 0.3 and 1 s late. They shared the disk with a copy that reads 4.7 GB after each run.
 The earlier run of 3.10 s with 11 million records did not recur. It shared its disk with seven copies of the large cases, which is the likely cause, but it has no trace.
