@@ -29,7 +29,8 @@ But an upgrade left out the ranges that have a history, and the members had thei
 | A sole last holder upgrades all of its slice or none, and forgets its last holders once it learns of any voters | Chosen. 0 of 4 runs denied a record; 140 to 242 reads were `unavailable`. |
 
 If a real lone founder is interrupted between two installs of its upgrade, the remainder needs `lumen recover`.
-The tests are `lone_founder_of_release_0_1_0_denies_no_record_beside_later_members` and `lone_founder_of_release_0_1_0_saves_records_once_others_join`. They were not run without the fix.
+The tests are `lone_founder_of_release_0_1_0_denies_no_record_beside_later_members` and `lone_founder_of_release_0_1_0_saves_records_once_others_join`.
+**As frozen, the first passes without the fix**, probably because its members once held the whole ring and remember its origin. With 2 members that join later, it fails without the fix and passes with it.
 
 ### A downgrade
 
@@ -90,7 +91,7 @@ Cells are the time until all answers are normal, on fe8148d6, one run each. Ever
 | The same, judged after 610 s | d35890ba; fe8148d6 | 12 each | All |
 | Files and file systems | d35890ba; fe8148d6 | 6 each | All |
 | Storage, deletion, network, clients, operator and upgrades | d35890ba | 98 | 86 |
-| Loads with checkers, and repeated demos | Shortly before 3d0bcc5c | 4 | 2; 30 default demos had not ended |
+| Loads with checkers, and repeated demos | Shortly before 3d0bcc5c | 4 | 2 |
 
 In 2 to 4 of each 12 runs on absence, no write was `saved`, because its side had no quorum. Those show only that, and that answers are normal after the heal.
 
@@ -100,12 +101,13 @@ In 2 to 4 of each 12 runs on absence, no write was `saved`, because its side had
 | An upgrade hides a founder's image | **Product**, twice | | See above |
 | Clients that stop reading cost memory | **Undecided.** 176 MiB remained after 150 s, against a limit of 144. | 4 further runs had 29 to 69 MiB, and ab73845 15 to 87. In a fifth, the connections closed after 60 s and the memory fell. The allocator may keep it. | `unread_responses_are_bounded_and_do_not_block_other_listings` |
 | An export under a download limit omits records | Set-up, probably: in 2 runs on the saturated machine, whole batches were not saved, and it does not retry. Their errors were not recorded. | Passes at a high CPU priority | `listing_waits_for_the_only_three_holders_of_records_over_a_slow_link` |
-| A listing ignores holders that differ, or that have returned (2 scripts) | Set-up: it needs a large save while half of the voters download 10 kB/s, a known issue. | With a fifth fast peer, the first passes. The second reached the runner's limit of 1,500 s, which its wait and its 9 MB at 10 kB/s exceed. | The same, and `listing_overtakes_one_slow_holder` |
+| A listing ignores holders that differ, or that have returned (2 scripts) | Set-up: it needs a large save while half of the voters download 10 kB/s, a known issue. | With a fifth fast peer, the first passes. The second reached the runner's limit of 1,500 s, which its wait and its 9 MB at 10 kB/s exceed. Without the wait, it was stopped after 20 minutes, so it has no verdict. | The same, and `listing_overtakes_one_slow_holder` |
 | Leaving holders hide their replicas | Set-up: the same, and a voter keeps its slice until it is replaced. | Passes at an age of 200 s | `saves_of_a_slowly_leaving_peer_stay_readable_from_the_withdrawal_on` |
 | A fast clock's claim hides the last holders | Set-up: it needs 2 of 6 peers to be `complete`. | Passes; all reads are `unavailable`. | Claims are gone; `slow_clocks_of_other_holders_hide_no_record_from_a_recovery` |
 | A relay changes its address, or is upgraded last (2 scripts) | Set-up: it needs saves in a ring that is split into halves or less. | Both pass with pending writes, after 6 and 39 s. | `peer_advertises_the_new_url_of_a_moved_relay_despite_stale_addresses`, `one_probe_reaches_a_peer_through_the_relay_whatever_its_stored_address_says` |
 | 22 cases of filters and errors | Set-up: one case expects `dry_run` to be an unknown parameter of a recovery, which now has it. | | `every_endpoint_refuses_an_unknown_parameter` |
 | One returning member does not end `possible_loss` | Neither: it checks a sentence that the guide no longer has. | | |
+| 30 default demos in sequence | No verdict: the runner's limit of 1,500 s ended it before any failure. | 20 demos with 16 peers pass unchanged. | `demo_verifies_the_catch_up_and_removes_its_files` |
 | Power losses under load | Set-up: its log parser does not know erased frames. | No violation, nor in the load of deletions, which shares the parser | `full_disk_is_compacted_after_a_power_loss_at_any_operation` and the fault campaign |
 
 Not run here: the scripts on the importer, the table of availability, the recorded random load, and the five scripts with 100 to 400 peers.
@@ -157,4 +159,4 @@ Nothing failed. Every call whose job is independent of the store took at most 0.
 ## Installation
 
 In a clean clone, `cargo run --release -- demo` built in 3 min 37 s. Of 4 runs, one hung as above, one was interrupted by the tester's own timeout while it still made progress, and 2 verified every record.
-`scripts/check-installation` had not ended.
+`scripts/check-installation` passed in the same clone: the archive, the checkout and the git URL each gave a binary whose demo verified every record.
