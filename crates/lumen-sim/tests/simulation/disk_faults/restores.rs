@@ -81,11 +81,12 @@ fn lone_founder_of_release_0_1_0_denies_no_record_beside_later_members() {
         simulation.set_replication(5);
         let peers = simulation.add_peers(20).await;
         sleep(Duration::from_secs(120)).await;
+        // The earlier peers have held the whole ring, and remember its origin everywhere.
+        let members = simulation.add_peers(2).await;
+        sleep(Duration::from_secs(60)).await;
         let records = simulation.create_records(50, 100);
         peers[1].save_records(&records).await;
-        let mut members = peers[2..].to_vec();
-        members.sort_by_key(|peer| peer.peer().get_status().slice.length());
-        peers.iter().for_each(SimulatedPeer::kill);
+        peers.iter().chain(&members).for_each(SimulatedPeer::kill);
         restore_lone_founder_of_release_0_1_0(&peers[0]);
 
         for peer in [&members[0], &members[1], &peers[0]] {
