@@ -68,7 +68,37 @@ A delegate can only shorten the work. Each failure falls back to the first desig
 
 I had fixed the redelivery before the run, from reading, and judged the inspection by its 4 s. That was the wrong guess. The first groups were also sorted by peer ID instead of by position, which the final tester, a model, found by reading.
 
-SECOND
+With both changes, at 1fb5d388, 40,000 peers with empty stores formed as before, and took 3,000 writes/s for 40 s while 8% of the machines died. `lumen recover` then named 2 ranges, each with its missing machines, and restored them. All peers were `complete` at the end.
+
+| Step, among 36,819 online peers | Time |
+|---|---|
+| Inspection | 55 s, against 178 s |
+| Holding the ranges, listing the peers, and the groups' redeliveries | 54 s |
+| Asking 840 members of failed groups, and the restart | 17 s |
+
+That run had no lost or denied record, and saved 99.7% of the writes in time; 311 of the other 366 had no response, nearly all at the moment when their machines died. Its 4 violations are reads that were `unavailable` over a minute after the load. They are not traced, and the peers' logs were not kept.
 
 **A wrong answer, found on the way.** When a request to a peer failed, the operator's peer looked that peer up, and took a failed look-up for an offline peer. In simulation, an operator that was cut off for 55 s just before the redelivery
 skipped an online author, and the recovery then denied its saved record, in 5 of 8 timings. Only a look-up that succeeds now shows that a peer is offline. Cuts of 25 and 45 s, and 60 earlier timings with shorter cuts, had shown nothing.
+
+## A ring that did not form
+
+The first try of that run had 400 machines with 100 peers each, at 4efa70bb. To save time I raised the joins from 105 to 138 per second, all with the founder's ticket, which names only the founder.
+Its responses were late from the first seconds, joins nearly stopped within two minutes, and 29,369 of 36,800 peers never got a slice, although the machines were 70% idle. The waiting peers' retries probably kept that one peer overloaded;
+that was not traced. The founder was also the operator's peer, so its `lumen recover` timed out and showed nothing. No answer was wrong. The next run, at 105 per second, formed as fast as the first, so no change had broken joining.
+
+## 100 times the load
+
+4,000 peers on 100 machines took 30,000 writes/s for 20 s, at 4efa70bb, after [the change to admission](burst-collapse.md).
+
+| Measure | 3b4432af | 4efa70bb |
+|---|---|---|
+| Writes left pending | 108,000 | 26,601, all saved later |
+| Share of the normal load saved in time, 10 s after the burst | | 88% |
+| Until 99.9% are saved again | Over 150 s; 80% after 70 s | 50 s |
+
+The earlier burst followed a return of 30% of the peers, so the two runs differ in more than the code. The target of 15 s is still missed, and the checker counts 13,115 violations of availability.
+
+## Cost
+
+All of these runs took 757 core-hours. About 55 of them were a finished cluster that I left idle for 6 minutes, and about 140 the ring that did not form.
