@@ -71,3 +71,19 @@ except that of convergence with skewed clocks, which the old manual's own figure
 
 The text that `first-proposal-is-an-origin` replaces left `lineage.rs` in 7a19164f, before the reviewed changes. By reading, `check_rules.py` therefore exits before it builds any mutant, unless it is given other names.
 The rule is now `branch.find_founder(lineage).is_none()` in `origins.rs`. The texts of the other 78 edits, and of all planted bugs, are in the source.
+
+## Three later changes
+
+A second reviewer, a model that wrote none of them, judged these. It ran no mutant.
+
+**dc6f89b4, `lowered_disk_quota_shrinks_the_slice_by_handoff`: the old test was wrong, and the store is right.** The reviewer repeated its workload on 5 real peers 52 times (32 with a release build, 20 with a debug build), and sampled the status and the files every 3 to 5 ms plus the time of the requests.
+
+- The sawtooth is real. In 2 runs the files exceeded the quota again, by up to 97,769 B, but only at the next compaction, 2 s after the status had first shown at most 8,000,000. The test measures at once.
+- The likelier cause is the file `reserve`. `directory_bytes` excludes it, as its doc comment says, and it has 16,384 B at that point. A status of about 7,992,884 gives the 8,009,268 of the failure. One run had 7,973,780 and 7,990,171; the failure itself was not reproduced. The test's comment omits this cause.
+- At the end of each run, the status exceeded the files without the reserve by at most 4,536 B, and fell short by at most 81 B. Temporary files, and a compaction's uncommitted copies, put it up to 261,462 B behind for a moment. The 500,000 B of the two reserved log files cover that.
+- After a status of at most 7,500,000, the files never exceeded 7,570,331 B. One run was still shrinking when its 48 s of sampling ended.
+- The new test has the same workload, timeout and assertions, and requires 500,000 B more shrinking. **It is weaker in one respect:** it tolerates a status that is up to about 480,000 B too low. The old one could notice that only in the 5 runs whose status first passed the quota above 7,500,000; in the others, both measure at the same moment. `deletion_and_compaction_work_at_the_quota` bounds that error at 1,000 B, so the change is accepted.
+
+**aac0a075, the lone founder's test: as strict, by reading.** The seed, the 50 records, the 180 s and both assertions are unchanged. Only the 2 members differ: they join late, instead of being those with the shortest slices. That it now fails without 8b54e2ef is its author's statement.
+
+**e9d1be7b, the demo: no document promises otherwise.** The README, `--help` and the demo's output do not say which peers fail, and `docs/` does not mention the demo. Its checks are the same, but its fault is milder: it avoids 3 failures among the voters of one range where it can.
