@@ -97,3 +97,8 @@ crates/lumen-quorum/check_rules.py --verbose no-tie-break           # without a 
 
 A failure prints its shortened schedule.
 `check_rules.py` disables each rule in a copy of the crate, and expects a failure. The model has its own driver, so only the simulator tests that of `lumen-peer`.
+
+## A mutation that had stopped applying
+
+`check_rules.py` is not part of CI, and exited before its first mutant from 7a19164f on, because one rule had moved to another file. The mutation now names the new place.
+A narrower mutant, which lets `list_origins` count a founder's first proposal and leaves `is_founded_by` alone, passes both the directed and the rule tests of this crate. So that clause has no test of its own here.

@@ -32,6 +32,7 @@ The method is [`lumen-bench requests`](cost-of-a-write.md#the-figures-at-47e6cf0
 | A partition into halves for 10 minutes, with full stores, at 3b4432af | Slices grow by under 3% of the archive | **5.5%** at members |
 | 30% of 4,000 peers return at once, at 3b4432af: p99; write p99 | 6 s; double | **28 s; 18 s**. With 8 full stores per core, **7.7 s; 2.1 times**. |
 | 5% of 12,000 peers die, at 0c3ce6e0: catch-up p99; write p99; saved in time | 3 s; 1 s; 99.9% | 1.7 s; **1.4 s**; 99.97% |
+| 100 times the load for 20 s, among [4,000 peers](run-of-40000-peers.md#100-times-the-load) at 4efa70bb | Normal within 15 s | **50 s** |
 | 100 times the load for 20 s, in single writes | Normal within 15 s | **20 s** among [400 peers](burst-collapse.md#real-processes) at 2860cd4d, with 98% saved from 10 s on. 5 to 15 s in simulation. |
 | The same in large batches | | **Not within 30 s** |
 | A round in agreement under faults | 16 kB | At most 8.0 kB in 100 simulated runs with packet faults, at 2860cd4d |
@@ -51,6 +52,10 @@ While some known range has a `partial` holder and no `complete` one, a new slice
 In a simulated ring of 43 peers, three new slices spanned 33, 18 and 25 peers before. Now they span 14, 11 and 10 in the partition, and 14, 14 and 16 afterward.
 The first version had no such delay, and grew to 33 and 25 at the heal, because the quorums return before the view has refilled. Its test had passed with peers that never joined, which only a run without the fix showed.
 The bound of 4 times the neighbors' median could not do this: it ends with the first complete chunk, and a bound near the median would cut a third of all ordinary slices. It has not run on real processes.
+
+## The full network
+
+[40,000 peers](run-of-40000-peers.md) ran on 500 machines instead of 1,000. That entry has each miss and its cause.
 
 ## Queries of the whole ring
 

@@ -133,8 +133,8 @@ async fn lowered_disk_quota_shrinks_the_slice_by_handoff() -> Result<()> {
 
     peer.spec.extra_arguments.push("--disk-quota=8MB".into());
     peer.restart().await?;
-    // A compaction copies up to one log file, 1/32 of the quota, before it removes that. So the
-    // directory can cross the quota more than once while it shrinks.
+    // `directory_bytes` excludes the reserve file, and a compaction copies up to 1/32 of the quota
+    // before it removes a log file. So the files can exceed the quota while the status is just below.
     let max_bytes = QUOTA_BYTES - QUOTA_BYTES / 16;
     let status = peer
         .wait_for_status(TIMEOUT, |status| {
