@@ -100,5 +100,5 @@ A failure prints its shortened schedule.
 
 ## A mutation that had stopped applying
 
-`check_rules.py` is not part of CI, and exited before its first mutant from 7a19164f on, because one rule had moved to another file. The mutation now names the new place.
+`check_rules.py` is not part of CI, and exited before its first mutant from 7a19164f on, because one rule had moved to another file. The mutation now names the new file, and all 75 mutants fail a test.
 A narrower mutant, which lets `list_origins` count a founder's first proposal and leaves `is_founded_by` alone, passes both the directed and the rule tests of this crate. So that clause has no test of its own here.
