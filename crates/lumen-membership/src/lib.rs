@@ -93,6 +93,7 @@ pub struct Membership {
     state: Mutex<MembershipState>,
     neighborhood: watch::Sender<Arc<Neighborhood>>,
     cache: Mutex<HolderCache>,
+    has_had_contact: bool,
     search_permits: Semaphore,
     /// A moving average over requests without an introducer, the remote processing time included.
     round_trip_time: Mutex<Duration>,
@@ -180,6 +181,11 @@ impl Membership {
     /// The newest record of this peer.
     pub fn get_own_record(&self) -> Arc<PeerRecord> {
         self.state.lock().own.signed.record.clone()
+    }
+
+    /// False if the start found an intact or no contacts file, and neither a neighbor nor a ticket.
+    pub fn has_had_contact(&self) -> bool {
+        self.has_had_contact
     }
 
     /// Whether this peer has a ticket and has never had a neighbor.

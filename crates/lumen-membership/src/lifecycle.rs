@@ -55,6 +55,7 @@ impl Membership {
             );
             is_file_intact = false;
         }
+        let has_had_contact = !is_file_intact || !contacts.is_empty();
         let has_new_ticket = contacts.from_tickets != stored.from_tickets;
         let may_join_other_ring =
             has_new_ticket && (config.tickets.len() > 1 || stored != Default::default());
@@ -98,6 +99,7 @@ impl Membership {
             neighborhood: watch::Sender::new(Arc::new(state.build_neighborhood())),
             state: Mutex::new(state),
             cache: Mutex::default(),
+            has_had_contact,
             search_permits: Semaphore::new(MAX_CONCURRENT_SEARCHES),
             round_trip_time: Mutex::new(TYPICAL_ROUND_TRIP),
             maintenance_signal: Notify::new(),

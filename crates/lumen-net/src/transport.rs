@@ -90,10 +90,10 @@ pub trait Transport: Send + Sync + 'static {
     /// Offers the public peers among `candidates` as introducers, the best first. The transport
     /// also considers every public peer and every introducer that it is asked to contact.
     fn offer_introducers(&self, _candidates: &[PeerAddress]) {}
-    /// The highest wire version other than the own one in which a holder of the network secret has
-    /// recently sent a packet.
-    fn get_incompatible_version(&self) -> Option<u8> {
-        None
+    /// Some holders of the network secret that have recently sent a packet of another wire version,
+    /// each with that version.
+    fn list_incompatible_members(&self) -> Vec<(PeerId, u8)> {
+        Vec::new()
     }
     /// Dials a peer. The caller applies the timeout.
     async fn connect(&self, address: &PeerAddress) -> Result<Arc<dyn Connection>, NetError>;

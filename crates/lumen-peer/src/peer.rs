@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lumen_core::{ChunkState, PeerId, Record, RecordId, Slice, Timestamp};
+use lumen_core::{ChunkState, PeerId, Record, RecordId, RingMap, Slice, Timestamp};
 use lumen_net::{Network, Ticket, Transport};
 use lumen_store::{ScrubReport, StateFiles, Store, StoreError};
 use tokio::sync::watch;
@@ -137,7 +137,12 @@ impl Peer {
             store.clone(),
             stored_ledger.filter(|_| has_log),
         );
-        if is_founder {
+        // Nobody else can have a record of a founder that ran a release without voters, and met no peer.
+        let is_founding_voters = persisted.is_lone_founder
+            && persisted.last_holders != RingMap::default()
+            && voting.get_ledger().histories().iter().next().is_none()
+            && !membership.has_had_contact();
+        if is_founder || is_founding_voters {
             voting.found_network().await?;
         }
         let services = Arc::new(Services {

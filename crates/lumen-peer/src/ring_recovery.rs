@@ -171,6 +171,9 @@ impl RingRecovery {
                     machines.sort();
                     machines.dedup();
                 }
+                previous.missing_holders.append(&mut next.missing_holders);
+                previous.missing_holders.sort();
+                previous.missing_holders.dedup();
             }
             is_joined
         });
@@ -316,9 +319,7 @@ impl RingRecovery {
         let voters = configurations.flat_map(|configuration| configuration.voters());
         let mut peer_ids = BTreeSet::from_iter(voters.map(|voter| voter.peer_id).chain([own_id]));
         // A slice from a release without voters has only these.
-        for (_, holders) in self.slice.get_last_holders().iter_range(AddressRange::FULL) {
-            peer_ids.extend(&holders.peer_ids);
-        }
+        peer_ids.extend(self.slice.list_last_holders(self.slice.get_slice().range()));
         let membership = &self.services.membership;
         let is_reachable = |peer_id: PeerId| async move {
             match membership.find_peer(peer_id).await {

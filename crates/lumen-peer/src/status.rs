@@ -134,28 +134,28 @@ pub(crate) fn get_status(
         problems: Vec::new(),
     };
     // A conflict of versions comes first, because it also causes the lack of neighbors.
-    let remote_version = services.network.transport().get_incompatible_version();
-    status
-        .problems
-        .extend(remote_version.map(describe_version_conflict));
+    let incompatible_members = services.network.transport().list_incompatible_members();
+    (status.problems).extend(describe_version_conflict(&incompatible_members));
     status.problems.extend(find_problems(services, &status));
     status.problems.extend(reachability_problems);
     (status.problems).extend(services.membership.find_duplicate_problem());
     status
 }
 
-fn describe_version_conflict(remote_version: u8) -> Problem {
-    let remedy = if remote_version > WIRE_VERSION {
+/// `members` have their wire versions.
+fn describe_version_conflict(members: &[(PeerId, u8)]) -> Option<Problem> {
+    let newest_version = members.iter().map(|(_, version)| *version).max()?;
+    let remedy = if newest_version > WIRE_VERSION {
         "Upgrade lumen on this machine."
     } else {
         "Their operators must upgrade lumen."
     };
+    let names = (members.iter()).map(|(peer_id, version)| format!("{peer_id} (version {version})"));
     let message = format!(
-        "Some members use wire version {remote_version}, and this peer uses {WIRE_VERSION}, so they \
-        exchange no records. A missing record is reported as unavailable, and exports are \
-        incomplete. {remedy}"
+        "This peer uses wire version {WIRE_VERSION}, so these members count as unreachable: {}. {remedy}",
+        Vec::from_iter(names).join(", ")
     );
-    Problem::new("incompatible_version", message)
+    Some(Problem::new("incompatible_version", message))
 }
 
 fn find_problems(services: &Services, status: &PeerStatus) -> Vec<Problem> {
@@ -268,7 +268,12 @@ fn find_problems(services: &Services, status: &PeerStatus) -> Vec<Problem> {
 
 #[test]
 fn version_conflict_names_the_side_that_must_upgrade() {
-    let get_message = |version| describe_version_conflict(version).message;
+    let get_message = |version| {
+        describe_version_conflict(&[(PeerId([7; 32]), version)])
+            .unwrap()
+            .message
+    };
+    assert!(get_message(1).contains(&PeerId([7; 32]).to_string()));
     assert!(get_message(WIRE_VERSION + 1).ends_with("Upgrade lumen on this machine."));
     assert!(get_message(WIRE_VERSION - 1).ends_with("Their operators must upgrade lumen."));
 }

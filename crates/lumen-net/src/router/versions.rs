@@ -12,7 +12,7 @@ use super::{Route, Router};
 const CHECK_INTERVAL: Duration = Duration::from_secs(3);
 /// How long a member is reported after its latest answer.
 const REPORT_LIFETIME: Duration = Duration::from_secs(25);
-/// One that answers suffices. Further ones are reported when they next send.
+/// Further ones are reported when they next send, once these are upgraded or stopped.
 const MAX_MEMBER_COUNT: usize = 8;
 
 struct VersionedPeer {
@@ -28,10 +28,10 @@ pub(super) struct IncompatibleMembers {
 }
 
 impl Router {
-    /// See [`Transport::get_incompatible_version`](crate::Transport::get_incompatible_version).
-    pub fn get_incompatible_version(&self) -> Option<u8> {
-        let members = self.incompatible_members.members.values();
-        members.map(|member| member.version).max()
+    /// See [`Transport::list_incompatible_members`](crate::Transport::list_incompatible_members).
+    pub fn list_incompatible_members(&self) -> Vec<(PeerId, u8)> {
+        let members = self.incompatible_members.members.iter();
+        (members.map(|(peer_id, member)| (*peer_id, member.version))).collect()
     }
 
     /// Tells the own version. A version is reported only with an echo of a recent own token, so

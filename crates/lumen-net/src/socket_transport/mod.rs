@@ -157,8 +157,8 @@ impl Transport for SocketTransport {
         (self.driver).with_router(|router, now| router.offer_introducers(now, candidates));
     }
 
-    fn get_incompatible_version(&self) -> Option<u8> {
-        (self.driver).with_router(|router, _| router.get_incompatible_version())
+    fn list_incompatible_members(&self) -> Vec<(PeerId, u8)> {
+        (self.driver).with_router(|router, _| router.list_incompatible_members())
     }
 
     async fn connect(&self, address: &PeerAddress) -> Result<Arc<dyn Connection>, NetError> {

@@ -28,7 +28,6 @@ use lumen_core::{
     VerifiedRecord,
 };
 use lumen_query::{Filter, MissingCounts};
-use lumen_quorum::{Ballot, KnownHistories, OpenBallot};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
@@ -196,16 +195,4 @@ impl Reads {
 fn is_future_record(reads: &Reads, record: &VerifiedRecord) -> bool {
     let timestamp_limit = reads.services.membership.get_timestamp_limit();
     record.timestamp() > timestamp_limit.saturating_add(MAX_FUTURE_OFFSET)
-}
-
-/// Members of another wire version save without voters, so a peer that hears them confirms no absence.
-fn close_ballot(reads: &Reads, open: OpenBallot, known: &KnownHistories) -> Ballot {
-    let mut ballot = reads.services.voting.close_ballot(open, known);
-    let incompatible_version = reads
-        .services
-        .network
-        .transport()
-        .get_incompatible_version();
-    ballot.withhold_votes(incompatible_version.map(|_| AddressRange::FULL));
-    ballot
 }

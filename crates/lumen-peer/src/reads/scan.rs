@@ -12,11 +12,11 @@ use lumen_sync::{IndexEntry, RegionIndex};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::Reads;
 use super::filter_cache::FilterCache;
 use super::id_summary::IdSummary;
 use super::message::{ScanOutcome, ScanPage, ScanRequest, ScanScope, SketchMismatch};
 use super::missing_values::{MAX_INCOMPLETE_RECORD_BYTES, MissingValues};
-use super::{Reads, close_ballot};
 use crate::ring_walk::get_inclusive_range;
 
 /// The most index entries that one scan visits.
@@ -43,7 +43,10 @@ pub(super) async fn scan_local_records(
     let open_ballot = reads.services.voting.open_ballot(&[request.ballot_range]);
     let known_histories = request.known_histories.clone();
     let result = run_scan(reads, request, CandidateSelector::new(reads)).await;
-    let mut ballot = close_ballot(reads, open_ballot, &known_histories);
+    let mut ballot = reads
+        .services
+        .voting
+        .close_ballot(open_ballot, &known_histories);
     match result {
         Ok(Ok((scan, candidates))) => {
             let missing_ids =

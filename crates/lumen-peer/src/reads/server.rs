@@ -6,13 +6,13 @@ use lumen_quorum::{Ballot, KnownHistories};
 use lumen_store::Store;
 use tokio::time::timeout;
 
+use super::Reads;
 use super::message::{
     GetResponse, LARGE_TARGET_BYTES, MAX_REQUEST_BYTES, REQUEST_TIMEOUT, ReadRequest, ScanOutcome,
     ScanResponse,
 };
 use super::retraction_requests;
 use super::scan::scan_local_records;
-use super::{Reads, close_ballot};
 
 /// The most retractions of one record in a response. All are by its author.
 const MAX_RETRACTION_COUNT: usize = 256;
@@ -139,7 +139,7 @@ pub(super) async fn read_local_record(
             retractions = retractions.iter().map(Record::to_matched_form).collect();
         }
     }
-    let mut ballot = close_ballot(reads, open_ballot, known);
+    let mut ballot = reads.services.voting.close_ballot(open_ballot, known);
     ballot.withhold_votes(is_unreadable.then_some(range));
     Err((ballot, retractions))
 }

@@ -1,8 +1,9 @@
 //! Changes the voters of this peer's slice, and restarts the ranges that have lost theirs for good.
 //!
 //! `planning` decides what to propose and when, and `proposal` runs one change. `recovery`,
-//! `recovery_requests` and `redelivery` serve `lumen recover`, and `upgrade` the first start after a release without voters.
+//! `recovery_requests`, `redelivery` and `last_holders` serve `lumen recover`.
 
+mod last_holders;
 mod planning;
 mod proposal;
 mod proposer;
@@ -11,7 +12,6 @@ mod recovery_requests;
 mod recovery_results;
 mod redelivery;
 mod server;
-mod upgrade;
 mod voter_checks;
 
 use std::collections::BTreeMap;

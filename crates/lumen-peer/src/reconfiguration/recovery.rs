@@ -8,8 +8,8 @@ use futures::future::{join_all, try_join_all};
 use lumen_core::ranges::subtract_ranges;
 use lumen_core::{AddressRange, Timestamp};
 use lumen_quorum::{
-    Attempt, Ballot, Branch, Candidate, Fitness, HistoryMap, KnownHistories, Lineage, Probe, Rule,
-    Tally, choose_voters,
+    Attempt, Ballot, Candidate, Fitness, HistoryMap, KnownHistories, Lineage, Probe, Rule, Tally,
+    choose_voters,
 };
 use rand::RngExt;
 use tokio::time::{Instant, timeout};
@@ -34,29 +34,6 @@ pub(super) enum RecoveryScope {
     WithoutQuorum,
     /// The same after a redelivery, which counts only while the earlier proposals hold.
     Redelivered,
-    WithoutHistory,
-    /// The same, but no address if any has a history.
-    WithoutAnyHistory,
-}
-
-impl RecoveryScope {
-    fn is_upgrade(self) -> bool {
-        matches!(self, Self::WithoutHistory | Self::WithoutAnyHistory)
-    }
-
-    fn select_ranges(self, tally: &Tally) -> Vec<AddressRange> {
-        let lost_ranges = tally.list_lost_ranges();
-        let mut started = (tally.histories().iter())
-            .filter(|it| !it.1.branches().values().all(Branch::is_unfinished))
-            .peekable();
-        match self {
-            Self::WithoutQuorum | Self::Redelivered => lost_ranges,
-            Self::WithoutAnyHistory if started.peek().is_some() => Vec::new(),
-            Self::WithoutHistory | Self::WithoutAnyHistory => {
-                subtract_ranges(lost_ranges, started.map(|it| it.0))
-            }
-        }
-    }
 }
 
 impl Reconfiguration {
@@ -68,7 +45,14 @@ impl Reconfiguration {
         if !voting.probe_voters(&mut tally, REQUEST_TIMEOUT).await || tally.lacks_voters() {
             voting.probe_voters(&mut tally, REQUEST_TIMEOUT).await;
         }
-        MissingQuorum::list_from_tally(&tally)
+        let mut missing_quorums = MissingQuorum::list_from_tally(&tally);
+        for missing in &mut missing_quorums {
+            let mut histories = tally.histories().iter_parts(missing.range);
+            if histories.any(|(_, history)| history.iter_installed().next().is_none()) {
+                missing.missing_holders = self.find_missing_last_holders(missing.range).await;
+            }
+        }
+        missing_quorums
     }
 
     pub(super) async fn probe_range(&self, range: AddressRange) -> Tally {
@@ -87,7 +71,7 @@ impl Reconfiguration {
     ) -> Result<(HistoryMap, Vec<Arc<PeerRecord>>), RecoveryError> {
         let voting = &self.services.voting;
         let mut tally = self.probe_range(range).await;
-        let ranges = scope.select_ranges(&tally);
+        let ranges = tally.list_lost_ranges();
         if ranges.is_empty() {
             return Ok(Default::default());
         }
@@ -104,7 +88,7 @@ impl Reconfiguration {
             Some(_) if scope == RecoveryScope::Redelivered => {
                 return Err(RecoveryError::HoldersChanged);
             }
-            _ => self.plan_recovery(&holders, &mut tally, scope).await?,
+            _ => self.plan_recovery(&holders, &mut tally).await?,
         };
         let (proposals, ranges) = (plan.proposals.clone(), plan.proposals.list_ranges());
         let participants =
@@ -133,12 +117,9 @@ impl Reconfiguration {
     }
 
     /// Proposes a new lineage, collects from every online holder, spreads and installs.
-    pub(super) async fn try_recovery(
-        &self,
-        range: AddressRange,
-        scope: RecoveryScope,
-    ) -> Result<(), RecoveryError> {
-        let (proposals, holders) = self.propose_recovery(range, scope).await?;
+    pub(super) async fn try_recovery(&self, range: AddressRange) -> Result<(), RecoveryError> {
+        let (proposals, holders) =
+            (self.propose_recovery(range, RecoveryScope::Redelivered)).await?;
         let (voting, ranges) = (&self.services.voting, proposals.list_ranges());
         let mut attempt = voting.read_state(|it| Attempt::from_histories(it, proposals.clone()));
         let mut withholding_holders = Vec::new();
@@ -169,7 +150,7 @@ impl Reconfiguration {
             });
         }
         self.unfinished_recoveries.lock().remove(&range);
-        if !scope.is_upgrade() && !ranges.is_empty() {
+        if !ranges.is_empty() {
             tracing::warn!(?ranges, "the voters were restarted from the online holders");
             let _ = timeout(
                 REQUEST_TIMEOUT / 2,
@@ -206,15 +187,14 @@ impl Reconfiguration {
         }
     }
 
-    /// Probes `holders`, and chooses voters among them for the ranges that `scope` still selects then.
+    /// Probes `holders`, and chooses voters among them for the ranges that are still lost then.
     async fn plan_recovery(
         &self,
         holders: &[Arc<PeerRecord>],
         tally: &mut Tally,
-        scope: RecoveryScope,
     ) -> Result<RecoveryPlan, RecoveryError> {
         let mut probe = self
-            .probe_holders(holders, &scope.select_ranges(tally), tally)
+            .probe_holders(holders, &tally.list_lost_ranges(), tally)
             .await?;
         // A concurrent recovery ends only if its runner, which is among its voters, gets the probe.
         let mut unprobed_voters = BTreeMap::new();
@@ -231,16 +211,17 @@ impl Reconfiguration {
         let runners = Vec::from_iter(join_all(searches).await.into_iter().flatten());
         let holders_and_runners = [holders, &runners].concat();
         if !runners.is_empty() {
-            let ranges = scope.select_ranges(tally);
+            let ranges = tally.list_lost_ranges();
             probe = self
                 .probe_holders(&holders_and_runners, &ranges, tally)
                 .await?;
         }
         let id: u64 = self.services.environment.with_rng(|rng| rng.random());
-        // No operator has declared anything lost in an upgrade, so it supersedes no other origin.
-        let origin_id = if scope.is_upgrade() { !id } else { 0 };
         let mut proposals = HistoryMap::default();
-        for range in scope.select_ranges(tally) {
+        for range in tally.list_lost_ranges() {
+            // The first voters after a release without any replace no lineage, so they start an origin.
+            let is_upgrade = !self.slice.list_last_holders(range).is_empty();
+            let origin_id = if is_upgrade { !id } else { 0 };
             let candidates = list_candidates(holders, &probe, range);
             let voters = choose_voters(&candidates).into_iter();
             let voters = voters.filter_map(|it| probe.identify_voter(it.peer_id, &it.machine_id));

@@ -266,9 +266,7 @@ impl Reconfiguration {
             RecoveryStep::ForwardRedelivery {
                 peer_ids, ranges, ..
             } => self.forward_redelivery(peer_ids, ranges).await,
-            RecoveryStep::Restart(range) => {
-                Box::pin(self.try_recovery(*range, RecoveryScope::Redelivered)).await
-            }
+            RecoveryStep::Restart(range) => Box::pin(self.try_recovery(*range)).await,
         }
     }
 

@@ -44,7 +44,7 @@ pub(crate) async fn handle_stream(
             sender.send_message(&has_quorum).await
         }
         VotingRequest::LastHolders(range) => {
-            let last_holders = reconfiguration.list_last_holders(range);
+            let last_holders = reconfiguration.slice.list_last_holders(range);
             sender.send_message(&last_holders).await
         }
     }

@@ -183,7 +183,17 @@ impl SliceManager {
             (state.table).promote_range(range, version, chunk_state);
         }
         let (slice, position) = (state.table.build_slice(), self.get_position());
-        let sizing = &mut state.persisted.sizing;
+        let PersistedState {
+            sizing,
+            last_holders,
+            ..
+        } = &mut state.persisted;
+        for range in iter_complete_ranges(slice.chunks()) {
+            if last_holders.iter_range(range).next().is_some() {
+                last_holders.remove(range);
+                self.persistence_request.notify_one();
+            }
+        }
         let complete_length = iter_complete_ranges(slice.chunks())
             .flat_map(|range| range.intersect(AddressRange::new(position, sizing.length)))
             .map(|range| measure_length_through(position, range))

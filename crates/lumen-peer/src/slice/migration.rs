@@ -38,8 +38,8 @@ struct LegacyClaim {
     /// [`Timestamp::MIN`] if the store has never been complete.
     stored_through: Timestamp,
     holder_set: HolderSetV2,
-    /// Whether peers outside `holder_set` may have saved records.
-    is_open: bool,
+    /// The holders that left before `holder_set` was recorded. They may have run again since.
+    departed_ids: Vec<PeerId>,
 }
 
 /// Blocks. `version` is 2, 3 or 4.
@@ -48,23 +48,21 @@ pub(super) fn read_earlier_version(
     version: u16,
     own_id: PeerId,
 ) -> Result<Option<PersistedState>, StoreError> {
-    let create_claim = |stored_through, holder_set, is_open| LegacyClaim {
+    let create_claim = |stored_through, holder_set, departed_ids| LegacyClaim {
         stored_through,
         holder_set,
-        is_open,
+        departed_ids,
     };
     match version {
         2 => read_claims(files, version, own_id, |set: HolderSetV2| {
-            create_claim(set.0, set, false)
+            create_claim(set.0, set, Vec::new())
         }),
         3 => read_claims(files, version, own_id, |claim: ClaimStart<HolderSetV2>| {
-            create_claim(claim.0, claim.2, false)
+            create_claim(claim.0, claim.2, claim.3)
         }),
         _ => read_claims(files, version, own_id, |claim: ClaimV4| {
-            let ((stored_through, _, (set, ..), _), _, open_claims, _, (_, partial_sets, _), ..) =
-                claim;
-            let is_open = !open_claims.is_empty() || !partial_sets.is_empty();
-            create_claim(stored_through, set, is_open)
+            let ((stored_through, _, (set, ..), departed_ids), ..) = claim;
+            create_claim(stored_through, set, departed_ids)
         }),
     }
 }
@@ -96,6 +94,7 @@ fn convert_state(
     for (range, claim) in claims {
         let (recorded_at, holders) = claim.holder_set;
         all_ids.extend(holders.iter().map(|(peer_id, ..)| *peer_id));
+        all_ids.extend(&claim.departed_ids);
         if claim.stored_through > Timestamp::MIN {
             stored_length = (range.intersect(AddressRange::new(position, length)))
                 .map(|part| measure_length_through(position, part))
@@ -103,16 +102,13 @@ fn convert_state(
         }
         for part in split_at_boundaries(range, holders.iter().map(|(.., held)| *held)) {
             let holders = holders.iter().filter(|(.., held)| held.overlaps(part));
-            let peer_ids = Vec::from_iter(BTreeSet::from_iter(holders.map(|(id, ..)| *id)));
-            if !claim.is_open && !peer_ids.is_empty() {
-                last_holders.insert(
-                    part,
-                    LastHolders {
-                        recorded_at,
-                        peer_ids,
-                    },
-                );
-            }
+            let mut peer_ids = BTreeSet::from_iter(holders.map(|(id, ..)| *id));
+            peer_ids.extend(claim.departed_ids.iter().chain([&own_id]));
+            let holders = LastHolders {
+                recorded_at,
+                peer_ids: Vec::from_iter(peer_ids),
+            };
+            last_holders.insert(part, holders);
         }
     }
     PersistedState {
@@ -174,19 +170,27 @@ mod tests {
 
     /// The types of version 4 wrote this file, with a value in every field. The first quarter of the
     /// ring has an open claim, the second has `partial` holders, and the last eighth has no holder.
+    /// Peer 9 has departed.
     #[test]
-    fn only_nonempty_holder_sets_without_open_claims_are_kept() {
+    fn every_claim_keeps_its_holders_and_those_that_departed() {
         let files = open_files("tests/data/open-claims");
         let state = read_earlier_version(&files, 4, PeerId([1; 32]))
             .unwrap()
             .unwrap();
-        let create_holders = |bytes: &[u8]| LastHolders {
-            recorded_at: Timestamp(200),
+        let create_holders = |time: i64, bytes: &[u8]| LastHolders {
+            recorded_at: Timestamp(time),
             peer_ids: bytes.iter().map(|byte| PeerId([*byte; 32])).collect(),
         };
         let expected = RingMap::from_iter([
-            (AddressRange::new(2 << 30, 1 << 30), create_holders(&[1, 2])),
-            (AddressRange::new(3 << 30, 1 << 29), create_holders(&[2])),
+            (AddressRange::new(0, 2 << 30), create_holders(100, &[1, 9])),
+            (
+                AddressRange::new(2 << 30, 3 << 29),
+                create_holders(200, &[1, 2, 9]),
+            ),
+            (
+                AddressRange::new(7 << 29, 1 << 29),
+                create_holders(200, &[1, 9]),
+            ),
         ]);
         assert_eq!(state.last_holders, expected);
         assert_eq!(

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 pub(crate) use chunk_table::SliceVersion;
 pub(crate) use manager::SliceManager;
-pub(crate) use persisted_state::{LastHolders, PersistedState};
+pub(crate) use persisted_state::PersistedState;
 pub(crate) use resizing::ROOM_SHORTAGE_DURATION;
 pub(crate) use server::handle_stream;
 

@@ -18,7 +18,7 @@ pub(super) struct Sizing {
     pub sizer: Sizer,
 }
 
-/// The peers that held a range when a release without voters last recorded them.
+/// The peers that held a range when a release without voters last recorded them, or shortly before.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LastHolders {
     pub recorded_at: Timestamp,
@@ -32,7 +32,7 @@ pub(crate) struct PersistedState {
     pub(super) sizing: Sizing,
     /// Whether this peer has founded the network, and has never had a neighbor.
     pub is_lone_founder: bool,
-    /// From versions 2 to 4, for the ranges that have no voter history yet.
+    /// From versions 2 to 4, for the ranges in which the store has not been complete since.
     pub last_holders: RingMap<LastHolders>,
 }
 

@@ -1,15 +1,16 @@
 //! The file `slice.state`.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::{AddressRange, PeerId, RING_LENGTH, RingMap};
+use lumen_core::{AddressRange, PeerId, RING_LENGTH};
 use lumen_store::{StateFiles, StoreError};
 use tokio::time::{sleep, timeout};
 
 use super::SliceManager;
 use super::migration::read_earlier_version;
-use super::persisted_state::{LastHolders, PersistedState, STATE_FILE};
+use super::persisted_state::{PersistedState, STATE_FILE};
 use super::resizing::UPDATE_INTERVAL;
 use crate::Environment;
 
@@ -69,18 +70,13 @@ impl SliceManager {
             .await
     }
 
-    /// See [`PersistedState::last_holders`].
-    pub fn get_last_holders(&self) -> RingMap<LastHolders> {
-        self.lock_state().persisted.last_holders.clone()
-    }
-
-    /// Forgets the last holders of `range`. [`Self::persist_state`] makes that durable.
-    pub fn erase_last_holders(&self, range: AddressRange) {
-        let last_holders = &mut self.lock_state().persisted.last_holders;
-        if last_holders.iter_range(range).next().is_some() {
-            last_holders.remove(range);
-            self.persistence_request.notify_one();
-        }
+    /// The peers of [`PersistedState::last_holders`] in `range`, in ascending order. Empty unless the store
+    /// has held some of `range` under a release without voters, and has not been complete there since.
+    pub fn list_last_holders(&self, range: AddressRange) -> Vec<PeerId> {
+        let state = self.lock_state();
+        let sets = state.persisted.last_holders.iter_range(range);
+        let peer_ids = sets.flat_map(|(_, holders)| holders.peer_ids.iter().copied());
+        Vec::from_iter(BTreeSet::from_iter(peer_ids))
     }
 }
 

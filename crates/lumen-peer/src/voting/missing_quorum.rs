@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use lumen_core::AddressRange;
+use lumen_core::{AddressRange, PeerId};
 use lumen_quorum::Tally;
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,9 @@ pub struct MissingQuorum {
     pub missing_machines: Vec<String>,
     /// Those of them that are online, but have lost their votes with records of their disks.
     pub damaged_machines: Vec<String>,
+    /// The offline peers that held the range under a release without voters, if it has had no voters since.
+    /// Only the coverage and a recovery list them.
+    pub missing_holders: Vec<PeerId>,
 }
 
 impl MissingQuorum {
@@ -38,6 +41,7 @@ impl MissingQuorum {
                 range,
                 missing_machines: list_machines(false),
                 damaged_machines: list_machines(true),
+                missing_holders: Vec::new(),
             }
         };
         let ranges = tally.list_undecided_ranges().into_iter();

@@ -139,6 +139,7 @@ fn find_doubts(voting: &Voting) -> Doubts {
                 range,
                 missing_machines: Vec::from_iter(machines),
                 damaged_machines: Vec::new(),
+                missing_holders: Vec::new(),
             });
         } else if !view.suggests_quorum(&active) {
             doubts.ranges.insert(range);

@@ -38,7 +38,7 @@ pub enum VotingRequest {
     AcceptRecovery(HistoryMap),
     /// Answered with a `RecoveryProgress`; the sender repeats the request until that is final.
     Recover(RecoveryStep),
-    /// Answered with the last holders that a release without voters has stored for the range.
+    /// Answered with the IDs of the holders that a release without voters has stored for the range.
     LastHolders(AddressRange),
     /// Answered with whether the receiver's own probe finds a quorum for the whole range.
     HasQuorum(AddressRange),

@@ -53,8 +53,8 @@ impl Transport for SimulatedTransport {
         (self.0).update_router(|router, now| router.offer_introducers(now, candidates));
     }
 
-    fn get_incompatible_version(&self) -> Option<u8> {
-        self.0.router.lock().get_incompatible_version()
+    fn list_incompatible_members(&self) -> Vec<(PeerId, u8)> {
+        self.0.router.lock().list_incompatible_members()
     }
 
     async fn connect(&self, address: &PeerAddress) -> Result<Arc<dyn Connection>, NetError> {

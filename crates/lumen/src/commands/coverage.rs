@@ -71,9 +71,20 @@ fn format_coverage(coverage: &Coverage) -> String {
 /// One line. The debug format escapes the control characters of a machine ID.
 pub(super) fn describe_missing_quorum(missing: &MissingQuorum) -> String {
     let names = Vec::from_iter(missing.missing_machines.iter().map(|id| format!("{id:?}")));
-    let cause = match names.is_empty() {
+    let holder_ids = Vec::from_iter(missing.missing_holders.iter().map(|id| id.to_string()));
+    let mut causes = Vec::new();
+    if !names.is_empty() {
+        causes.push(format!("lacks the voters on {}", names.join(", ")));
+    }
+    if !holder_ids.is_empty() {
+        causes.push(format!(
+            "has had no voters since the upgrade, and lacks its former holders {}",
+            holder_ids.join(", ")
+        ));
+    }
+    let cause = match causes.is_empty() {
         true => "has no reachable holder that knows its voters".into(),
-        false => format!("lacks the voters on {}", names.join(", ")),
+        false => causes.join(", and "),
     };
     format!("No quorum: {} {cause}", format_range(missing.range))
 }

@@ -83,6 +83,13 @@ async fn other_wire_version_is_reported_only_with_the_secret_and_a_fresh_token()
     );
     let (peer_id, mock_id, version) = (peer.host.peer_id, mock.host.peer_id, WIRE_VERSION + 1);
     // Returns the reported version and the body of the answer.
+    let get_report = || {
+        let members = (peer.host).with_router(|router, _| router.list_incompatible_members());
+        members.first().map(|(peer_id, version)| {
+            assert_eq!(*peer_id, mock.get_address().peer_id);
+            *version
+        })
+    };
     let send_packet = async |secret: NetworkSecret, echo: &[u8], body: &[u8]| {
         let nonce = [echo, &[0; 4]].concat();
         let message = [
@@ -111,9 +118,8 @@ async fn other_wire_version_is_reported_only_with_the_secret_and_a_fresh_token()
             .list_packets()
             .get(answer_index)
             .cloned();
-        let report = (peer.host).with_router(|router, _| router.get_incompatible_version());
         (
-            report,
+            get_report(),
             answer.map(|sent| sent.transmit.packet[53..].to_vec()),
         )
     };
@@ -129,7 +135,6 @@ async fn other_wire_version_is_reported_only_with_the_secret_and_a_fresh_token()
         (Some(version), Some(Vec::new()))
     );
     // The report lasts while the member echoes the tokens that it is sent, and ends within 30 s.
-    let get_report = || (peer.host).with_router(|router, _| router.get_incompatible_version());
     for _ in 0..40 {
         sleep(Duration::from_secs(20)).await;
         assert_eq!(get_report(), Some(version));

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use lumen_core::{AddressRange, RING_LENGTH, RingMap, Timestamp};
+use lumen_core::{AddressRange, PeerId, RING_LENGTH, RingMap, Timestamp};
 use lumen_peer::reads::ReadError;
+use lumen_peer::ring_recovery::RecoveryOptions;
 use lumen_sim::{SimulatedPeer, run_simulation};
 use lumen_store::{Origin, StateFiles};
 use tokio::time::sleep;
@@ -55,7 +56,13 @@ fn backup_of_release_0_2_0_keeps_the_replicas_that_were_deleted_since() {
 
 /// Leaves the keys, the contacts and the slice state of a founder of 0.1.0 that has had no other holder.
 fn restore_lone_founder_of_release_0_1_0(founder: &SimulatedPeer) {
-    let (disk, peer_id) = (founder.disk(), founder.get_last_peer_id().unwrap());
+    let peer_id = founder.get_last_peer_id().unwrap();
+    restore_release_0_1_0(founder, &[peer_id]);
+}
+
+/// Leaves the keys, the contacts, and a slice state of 0.1.0 with `holder_ids` for the whole ring.
+fn restore_release_0_1_0(peer: &SimulatedPeer, holder_ids: &[PeerId]) {
+    let disk = peer.disk();
     let kept_names = ["peer-key", "author-key", "network", "contacts"];
     for name in disk.clone_image().read_files().keys() {
         if !kept_names.contains(&name.trim_end_matches(".state")) {
@@ -68,7 +75,8 @@ fn restore_lone_founder_of_release_0_1_0(founder: &SimulatedPeer) {
         Vec::<u64>::new(),
         None::<Duration>,
     );
-    let holders = vec![(peer_id, "founder".to_owned(), AddressRange::FULL)];
+    let create_holder = |id: &PeerId| (*id, id.to_string(), AddressRange::FULL);
+    let holders = Vec::from_iter(holder_ids.iter().map(create_holder));
     let claims = RingMap::from_iter([(AddressRange::FULL, (Timestamp(1), holders))]);
     StateFiles::new(disk.mount())
         .write_value("slice", 2, &((RING_LENGTH, 0f64, sizer), claims))
@@ -114,6 +122,58 @@ fn lone_founder_of_release_0_1_0_saves_records_once_others_join() {
 
         founder
             .save_records(&simulation.create_records(5, 100))
+            .await;
+    });
+}
+
+/// After clean shutdowns, the last peer has stored only itself as a holder.
+#[test]
+fn first_upgraded_peers_deny_no_record_of_the_others() {
+    run_simulation(1, async |simulation| {
+        let peers = simulation.add_peers(7).await;
+        sleep(Duration::from_secs(60)).await;
+        let records = simulation.create_records(20, 100);
+        peers[0].save_records(&records).await;
+        let peer_ids = Vec::from_iter(peers.iter().map(SimulatedPeer::peer_id));
+        peers.iter().for_each(SimulatedPeer::kill);
+        for index in [5, 6] {
+            restore_release_0_1_0(&peers[index], &peer_ids[index..]);
+            peers[index].start().await;
+        }
+        sleep(Duration::from_secs(180)).await;
+
+        assert_eq!(peers[6].peer().get_status().neighbor_count, 1);
+        for record in &records {
+            let result = peers[6].peer().read_record(record.id()).await;
+            assert_eq!(result.err(), Some(ReadError::Unavailable));
+        }
+    });
+}
+
+#[test]
+fn one_recovery_finishes_an_upgrade_and_names_the_missing_holders() {
+    run_simulation(1, async |simulation| {
+        let peers = simulation.add_peers(7).await;
+        sleep(Duration::from_secs(60)).await;
+        let peer_ids = Vec::from_iter(peers.iter().map(SimulatedPeer::peer_id));
+        peers.iter().for_each(SimulatedPeer::kill);
+        for (index, peer) in peers[..6].iter().enumerate() {
+            // Only a peer other than the operator's remembers the missing holder.
+            restore_release_0_1_0(peer, &peer_ids[..if index == 3 { 7 } else { 6 }]);
+            peer.start().await;
+        }
+        sleep(Duration::from_secs(60)).await;
+
+        let operator = peers[0].peer();
+        let report = operator.recover_ring(RecoveryOptions::default()).await;
+
+        let report = report.unwrap();
+        assert_eq!(report.completed_ranges, [AddressRange::FULL]);
+        for missing in &report.ranges_without_quorum {
+            assert_eq!(missing.missing_holders, peer_ids[6..]);
+        }
+        peers[1]
+            .save_records(&simulation.create_records(20, 100))
             .await;
     });
 }
