@@ -18,6 +18,10 @@ pub struct ImportSource {
     pub content_hash: Option<String>,
     /// Whether the file came from the web page.
     pub is_upload: bool,
+    /// Whether this is a withdrawal. It has no file, its rows are retractions, `content_hash` covers its
+    /// IDs, and `options` has the fields of its request, but no `ids` if there are over 64.
+    #[serde(default)]
+    pub is_withdrawal: bool,
     /// The options of `lumen import` that were given.
     #[schema(value_type = Object)]
     pub options: serde_json::Map<String, serde_json::Value>,
@@ -134,13 +138,26 @@ impl ImportEntry {
     /// States how many rows of an import that has not ended normally are published.
     pub fn describe_progress(&self) -> String {
         match &self.progress.plan {
+            None if self.source.is_withdrawal => "this attempt withdrew no record".into(),
             None => "this attempt published no row".into(),
             Some(plan) => format!(
-                "{}{} of {} rows are published",
+                "{}{} of {} {}",
                 if self.is_count_exact { "" } else { "at least " },
                 HumanCount(plan.duplicate_count + self.progress.published_count),
-                HumanCount(plan.duplicate_count + plan.new_count)
+                HumanCount(plan.duplicate_count + plan.new_count),
+                match self.source.is_withdrawal {
+                    true => "records are withdrawn",
+                    false => "rows are published",
+                }
             ),
+        }
+    }
+
+    /// What a withdrawal names.
+    pub fn describe_targets(&self) -> String {
+        match self.source.options.get("dataset") {
+            Some(name) => format!("the dataset {name}"),
+            None => "records by ID".into(),
         }
     }
 

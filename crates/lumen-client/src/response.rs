@@ -41,6 +41,9 @@ pub enum ClientError {
     /// A listing that must be complete is not.
     #[error("no quorum of the voters of address {:08x} answered", .0.start())]
     Uncovered(AddressRange),
+    /// A record that must be saved is not.
+    #[error("record {0} is not yet saved; repeat this once it is")]
+    Unsaved(RecordId),
     /// The response violates the API.
     #[error("the peer's response is invalid: {0}")]
     InvalidResponse(String),
@@ -53,7 +56,7 @@ impl ClientError {
             Self::Api { error, .. } => Some(&error.code),
             Self::NotFound(_) => Some("not_found"),
             Self::Withdrawn(_) => Some("withdrawn"),
-            Self::Uncovered(_) => Some("unavailable"),
+            Self::Uncovered(_) | Self::Unsaved(_) => Some("unavailable"),
             _ => None,
         }
     }

@@ -42,7 +42,7 @@ pub use question::*;
 pub use summary::*;
 pub use validation::{ValidatedFile, validate_file};
 pub use withdrawal::{
-    Confirm, WITHDRAWAL_LIMITS, WithdrawalReport, WithdrawalRequest, withdraw_records,
+    Confirm, PlanSummary, WITHDRAWAL_LIMITS, WithdrawalReport, WithdrawalRequest, withdraw_records,
 };
 
 /// The column that `--source` adds to every row.

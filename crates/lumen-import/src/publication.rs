@@ -5,10 +5,9 @@ use std::io::BufReader;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use fs_err::File;
 use indicatif::ProgressBar;
-use itertools::Itertools;
 use lumen_core::{IdPrefix, MAX_FUTURE_OFFSET, MIN_RECORD_BYTES, RecordId, SecretKey, Timestamp};
 use lumen_peer::Identity;
 use lumen_store::{OsFileSystem, StateFiles, add_path_to_error};
@@ -17,12 +16,12 @@ use tokio::task::block_in_place;
 
 use super::comparison::stamp::replace_valid_stamp;
 use super::comparison::{AuthorRecords, Comparison, ImportPlan, PENDING_WRITES, list_write_ids};
-use super::datasets::{Datasets, Settings};
+use super::datasets::{Datasets, IdSet, Settings};
 use super::quota::check_disk_quota;
 use super::recorder::ImportRecorder;
 use super::signing::RowSigner;
 use super::submission::{Submitter, iter_batches};
-use super::withdrawal::{Confirm, WITHDRAWAL_LIMITS, submit_retractions};
+use super::withdrawal::{Confirm, PlanSummary, WITHDRAWAL_LIMITS, Withdrawal, submit_retractions};
 use super::{
     FileSummary, ImportFormat, ImportOptions, ImportReport, ImportResult, ValidatedFile,
     format_count, start_phase,
@@ -95,11 +94,11 @@ pub async fn run_import(
             let note = format!("Not published, because the author has withdrawn them: {records}.");
             summary.notes.push(note);
         }
-        if !summary.omissions.is_empty() && !options.dry_run {
+        if !summary.omissions.is_empty() {
             let (row_count, omissions) = (summary.row_count, summary.omissions.join(" "));
-            bail!("{row_count} records are published, but not all. {omissions}");
+            let verb = if options.dry_run { "would be" } else { "are" };
+            bail!("{row_count} records {verb} published, but not all. {omissions}");
         }
-        summary.notes.extend_from_slice(&summary.omissions);
         if summary.format != ImportFormat::Records {
             summary.notes.extend(settings.describe_dataset());
             summary.dataset = settings.dataset.map(|dataset| dataset.name);
@@ -112,7 +111,12 @@ pub async fn run_import(
     };
     let result = import_file.await;
     if let Some(recorder) = recorder {
-        recorder.finish(&result).await;
+        let report = result.as_ref().map(|it| it.report.unwrap_or_default());
+        let deferral = report.ok().and_then(|report| report.describe_deferral());
+        match deferral {
+            Some(message) => recorder.finish(Err(&anyhow!(message))).await,
+            None => recorder.finish(report.map(|it| it.pending_count)).await,
+        }
     }
     result
 }
@@ -160,6 +164,7 @@ async fn publish_rows(
     let mut report = count_rows(&plan);
     let mut summary = block_in_place(|| file.create_preview(Some(&plan.timestamp_offsets)))?;
     comparison.update_notes(&plan, &mut summary.notes);
+    summary.plan_digest = Some(block_in_place(|| hash_plan(comparison, &plan)));
     let mut offsets = plan.timestamp_offsets.iter();
     let measure_row = |payload: &[u8]| offsets.next()?.map(|_| payload.len() + MIN_RECORD_BYTES);
     check_disk_quota(client, file, measure_row).await?;
@@ -175,8 +180,15 @@ async fn publish_rows(
         report.describe_counts(),
         notes.join("\n")
     );
-    let is_confirmed = notes.is_empty() || block_in_place(|| confirm(&text));
-    ensure!(is_confirmed, "nothing was published or withdrawn");
+    let plan_summary = PlanSummary {
+        digest: summary.plan_digest.as_deref().unwrap_or_default(),
+        description: (!notes.is_empty()).then_some(text),
+    };
+    let is_confirmed = block_in_place(|| confirm(&plan_summary));
+    ensure!(
+        is_confirmed,
+        "nothing was published or withdrawn: this plan was not confirmed"
+    );
     let now = Timestamp(client.get_status().await?.network_time_us);
     let signer = block_in_place(|| RowSigner::start(comparison, &plan, key.clone(), now))?;
     start_phase(progress, "Saving", report.new_count as u64);
@@ -188,16 +200,57 @@ async fn publish_rows(
         .map(move |payloads| task_signer.lock().sign_new_rows(payloads?));
     let submission = submitter.submit_batches(batches).await;
     submission.context(INCOMPLETE_IMPORT)?;
-    // A correction is on the peer's disk before a retraction names it.
-    let withdrawals = signer.lock().list_withdrawals(&plan);
+    let mut withdrawals = signer.lock().list_withdrawals(&plan);
+    let deferral = defer_withdrawals(submitter, &plan, &mut withdrawals).await;
+    report.deferred_count = deferral.context(INCOMPLETE_IMPORT)?;
+    report.withdrawn_count -= report.deferred_count;
+    report.corrected_count -= report.deferred_count;
     let mut pending_ids = plan.pending_ids;
     if comparison.settings.options.replace {
         let submission = submit_retractions(submitter, data_directory, key, withdrawals);
         pending_ids.extend(submission.await.context(INCOMPLETE_IMPORT)?);
     }
-    block_in_place(|| signer.lock().finish());
+    block_in_place(|| signer.lock().finish(report.deferred_count == 0));
     submitter.update_report(&mut report, pending_ids).await?;
     Ok((summary, report))
+}
+
+/// Removes the withdrawals whose successor is not saved, and returns their number. A retraction is final
+/// and spreads at once, so the loss of this peer would otherwise leave neither version of the row.
+async fn defer_withdrawals(
+    submitter: &Submitter<'_>,
+    plan: &ImportPlan,
+    withdrawals: &mut Vec<Withdrawal>,
+) -> anyhow::Result<usize> {
+    if withdrawals.iter().all(|(_, it)| it.successor.is_none()) {
+        return Ok(0);
+    }
+    // The successors that an interrupted `--replace` has published.
+    let earlier_ids = (plan.withdrawals.iter()).filter_map(|(_, index)| plan.record_ids[(*index)?]);
+    submitter.save_records(earlier_ids.collect()).await?;
+    let unsaved_ids = submitter.list_unsaved_ids().await?;
+    let is_deferred = |(_, retraction): &mut Withdrawal| {
+        (retraction.successor).is_some_and(|id| unsaved_ids.contains(&id.prefix()))
+    };
+    Ok(withdrawals.extract_if(.., is_deferred).count())
+}
+
+/// Covers the content of each row that `plan` publishes, and each record that it withdraws.
+fn hash_plan(comparison: &Comparison, plan: &ImportPlan) -> String {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(&plan.new_indexes.len().to_le_bytes());
+    for &index in &plan.new_indexes {
+        let timestamp = comparison.file.timestamps.get(index).copied().flatten();
+        hasher.update(&comparison.identities[index].digest.to_le_bytes());
+        hasher.update(&timestamp.unwrap_or(Timestamp::MIN).0.to_le_bytes());
+    }
+    let mut withdrawals = Vec::from_iter(plan.withdrawals.iter().map(|it| (it.0.record_id, it.1)));
+    withdrawals.sort_unstable();
+    for (id, successor_index) in withdrawals {
+        hasher.update(&id.0);
+        hasher.update(&successor_index.unwrap_or(usize::MAX).to_le_bytes());
+    }
+    hasher.finalize().to_string()
 }
 
 fn count_rows(plan: &ImportPlan) -> ImportReport {
@@ -217,8 +270,13 @@ pub(super) async fn count_pending_records(
     client: &Client,
     ids: &[IdPrefix],
 ) -> anyhow::Result<usize> {
+    Ok(retain_pending_ids(client, ids).await?.len())
+}
+
+/// Those of `ids`, which were pending, that are not saved by now.
+pub(super) async fn retain_pending_ids(client: &Client, ids: &[IdPrefix]) -> anyhow::Result<IdSet> {
     if ids.is_empty() {
-        return Ok(0);
+        return Ok(IdSet::default());
     }
     let pending_ids = list_write_ids(client, PENDING_WRITES).await?;
     // The listing also omits a record that is lost or unreadable.
@@ -230,7 +288,7 @@ pub(super) async fn count_pending_records(
     let is_pending = |id: &&IdPrefix| {
         is_damaged || pending_ids.contains(id) || pending_ids.contains(&id.to_other_form())
     };
-    Ok(ids.iter().filter(is_pending).unique().count())
+    Ok(ids.iter().filter(is_pending).copied().collect())
 }
 
 pub(super) fn read_author_key(data_directory: &Path) -> anyhow::Result<SecretKey> {

@@ -7,10 +7,11 @@ use lumen_client::Client;
 use lumen_store::OWN_RECORD_OVERHEAD_BYTES;
 
 use super::ValidatedFile;
+use super::datasets::LOG_ENTRY_BYTES;
 use super::files::ID_ENTRY_BYTES;
 
 /// The digest cache and the record log have one entry each.
-const OVERHEAD_BYTES: u64 = OWN_RECORD_OVERHEAD_BYTES + 2 * ID_ENTRY_BYTES as u64;
+const OVERHEAD_BYTES: u64 = OWN_RECORD_OVERHEAD_BYTES + (ID_ENTRY_BYTES + LOG_ENTRY_BYTES) as u64;
 
 /// `measure_entry` gives the size of the record of each entry that is new. Returns their number.
 pub(super) async fn check_disk_quota(

@@ -12,7 +12,7 @@ use tokio::task::block_in_place;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::files::hash_content;
-use crate::{ImportOptions, ImportReport, ImportResult, ValidatedFile};
+use crate::{ImportOptions, ImportReport, ValidatedFile};
 use lumen_client::import_log::{
     ImportOutcome, ImportProgress, ImportSource, ImportUpdate, PublicationPlan,
 };
@@ -45,10 +45,19 @@ impl ImportRecorder {
         progress: &ProgressBar,
     ) -> anyhow::Result<Self> {
         let source = block_in_place(|| describe_source(path, options));
-        let lease = retry_while_overloaded(|| client.start_import(&source)).await;
+        let recorder = Self::from_source(client, &source, progress).await;
+        recorder.context("nothing was published: cannot record the import")
+    }
+
+    /// Like [`Self::start`], also for a withdrawal.
+    pub async fn from_source(
+        client: &Client,
+        source: &ImportSource,
+        progress: &ProgressBar,
+    ) -> Result<Self, ClientError> {
         let reporter = Arc::new(Reporter {
             client: client.clone(),
-            lease: lease.context("nothing was published: cannot record the import")?,
+            lease: retry_while_overloaded(|| client.start_import(source)).await?,
             progress: progress.clone(),
             plan: OnceLock::new(),
         });
@@ -94,16 +103,26 @@ impl ImportRecorder {
             dataset,
             record_tag,
         };
-        self.reporter.plan.get_or_init(|| (plan, extended_ids));
-        let result = self.reporter.send_update(None).await;
+        let result = self.report_plan(plan, extended_ids).await;
         result.context("nothing was published: cannot record the import")
     }
 
+    /// Returns once `plan` is durable. See [`ImportUpdate::extended_ids`].
+    pub async fn report_plan(
+        &self,
+        plan: PublicationPlan,
+        extended_ids: Vec<u32>,
+    ) -> Result<(), ClientError> {
+        self.reporter.plan.get_or_init(|| (plan, extended_ids));
+        self.reporter.send_update(None).await
+    }
+
     /// If the peer cannot be told, it keeps the import as unfinished, and a repetition clears that.
-    pub async fn finish(self, result: &anyhow::Result<ImportResult>) {
+    /// `result` has the number of pending records.
+    pub async fn finish(self, result: Result<usize, &anyhow::Error>) {
         let outcome = match result {
-            Ok(result) => ImportOutcome::Published {
-                pending_count: result.report.unwrap_or_default().pending_count as u64,
+            Ok(pending_count) => ImportOutcome::Published {
+                pending_count: pending_count as u64,
             },
             Err(error) => ImportOutcome::Failed {
                 message: String::from_iter(format!("{error:#}").chars().take(MAX_ERROR_CHARACTERS)),
@@ -162,6 +181,7 @@ fn describe_source(path: &Path, options: &ImportOptions) -> ImportSource {
         file_bytes: path.metadata().map_or(0, |metadata| metadata.len()),
         content_hash: file.and_then(|file| file.and_then(hash_content).ok()),
         is_upload: options.file_name.is_some(),
+        is_withdrawal: false,
         options: given_options,
     }
 }

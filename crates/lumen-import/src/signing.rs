@@ -112,9 +112,10 @@ impl RowSigner {
         }))
     }
 
-    /// Call this once every record and retraction is on the peer's disk. Blocks.
-    pub fn finish(&mut self) {
-        if !self.record_ids.is_empty()
+    /// Call this once every record is on the peer's disk, and with `has_all_retractions` every retraction. Blocks.
+    pub fn finish(&mut self, has_all_retractions: bool) {
+        if has_all_retractions
+            && !self.record_ids.is_empty()
             && let Err(error) = self.datasets.finish_replacement()
         {
             tracing::warn!(%error, "cannot store the dataset");

@@ -1,23 +1,25 @@
 //! Sends batches of records to the peer.
 
 use std::io::{self, BufRead};
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use futures::{TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use itertools::Itertools;
-use lumen_core::{IdPrefix, MIN_RECORD_BYTES};
+use lumen_core::{IdPrefix, MIN_RECORD_BYTES, Record, RecordId};
 use lumen_peer::REQUIRED_MACHINE_COUNT;
 use lumen_peer::writes::WriteTimeout;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use crate::ImportReport;
-use crate::publication::count_pending_records;
+use crate::comparison::{PENDING_WRITES, list_write_ids, select_writes};
+use crate::datasets::IdSet;
+use crate::publication::{count_pending_records, retain_pending_ids};
 use lumen_client::record_file::read_entry;
+use lumen_client::ring_walk::RingWalk;
 use lumen_client::types::{WriteSession, WriteStatus};
 use lumen_client::{Client, ClientError, retry_while_overloaded};
 
@@ -25,6 +27,8 @@ const BATCH_BYTES: usize = 2 << 20;
 /// Batches double from this size, so that the peer saves one while the next is signed.
 const FIRST_BATCH_BYTES: usize = 256 << 10;
 const CONCURRENT_BATCH_COUNT: usize = 4;
+pub(super) const CONCURRENT_READ_COUNT: usize = 32;
+const RECORDS_PER_RESUBMISSION: usize = 1024;
 const SAVE_TIMEOUT: Duration = Duration::from_secs(120);
 /// Outlasts a change of the voters. Once a record is pending, no later batch waits for a quorum.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(15);
@@ -44,7 +48,15 @@ const DISK_SPACE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) fn iter_batches(
     mut reader: impl BufRead,
 ) -> impl Iterator<Item = io::Result<Vec<Bytes>>> {
-    let mut entries = std::iter::from_fn(move || read_entry(&mut reader).transpose()).peekable();
+    group_entries(std::iter::from_fn(move || {
+        read_entry(&mut reader).transpose()
+    }))
+}
+
+fn group_entries(
+    entries: impl Iterator<Item = io::Result<Bytes>>,
+) -> impl Iterator<Item = io::Result<Vec<Bytes>>> {
+    let mut entries = entries.peekable();
     let sizes = std::iter::successors(Some(FIRST_BATCH_BYTES), |it| Some(BATCH_BYTES.min(2 * it)));
     sizes.map_while(move |max_bytes| {
         let (mut batch, mut batch_bytes) = (Vec::new(), 0);
@@ -59,13 +71,17 @@ pub(super) fn iter_batches(
     })
 }
 
+fn split_batches(records: Vec<Bytes>) -> impl Iterator<Item = Result<Vec<Bytes>>> {
+    group_entries(records.into_iter().map(Ok)).map(|batch| Ok(batch?))
+}
+
 /// Submits the batches of one import or withdrawal.
 pub(super) struct Submitter<'a> {
     pub client: &'a Client,
     session: WriteSession,
     pub progress: &'a ProgressBar,
-    /// The number of records that were refused as withdrawn.
-    refused_count: AtomicUsize,
+    /// The records that were refused as withdrawn, or that [`Self::save_records`] did not find.
+    refused_ids: Mutex<Vec<IdPrefix>>,
     /// The records that were pending at the end of their batch.
     pending_ids: Mutex<Vec<IdPrefix>>,
 }
@@ -84,7 +100,7 @@ impl<'a> Submitter<'a> {
             client,
             session: client.start_write_session().await?,
             progress,
-            refused_count: AtomicUsize::new(0),
+            refused_ids: Mutex::default(),
             pending_ids: Mutex::default(),
         }))
     }
@@ -96,8 +112,65 @@ impl<'a> Submitter<'a> {
         mut pending_ids: Vec<IdPrefix>,
     ) -> Result<()> {
         pending_ids.append(&mut self.pending_ids.lock());
-        report.refused_count = self.refused_count.load(Ordering::Relaxed);
+        report.refused_count = self.refused_ids.lock().len();
         report.pending_count = count_pending_records(self.client, &pending_ids).await?;
+        Ok(())
+    }
+
+    /// Those of the records that this submitter has taken that are not saved by now.
+    pub async fn list_unsaved_ids(&self) -> Result<IdSet> {
+        let pending_ids = self.pending_ids.lock().clone();
+        let mut ids = retain_pending_ids(self.client, &pending_ids).await?;
+        ids.extend(self.refused_ids.lock().iter());
+        Ok(ids)
+    }
+
+    /// Waits for the saves of records that exist already, as for those of a batch. Only a submission
+    /// waits, and only an own record has a receipt, so it submits those that are pending or not own.
+    pub async fn save_records(&self, mut ids: Vec<RecordId>) -> Result<()> {
+        let client = self.client;
+        let submitted_ids = IdSet::from_iter(self.pending_ids.lock().iter().copied());
+        ids.retain(|id| {
+            let forms = [id.prefix(), id.prefix().to_other_form()];
+            !forms.iter().any(|it| submitted_ids.contains(it))
+        });
+        if ids.is_empty() {
+            return Ok(());
+        }
+        // A client submits a retraction as its author signed it.
+        let get_signed_bytes = |record: &Record| match record.is_unmatched_retraction() {
+            true => record.to_matched_form().bytes().clone(),
+            false => record.bytes().clone(),
+        };
+        let pending_ids = list_write_ids(client, PENDING_WRITES).await?;
+        let mut remaining_ids = IdSet::from_iter(ids.iter().map(RecordId::prefix));
+        let mut walk = RingWalk::new(client, select_writes(Some(remaining_ids.clone()), false));
+        while let Some(page) = walk.read_page().await? {
+            let mut records = Vec::new();
+            for record in page.records {
+                let id = record.id().prefix();
+                remaining_ids.remove(&id);
+                records.extend(pending_ids.contains(&id).then(|| get_signed_bytes(&record)));
+            }
+            self.submit_batches(split_batches(records)).await?;
+        }
+        ids.retain(|id| remaining_ids.remove(&id.prefix()));
+        let read_record = async |id| (id, retry_while_overloaded(|| client.read_record(id)).await);
+        let reads = stream::iter(ids).map(read_record);
+        let mut chunks = (reads.buffered(CONCURRENT_READ_COUNT)).chunks(RECORDS_PER_RESUBMISSION);
+        while let Some(results) = chunks.next().await {
+            let mut records = Vec::new();
+            for (id, result) in results {
+                match result {
+                    Ok(Some(record)) => records.push(get_signed_bytes(&record)),
+                    Ok(None) | Err(ClientError::Withdrawn(_)) => {
+                        self.refused_ids.lock().push(id.prefix())
+                    }
+                    Err(error) => return Err(error.into()),
+                }
+            }
+            self.submit_batches(split_batches(records)).await?;
+        }
         Ok(())
     }
 
@@ -193,7 +266,7 @@ impl<'a> Submitter<'a> {
                     error.code == "withdrawn",
                     "record {id} is refused: {message}"
                 );
-                self.refused_count.fetch_add(1, Ordering::Relaxed);
+                self.refused_ids.lock().push(id.prefix());
             }
             if result.status == WriteStatus::Pending {
                 pending_ids.lock().push(result.id.prefix());

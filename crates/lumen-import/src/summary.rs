@@ -22,6 +22,9 @@ pub struct ImportResult {
 pub struct FileSummary {
     /// `None` for a backup, and for stdin without `--dataset`.
     pub dataset: Option<String>,
+    /// Identifies the rows to publish and the records to withdraw. `None` for a backup, and without a peer.
+    #[serde(default)]
+    pub plan_digest: Option<String>,
     /// The given or inferred format.
     pub format: ImportFormat,
     /// The line of a table's header. Earlier lines are ignored.
@@ -81,6 +84,9 @@ pub struct ImportReport {
     /// Those of them that a row of the file corrects.
     #[serde(default)]
     pub corrected_count: usize,
+    /// The further records that stay public until `--replace` is repeated, because their corrections are not saved.
+    #[serde(default)]
+    pub deferred_count: usize,
     /// The records that the network refused, because they were withdrawn.
     #[serde(default)]
     pub refused_count: usize,
@@ -89,6 +95,14 @@ pub struct ImportReport {
 }
 
 impl ImportReport {
+    /// `None` unless a withdrawal is deferred.
+    pub fn describe_deferral(&self) -> Option<String> {
+        let records = crate::format_count(self.deferred_count, "corrected record");
+        (self.deferred_count > 0).then(|| format!(
+            "Still public: {records}. A record is withdrawn only once its correction is saved, so repeat this import with --replace when no write is pending."
+        ))
+    }
+
     /// The counts of a table's rows, as sentences.
     pub fn describe_counts(&self) -> String {
         let (new_count, duplicate_count) = (self.new_count, self.duplicate_count);

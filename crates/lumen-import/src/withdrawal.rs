@@ -1,34 +1,46 @@
 //! Withdraws records of the peer's author key, by signing and saving their retractions.
 
+mod targets;
+
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
-use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
-use lumen_client::{Client, ClientError, retry_while_overloaded};
+use itertools::Itertools;
+use lumen_client::import_log::{ImportSource, PublicationPlan};
+use lumen_client::{Client, ClientError};
 use lumen_core::{IdPrefix, Record, RecordId, Retraction, SecretKey, Timestamp, VerifiedRecord};
-use lumen_query::Members;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 use tokio::task::block_in_place;
 
-use crate::comparison::{
-    AuthorRecords, DigestCache, RETRACTION_DIGEST, RecordScope, RowIdentity, list_key_columns,
-    needs_network_search,
-};
-use crate::datasets::{Datasets, IdSet, NO_TAG, RowHashes, WithdrawnRows};
+use self::targets::find_targets;
+use crate::comparison::{AuthorRecords, DigestCache, RETRACTION_DIGEST, RecordScope};
+use crate::datasets::WithdrawnRows;
 use crate::publication::{count_pending_records, lock_imports, read_author_key};
-use crate::submission::Submitter;
+use crate::recorder::ImportRecorder;
+use crate::submission::{CONCURRENT_READ_COUNT, Submitter};
 use crate::{MIN_ROWS_PER_JOB, QuestionKind, format_count, start_phase};
 
 /// What a user must know before a withdrawal.
 pub const WITHDRAWAL_LIMITS: &str = "A withdrawal is final. Peers erase the records within 10 minutes of \
     learning of it, but it cannot recall the copies that others have already exported.";
+const NOTHING_WITHDRAWN: &str = "nothing was withdrawn";
 const RETRACTIONS_PER_BATCH: usize = 8192;
-const CONCURRENT_READ_COUNT: usize = 32;
+/// The import log keeps a request with at most this many IDs, so that the page can repeat it.
+const MAX_LOGGED_ID_COUNT: usize = 64;
 
-/// Takes a description of what will be withdrawn, and returns whether to continue. It may block.
-pub type Confirm<'a> = &'a (dyn Fn(&str) -> bool + Sync);
+/// What an import or a withdrawal is about to do.
+pub struct PlanSummary<'a> {
+    /// Equals the `plan_digest` of a dry run exactly if that had the same plan.
+    pub digest: &'a str,
+    /// `None` if nothing is withdrawn.
+    pub description: Option<String>,
+}
+
+/// Returns whether to execute a plan, which cannot change afterward. It may block.
+pub type Confirm<'a> = &'a (dyn Fn(&PlanSummary) -> bool + Sync);
 
 /// The records to withdraw: `ids` or `dataset`.
 #[derive(Clone, Debug, Default, Deserialize, clap::Args, utoipa::ToSchema)]
@@ -46,6 +58,9 @@ pub struct WithdrawalRequest {
     /// Count the records, but withdraw nothing
     #[arg(long)]
     pub dry_run: bool,
+    /// That of the dry run that the user has confirmed. If the plan has changed, nothing is withdrawn
+    #[arg(skip)]
+    pub plan_digest: Option<String>,
 }
 
 /// What a withdrawal did, or would do without `dry_run`.
@@ -57,8 +72,13 @@ pub struct WithdrawalReport {
     pub repeated_count: usize,
     /// The records of the dataset that stay, because an earlier dataset has them too.
     pub shared_count: usize,
-    /// One sentence for each later dataset that loses some of the records too, and for an ignored successor.
+    /// One sentence for each later dataset that loses some of the records too.
     pub notes: Vec<String>,
+    /// Sentences about the records of the dataset that may stay public. With any, the withdrawal fails
+    /// after it has withdrawn the others.
+    pub omissions: Vec<String>,
+    /// Identifies the records to withdraw.
+    pub plan_digest: String,
     /// The retractions, also earlier ones, that are on the peer's disk but not yet saved.
     pub pending_count: usize,
 }
@@ -66,10 +86,7 @@ pub struct WithdrawalReport {
 /// The timestamp of a record, which its retraction repeats, and the content of that retraction.
 pub type Withdrawal = (Timestamp, Retraction);
 
-/// A record to withdraw, and the hashes of its row.
-type Target = (Withdrawal, RowHashes);
-
-/// Withdraws records through the peer that runs in `data_directory`: all of them, or none if one is
+/// Withdraws records through the peer that runs in `data_directory`: all of them, or none if an ID is
 /// unknown or has another author. Needs a multi-threaded runtime.
 pub async fn withdraw_records(
     data_directory: &Path,
@@ -81,139 +98,123 @@ pub async fn withdraw_records(
     let key = read_author_key(data_directory)?;
     let _lock = lock_imports(data_directory, request.dry_run)?;
     let submitter = Submitter::start(client, progress, request.dry_run).await?;
-    let records = AuthorRecords(client, key.public_key(), progress);
-    let search = find_targets(&records, data_directory, request);
-    let (targets, mut report) = search.await.context("nothing was withdrawn")?;
-    let Some(submitter) = submitter else {
-        return Ok(report);
+    // A log that cannot be written, as on a full disk, must not keep a record public.
+    let recorder = match request.dry_run {
+        true => None,
+        false => (ImportRecorder::from_source(client, &describe_request(request), progress).await)
+            .inspect_err(|error| tracing::warn!(%error, "cannot record the withdrawal"))
+            .ok(),
     };
-    if !targets.is_empty() {
-        let plan = format!(
-            "Planned: withdraw {}.",
-            format_count(targets.len(), "record")
+    let run_withdrawal = async {
+        let records = AuthorRecords(client, key.public_key(), progress);
+        let search = find_targets(&records, data_directory, request);
+        let (targets, mut report) = search.await.context(NOTHING_WITHDRAWN)?;
+        report.plan_digest = hash_ids(targets.iter().map(|((_, it), _)| it.target));
+        let Some(submitter) = submitter else {
+            return Ok(report);
+        };
+        let plan = PlanSummary {
+            digest: &report.plan_digest,
+            description: describe_plan(&report),
+        };
+        ensure!(
+            block_in_place(|| confirm(&plan)),
+            "{NOTHING_WITHDRAWN}: it was not confirmed"
         );
-        let lines = [&[plan], &report.notes[..], &[WITHDRAWAL_LIMITS.into()]].concat();
-        let remember_rows = || {
-            ensure!(confirm(&lines.join("\n")), "it was not confirmed");
-            let mut rows = WithdrawnRows::load(data_directory)?;
-            for ((_, retraction), row) in &targets {
-                rows.insert_record(retraction.target.prefix(), *row);
-            }
-            Ok(rows.save()?)
-        };
-        block_in_place(remember_rows).context("nothing was withdrawn")?;
-    }
-    let withdrawals = targets.into_iter().map(|target| target.0).collect();
-    let submission = submit_retractions(&submitter, data_directory, key, withdrawals).await;
-    let pending_ids = submission.context("the withdrawal is incomplete; repeat it")?;
-    report.pending_count = count_pending_records(client, &pending_ids).await?;
-    Ok(report)
-}
-
-async fn find_targets(
-    records: &AuthorRecords<'_>,
-    data_directory: &Path,
-    request: &WithdrawalRequest,
-) -> anyhow::Result<(Vec<Target>, WithdrawalReport)> {
-    let (client, successor) = (records.0, request.successor);
-    let refuse = |message: &str| QuestionKind::Other.ask(message);
-    if request.ids.is_empty() == request.dataset.is_none() {
-        bail!(refuse("name either IDs or a dataset"));
-    } else if let Some(successor) = successor {
-        if !matches!(request.ids[..], [id] if id != successor) {
-            bail!(refuse("a successor needs exactly one other ID"));
-        } else if client.read_record(successor).await?.is_none() {
-            bail!(refuse(&format!("the successor {successor} does not exist")));
+        if !targets.is_empty() {
+            let saving = save_successor(&submitter, request.successor);
+            saving.await.context(NOTHING_WITHDRAWN)?;
+            let remember_rows = || {
+                let mut rows = WithdrawnRows::load(data_directory)?;
+                for ((_, retraction), row) in &targets {
+                    rows.insert_record(retraction.target.prefix(), *row);
+                }
+                rows.save()
+            };
+            block_in_place(remember_rows).context(NOTHING_WITHDRAWN)?;
         }
-    }
-    let datasets = block_in_place(|| Datasets::load(data_directory))?;
-    let mut remaining_ids = IdSet::from_iter(request.ids.iter().map(RecordId::prefix));
-    let mut tag = None;
-    if let Some(name) = &request.dataset {
-        let message = format!("this peer has no dataset {name:?}; `lumen datasets` lists them");
-        tag = Some(datasets.find_dataset(name).ok_or(refuse(&message))?.tag);
-        let log = &datasets.record_log;
-        remaining_ids = block_in_place(|| log.list_ids(|entry| Some(entry.dataset_tag) == tag))?;
-    }
-    let owners = block_in_place(|| datasets.find_owners(&remaining_ids))?;
-    let mut report = WithdrawalReport::default();
-    let is_shared = |id: &IdPrefix| tag.is_some() && owners.get(id) != tag.as_ref();
-    report.shared_count = remaining_ids.extract_if(is_shared).count();
-    let mut key_columns = foldhash::HashMap::default();
-    for dataset in datasets.iter_datasets() {
-        key_columns.insert(dataset.tag, list_key_columns(&dataset.parse_options()?));
-    }
-    let create_target = |record: &Record| {
-        let (target, members) = (record.id(), Members::from_payload(record.payload()));
-        let tag = *owners.get(&target.prefix()).unwrap_or(&NO_TAG);
-        let row = members.map(|it| RowIdentity::from_members(&it, &key_columns[&tag], &[]));
-        let hashes = row.map_or([0; 2], |it| WithdrawnRows::hash_row(it.digest, it.key, tag));
-        (
-            (record.timestamp(), Retraction { target, successor }),
-            hashes,
-        )
+        start_phase(progress, "Withdrawing", targets.len() as u64);
+        if let Some(recorder) = &recorder
+            && let Err(error) = recorder.report_plan(create_log_plan(&report), vec![]).await
+        {
+            tracing::warn!(%error, "cannot record the withdrawal");
+        }
+        let withdrawals = targets.into_iter().map(|target| target.0).collect();
+        let submission = submit_retractions(&submitter, data_directory, key, withdrawals).await;
+        let pending_ids = submission.context("the withdrawal is incomplete; repeat it")?;
+        report.pending_count = count_pending_records(client, &pending_ids).await?;
+        if !report.omissions.is_empty() {
+            let records = format_count(report.withdrawn_count, "record");
+            let omissions = report.omissions.join(" ");
+            let message =
+                format!("the withdrawal is incomplete: it withdrew {records}. {omissions}");
+            bail!(QuestionKind::Other.ask(message));
+        }
+        Ok(report)
     };
-    let mut targets = Vec::new();
-    // The peer's own retractions tell which of the other records were withdrawn before.
-    let mut scopes = vec![
-        RecordScope::Selection(remaining_ids.clone()),
-        RecordScope::Local,
+    let result = run_withdrawal.await;
+    if let Some(recorder) = recorder {
+        (recorder.finish(result.as_ref().map(|report| report.pending_count))).await;
+    }
+    result
+}
+
+fn describe_plan(report: &WithdrawalReport) -> Option<String> {
+    let records = format_count(report.withdrawn_count, "record");
+    let notes = report.notes.iter().chain(&report.omissions);
+    let notes = String::from_iter(notes.map(|note| format!("{note}\n")));
+    (report.withdrawn_count > 0)
+        .then(|| format!("Planned: withdraw {records}.\n{notes}{WITHDRAWAL_LIMITS}"))
+}
+
+fn hash_ids(ids: impl Iterator<Item = RecordId>) -> String {
+    let mut hasher = blake3::Hasher::new();
+    ids.for_each(|id| _ = hasher.update(&id.0));
+    hasher.finalize().to_string()
+}
+
+/// The entry of `request` in the import log.
+fn describe_request(request: &WithdrawalRequest) -> ImportSource {
+    let logged_ids = (1..=MAX_LOGGED_ID_COUNT).contains(&request.ids.len());
+    let options = [
+        ("dataset", json!(request.dataset)),
+        ("ids", json!(logged_ids.then_some(&request.ids))),
+        ("successor", json!(request.successor)),
     ];
-    if tag.is_some() && needs_network_search(data_directory)? {
-        scopes.push(RecordScope::Network);
+    let options = options.into_iter().filter(|(_, value)| !value.is_null());
+    ImportSource {
+        is_withdrawal: true,
+        content_hash: Some(hash_ids(request.ids.iter().copied().sorted().dedup())),
+        options: options.map(|(name, value)| (name.into(), value)).collect(),
+        ..ImportSource::default()
     }
-    for scope in scopes {
-        if remaining_ids.is_empty() {
-            break;
-        }
-        let add_page = |mut page: Vec<Record>| {
-            page.retain(|it| remaining_ids.remove(&get_subject_id(it).prefix()));
-            report.repeated_count += page.extract_if(.., |it| it.retraction().is_some()).count();
-            let records = page.par_iter().with_min_len(MIN_ROWS_PER_JOB);
-            targets.par_extend(records.map(create_target));
-        };
-        records.visit_pages(scope, add_page).await?;
-    }
-    let mut other_ids = request.ids.clone();
-    other_ids.retain(|id| remaining_ids.remove(&id.prefix()));
-    let read_record = async |id| (id, retry_while_overloaded(|| client.read_record(id)).await);
-    let reads = stream::iter(other_ids).map(read_record);
-    let mut results = reads.buffered(CONCURRENT_READ_COUNT);
-    while let Some((id, result)) = results.next().await {
-        match result {
-            Ok(Some(record)) if record.retraction().is_some() => {
-                bail!(refuse(&format!(
-                    "record {id} is a retraction, which is final"
-                )))
-            }
-            Ok(Some(record)) if record.author() == records.1 => {
-                targets.push(create_target(&record))
-            }
-            Ok(Some(record)) => bail!(refuse(&format!(
-                "record {id} has the author {}, and only that key can withdraw it",
-                record.author()
-            ))),
-            Ok(None) => bail!(ClientError::NotFound(id)),
-            Err(ClientError::Withdrawn(_)) => report.repeated_count += 1,
-            Err(error) => return Err(error).with_context(|| format!("cannot read record {id}")),
-        }
-    }
-    let ids = targets.iter().map(|((_, it), _)| it.target.prefix());
-    report.notes = block_in_place(|| datasets.describe_shared_records(ids, tag))?;
-    if successor.is_some() && targets.is_empty() {
-        let note = "The record was withdrawn before, so its successor stays as it was.";
-        report.notes.push(note.into());
-    }
-    report.withdrawn_count = targets.len();
-    Ok((targets, report))
 }
 
-/// The target of a retraction, and the ID of any other record.
-fn get_subject_id(record: &Record) -> RecordId {
-    record.retraction().map_or(record.id(), |it| it.target)
+fn create_log_plan(report: &WithdrawalReport) -> PublicationPlan {
+    PublicationPlan {
+        rows_digest: report.plan_digest.clone(),
+        new_count: report.withdrawn_count as u64,
+        duplicate_count: report.repeated_count as u64,
+        dataset: None,
+        record_tag: None,
+    }
 }
 
-/// Returns the IDs of all retractions of the peer that are still pending.
+/// A retraction is final and spreads at once, so a successor that can still be lost would leave neither version.
+async fn save_successor(
+    submitter: &Submitter<'_>,
+    successor: Option<RecordId>,
+) -> anyhow::Result<()> {
+    let Some(id) = successor else {
+        return Ok(());
+    };
+    submitter.save_records(vec![id]).await?;
+    let is_saved = !submitter.list_unsaved_ids().await?.contains(&id.prefix());
+    ensure!(is_saved, ClientError::Unsaved(id));
+    Ok(())
+}
+
+/// Waits for all retractions of the peer, also earlier ones. Returns the IDs of those that may still be pending.
 pub async fn submit_retractions(
     submitter: &Submitter<'_>,
     data_directory: &Path,
@@ -242,9 +243,11 @@ pub async fn submit_retractions(
     let mut pending_ids = Vec::new();
     let add_page = |page: Vec<Record>| {
         let retractions = page.iter().filter(|it| it.retraction().is_some());
-        pending_ids.extend(retractions.map(|record| record.id().prefix()));
+        pending_ids.extend(retractions.map(Record::id));
     };
     let records = AuthorRecords(client, author, &ProgressBar::hidden());
     records.visit_pages(RecordScope::Pending, add_page).await?;
-    Ok(pending_ids)
+    // The peer also keeps the retractions that another machine with the key has published.
+    submitter.save_records(pending_ids.clone()).await?;
+    Ok(pending_ids.iter().map(RecordId::prefix).collect())
 }

@@ -13,6 +13,8 @@ const POLL_INTERVAL_MS = 200;
 const POLL_TIMEOUT_MS = 5000;
 /** These select a table within a sheet or a text file. */
 const LINE_OPTIONS = ["header_line", "last_line"];
+/** These permit a publication or a withdrawal, as the value `include` of any option does. Each covers one import of one dataset. */
+const PERMISSION_OPTIONS = ["forget", "replace", "append", "add_columns", "skip_equal_rows", "keep_equal_rows"];
 const ERROR_MESSAGES = {
   not_found: "The peer no longer has this upload: it was replaced, it expired, or the peer restarted. " +
     "“Recent imports” shows whether it was published. If not, choose the file and press Preview again.",
@@ -44,7 +46,9 @@ async function initializeImport() {
   await buildForm();
   isInitialized = true;
   const form = getElement("import-form");
-  form.addEventListener("input", ({ target }) => showResult(clearTableAnswers(target.name)));
+  form.addEventListener("input", ({ target }) => {
+    showResult(["dataset", "source"].includes(target.name) ? clearPermissions("were for another dataset or source") : clearTableAnswers(target.name));
+  });
   // Chromium fires `cancel` if the same path is chosen again, although the file may have been edited.
   for (const type of ["change", "cancel"]) getElement("import-file").addEventListener(type, handleFileSelection);
   form.addEventListener("submit", (event) => {
@@ -54,7 +58,8 @@ async function initializeImport() {
   form.addEventListener("continue-import", ({ detail: entry }) => {
     if (getElement("import-fields").disabled) return getElement("import-progress").scrollIntoView({ block: "center" });
     forgetUpload();
-    setOptions(entry.options);
+    // The dataset has stored what the interrupted import was told to forget.
+    setOptions(entry.plan ? { ...entry.options, forget: undefined } : entry.options);
     previewedOptions = readOptions();
     previewedContent = { hash: entry.content_hash, size: entry.file_bytes };
     getElement("import-file").value = "";
@@ -80,15 +85,26 @@ function isContinuedFile(file) {
   return file && file.size === previewedContent?.size;
 }
 
+/** Returns the notices about the options `cleared` and those before. */
+function addClearanceNotice(cleared, cause, advice = "") {
+  const labels = Object.keys(cleared).map(formatLabel);
+  if (labels.length === 0) return [];
+  clearanceNotices.push(createNotice("", `These choices ${cause}, and are cleared: ${labels.join(", ")}.${advice}`));
+  return clearanceNotices;
+}
+
 /** Clears the answers for the previous `subject`, and returns the notices that say so. */
 function clearAnswers(subject) {
   const cleared = clearFileOptions(previewedOptions);
   previewedOptions = {};
-  const labels = Object.keys(cleared).map(formatLabel);
-  if (labels.length === 0) return [];
   const advice = cleared.dataset ? ` If this is a version of that ${subject}, enter the Dataset “${cleared.dataset}” again.` : "";
-  clearanceNotices.push(createNotice("", `These choices were for the previous ${subject}, and are cleared: ${labels.join(", ")}.${advice}`));
-  return clearanceNotices;
+  return addClearanceNotice(cleared, `were for the previous ${subject}`, advice);
+}
+
+/** Clears the permissions of the latest preview, and returns the notices that say so. */
+function clearPermissions(cause) {
+  const permissions = Object.entries(previewedOptions).filter(([name, value]) => PERMISSION_OPTIONS.includes(name) || value === "include");
+  return addClearanceNotice(clearFileOptions(Object.fromEntries(permissions)), cause);
 }
 
 /** The names of the options that stay valid after a change of `changedName`. */
@@ -118,6 +134,12 @@ function forgetUpload() {
   setText("import-file-help", "");
 }
 
+/** A withdrawal deletes the upload, and no earlier answer may cover the row that it has withdrawn. */
+function handleLostUpload() {
+  forgetUpload();
+  clearPermissions("were for an earlier preview");
+}
+
 function showResult(elements) {
   getElement("import-result").replaceChildren(...elements);
 }
@@ -135,7 +157,7 @@ async function runStep(step) {
   getElement("import-fields").disabled = true;
   showResult([]);
   showResult(await step().catch((error) => {
-    if (error.code === "not_found") forgetUpload();
+    if (error.code === "not_found") handleLostUpload();
     return [createErrorNotice(error)];
   }));
   getElement("import-fields").disabled = false;
@@ -179,6 +201,7 @@ async function restoreUpload(uploadId) {
 
 async function previewFile() {
   const [file] = getElement("import-file").files;
+  if (file && upload) await sendRequest(`/v1/uploads/${upload.id}`).catch((error) => error.code === "not_found" && handleLostUpload());
   if (!file && !upload?.options) throw new Error("Choose a file first.");
   const identity = file ? { file_name: file.name, file_modified_ms: file.lastModified } : upload.options;
   const { id: uploadId, content_hash: hash } = file ? await uploadFile(file) : upload;
@@ -207,12 +230,15 @@ async function countBytes(file) {
   return byteCount;
 }
 
-async function publishUpload({ id, options }) {
+async function publishUpload({ id, options, summary }) {
   showProgress("Starting…");
   // The request may have arrived although its response did not, so the upload's state decides.
-  await startImport(id, { ...options, dry_run: false }).catch((error) => (error.code === "unreachable" ? null : Promise.reject(error)));
+  await startImport(id, { ...options, dry_run: false, plan_digest: summary.plan_digest }).catch((error) => (error.code === "unreachable" ? null : Promise.reject(error)));
   await waitForImport(id);
   if (!upload.options.dry_run) return describeUpload();
+  if (upload.summary?.plan_digest !== summary.plan_digest) {
+    return [createNotice("error", "The published records have changed since the preview, so nothing was published or withdrawn. This is the new preview."), ...describeUpload()];
+  }
   return [...describeUpload(), createNotice("error", "The request did not reach the peer, so nothing was published. Press Publish again.")];
 }
 
@@ -220,6 +246,7 @@ function describeUpload() {
   if (upload.state === "uploaded") return [];
   if (upload.state === "failed") return createQuestion(upload);
   if (upload.options.dry_run) return createPreview(upload);
+  clearPermissions("were for the previous import");
   const { report } = upload;
   const entry = imports.find(({ id, state }) => id === upload.import_id && state !== "running");
   return [createOutcome(entry ?? { state: report.pending_count > 0 ? "pending" : "saved", plan: report, pending_count: report.pending_count })];
@@ -227,7 +254,12 @@ function describeUpload() {
 
 function createOutcome(entry) {
   const withdrawnCount = upload.report?.withdrawn_count;
-  return createElement("p", { id: "import-outcome", class: `notice ${entry.state}` }, describeImport(entry), withdrawnCount > 0 ? ` ${formatQuantity(withdrawnCount, "record")} withdrawn.` : "");
+  const deferredCount = entry.state === "continued" ? 0 : upload.report?.deferred_count;
+  return createElement("p", { id: "import-outcome", class: `notice ${entry.state}` },
+    describeImport(entry),
+    withdrawnCount > 0 ? ` ${formatQuantity(withdrawnCount, "record")} withdrawn.` : "",
+    deferredCount > 0 ? ` Still public, because the corrections are not yet saved: ${formatQuantity(deferredCount, "record")}.` : "",
+  );
 }
 
 /** Offers the choices that the command line prints. A choice changes the form and previews again. */
@@ -270,7 +302,7 @@ function createPreview(preview) {
     elements.push(createNotice(scope ? "error" : "", warning), createButton({ class: "primary" }, label, publish));
   } else if (report.withdrawn_count > 0) {
     elements.push(createButton({ class: "primary" }, `Withdraw ${formatQuantity(report.withdrawn_count, "record")}`, publish));
-  } else if (imports.some((entry) => entry.state === "unfinished" && mayBeSameFile(entry, preview))) {
+  } else if (imports.some((entry) => entry.state === "unfinished" && !entry.is_withdrawal && mayBeSameFile(entry, preview))) {
     // An import can stop after its last row is stored. Repeating it publishes nothing, and records that.
     elements.push(createButton({ class: "primary" }, "Record this file as fully imported", publish));
   }

@@ -33,7 +33,7 @@ export function renderOverview(status, imports) {
   };
   for (const [id, text] of Object.entries(texts)) setText(id, text);
   // An unfinished import has its own item, with buttons in place of commands.
-  const otherProblems = problems.filter(({ code }) => code !== "unfinished_import");
+  const otherProblems = problems.filter(({ code }) => !["unfinished_import", "unfinished_withdrawal"].includes(code));
   const items = otherProblems.map(({ message }) => createElement("li", { class: "notice" }, markCommands(message)));
   setChildren("problems", createUnfinishedItems(imports), items);
 }
@@ -65,5 +65,5 @@ function describePendingWrites(status, imports) {
   if (status.lost_write_count > 0) return `but ${formatQuantity(status.lost_write_count, "write")} lost to disk damage`;
   if (status.has_uncounted_loss) return "but disk damage may have destroyed writes";
   const openImport = imports.find(({ state }) => state === "running" || state === "unfinished");
-  return openImport ? `but an import is ${openImport.state}` : `every ${status.store.missing_pending_record_count > 0 ? "remaining " : ""}write is saved`;
+  return openImport ? `but ${openImport.is_withdrawal ? "a withdrawal" : "an import"} is ${openImport.state}` : `every ${status.store.missing_pending_record_count > 0 ? "remaining " : ""}write is saved`;
 }

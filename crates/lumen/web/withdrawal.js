@@ -23,22 +23,27 @@ async function renderDatasets() {
 
 /** Shows the steps in `container`. `request` is the body of `POST /v1/withdrawals`. */
 export async function startWithdrawal(request, container, handleSuccess = () => {}) {
-  const runStep = async (isDryRun, describeReport) => {
-    container.replaceChildren(createElement("p", { class: "muted" }, isDryRun ? "Counting…" : "Withdrawing…"));
-    const body = JSON.stringify({ ...request, dry_run: isDryRun });
-    const report = sendRequest("/v1/withdrawals", { method: "POST", body, signal: null });
-    container.replaceChildren(...(await report.then(describeReport).catch((error) => [createErrorNotice(error)])));
+  const runStep = async (fields, describeReport) => {
+    container.replaceChildren(createElement("p", { class: "muted" }, fields.dry_run ? "Counting…" : "Withdrawing…"));
+    const body = JSON.stringify({ ...request, ...fields });
+    try {
+      container.replaceChildren(...(await describeReport(await sendRequest("/v1/withdrawals", { method: "POST", body, signal: null }))));
+    } catch (error) {
+      if (error.code === "plan_changed") return showPlan([createNotice("error", "The records have changed since they were counted, so nothing was withdrawn. Confirm the new count.")]);
+      container.replaceChildren(createErrorNotice(error));
+    }
     container.querySelector("button")?.focus();
   };
-  const withdraw = () => runStep(false, async (report) => {
+  const withdraw = (planDigest) => runStep({ plan_digest: planDigest }, async (report) => {
     await handleSuccess();
     const pending = report.pending_count > 0 ? " That is still pending: keep the peer running until the others have it." : "";
     return [createNotice(pending ? "pending" : "saved", `${formatQuantity(report.withdrawn_count, "record")} withdrawn.${pending}`)];
   });
-  await runStep(true, ({ withdrawn_count: count, shared_count: sharedCount, notes }) => {
+  const showPlan = (notices) => runStep({ dry_run: true }, ({ withdrawn_count: count, shared_count: sharedCount, notes, omissions, plan_digest: planDigest }) => {
     const subject = `${formatQuantity(count, "record")}${request.dataset ? ` of “${request.dataset}”` : ""}`;
     const shared = sharedCount > 0 ? ` ${formatCount(sharedCount)} stay, because an earlier dataset has them too.` : "";
-    const buttons = [createButton({}, "Cancel", () => container.replaceChildren()), createButton({ class: "primary" }, `Withdraw ${subject}`, withdraw)];
-    return [createNotice("error", [WITHDRAWAL_LIMITS + shared, ...notes].join(" ")), createElement("div", { class: "row" }, buttons)];
+    const buttons = [createButton({}, "Cancel", () => container.replaceChildren()), createButton({ class: "primary" }, `Withdraw ${subject}`, () => withdraw(planDigest))];
+    return [...notices, createNotice("error", [WITHDRAWAL_LIMITS + shared, ...notes, ...omissions].join(" ")), createElement("div", { class: "row" }, buttons)];
   });
+  await showPlan([]);
 }

@@ -7,7 +7,7 @@ use std::io;
 use itertools::Itertools;
 use lumen_query::Members;
 
-use super::identity::RowIdentity;
+use super::identity::{RowIdentity, hash_value};
 use crate::ValidatedFile;
 
 /// As in a new species with both coordinates rounded.
@@ -31,7 +31,7 @@ fn count_changed_cells(old_cells: &[u32], new_cells: &[u32]) -> Option<usize> {
 }
 
 /// For each of `old_rows`, the index of the row of `file` that corrects it. Only rows for which
-/// `is_candidate` holds can, and none that is equally close to two different old rows.
+/// `is_candidate` holds can, and no row of either kind that is equally close to two different others.
 pub fn find_corrections(
     old_rows: &[&[u32]],
     file: &ValidatedFile,
@@ -52,17 +52,31 @@ pub fn find_corrections(
             .iter()
             .filter_map(|cell| lists_by_cell.get(cell).copied());
         let candidates = lists.take(MAX_CHANGED_CELL_COUNT + 1).flatten();
-        let pairs = (candidates.map(|it| it.1 as usize).sorted_unstable().dedup())
-            .filter_map(|it| Some((count_changed_cells(old_rows[it], &cells)?, row_index, it)));
+        let content_hash = hash_value(&cells);
+        let pairs =
+            (candidates.map(|it| it.1 as usize).sorted_unstable().dedup()).filter_map(|it| {
+                Some((
+                    count_changed_cells(old_rows[it], &cells)?,
+                    it,
+                    row_index,
+                    content_hash,
+                ))
+            });
         let closest = pairs.min_set_by_key(|pair| pair.0);
-        (closest.iter().map(|pair| old_rows[pair.2]).all_equal()).then_some(closest)
+        (closest.iter().map(|pair| old_rows[pair.1]).all_equal()).then_some(closest)
     };
     let pairs = file.map_rows(is_candidate, find_closest_rows)?;
     let mut successors = vec![None; old_rows.len()];
     let mut is_paired = vec![false; file.summary.row_count];
-    for (_, row_index, old_index) in pairs.into_iter().flatten().sorted_unstable() {
-        if successors[old_index].is_none() && !std::mem::replace(&mut is_paired[row_index], true) {
-            successors[old_index] = Some(row_index);
+    let mut is_decided = vec![false; old_rows.len()];
+    let pairs = Vec::from_iter(pairs.into_iter().flatten().sorted_unstable());
+    for closest_pairs in pairs.chunk_by(|left, right| (left.0, left.1) == (right.0, right.1)) {
+        let mut free_pairs = closest_pairs.iter().filter(|pair| !is_paired[pair.2]);
+        if let Some(&(_, old_index, row_index, content_hash)) = free_pairs.next()
+            && !std::mem::replace(&mut is_decided[old_index], true)
+            && free_pairs.all(|pair| pair.3 == content_hash)
+        {
+            (successors[old_index], is_paired[row_index]) = (Some(row_index), true);
         }
     }
     Ok(successors)

@@ -55,7 +55,7 @@ impl AuthorRecords<'_> {
         scope: RecordScope,
         mut visit_page: impl FnMut(Vec<Record>),
     ) -> Result<()> {
-        let &Self(client, author, progress) = self;
+        let author = self.1;
         let (phase, listing) = match scope {
             RecordScope::Selection(ids) => ("Reading", select_writes(Some(ids), false)),
             RecordScope::Pending => ("Reading", select_writes(None, true)),
@@ -67,15 +67,29 @@ impl AuthorRecords<'_> {
                 ("Searching the network", Listing::Network(parameters))
             }
         };
+        let visit_own_records = |mut page: Vec<Record>| {
+            page.retain(|record| record.author() == author);
+            visit_page(page);
+        };
+        self.visit_listing(phase, listing, visit_own_records).await
+    }
+
+    /// Like [`Self::visit_pages`], but includes the records of other authors.
+    pub async fn visit_listing(
+        &self,
+        phase: &'static str,
+        listing: Listing,
+        mut visit_page: impl FnMut(Vec<Record>),
+    ) -> Result<()> {
+        let &Self(client, _, progress) = self;
         start_phase(progress, phase, RING_LENGTH);
         let mut walk = RingWalk::new(client, listing);
-        while let Some(mut page) = walk.read_page().await? {
+        while let Some(page) = walk.read_page().await? {
             if let Some(range) = page.uncovered_ranges.first() {
                 bail!(ClientError::Uncovered(*range));
             }
             let position = page.next_cursor.map(|cursor| cursor.address().into());
             progress.set_position(position.unwrap_or(RING_LENGTH));
-            page.records.retain(|record| record.author() == author);
             block_in_place(|| visit_page(page.records));
         }
         Ok(())
@@ -83,7 +97,7 @@ impl AuthorRecords<'_> {
 }
 
 /// Without `ids`, it selects all own records.
-pub(super) fn select_writes(ids: Option<IdSet>, pending: bool) -> Listing {
+pub fn select_writes(ids: Option<IdSet>, pending: bool) -> Listing {
     let ids = ids.map(|ids| ids.into_iter().sorted_unstable().collect());
     Listing::Writes { ids, pending }
 }
@@ -110,10 +124,7 @@ impl Comparison<'_> {
             let status = client.get_status().await?;
             let store = &status.store;
             let has_lost_writes = status.lost_write_count > 0 || status.has_uncounted_loss;
-            let is_damaged = store.damaged_record_count > 0
-                || store.missing_saved_record_count > 0
-                || has_lost_writes
-                || store.unreadable_bytes > 0;
+            let is_damaged = may_lack_own_records(&status);
             if is_damaged && !searches_network && options.duplicate_check.is_none() {
                 invalidate_stamp(directory).context(STAMP_ERROR)?;
                 searches_network = true;
@@ -247,6 +258,15 @@ impl Comparison<'_> {
         }
         Ok((RecordScope::Selection(ids), total_count))
     }
+}
+
+/// Whether damage may have removed a record from the listings of own records.
+pub fn may_lack_own_records(status: &lumen_peer::PeerStatus) -> bool {
+    status.store.damaged_record_count > 0
+        || status.store.missing_saved_record_count > 0
+        || status.store.unreadable_bytes > 0
+        || status.lost_write_count > 0
+        || status.has_uncounted_loss
 }
 
 /// Whether the author may have records that the peer in `data_directory` lacks.

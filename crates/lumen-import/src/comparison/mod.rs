@@ -19,7 +19,8 @@ pub use digest_cache::{DigestCache, RETRACTION_DIGEST};
 pub use history::extend_history;
 pub use identity::{DEFAULT_KEY_COLUMN, DroppedRow, RowIdentity, hash_value, list_key_columns};
 pub use listing::{
-    AuthorRecords, PENDING_WRITES, RecordScope, list_write_ids, needs_network_search,
+    AuthorRecords, PENDING_WRITES, RecordScope, list_write_ids, may_lack_own_records,
+    needs_network_search, select_writes,
 };
 use lumen_query::Members;
 pub use plan::ImportPlan;

@@ -1,8 +1,8 @@
 //! Says which dataset and which import each record was signed for.
 //!
 //! An entry is durable before its record is submitted, so the log never says that a record exists.
-//! It has an ID prefix and two little-endian u32: the tags of the dataset and of the import. All are
-//! random, so a damaged entry matches nothing, and leaves its record without a dataset.
+//! It has an ID prefix and three little-endian u32: the tags of the dataset and of the import, and the
+//! CRC-32 of those 24 bytes. Version 1 has no checksums, and is converted by the first append.
 
 use std::io::{self, BufReader, Read, Write};
 use std::path::{Path, PathBuf};
@@ -12,9 +12,15 @@ use lumen_core::IdPrefix;
 use lumen_store::platform;
 
 use super::IdSet;
-use crate::files::{ID_ENTRY_BYTES, decode_id_entry, encode_id_entries};
+use crate::files::{
+    ID_ENTRY_BYTES, decode_id_entry, encode_id_entries, read_optional_file, replace_file,
+};
 
-const LOG_FILE: &str = "dataset-records-v1";
+const LOG_FILE: &str = "dataset-records-v2";
+const VERSION_1_LOG_FILE: &str = "dataset-records-v1";
+pub const LOG_ENTRY_BYTES: usize = ID_ENTRY_BYTES + size_of::<u32>();
+/// Bounds the time that a read spends on the remains of a destroyed sector.
+const MAX_REPAIR_ATTEMPT_COUNT: usize = 1024;
 /// The dataset of an import without one, and the import of a record that joined a dataset later.
 pub const NO_TAG: u32 = 0;
 
@@ -52,33 +58,71 @@ impl RecordLog {
         if content.is_empty() {
             return Ok(());
         }
+        self.migrate_file()?;
         let mut file = platform::open_private_file(&self.0, File::options().append(true))?;
         let file_bytes = file.metadata()?.len();
         // A crash can leave a part of an entry.
-        let partial_bytes = file_bytes % ID_ENTRY_BYTES as u64;
+        let partial_bytes = file_bytes % LOG_ENTRY_BYTES as u64;
         if partial_bytes > 0 {
             platform::truncate_appended_file(&file, file_bytes - partial_bytes)?;
         }
         if file_bytes == 0 {
             platform::sync_directory(&self.0.with_file_name(""))?;
         }
-        file.write_all(&content)?;
+        file.write_all(&add_checksums(&content))?;
         file.sync_data()
     }
 
-    /// Passes each entry to `visit_entry`, the oldest first. Blocks.
-    pub fn read_entries(&self, mut visit_entry: impl FnMut(RecordLogEntry)) -> io::Result<()> {
-        let mut reader = match File::open(&self.0) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+    /// A crash leaves either file whole, and the newer one counts.
+    fn migrate_file(&self) -> io::Result<()> {
+        let old_path = self.0.with_file_name(VERSION_1_LOG_FILE);
+        let Some(content) = read_optional_file(&old_path)? else {
+            return Ok(());
+        };
+        if !fs_err::exists(&self.0)? {
+            replace_file(&self.0, &add_checksums(&content))?;
+        }
+        fs_err::remove_file(old_path)
+    }
+
+    /// Passes each entry that is intact or can be repaired to `visit_entry`, the oldest first. Blocks.
+    pub fn read_entries(&self, visit_entry: impl FnMut(RecordLogEntry)) -> io::Result<()> {
+        self.read_verified_entries(visit_entry).map(drop)
+    }
+
+    /// Like [`Self::read_entries`], and returns the number of the other entries.
+    pub fn read_verified_entries(
+        &self,
+        mut visit_entry: impl FnMut(RecordLogEntry),
+    ) -> io::Result<usize> {
+        let is_absent = |error: &io::Error| error.kind() == io::ErrorKind::NotFound;
+        // In this order, a concurrent migration cannot hide both files.
+        let old_file = File::open(self.0.with_file_name(VERSION_1_LOG_FILE));
+        let (file, entry_bytes) = match File::open(&self.0) {
+            Err(error) if is_absent(&error) => (old_file, ID_ENTRY_BYTES),
+            file => (file, LOG_ENTRY_BYTES),
+        };
+        let mut reader = match file {
+            Err(error) if is_absent(&error) => return Ok(0),
             file => BufReader::with_capacity(256 << 10, file?),
         };
-        let mut entry = [0; ID_ENTRY_BYTES];
+        let (mut entry, mut attempt_count, mut damaged_count) = ([0; LOG_ENTRY_BYTES], 0, 0);
         loop {
-            match reader.read_exact(&mut entry) {
-                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(()),
+            match reader.read_exact(&mut entry[..entry_bytes]) {
+                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
+                    return Ok(damaged_count);
+                }
                 result => result?,
             }
-            let (id, tags) = decode_id_entry(&entry);
+            if entry_bytes == LOG_ENTRY_BYTES && !is_intact(&entry) {
+                attempt_count += 1;
+                if attempt_count > MAX_REPAIR_ATTEMPT_COUNT || !repair_entry(&mut entry) {
+                    damaged_count += 1;
+                    continue;
+                }
+            }
+            let [content @ .., _, _, _, _] = &entry;
+            let (id, tags) = decode_id_entry(content);
             visit_entry(RecordLogEntry {
                 id,
                 dataset_tag: tags as u32,
@@ -98,5 +142,87 @@ impl RecordLog {
             }
         })?;
         Ok(ids)
+    }
+}
+
+/// Omits a partial entry at the end of `content`.
+fn add_checksums(content: &[u8]) -> Vec<u8> {
+    let mut log = Vec::new();
+    for entry in content.chunks_exact(ID_ENTRY_BYTES) {
+        log.extend(entry);
+        log.extend(crc32fast::hash(entry).to_le_bytes());
+    }
+    log
+}
+
+fn is_intact(entry: &[u8; LOG_ENTRY_BYTES]) -> bool {
+    let (content, checksum) = entry.split_at(ID_ENTRY_BYTES);
+    crc32fast::hash(content).to_le_bytes() == checksum
+}
+
+/// Corrects one wrong byte. No other peer has a copy of the log, and a record without its entry would stay
+/// public when its dataset is withdrawn.
+fn repair_entry(entry: &mut [u8; LOG_ENTRY_BYTES]) -> bool {
+    itertools::iproduct!(0..LOG_ENTRY_BYTES, 1..=u8::MAX).any(|(index, mask)| {
+        entry[index] ^= mask;
+        let is_repaired = is_intact(entry);
+        if !is_repaired {
+            entry[index] ^= mask;
+        }
+        is_repaired
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A byte of the ID, and the tags.
+    type Entry = (u8, u32, u32);
+
+    fn read_log(log: &RecordLog) -> io::Result<(Vec<Entry>, usize)> {
+        let mut entries = Vec::new();
+        let add_entry =
+            |it: RecordLogEntry| entries.push((it.id.0[9], it.dataset_tag, it.import_tag));
+        let damaged_count = log.read_verified_entries(add_entry)?;
+        Ok((entries, damaged_count))
+    }
+
+    #[test]
+    fn version_1_is_read_and_converted_also_after_a_crash() -> io::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let old_path = directory.path().join(VERSION_1_LOG_FILE);
+        let old_content = [&[1; 16][..], &[7, 0, 0, 0, 8, 0, 0, 0], b"partial"].concat();
+        let (log, mut expected) = (RecordLog::new(directory.path()), vec![(1, 7, 8)]);
+        // The second pass finds the old file beside the new one.
+        for byte in [2, 3] {
+            std::fs::write(&old_path, &old_content)?;
+            assert_eq!(read_log(&log)?, (expected.clone(), 0));
+            log.append_ids([IdPrefix([byte; 16])], 7, 9)?;
+            expected.push((byte, 7, 9));
+            assert_eq!(read_log(&log)?, (expected.clone(), 0));
+            assert!(!old_path.exists());
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn one_wrong_byte_is_repaired_and_other_damage_is_counted() -> io::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let log = RecordLog::new(directory.path());
+        log.append_ids([IdPrefix([1; 16]), IdPrefix([2; 16])], 7, 8)?;
+        let content = std::fs::read(&log.0)?;
+        for (index, mask) in itertools::iproduct!(0..content.len(), [1, 0x5a, 0xff]) {
+            let mut damaged_content = content.clone();
+            damaged_content[index] ^= mask;
+            std::fs::write(&log.0, damaged_content)?;
+            assert_eq!(read_log(&log)?, (vec![(1, 7, 8), (2, 7, 8)], 0));
+        }
+        std::fs::write(
+            &log.0,
+            [&[0; LOG_ENTRY_BYTES], &content[LOG_ENTRY_BYTES..]].concat(),
+        )?;
+        assert_eq!(read_log(&log)?, (vec![(2, 7, 8)], 1));
+        Ok(())
     }
 }

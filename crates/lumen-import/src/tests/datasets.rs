@@ -104,7 +104,7 @@ impl TestPeer {
             }
         }
         if is_complete {
-            signer.finish();
+            signer.finish(true);
         }
         Ok(is_complete)
     }

@@ -39,6 +39,8 @@ pub(super) enum ApiError {
         they are gone for good, repeat this with --force."
     )]
     PartitionSuspected(#[from] PartitionSuspected),
+    #[error("the plan has changed since the dry run with this plan_digest; nothing was changed")]
+    PlanChanged,
     #[error("the request body did not arrive before the timeout")]
     RequestTimeout,
     #[error("the request body exceeds the maximum of {max_bytes} bytes")]
@@ -66,6 +68,7 @@ impl IntoResponse for ApiError {
             Self::Withdrawn(_) => (StatusCode::GONE, "withdrawn"),
             Self::MethodNotAllowed => (StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed"),
             Self::PartitionSuspected(_) => (StatusCode::CONFLICT, "partition_suspected"),
+            Self::PlanChanged => (StatusCode::CONFLICT, "plan_changed"),
             Self::RequestTimeout => (StatusCode::REQUEST_TIMEOUT, "request_timeout"),
             Self::BodyTooLarge { .. } => (StatusCode::PAYLOAD_TOO_LARGE, "record_too_large"),
             Self::Overloaded | Self::WriteOverloaded { .. } => {

@@ -24,7 +24,8 @@ impl ImportEntries {
         let id = self.0.first().map_or(1, |entry| entry.id + 1);
         let mut ended_count = 0;
         self.0.retain(|entry| {
-            let has_ended = !entry.is_open();
+            // A series of withdrawals must not displace the options of earlier imports.
+            let has_ended = !entry.is_open() && entry.source.is_withdrawal == source.is_withdrawal;
             ended_count += usize::from(has_ended);
             !has_ended || ended_count < MAX_ENDED_ENTRY_COUNT
         });
@@ -175,17 +176,29 @@ impl ImportEntries {
     pub fn iter_problems(&self) -> impl Iterator<Item = Problem> {
         let entries = self.0.iter();
         let unfinished = entries.filter(|entry| entry.state == ImportState::Unfinished);
-        unfinished.map(|entry| Problem {
-            code: "unfinished_import".into(),
-            message: format!(
-                "The import of {:?} from {} is unfinished: {}. Import the same file again with the \
-                same options, which publishes only the remaining rows. `lumen imports` shows the \
-                options and the cause. To give it up, run `lumen imports --dismiss {}`.",
-                entry.source.file_name,
-                entry.format_start_time(),
-                entry.describe_progress(),
-                entry.id
-            ),
+        unfinished.map(|entry| {
+            let (code, subject, remedy) = match entry.source.is_withdrawal {
+                true => (
+                    "unfinished_withdrawal",
+                    format!("withdrawal of {}", entry.describe_targets()),
+                    "The others stay public until you repeat it",
+                ),
+                false => (
+                    "unfinished_import",
+                    format!("import of {:?}", entry.source.file_name),
+                    "Import the same file again with the same options, which publishes only the remaining rows",
+                ),
+            };
+            Problem {
+                code: code.into(),
+                message: format!(
+                    "The {subject} from {} is unfinished: {}. {remedy}. `lumen imports` shows the \
+                    options and the cause. To give it up, run `lumen imports --dismiss {}`.",
+                    entry.format_start_time(),
+                    entry.describe_progress(),
+                    entry.id
+                ),
+            }
         })
     }
 
@@ -196,6 +209,10 @@ impl ImportEntries {
 
 /// Only one import publishes at a time, so an earlier one with a plan has stopped.
 fn is_repeated_by(entry: &ImportEntry, successor: &ImportEntry) -> bool {
+    let (source, next_source) = (&entry.source, &successor.source);
+    if source.is_withdrawal || next_source.is_withdrawal {
+        return source == next_source;
+    }
     match (&entry.progress.plan, &successor.progress.plan) {
         (Some(plan), Some(next_plan)) => {
             let is_same_dataset = match &plan.dataset {

@@ -2,6 +2,7 @@
 
 mod access;
 mod body_budget;
+mod confirmation;
 mod control;
 mod error;
 mod extract;

@@ -13,11 +13,14 @@ use tokio::io::AsyncWriteExt;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::confirmation::Confirmation;
 use super::error::ApiError;
 use super::extract::{IdSegment, read_body};
+use super::imports::write_log;
 use super::upload_slot::{Upload, UploadState, UploadStatus, create_expiry_error};
 use super::{ApiState, ErrorResponse, SharedState};
-use crate::import::{ImportOptions, Question, run_import};
+use crate::import::{ImportOptions, PlanSummary, Question, run_import};
+use crate::import_log::ImportState;
 use crate::platform::{TemporaryPath, create_reopenable_file};
 
 const MAX_UPLOAD_BYTES: usize = 1 << 30;
@@ -69,7 +72,8 @@ pub(super) async fn get_upload(
     Ok(state.uploads.lock_upload(id)?.get_status())
 }
 
-/// Start importing an upload with the options of `lumen import`.
+/// Start importing an upload with the options of `lumen import`. With the further field `plan_digest`, from
+/// the summary of a dry run, an import whose plan has changed publishes nothing and becomes a new dry run.
 #[utoipa::path(
     post, path = "/v1/uploads/{id}/import", params(("id" = u32, Path, description = "The upload ID")),
     request_body = Object,
@@ -83,7 +87,7 @@ pub(super) async fn start_import(
     IdSegment(id): IdSegment<u32>,
     body: Body,
 ) -> Result<(StatusCode, Json<UploadStatus>), ApiError> {
-    let mut options: ImportOptions = serde_json::from_slice(
+    let (mut options, confirmation) = parse_import_request(
         &read_body(&state, body, MAX_OPTIONS_BYTES).await?.0,
     )
     .map_err(|error| ApiError::InvalidRequest(format!("invalid import options: {error}")))?;
@@ -99,8 +103,14 @@ pub(super) async fn start_import(
     let (state, progress) = (state.0.clone(), upload.progress.clone());
     // A separate task, so that closing the page does not interrupt the publication.
     tokio::spawn(async move {
-        let result = import_file(&state, &file.path, &options, &progress).await;
+        let mut result = import_file(&state, &file.path, &options, &progress, &confirmation).await;
+        if confirmation.has_plan_changed() {
+            mark_upload_refused(&state).await;
+            options.dry_run = true;
+            result = import_file(&state, &file.path, &options, &progress, &confirmation).await;
+        }
         if let Ok(mut upload) = state.uploads.lock_upload(id) {
+            upload.options = Some(options);
             upload.import = result;
             upload.expiry_timer = Some(start_expiry_timer(Arc::downgrade(&state)));
             // Released before the result is visible, so that the client can start the next import.
@@ -108,6 +118,23 @@ pub(super) async fn start_import(
         }
     });
     Ok((StatusCode::ACCEPTED, upload.get_status()))
+}
+
+fn parse_import_request(body: &[u8]) -> serde_json::Result<(ImportOptions, Confirmation)> {
+    let mut fields: serde_json::Map<_, _> = serde_json::from_slice(body)?;
+    let plan_digest = serde_json::from_value(fields.remove("plan_digest").unwrap_or_default())?;
+    let options = serde_json::from_value(fields.into())?;
+    Ok((options, Confirmation::new(plan_digest)))
+}
+
+/// The latest import from the page has published nothing, and its user gets a new preview instead.
+async fn mark_upload_refused(state: &Arc<ApiState>) {
+    if let Some(id) = state.imports.find_latest_upload() {
+        let (from, to) = (ImportState::Unfinished, ImportState::Refused);
+        state.imports.entries.lock().change_state(id, from, to);
+        // After a failure, the next start lists it as unfinished.
+        let _ = write_log(state).await;
+    }
 }
 
 fn start_expiry_timer(state: Weak<ApiState>) -> AbortOnDropHandle<()> {
@@ -157,8 +184,10 @@ async fn import_file(
     path: &Path,
     options: &ImportOptions,
     progress: &ProgressBar,
+    confirmation: &Confirmation,
 ) -> UploadState {
-    match run_import(&state.data_directory, path, options, progress, &|_| true).await {
+    let confirm = |plan: &PlanSummary| confirmation.confirm_plan(plan);
+    match run_import(&state.data_directory, path, options, progress, &confirm).await {
         Ok(result) => UploadState::Finished {
             summary: Box::new(result.summary),
             report: result.report,

@@ -5,12 +5,13 @@ use axum::body::Body;
 use axum::http::StatusCode;
 use indicatif::ProgressBar;
 
+use super::confirmation::Confirmation;
 use super::error::ApiError;
 use super::extract::read_body;
 use super::imports::erase_errors;
 use super::{ErrorResponse, MAX_BATCH_BODY_BYTES, SharedState};
 use crate::client::ClientError;
-use crate::import::{Question, WithdrawalReport, WithdrawalRequest, withdraw_records};
+use crate::import::{PlanSummary, Question, WithdrawalReport, WithdrawalRequest, withdraw_records};
 
 /// Withdraw records, or a whole dataset. Copies that others have exported stay with them. The request
 /// can be repeated, and continues if its connection closes.
@@ -29,23 +30,21 @@ pub(super) async fn create_withdrawal(
         serde_json::from_slice(&read_body(&state, body, MAX_BATCH_BODY_BYTES).await?.0)
             .map_err(|error| ApiError::InvalidRequest(format!("invalid request body: {error}")))?;
     let task = tokio::spawn(async move {
-        withdraw_records(
-            &state.data_directory,
-            &request,
-            &ProgressBar::hidden(),
-            &|_| true,
-        )
-        .await
+        let confirmation = Confirmation::new(request.plan_digest.clone());
+        let confirm = |plan: &PlanSummary| confirmation.confirm_plan(plan);
+        let progress = ProgressBar::hidden();
+        let result = withdraw_records(&state.data_directory, &request, &progress, &confirm).await;
+        result.map(Json).map_err(|error| {
+            let message = format!("{error:#}");
+            match error.downcast_ref().and_then(ClientError::code) {
+                _ if confirmation.has_plan_changed() => ApiError::PlanChanged,
+                Some("not_found") => ApiError::NotFound(message),
+                _ if error.is::<Question>() => ApiError::InvalidRequest(message),
+                _ => ApiError::Unavailable(message),
+            }
+        })
     });
-    let result = task.await.expect("the task is never aborted");
-    result.map(Json).map_err(|error| {
-        let message = format!("{error:#}");
-        match error.downcast_ref().and_then(ClientError::code) {
-            Some("not_found") => ApiError::NotFound(message),
-            _ if error.is::<Question>() => ApiError::InvalidRequest(message),
-            _ => ApiError::Unavailable(message),
-        }
-    })
+    task.await.expect("the task is never aborted")
 }
 
 /// Erase what may quote a withdrawn row: the errors in the import log, and the uploaded file.

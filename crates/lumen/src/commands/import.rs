@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use super::context::{Context, Outcome};
 use super::format::{create_progress_bar, escape_control_characters, format_fields};
 use super::withdraw::{confirm_withdrawal, report_pending_records};
-use crate::import::{FileSummary, ImportFormat, ImportOptions, ImportResult, run_import};
+use crate::import::{
+    FileSummary, ImportFormat, ImportOptions, ImportResult, PlanSummary, run_import,
+};
 
 const MAX_PREVIEW_LINE_LENGTH: usize = 100;
 
@@ -26,7 +28,7 @@ pub(super) async fn run_command(
 ) -> anyhow::Result<Outcome> {
     let data_directory = context.get_data_directory()?;
     let progress = create_progress_bar(0);
-    let confirm = |plan: &str| confirm_withdrawal(plan, yes, &progress);
+    let confirm = |plan: &PlanSummary| confirm_withdrawal(plan, yes, &progress);
     // An error loses its API code, because the exit code 4 promises that the peer saves the rows later.
     let result = run_import(&data_directory, &file, &options, &progress, &confirm)
         .await
@@ -34,7 +36,12 @@ pub(super) async fn run_command(
     progress.finish_and_clear();
     context.print_result(&result, format_result)?;
     let report = result.report.filter(|_| !options.dry_run);
-    report_pending_records(context, report.map_or(0, |report| report.pending_count)).await
+    let outcome = report_pending_records(context, report.map_or(0, |it| it.pending_count)).await?;
+    let Some(deferral) = report.and_then(|report| report.describe_deferral()) else {
+        return Ok(outcome);
+    };
+    eprintln!("{deferral}");
+    Ok(Outcome::Incomplete)
 }
 
 fn format_result(

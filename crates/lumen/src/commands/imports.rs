@@ -35,11 +35,12 @@ fn format_imports(list: &ImportList) -> String {
 }
 
 fn format_import(entry: &ImportEntry) -> String {
+    let kind = match entry.source.is_withdrawal {
+        true => "Withdrawal",
+        false => "Import",
+    };
     let fields = [
-        (
-            "Import",
-            format!("{}, {}", entry.id, entry.format_start_time()),
-        ),
+        (kind, format!("{}, {}", entry.id, entry.format_start_time())),
         ("File", entry.source.file_name.clone()),
         ("Options", format_options(&entry.source.options)),
         ("State", describe_state(entry)),
@@ -56,7 +57,10 @@ fn describe_state(entry: &ImportEntry) -> String {
     let counts = entry.progress.plan.as_ref().map_or(String::new(), |plan| {
         let (new_count, duplicate_count) =
             (HumanCount(plan.new_count), HumanCount(plan.duplicate_count));
-        format!("{new_count} new rows, {duplicate_count} already published")
+        match entry.source.is_withdrawal {
+            true => format!("{new_count} records withdrawn, {duplicate_count} before"),
+            false => format!("{new_count} new rows, {duplicate_count} already published"),
+        }
     });
     match entry.state {
         ImportState::Running => format!("running: {progress}"),
@@ -66,6 +70,12 @@ fn describe_state(entry: &ImportEntry) -> String {
         ),
         ImportState::Saved => format!("saved: {counts}"),
         ImportState::Refused => format!("refused: {progress}"),
+        ImportState::Unfinished if entry.source.is_withdrawal => {
+            format!("unfinished: {progress}. Repeat the withdrawal.")
+        }
+        ImportState::Continued if entry.source.is_withdrawal => {
+            "continued by a later withdrawal".into()
+        }
         ImportState::Unfinished => format!("unfinished: {progress}. Import the file again."),
         ImportState::Continued => "continued by a later import".into(),
         ImportState::Dismissed => format!("dismissed: {progress}"),

@@ -6,7 +6,7 @@ use indicatif::ProgressBar;
 
 use super::context::{Context, Outcome};
 use super::format::{create_progress_bar, describe_pending_location, escape_control_characters};
-use crate::import::{WITHDRAWAL_LIMITS, WithdrawalRequest, withdraw_records};
+use crate::import::{PlanSummary, WITHDRAWAL_LIMITS, WithdrawalRequest, withdraw_records};
 
 #[derive(clap::Args)]
 pub(super) struct WithdrawArguments {
@@ -22,7 +22,7 @@ pub(super) async fn run_command(
     WithdrawArguments { request, yes }: WithdrawArguments,
 ) -> anyhow::Result<Outcome> {
     let (data_directory, progress) = (context.get_data_directory()?, create_progress_bar(0));
-    let confirm = |plan: &str| confirm_withdrawal(plan, yes, &progress);
+    let confirm = |plan: &PlanSummary| confirm_withdrawal(plan, yes, &progress);
     let report = withdraw_records(&data_directory, &request, &progress, &confirm).await?;
     progress.finish_and_clear();
     context.print_result(&report, |report| {
@@ -44,7 +44,7 @@ pub(super) async fn run_command(
         }
         // Otherwise the plan has shown them.
         if request.dry_run || report.withdrawn_count == 0 {
-            for note in &report.notes {
+            for note in report.notes.iter().chain(&report.omissions) {
                 text += &format!("\n{}", escape_control_characters(note));
             }
         }
@@ -57,9 +57,17 @@ pub(super) async fn run_command(
 }
 
 /// Shows `plan` before anything is withdrawn. A terminal's user must agree, unless `is_confirmed`.
-pub(super) fn confirm_withdrawal(plan: &str, is_confirmed: bool, progress: &ProgressBar) -> bool {
+pub(super) fn confirm_withdrawal(
+    plan: &PlanSummary,
+    is_confirmed: bool,
+    progress: &ProgressBar,
+) -> bool {
+    let Some(description) = &plan.description else {
+        return true;
+    };
     progress.suspend(|| {
-        plan.lines()
+        description
+            .lines()
             .for_each(|line| eprintln!("{}", escape_control_characters(line)));
         if is_confirmed || !std::io::stdin().is_terminal() || !std::io::stderr().is_terminal() {
             return true;

@@ -97,7 +97,8 @@ async fn future_record_does_not_prevent_the_restore_of_the_others() -> Result<()
     append_to_record_stream(&mut stream, &sign_record(0, 10_i64.pow(17), b"heron"));
     std::fs::write(&path, [stream, std::fs::read(&path)?].concat())?;
     let build_import = || cluster.build_command(0, &["import", path.to_str().unwrap()]);
-    assert!(get_stdout(build_import().arg("--dry-run")).contains("such records: 1"));
+    assert_failure(build_import().arg("--dry-run"), 1, "such records: 1");
+    assert_eq!(count_own_records(&cluster).await?, 0);
     assert_failure(&mut build_import(), 1, "such records: 1");
     assert_eq!(count_own_records(&cluster).await?, 3);
     Ok(())
@@ -118,6 +119,8 @@ async fn assert_truncated_backup_fails(name: &str, record_count: u32) -> Result<
         append_to_record_stream(&mut first_half, entry);
     }
     std::fs::write(path, first_half)?;
+    let mut dry_run = cluster.build_command(1, &["import", path, "--dry-run"]);
+    assert_failure(&mut dry_run, 1, "is truncated");
     assert_failure(
         &mut cluster.build_command(1, &["import", path]),
         1,

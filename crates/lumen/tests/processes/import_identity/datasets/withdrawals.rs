@@ -1,5 +1,7 @@
 //! `lumen withdraw` and `--replace`, and what exports, cursors and backups then have.
 
+mod outcomes;
+
 use lumen::client::ClientError;
 use lumen_core::{RecordId, Retraction, VerifiedRecord};
 
@@ -130,8 +132,8 @@ async fn withdrawn_row_stays_out_of_later_imports_and_of_the_import_log() -> Res
         );
     }
     let arguments = format!("withdraw {id} --successor {}", importer.find_id("Swan"));
-    let notes = importer.run_command(0, &arguments)["notes"].to_string();
-    assert!(notes.contains("its successor stays as it was"), "{notes}");
+    let mut command = importer.build_command(0, &arguments);
+    assert_failure(&mut command, 1, "the successor cannot be changed");
     let log = std::fs::read(importer.cluster.get_data_directory(0).join("imports.state"))?;
     assert!(!String::from_utf8_lossy(&log).contains("Ophrys"));
     for arguments in ["a.csv", "a.csv --replace", "b.csv --skip-equal-rows"] {

@@ -1,0 +1,207 @@
+//! What the exit code of a withdrawal says about its records, and when a retraction may name a successor.
+
+use lumen_core::{SecretKey, Timestamp};
+
+use super::*;
+
+impl Importer {
+    async fn wait_until_saved(&self, peer_index: usize) -> Result<()> {
+        let client = self.cluster.get_client(peer_index);
+        let wait_for_outbox = async {
+            while client.get_status().await?.pending_write_count > 0 {
+                tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+            }
+            Ok(())
+        };
+        tokio::time::timeout(TIMEOUT, wait_for_outbox).await?
+    }
+
+    #[track_caller]
+    fn assert_exit(&self, peer_index: usize, arguments: &str, code: i32, message: &str) {
+        assert_failure(
+            &mut self.build_command(peer_index, arguments),
+            code,
+            message,
+        );
+    }
+
+    fn list_problem_codes(&self) -> String {
+        let status = self.run_command(0, "status");
+        let problems = status["problems"].as_array().unwrap().iter();
+        Value::from_iter(problems.map(|it| it["code"].clone())).to_string()
+    }
+
+    fn read_author_key(&self, peer_index: usize) -> Result<SecretKey> {
+        let directory = self.cluster.get_data_directory(peer_index);
+        let files =
+            lumen_store::StateFiles::new(lumen_store::OsFileSystem::open_without_lock(directory)?);
+        Ok(lumen_peer::Identity::read_author_key(&files)?.unwrap())
+    }
+}
+
+#[tokio::test]
+async fn replacement_withdraws_a_record_only_once_its_correction_is_saved() -> Result<()> {
+    let importer = Importer::start().await?;
+    importer.assert_new_count("a.csv", TABLE, 4);
+    let heron = importer.find_id("Heron");
+    let edited = (TABLE.replace("Heron", "Egret")).replace("Coot,2024-05-03,3,\n", "");
+    importer.run_command(0, "pause");
+    for _ in 0..2 {
+        let mut command = importer.build_import("a.csv --replace", &edited);
+        assert_failure(&mut command, 4, "Still public: 1 corrected record");
+    }
+    importer.run_command(0, "resume");
+    importer.wait_until_saved(0).await?;
+    importer.assert_species(&["Egret", "Heron", "Ophrys", "Swan"]);
+    assert!(importer.list_problem_codes().contains("unfinished_import"));
+    importer.assert_new_count("a.csv --replace", &edited, 0);
+    importer.assert_species(&["Egret", "Ophrys", "Swan"]);
+    let expected = format!("its successor is {}", importer.find_id("Egret"));
+    importer.assert_exit(0, &format!("get {heron}"), 3, &expected);
+    assert!(!importer.list_problem_codes().contains("unfinished_import"));
+    Ok(())
+}
+
+#[tokio::test]
+async fn withdrawal_names_only_a_saved_successor_and_never_changes_it() -> Result<()> {
+    let importer = Importer::start().await?;
+    importer.assert_new_count("a.csv", TABLE, 4);
+    let [heron, swan] = ["Heron", "Swan"].map(|name| importer.find_id(name));
+    importer.run_command(0, "pause");
+    let client = importer.cluster.get_client(0);
+    let write = client.write_payload(r#"{"species":"Egret"}"#, None, Default::default());
+    let arguments = format!("withdraw {heron} --successor {}", write.await?.id);
+    importer.assert_exit(0, &arguments, 4, "is not yet saved");
+    importer.run_command(0, "resume");
+    importer.wait_until_saved(0).await?;
+    importer.assert_species(&["Coot", "Egret", "Heron", "Ophrys", "Swan"]);
+    for expected in [1, 0] {
+        assert_eq!(
+            importer.run_command(0, &arguments)["withdrawn_count"],
+            expected
+        );
+    }
+    let arguments = format!("withdraw {heron} --successor {swan}");
+    importer.assert_exit(0, &arguments, 1, "the successor cannot be changed");
+    Ok(())
+}
+
+#[tokio::test]
+async fn deleted_row_with_several_equally_similar_new_rows_has_no_successor() -> Result<()> {
+    let importer = Importer::start().await?;
+    let create_table = |days: &[u8]| {
+        let rows = days
+            .iter()
+            .map(|day| format!("Tit,2024-05-0{day},garden,1\n"));
+        format!("species,date,site,count\n{}", String::from_iter(rows))
+    };
+    importer.assert_new_count("a.csv", &create_table(&[1, 2]), 2);
+    for (days, expected) in [(&[2, 3][..], 1), (&[2, 3, 4, 5], 0), (&[2, 4, 5], 0)] {
+        let table = create_table(days);
+        let result = get_json(&mut importer.build_import("a.csv --replace --dry-run", &table));
+        assert_eq!(result["corrected_count"], expected, "{days:?}: {result}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn id_that_shares_only_its_prefix_with_a_record_is_unknown() -> Result<()> {
+    let importer = Importer::start().await?;
+    importer.assert_new_count("a.csv", TABLE, 4);
+    let [heron, coot] = ["Heron", "Coot"].map(|name| importer.find_id(name));
+    importer.run_command(0, &format!("withdraw {coot}"));
+    for id in [heron, coot] {
+        let mut other_id: RecordId = id.parse()?;
+        other_id.0[31] ^= 1;
+        for arguments in [format!("{other_id}"), format!("{id} {other_id}")] {
+            importer.assert_exit(0, &format!("withdraw {arguments}"), 3, "does not exist");
+        }
+    }
+    importer.assert_species(&["Heron", "Ophrys", "Swan"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn dataset_is_withdrawn_despite_a_damaged_record_and_a_damaged_log() -> Result<()> {
+    let importer = Importer::start().await?;
+    importer.assert_new_count("a.csv", TABLE, 4);
+    let (cluster, id) = (&importer.cluster, importer.find_id("Coot").parse()?);
+    let record = cluster.get_client(0).read_record(id).await?.unwrap();
+    damage_record(cluster.get_data_directory(0), record.bytes())?;
+    let path = cluster.get_data_directory(0).join("dataset-records-v2");
+    let mut log = std::fs::read(&path)?;
+    log[5] ^= 0x10;
+    log[28..56].fill(0);
+    std::fs::write(path, log)?;
+    let expected = "it withdrew 3 records. Possibly public: 1 record without a dataset";
+    importer.assert_exit(0, "withdraw --dataset a", 1, expected);
+    importer.assert_species(&["Ophrys"]);
+    assert!(
+        importer
+            .list_problem_codes()
+            .contains("unfinished_withdrawal")
+    );
+    importer.run_command(0, &format!("withdraw {}", importer.find_id("Ophrys")));
+    assert_eq!(
+        importer.run_command(0, "withdraw --dataset a")["repeated_count"],
+        3
+    );
+    assert!(
+        !importer
+            .list_problem_codes()
+            .contains("unfinished_withdrawal")
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn dataset_of_a_replaced_key_is_not_reported_as_withdrawn() -> Result<()> {
+    let mut importer = Importer::start().await?;
+    importer.assert_new_count("a.csv", TABLE, 4);
+    importer.run_command(0, &format!("withdraw {}", importer.find_id("Coot")));
+    importer.cluster.copy_author_key(4, 0).await?;
+    importer.cluster.wait_until_complete(TIMEOUT).await?;
+    let expected = "Still public: 3 records with the author";
+    importer.assert_exit(0, "withdraw --dataset a", 1, expected);
+    Ok(())
+}
+
+#[tokio::test]
+async fn retraction_with_a_wrong_timestamp_is_no_earlier_withdrawal() -> Result<()> {
+    let mut importer = Importer::start().await?;
+    importer.assert_new_count("a.csv", TABLE, 4);
+    importer.cluster.copy_author_key(0, 4).await?;
+    importer.cluster.wait_until_complete(TIMEOUT).await?;
+    importer.peer_index = 4;
+    importer.assert_new_count("a.csv --skip-equal-rows", TABLE, 0);
+    let (key, ids) = (
+        importer.read_author_key(0)?,
+        ["Heron", "Coot"].map(|it| importer.find_id(it)),
+    );
+    for id in &ids {
+        let (target, successor) = (id.parse()?, None);
+        let record =
+            VerifiedRecord::sign_retraction(&key, Timestamp(1), Retraction { target, successor });
+        save_records(importer.cluster.get_client(4), &[record.bytes().clone()]).await?;
+    }
+    importer.run_command(4, &format!("withdraw {}", ids[0]));
+    importer.assert_species(&["Coot", "Ophrys", "Swan"]);
+    importer.run_command(4, "withdraw --dataset a");
+    importer.assert_species(&[]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn withdrawal_waits_for_the_pending_retractions_that_it_has_not_signed() -> Result<()> {
+    let mut importer = Importer::start().await?;
+    importer.assert_new_count("a.csv", TABLE, 4);
+    importer.cluster.copy_author_key(0, 4).await?;
+    importer.cluster.wait_until_complete(TIMEOUT).await?;
+    for id in ["Heron", "Ophrys", "Coot", "Swan"].map(|name| importer.find_id(name)) {
+        for peer_index in [4, 0] {
+            let report = importer.run_command(peer_index, &format!("withdraw {id}"));
+            assert_eq!(report["pending_count"], 0, "{report}");
+        }
+    }
+    Ok(())
+}
