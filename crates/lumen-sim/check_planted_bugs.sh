@@ -91,6 +91,10 @@ plant_bug submission-not-matched 'random-crash Retraction.* (by its author|forei
     lumen-store/src/withdrawal.rs '!subjects.contains(&record.subject())' false
 plant_bug withdrawn-record-accepted 'random-crash Retraction.* took withdrawn' \
     lumen-store/src/writes.rs 'retraction.is_none()' true
+plant_bug retraction-needs-room 'test full_holders_accept_the_retractions' \
+    lumen-store/src/writes.rs 'exempt_flags[index]' false
+plant_bug stored-record-refused 'test batch_that_fills_the_disk' \
+    lumen-peer/src/ingest.rs 'outcomes.contains(&Ok(true))' false
 plant_bug retraction-not-returned 'random-crash Retraction.* missed saved record' \
     lumen-peer/src/reads/server.rs 'reads.services.store.may_be_withdrawn(&id.prefix())' false
 

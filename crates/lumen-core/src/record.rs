@@ -53,6 +53,9 @@ pub enum RecordError {
     /// The peer has a retraction that withdraws the record.
     #[error("the record's author has withdrawn it")]
     Withdrawn,
+    /// The peer has stored other records of the same request, and lacks the space for this one.
+    #[error("the disk or the disk quota is full")]
+    DiskFull,
 }
 
 impl RecordError {
@@ -64,6 +67,7 @@ impl RecordError {
             Self::InvalidSignature => "invalid_signature",
             Self::FutureTimestamp { .. } => "future_timestamp",
             Self::Withdrawn => "withdrawn",
+            Self::DiskFull => "disk_full",
         }
     }
 }

@@ -50,6 +50,52 @@ pub(crate) struct IngestedRecord {
     pub is_new: bool,
 }
 
+/// Whether a record is new, or why the store has not taken it.
+type AppendOutcome = Result<bool, RecordError>;
+
+/// Blocks. Appends `records` with the admission of `source`.
+fn append_to_store(
+    store: &Store,
+    records: &[VerifiedRecord],
+    source: IngestSource,
+) -> Result<Vec<AppendOutcome>, StoreError> {
+    let is_client = source == IngestSource::Client;
+    let is_stored = |record: &VerifiedRecord| match is_client {
+        true => store.is_own_record(&record.id().prefix()),
+        false => store.contains_record(&record.id().prefix()),
+    };
+    // A round fails as a whole, and the next one finds what is stored.
+    let stored_flags = (!source.is_round()).then(|| Vec::from_iter(records.iter().map(is_stored)));
+    let result = match source {
+        IngestSource::Client => store.append_records(records, Origin::Own),
+        IngestSource::PushWithinAllowance => store.append_records(records, Origin::Replica),
+        IngestSource::Push | IngestSource::Sync => store.append_bulk_replicas(records),
+        IngestSource::VotingRound => store.append_voting_replicas(records),
+    };
+    let mut outcomes = match (result, stored_flags) {
+        // The store takes exempt retractions, and commits one log file at a time.
+        (Err(StoreError::Full), Some(stored_flags)) => {
+            let get_outcome = |(record, was_stored)| match was_stored {
+                false if is_stored(record) => Ok(true),
+                // A holder confirms only a copy that a successful append has verified.
+                true if is_client && is_stored(record) => Ok(false),
+                _ => Err(RecordError::DiskFull),
+            };
+            let outcomes = Vec::from_iter(records.iter().zip(stored_flags).map(get_outcome));
+            (outcomes.contains(&Ok(true)).then_some(outcomes)).ok_or(StoreError::Full)?
+        }
+        (result, _) => Vec::from_iter(result?.into_iter().map(Ok)),
+    };
+    if is_client && outcomes.iter().any(|it| *it != Ok(true)) {
+        for (outcome, retraction) in outcomes.iter_mut().zip(store.find_retractions(records)?) {
+            if retraction.is_some() {
+                *outcome = Err(RecordError::Withdrawn);
+            }
+        }
+    }
+    Ok(outcomes)
+}
+
 /// Decodes and verifies `records`, on all cores if they are many. Returns one result per input.
 pub(crate) async fn verify_records(
     services: &Services,
@@ -129,9 +175,9 @@ impl Ingest {
             .collect();
         let accepted: Vec<VerifiedRecord> = results.iter().flatten().cloned().collect();
         let mut outcomes = self.append_records(accepted, source).await?.into_iter();
-        let mut add_outcome = |record| match outcomes.next().unwrap_or_default() {
-            (_, true) => Err(RecordError::Withdrawn),
-            (is_new, false) => Ok(IngestedRecord { record, is_new }),
+        let mut add_outcome = |record| {
+            let is_new = outcomes.next().expect("each record has an outcome")?;
+            Ok(IngestedRecord { record, is_new })
         };
         let results = Vec::from_iter(
             results
@@ -156,12 +202,12 @@ impl Ingest {
         Ok(results)
     }
 
-    /// For each record, whether it is new, and whether it is a client's and withdrawn.
+    /// For each record, whether it is new. Outside a round, [`StoreError::Full`] means that none was added.
     async fn append_records(
         &self,
         records: Vec<VerifiedRecord>,
         source: IngestSource,
-    ) -> Result<Vec<(bool, bool)>, StoreError> {
+    ) -> Result<Vec<AppendOutcome>, StoreError> {
         if records.is_empty() {
             return Ok(Vec::new());
         }
@@ -173,35 +219,27 @@ impl Ingest {
                 self.services.environment.clock.get_time(),
             );
         }
-        let append = move |store: &Store, records: &[VerifiedRecord]| match source {
-            IngestSource::Client => store.append_records(records, Origin::Own),
-            IngestSource::PushWithinAllowance => store.append_records(records, Origin::Replica),
-            IngestSource::Push | IngestSource::Sync => store.append_bulk_replicas(records),
-            IngestSource::VotingRound => store.append_voting_replicas(records),
-        };
-        let addresses = Vec::from_iter(records.iter().map(|record| record.address()));
+        let mut addresses = Vec::from_iter(records.iter().map(|record| record.address()));
         let received_count = self.received_record_count.clone();
         let result = self
             .disk
             .run_write(&self.services, move |store| {
-                let new_flags = append(store, &records)?;
+                let outcomes = append_to_store(store, &records, source)?;
                 // The write outlives a cancelled caller.
                 if source != IngestSource::Client {
-                    let new_count = new_flags.iter().copied().map(u64::from).sum();
-                    received_count.fetch_add(new_count, Ordering::Relaxed);
+                    let new_count = outcomes.iter().filter(|it| **it == Ok(true)).count();
+                    received_count.fetch_add(new_count as u64, Ordering::Relaxed);
                 }
-                let retractions = match source == IngestSource::Client && new_flags.contains(&false)
-                {
-                    true => store.find_retractions(&records)?,
-                    false => vec![None; records.len()],
-                };
-                let withdrawn_flags = retractions.iter().map(Option::is_some);
-                Ok(new_flags.into_iter().zip(withdrawn_flags).collect())
+                Ok(outcomes)
             })
             .await;
-        if result.is_err() && source != IngestSource::Client {
+        if let Ok(outcomes) = &result {
+            let mut outcomes = outcomes.iter();
+            addresses.retain(|_| outcomes.next() == Some(&Err(RecordError::DiskFull)));
+        }
+        if !addresses.is_empty() && source != IngestSource::Client {
             (self.slice).report_unstored_records(addresses.iter().copied());
-            if let Err(StoreError::Full) = result {
+            if let Ok(_) | Err(StoreError::Full) = result {
                 self.slice
                     .report_room_shortage(&addresses, self.services.store.get_bulk_room_bytes());
             }

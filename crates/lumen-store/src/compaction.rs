@@ -22,12 +22,14 @@ const BATCH_BYTES: u64 = 2 << 20;
 const GARBAGE_DIVISOR: u64 = 2;
 /// The same fraction when the quota or the disk is nearly full.
 const LOW_SPACE_GARBAGE_DIVISOR: u64 = 16;
+/// The same fraction while an exempt entry waits for the space.
+const URGENT_GARBAGE_DIVISOR: u64 = 64;
 /// More than the control frames that a compaction leaves in a new file, so that compaction terminates.
 const MIN_GARBAGE_BYTES: u64 = MIN_RECORD_BYTES as u64 + RECORD_OVERHEAD_BYTES;
 
 impl Store {
     /// Selects a stale file, or else the file with the most garbage among those that are due.
-    pub(crate) fn select_compaction_file(&self) -> Option<u32> {
+    pub(crate) fn select_compaction_file(&self, is_urgent: bool) -> Option<u32> {
         // Until the next successful append, so that compaction frees more than one record needs.
         let is_append_failing = self.append_failure.lock().is_some();
         let catalog = self.catalog.read();
@@ -48,6 +50,7 @@ impl Store {
         let is_due = |&(file_number, file): &(u32, &FileState)| {
             let is_newest = file_number == catalog.files.get_replay_start();
             let threshold_bytes = match (is_space_low, is_newest) {
+                _ if is_urgent => file.length / URGENT_GARBAGE_DIVISOR,
                 (true, _) => file.length / LOW_SPACE_GARBAGE_DIVISOR,
                 (false, true) => self.options.log_file_bytes / GARBAGE_DIVISOR,
                 (false, false) => file.length / GARBAGE_DIVISOR,

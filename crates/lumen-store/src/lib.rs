@@ -13,6 +13,7 @@ mod catalog;
 mod compaction;
 mod erasure;
 mod error;
+mod exemption;
 mod file_system;
 mod frame;
 mod frame_correction;

@@ -99,7 +99,7 @@ impl Store {
             1 => self.remove_leftover_targets(),
             _ => Ok(()),
         };
-        let compaction_result = self.retry_with_reserve(|| self.run_compaction(&mut state));
+        let compaction_result = self.retry_with_reserve(|| self.run_compaction(&mut state, false));
         if let Ok(true) = compaction_result {
             self.update_reserve(0);
         }
@@ -111,6 +111,24 @@ impl Store {
         }
         retry_result?;
         (compaction_result.and(flag_result)).and(removal_result.and(erasure_result))
+    }
+
+    /// Blocks. Compacts while the budget of exempt entries is used and a file has garbage. Without garbage
+    /// they exceed it, as after the withdrawal of records that are shorter than their retractions.
+    pub(crate) fn restore_exempt_budget(&self) {
+        let is_due = || self.is_exempt_budget_used() && self.select_compaction_file(true).is_some();
+        if !is_due() {
+            return;
+        }
+        let mut state = self.maintenance.lock();
+        let file_count = self.catalog.read().files.iter().count();
+        for _ in (0..file_count).take_while(|_| is_due()) {
+            // `run_maintenance` repeats a failed compaction and reports its error.
+            if (self.retry_with_reserve(|| self.run_compaction(&mut state, true))).is_err() {
+                return;
+            }
+            self.update_reserve(0);
+        }
     }
 
     /// Blocks. Writes an index snapshot now, as before a clean exit.
@@ -180,10 +198,14 @@ impl Store {
     }
 
     /// Returns whether a file was due.
-    fn run_compaction(&self, state: &mut MaintenanceState) -> Result<bool, StoreError> {
+    fn run_compaction(
+        &self,
+        state: &mut MaintenanceState,
+        is_urgent: bool,
+    ) -> Result<bool, StoreError> {
         // The next compaction may drop the tombstones for the obsolete file.
         self.remove_obsolete_file(state)?;
-        let Some(file_number) = self.select_compaction_file() else {
+        let Some(file_number) = self.select_compaction_file(is_urgent) else {
             return Ok(false);
         };
         if file_number == self.catalog.read().files.get_replay_start() {

@@ -11,13 +11,17 @@ use parking_lot::Mutex;
 use crate::catalog::Catalog;
 use crate::error::is_space_error;
 use crate::file_system::open_or_create_file;
-use crate::{FileSystem, Store, StoreError};
+use crate::{File, FileSystem, Store, StoreError};
 
 pub(crate) const RESERVE_NAME: &str = "reserve";
 /// The reserve grows by this fraction more than required, so that few commits resize it.
 const GROWTH_DIVISOR: u64 = 8;
 /// The least space for the replacement of a state file.
 const MIN_STATE_FILE_BYTES: u64 = 16 << 10;
+
+/// Another program can take what is borrowed, so a borrower starts with this, and then multiplies it.
+const FIRST_BORROWING_BYTES: u64 = 64 << 10;
+const BORROWING_FACTOR: u64 = 8;
 
 /// Held while borrowed space moves, which is then in neither the free space nor the reserve's length.
 /// It is global because state files borrow without a [`Store`].
@@ -39,8 +43,8 @@ impl Default for ReserveState {
     }
 }
 
-/// Runs `operation`. If the disk is full, frees the reserve of the store in `file_system`, runs it
-/// again, and takes back the remaining space before another program does.
+/// Runs `operation`. While the disk is full, frees a growing part of the reserve of the store in
+/// `file_system` and runs it again. Then takes back the remaining space before another program does.
 pub fn retry_with_reserve<T>(
     file_system: &dyn FileSystem,
     mut operation: impl FnMut() -> Result<T, StoreError>,
@@ -50,16 +54,38 @@ pub fn retry_with_reserve<T>(
         result => return result,
     }
     let reserve = open_or_create_file(file_system, RESERVE_NAME)?;
-    let guard = BORROWING_LOCK.lock();
-    let length = reserve.get_length()?;
-    reserve.set_length(0)?;
-    drop(guard);
-    let result = operation();
+    let (mut initial_length, mut step_bytes) = (0, FIRST_BORROWING_BYTES);
+    let result = loop {
+        let guard = BORROWING_LOCK.lock();
+        let length = reserve.get_length()?;
+        initial_length = initial_length.max(length);
+        reserve.set_length(length.saturating_sub(step_bytes))?;
+        drop(guard);
+        match operation() {
+            Err(StoreError::Full) if length > step_bytes => step_bytes *= BORROWING_FACTOR,
+            result => break result,
+        }
+    };
     let _guard = BORROWING_LOCK.lock();
     // After a failure, the next append allocates the reserve or is refused.
-    let _ = (file_system.get_free_bytes())
-        .and_then(|free_bytes| reserve.allocate_space(length.min(free_bytes)));
+    let _ = extend_reserve(&*reserve, initial_length);
     result
+}
+
+/// Extends `reserve` to `max_length`, or as far as the disk allows. The free space does not tell how far:
+/// XFS and Btrfs refuse an allocation of all of it, and root can take more.
+fn extend_reserve(reserve: &dyn File, max_length: u64) -> io::Result<()> {
+    let mut length = reserve.get_length()?;
+    let mut step_bytes = max_length.saturating_sub(length);
+    while step_bytes > 0 {
+        match reserve.allocate_space(length + step_bytes) {
+            Ok(()) => length += step_bytes,
+            Err(error) if is_space_error(&error) => step_bytes /= 2,
+            Err(error) => return Err(error),
+        }
+        step_bytes = step_bytes.min(max_length - length);
+    }
+    Ok(())
 }
 
 /// Takes the disk space of a reserve that was copied as a sparse file, or shortens it to what fits.
@@ -68,7 +94,7 @@ pub(crate) fn reallocate_reserve(file_system: &dyn FileSystem) -> io::Result<()>
     let length = reserve.get_length()?;
     if (reserve.allocate_space(length)).is_err_and(|error| is_space_error(&error)) {
         reserve.set_length(0)?;
-        reserve.allocate_space(length.min(file_system.get_free_bytes()?))?;
+        extend_reserve(&*reserve, length)?;
     }
     Ok(())
 }
@@ -77,7 +103,29 @@ impl Store {
     /// The quota, or the part of it that fits the disk, which is measured when a store is reopened or
     /// finds the disk full. It does not depend on how much the store holds.
     pub fn get_capacity_bytes(&self) -> u64 {
-        (self.reserve.disk_capacity_bytes.load(Ordering::Relaxed)).min(self.options.quota_bytes)
+        self.get_disk_capacity_bytes().min(self.options.quota_bytes)
+    }
+
+    pub(crate) fn get_disk_capacity_bytes(&self) -> u64 {
+        self.reserve.disk_capacity_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Fails if the disk and the reserve could not replace a state file after a write of `byte_count`.
+    pub(crate) fn check_min_reserve(&self, byte_count: u64) -> Result<(), StoreError> {
+        match self.measure_usable_bytes()? < byte_count + self.get_min_reserve_bytes() / 2 {
+            true => Err(StoreError::Full),
+            false => Ok(()),
+        }
+    }
+
+    /// The free space and the reserve.
+    fn measure_usable_bytes(&self) -> io::Result<u64> {
+        let file_system = &*self.log_files.file_system;
+        let _guard = BORROWING_LOCK.lock();
+        let reserve_bytes = (file_system.open_file(RESERVE_NAME))
+            .and_then(|file| file.get_length())
+            .unwrap_or(0);
+        Ok(file_system.get_free_bytes()?.saturating_add(reserve_bytes))
     }
 
     /// Like [`retry_with_reserve`]. During the retry, appends cannot take the freed space.
@@ -158,7 +206,11 @@ impl Store {
             match reserve.allocate_space(target_bytes) {
                 // The file system cannot preallocate, so free space replaces the file here too.
                 Err(error) if !is_space_error(&error) => max_bytes = length,
-                result => result?,
+                Err(error) => {
+                    extend_reserve(&*reserve, max_bytes.min(required_bytes - record_bytes))?;
+                    return Err(error.into());
+                }
+                Ok(()) => {}
             }
         } else if length > max_bytes || record_bytes == 0 && length > target_bytes {
             reserve.set_length(target_bytes)?;
@@ -179,17 +231,11 @@ impl Store {
 
     /// Keeps the previous capacity if the file system fails.
     pub(crate) fn measure_disk_capacity(&self) {
-        let file_system = &*self.log_files.file_system;
-        let guard = BORROWING_LOCK.lock();
-        let Ok(free_bytes) = file_system.get_free_bytes() else {
+        let Ok(usable_bytes) = self.measure_usable_bytes() else {
             return;
         };
-        let reserve_bytes = (file_system.open_file(RESERVE_NAME))
-            .and_then(|file| file.get_length())
-            .unwrap_or(0);
-        drop(guard);
-        let total_bytes = free_bytes
-            .saturating_add(reserve_bytes + self.get_directory_bytes(&self.catalog.read()))
+        let total_bytes = usable_bytes
+            .saturating_add(self.get_directory_bytes(&self.catalog.read()))
             .saturating_sub(2 * self.other_file_bytes.load(Ordering::Relaxed));
         let compaction_bytes = self.options.log_file_bytes.min(total_bytes / 2);
         (self.reserve.disk_capacity_bytes).store(total_bytes - compaction_bytes, Ordering::Relaxed);

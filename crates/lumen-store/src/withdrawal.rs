@@ -76,6 +76,12 @@ impl Store {
         !self.contains_record(id) && !self.list_candidates([*id]).is_empty()
     }
 
+    /// Whether an entry with `id` and `byte_count` may be a retraction that a full store accepts.
+    pub fn may_be_exempt(&self, id: &IdPrefix, byte_count: usize) -> bool {
+        RETRACTION_BYTES.contains(&byte_count)
+            && !self.index.list_entries_at(vec![id.address()]).is_empty()
+    }
+
     /// Whether `id` is an own record that a retraction has removed.
     pub fn is_write_withdrawn(&self, id: &IdPrefix) -> bool {
         self.catalog.read().is_write_withdrawn(id)
@@ -204,24 +210,20 @@ impl Store {
                 missing.insert(id, (origin, matched.bytes().clone()));
             }
         }
-        let ids = Vec::from_iter(missing.keys().copied());
-        let _id_guard = self.id_locks.lock_ids(&ids);
-        missing.retain(|id, (origin, _)| !is_stored(id, *origin));
-        let create_entry = |(id, (origin, bytes))| LogEntry::Record { id, origin, bytes };
-        let entries = Vec::from_iter(missing.into_iter().map(create_entry));
-        if entries.is_empty() {
+        if missing.is_empty() {
             return Ok(());
         }
-        self.retry_with_reserve(|| {
-            Ok((self.lock_writer()).commit_entries(entries.clone(), &self.catalog)?)
-        })
+        let ids = Vec::from_iter(missing.keys().copied());
+        let _id_guard = self.id_locks.lock_ids(&ids);
+        let create_entry = |(id, (origin, bytes))| LogEntry::Record { id, origin, bytes };
+        self.append_exempt_entries(&Vec::from_iter(missing.into_iter().map(create_entry)))
     }
 
     /// Blocks until durable. Removes own records, and ends the search for those that damage has removed.
     pub fn mark_withdrawn(&self, ids: Vec<IdPrefix>) -> Result<(), StoreError> {
         match ids.is_empty() {
             true => Ok(()),
-            false => self.mark_saved(&[(ids, Vec::new())], WITHDRAWAL_TIME),
+            false => self.append_receipts(&[(ids, Vec::new())], WITHDRAWAL_TIME),
         }
     }
 

@@ -243,8 +243,11 @@ impl LogWriter {
                 record_write_error(catalog, &error);
                 self.needs_truncation = true;
                 // If this fails too, the next commit repeats it.
-                let _ = self.finish_truncation();
-                return Err(error);
+                return Err(match self.finish_truncation() {
+                    // A lack of space would claim that no replay finds the entries.
+                    Err(_) if is_space_error(&error) => io::Error::other(error),
+                    _ => error,
+                });
             }
         }
         Ok(())

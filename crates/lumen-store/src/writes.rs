@@ -16,6 +16,8 @@ use crate::{Origin, Replica, Store, StoreError};
 
 /// An append of at least this many replicas is part of a bulk transfer.
 const MIN_BULK_RECORD_COUNT: usize = 256;
+/// The frames of a retraction in both forms, and the entry that removes its target.
+const MAX_RETRACTION_LOG_BYTES: u64 = 512;
 /// Keeps an escaped receipt within the frame length limit.
 const MAX_REPLICA_LIST_BYTES: usize = 48 << 10;
 
@@ -23,9 +25,17 @@ const MAX_REPLICA_LIST_BYTES: usize = 48 << 10;
 type AppendResult = Result<Vec<bool>, StoreError>;
 /// The result of a request, and its durable replicas, which its thread must index.
 type AppendResponse = (AppendResult, Vec<IndexEntry>);
-/// The entries of a request, and the room that must remain after its replicas.
-type AppendRequest = (Vec<RequestEntry>, u64);
+type AppendRequest = (Vec<RequestEntry>, Admission);
 pub(crate) type AppendQueue = GroupCommit<AppendRequest, AppendResponse>;
+
+/// What a request needs of the quota and the disk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Admission {
+    /// Its cost, and this room after its replicas.
+    MinRoomBytes(u64),
+    /// Nothing; see [`crate::exemption`].
+    Exempt,
+}
 
 /// An entry of an append, with what its thread found out before it queued for the writer.
 pub(crate) enum RequestEntry {
@@ -64,7 +74,8 @@ impl Store {
     /// share an fsync. Returns whether each record was new. `Origin::Own` also converts a stored
     /// replica to an own, pending record. A stored copy is read from the disk, and replaced unless it
     /// is intact. A withdrawn record counts as a duplicate, and a retraction removes the record that it
-    /// withdraws. After an I/O error, any of the records may be stored.
+    /// withdraws, also in a full store. After an I/O error, any of the records may be stored. After
+    /// [`StoreError::Full`], exactly the indexed ones are.
     pub fn append_records(
         &self,
         records: &[VerifiedRecord],
@@ -91,6 +102,36 @@ impl Store {
         records: &[VerifiedRecord],
         origin: Origin,
         min_room_bytes: u64,
+    ) -> AppendResult {
+        let admission = Admission::MinRoomBytes(min_room_bytes);
+        match self.append_with_admission(records, origin, admission) {
+            Err(StoreError::Full) if records.iter().any(|it| it.retraction().is_some()) => {}
+            result => return result,
+        }
+        let exempt_flags = self.find_exempt_retractions(records, origin)?;
+        let (exempt_indices, other_indices): (Vec<_>, Vec<_>) =
+            (0..records.len()).partition(|&index| exempt_flags[index]);
+        let mut new_flags = vec![false; records.len()];
+        let mut append_part = |indices: &[usize], admission| {
+            let part = Vec::from_iter(indices.iter().map(|&index| records[index].clone()));
+            let flags = self.append_with_admission(&part, origin, admission)?;
+            (indices.iter().zip(flags)).for_each(|(&index, is_new)| new_flags[index] = is_new);
+            Ok(())
+        };
+        for indices in exempt_indices.chunks(self.get_max_exempt_count()) {
+            self.restore_exempt_budget();
+            self.check_min_reserve(indices.len() as u64 * MAX_RETRACTION_LOG_BYTES)?;
+            self.retry_with_reserve(|| append_part(indices, Admission::Exempt))?;
+        }
+        append_part(&other_indices, admission)?;
+        Ok(new_flags)
+    }
+
+    fn append_with_admission(
+        &self,
+        records: &[VerifiedRecord],
+        origin: Origin,
+        admission: Admission,
     ) -> AppendResult {
         // Own records and small appends do not wait for a snapshot.
         let is_bulk = origin == Origin::Replica && records.len() >= MIN_BULK_RECORD_COUNT;
@@ -130,7 +171,7 @@ impl Store {
             }
         });
         let result =
-            verification.and_then(|()| self.append_entries((entries.collect(), min_room_bytes)));
+            verification.and_then(|()| self.append_entries((entries.collect(), admission)));
         drop(id_guard);
         match &result {
             Ok(new_flags) if !new_flags.contains(&true) => {}
@@ -152,10 +193,12 @@ impl Store {
                 });
             }
         }
-        let result = result.and_then(|new_flags| {
-            self.apply_retractions(withdrawal_records)?;
-            Ok(new_flags)
-        });
+        if result.is_err() {
+            // A request that spans log files can be stored in part.
+            withdrawal_records.retain(|it| self.contains_record(&it.id().prefix()));
+        }
+        let removal_result = self.apply_retractions(withdrawal_records);
+        let result = result.and_then(|new_flags| removal_result.map(|()| new_flags));
         if is_bulk {
             self.limit_tail_length();
         }
@@ -165,6 +208,16 @@ impl Store {
     /// Blocks until durable. Moves own records out of the outbox, or replaces their receipts.
     /// Ignores other IDs.
     pub fn mark_saved(
+        &self,
+        writes: &[(Vec<IdPrefix>, Vec<Replica>)],
+        saved_at: Timestamp,
+    ) -> Result<(), StoreError> {
+        self.restore_exempt_budget();
+        self.append_receipts(writes, saved_at)
+    }
+
+    /// Like [`Self::mark_saved`], but never compacts, so its caller may hold the maintenance lock.
+    pub(crate) fn append_receipts(
         &self,
         writes: &[(Vec<IdPrefix>, Vec<Replica>)],
         saved_at: Timestamp,
@@ -198,6 +251,11 @@ impl Store {
                 })
             }));
         }
+        self.append_exempt_entries(&entries)
+    }
+
+    /// Blocks until durable. Omits the stored records, whose IDs the caller must have locked.
+    pub(crate) fn append_exempt_entries(&self, entries: &[LogEntry]) -> Result<(), StoreError> {
         let create_request = || {
             entries
                 .iter()
@@ -205,7 +263,10 @@ impl Store {
                 .map(RequestEntry::Unresolved)
                 .collect()
         };
-        self.retry_with_reserve(|| self.append_entries((create_request(), 0)).map(drop))
+        self.retry_with_reserve(|| {
+            self.append_entries((create_request(), Admission::Exempt))
+                .map(drop)
+        })
     }
 
     /// Blocks. Durably deletes replicas, never own records. Returns the number deleted. The quota
@@ -275,6 +336,7 @@ impl Store {
         let mut writer = self.writer.lock();
         let record_bytes = requests
             .iter()
+            .filter(|(_, admission)| *admission != Admission::Exempt)
             .flat_map(|(entries, _)| entries)
             .map(RequestEntry::get_record_bytes)
             .sum();
@@ -340,7 +402,7 @@ impl CommitGroup<'_> {
     /// Adds the entries of `request` other than duplicate records, or none if they exceed the quota.
     fn add_request(
         &mut self,
-        (request, min_room_bytes): AppendRequest,
+        (request, admission): AppendRequest,
         catalog: &Catalog,
     ) -> AppendResult {
         let first_index = self.entries.len();
@@ -377,10 +439,14 @@ impl CommitGroup<'_> {
             self.entries.push(entry);
         }
         let has_replica = self.entries[first_index..].iter().any(LogEntry::is_replica);
-        let remaining_bytes =
-            (self.available_bytes.checked_sub(request_cost_bytes)).filter(|&remaining_bytes| {
-                !has_replica || remaining_bytes >= self.author_share_bytes + min_room_bytes
-            });
+        let remaining_bytes = match admission {
+            Admission::Exempt => Some(self.available_bytes.saturating_sub(request_cost_bytes)),
+            Admission::MinRoomBytes(min_room_bytes) => {
+                (self.available_bytes.checked_sub(request_cost_bytes)).filter(|&remaining_bytes| {
+                    !has_replica || remaining_bytes >= self.author_share_bytes + min_room_bytes
+                })
+            }
+        };
         let remaining_bytes = remaining_bytes.or_else(|| {
             let allowance = self.own_allowance_bytes.filter(|_| !has_replica)?;
             let allowance_bytes =

@@ -19,7 +19,8 @@ pub(super) struct Allowances(BTreeMap<PublicKey, u64>);
 
 impl Allowances {
     /// Divides `records` into those that fit without the headroom, those that fit their authors'
-    /// allowances, and the rest. An append stores all records or none, so each part needs its own.
+    /// allowances, and the rest. The quota admits all records of an append or none, apart from exempt
+    /// retractions, so each part needs its own.
     pub fn split_records(
         &mut self,
         store: &Store,

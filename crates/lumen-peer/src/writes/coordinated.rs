@@ -98,7 +98,7 @@ impl BatchSender {
         let mut requests = Vec::new();
         for (rank, coordinator) in coordinators.iter().enumerate() {
             let assigned = Vec::from_iter(indices.extract_if(.., |index| {
-                max_coordinator_count > 0 && can_store(coordinator, &self.batch.ids[*index])
+                max_coordinator_count > 0 && can_store(coordinator, &self.batch.records[*index])
             }));
             if !assigned.is_empty() {
                 let remaining = &coordinators[rank..];

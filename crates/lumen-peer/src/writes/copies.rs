@@ -32,6 +32,19 @@ struct CopyEntry {
     offered_to_full_holders_at: Option<Instant>,
 }
 
+impl CopyEntry {
+    fn new() -> Self {
+        Self {
+            replicas: Arc::default(),
+            created_at: Instant::now(),
+            parked_at: None,
+            parking_count: 0,
+            polled_at: None,
+            offered_to_full_holders_at: None,
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Copies(BTreeMap<IdPrefix, CopyEntry>);
 
@@ -41,14 +54,7 @@ impl Copies {
         let mut merged: Arc<[Replica]> = replicas.as_slice().into();
         let mut previous: Arc<[Replica]> = Arc::default();
         for id in ids.iter().filter(|_| !replicas.is_empty()) {
-            let entry = self.0.entry(*id).or_insert_with(|| CopyEntry {
-                replicas: Arc::default(),
-                created_at: Instant::now(),
-                parked_at: None,
-                parking_count: 0,
-                polled_at: None,
-                offered_to_full_holders_at: None,
-            });
+            let entry = self.0.entry(*id).or_insert_with(CopyEntry::new);
             // Adjacent records usually have equal replicas, and then share one list.
             if entry.replicas != previous {
                 previous = entry.replicas.clone();
@@ -96,13 +102,18 @@ impl Copies {
         self.0.get(id).is_some_and(|entry| entry.parking_count > 0)
     }
 
-    /// Returns whether the record may be offered to full holders now, and if so records that.
-    pub fn try_offer_to_full_holders(&mut self, id: &IdPrefix) -> bool {
-        let Some(entry) = self.0.get_mut(id) else {
+    /// Returns whether the record may be offered to full holders now, and if so records that. They may
+    /// accept a retraction, so its interval doubles from 0.
+    pub fn try_offer_to_full_holders(&mut self, id: &IdPrefix, may_be_retraction: bool) -> bool {
+        if !may_be_retraction && !self.0.contains_key(id) {
             return true;
-        };
+        }
+        let entry = self.0.entry(*id).or_insert_with(CopyEntry::new);
         let offered_at = &mut entry.offered_to_full_holders_at;
-        let is_due = offered_at.is_none_or(|it| it.elapsed() >= FULL_HOLDERS_RETRY_INTERVAL);
+        let is_due = offered_at.is_none_or(|time| {
+            time.elapsed() >= FULL_HOLDERS_RETRY_INTERVAL
+                || may_be_retraction && time.elapsed() >= time - entry.created_at
+        });
         if is_due {
             *offered_at = Some(Instant::now());
         }

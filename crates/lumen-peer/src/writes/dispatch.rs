@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use lumen_core::{AddressRange, IdPrefix};
+use lumen_core::{AddressRange, IdPrefix, RETRACTION_BYTES};
 use lumen_net::Priority;
 use lumen_store::{Store, StoreError};
 use tokio::sync::Semaphore;
@@ -108,8 +108,8 @@ async fn save_group(
     let allows_temporary_holders = freshness == Freshness::Fresh;
     // The copies for `stalled_records` may have saved it.
     records.retain(|record| writes.queue.lock().is_in_flight(&record.id));
-    let mut ids = Vec::from_iter(records.iter().map(|record| record.id));
-    ids.retain(|id| needs_attempt(writes, &holders, id));
+    let due_records = (records.iter()).filter(|record| needs_attempt(writes, &holders, record));
+    let ids = Vec::from_iter(due_records.map(|record| record.id));
     if !ids.is_empty()
         && !writes.services.network.is_paused()
         && (allows_temporary_holders || !holders.peers.is_empty())
@@ -152,18 +152,22 @@ async fn save_group(
     records
 }
 
-/// Whether an attempt can add a replica or a vote to the record `id`.
-fn needs_attempt(writes: &Writes, holders: &Holders, id: &IdPrefix) -> bool {
+/// Whether an attempt can add a replica or a vote to `record`.
+fn needs_attempt(writes: &Writes, holders: &Holders, record: &OutgoingRecord) -> bool {
+    let (id, may_be_retraction) = (&record.id, RETRACTION_BYTES.contains(&record.byte_count));
     let can_replicate = can_replicate(&writes.services, holders, id.address());
-    if !writes.has_copies(id) {
+    let has_copies = writes.has_copies(id);
+    if !has_copies && (can_replicate || !may_be_retraction) {
         return can_replicate;
     }
     let has_full_holders =
         find_obstacle(&writes.services, holders, id.address()) == Obstacle::FullHolders;
     let copies = &mut writes.queue.lock().copies;
-    !has_full_holders
-        || can_replicate && !copies.lacks_only_quorum(id)
-        || copies.try_offer_to_full_holders(id)
+    if !has_full_holders {
+        return has_copies;
+    }
+    can_replicate && !copies.lacks_only_quorum(id)
+        || copies.try_offer_to_full_holders(id, may_be_retraction)
 }
 
 /// Returns the records that the attempt has saved or parked.

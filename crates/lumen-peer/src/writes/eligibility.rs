@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use lumen_core::{Address, IdPrefix, RING_LENGTH};
+use lumen_core::{Address, RING_LENGTH, Record};
 
 use super::obstacles::Obstacle;
 use crate::membership::get_ring_distance;
@@ -11,9 +11,15 @@ use crate::membership::{Holders, PeerRecord};
 use crate::placement::REPLICA_COUNT;
 use crate::services::Services;
 
-/// Whether `peer` stores the record `id`: it is in its slice, and the peer is not full.
-pub(super) fn can_store(peer: &PeerRecord, id: &IdPrefix) -> bool {
-    !peer.is_full() && peer.slice.range().contains(id.address())
+/// Whether a holder of `record` may accept it. One without room accepts a retraction if it has the target,
+/// which only its store knows.
+pub(super) fn may_accept(record: &Record, has_room: bool) -> bool {
+    has_room || record.retraction().is_some()
+}
+
+/// Whether `record` is in the slice of `peer`, which [`may_accept`] it.
+pub(super) fn can_store(peer: &PeerRecord, record: &Record) -> bool {
+    may_accept(record, !peer.is_full()) && peer.slice.range().contains(record.address())
 }
 
 /// A nearly full `peer` has room only if this author's records in its slice are within its allowance.

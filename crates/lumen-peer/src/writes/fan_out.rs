@@ -16,7 +16,7 @@ use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep_until};
 
 use super::client::is_avoided;
-use super::eligibility::can_store;
+use super::eligibility::{can_store, may_accept};
 use super::fan_out_requests::{FanOutEvent, Recipient};
 use super::late_holders::Timeliness;
 use super::sender::BatchSender;
@@ -262,14 +262,18 @@ impl BatchSender {
         holders.iter().find(|it| it.peer_id() == peer_id).cloned()
     }
 
-    /// The holders in the order in which they are asked. A full one can only confirm its copies.
+    /// The holders in the order in which they are asked. A full one can only confirm its copies, and
+    /// take retractions.
     pub(super) fn rank_recipients(
         &self,
         indices: &[usize],
         includes_full_holders: bool,
     ) -> Vec<Arc<PeerRecord>> {
         let mut holders = self.holders.lock().clone();
-        holders.retain(|peer| includes_full_holders || !peer.is_full());
+        if !includes_full_holders {
+            let records = || indices.iter().map(|&index| &self.batch.records[index]);
+            holders.retain(|peer| records().any(|record| may_accept(record, !peer.is_full())));
+        }
         // Without spares, a fixed order would repeat a choice of holders that refuse or are
         // beyond their download limits.
         let has_avoided_holder = holders
@@ -310,7 +314,7 @@ impl BatchSender {
         }
         // A holder is asked once, unless it has records of the batch outside its slice.
         unasked_temporary.retain(|candidate| {
-            let covers = |&index: &usize| can_store(candidate, &self.batch.ids[index]);
+            let covers = |&index: &usize| can_store(candidate, &self.batch.records[index]);
             !peers.iter().any(|it| it.peer_id() == candidate.peer_id())
                 || !indices.iter().all(covers)
         });

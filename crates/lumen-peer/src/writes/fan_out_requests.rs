@@ -8,7 +8,7 @@ use lumen_net::NetError;
 use tokio::time::{Instant, timeout};
 
 use super::client::is_avoided;
-use super::eligibility::{can_store, has_room};
+use super::eligibility::{can_store, has_room, may_accept};
 use super::message::{ReceiverRole, WriteContent};
 use super::pushes::{enqueue_push, start_push};
 use super::sender::BatchSender;
@@ -55,6 +55,17 @@ impl BatchSender {
         indices.iter().copied().filter(is_needed).collect()
     }
 
+    /// Those of [`Self::list_needed_indices`] whose records `recipient` may accept.
+    fn list_upload_indices(&self, recipient: &Recipient, indices: &[usize]) -> Vec<usize> {
+        let has_room = match recipient.has_answered_offer {
+            true => has_room(&self.writes.services, &recipient.peer),
+            false => !recipient.peer.is_full(),
+        };
+        let mut indices = self.list_needed_indices(recipient, indices);
+        indices.retain(|&index| may_accept(&self.batch.records[index], has_room));
+        indices
+    }
+
     /// Uploads to a `recipient` that has answered an offer. It is pushed the records of a small batch whose
     /// save does not need that copy, because after a partition it would otherwise wait for gossip.
     pub(super) async fn upload_or_push_records(
@@ -87,9 +98,11 @@ impl BatchSender {
         recipient: Recipient,
         indices: &[usize],
     ) -> FanOutEvent {
-        let indices = self.list_needed_indices(&recipient, indices);
-        match self.send_ids(&recipient.peer, &indices).await {
-            Ok(()) if has_room(&self.writes.services, &recipient.peer) => {
+        let needed_indices = self.list_needed_indices(&recipient, indices);
+        let result = self.send_ids(&recipient.peer, &needed_indices).await;
+        let has_room = has_room(&self.writes.services, &recipient.peer);
+        match result {
+            Ok(()) if (indices.iter()).any(|&it| may_accept(&self.batch.records[it], has_room)) => {
                 FanOutEvent::OfferAnswered(Recipient {
                     has_answered_offer: true,
                     ..recipient
@@ -148,7 +161,7 @@ impl BatchSender {
                     .write_backoffs()
                     .wait_for_delay(&peer_id))
                 .await;
-                let needed_indices = self.list_needed_indices(&recipient, indices);
+                let needed_indices = self.list_upload_indices(&recipient, indices);
                 // The pushes omit a selected holder, also if the save precedes its request.
                 if needed_indices.is_empty()
                     && self.writes.services.config.is_push_enabled
@@ -174,7 +187,7 @@ impl BatchSender {
         recipient: &Recipient,
         indices: &[usize],
     ) -> Result<Option<usize>, NetError> {
-        if self.list_needed_indices(recipient, indices).is_empty() {
+        if self.list_upload_indices(recipient, indices).is_empty() {
             return Ok(None);
         }
         let (writes, peer_id) = (&*self.writes, recipient.peer.peer_id());
@@ -185,7 +198,7 @@ impl BatchSender {
             .acquire_permit(&peer_id)
             .await;
         let mut last_latency = self.uplink.lock().await;
-        let (mut indices, mut byte_count) = (self.list_needed_indices(recipient, indices), 0);
+        let (mut indices, mut byte_count) = (self.list_upload_indices(recipient, indices), 0);
         indices.retain(|&index| {
             let is_first = byte_count == 0;
             byte_count += self.batch.records[index].bytes().len();
@@ -214,10 +227,12 @@ impl BatchSender {
             writes.slow_receivers.lock().add_peer(peer_id);
         }
         result??;
-        // A peer that has refused this part would refuse the next.
+        // A peer that has refused this part would refuse the next, unless it lacked only a target.
         let tally = self.tally.lock();
-        let is_stored = |index: &usize| tally.is_saved(*index) || tally.has_copy(*index, peer_id);
-        Ok(indices.last().copied().filter(is_stored))
+        Ok(indices.last().copied().filter(|&index| {
+            let is_stored = tally.is_saved(index) || tally.has_copy(index, peer_id);
+            may_accept(&self.batch.records[index], is_stored)
+        }))
     }
 
     async fn send_records(&self, recipient: &Recipient, indices: &[usize]) -> Result<(), NetError> {
@@ -245,7 +260,7 @@ impl BatchSender {
         let writes = &self.writes;
         for holder in holders {
             let mut indices = indices.to_vec();
-            indices.retain(|&index| can_store(holder, &self.batch.ids[index]));
+            indices.retain(|&index| can_store(holder, &self.batch.records[index]));
             if indices.is_empty() || is_avoided(&writes.services, holder) {
                 continue;
             }

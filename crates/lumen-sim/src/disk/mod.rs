@@ -51,6 +51,8 @@ struct DiskState {
     unsynced_changes: Vec<DirectoryChange>,
     capacity_bytes: Option<u64>,
     supports_preallocation: bool,
+    /// The last bytes of the free space, which `allocate_space` does not take.
+    unallocatable_bytes: u64,
     operation_count: u64,
     read_bytes: u64,
     read_count: u64,
@@ -138,6 +140,7 @@ impl SimulatedDisk {
             unsynced_changes: Vec::new(),
             capacity_bytes: None,
             supports_preallocation: true,
+            unallocatable_bytes: 0,
             operation_count: 0,
             read_bytes: 0,
             read_count: 0,
@@ -205,6 +208,11 @@ impl SimulatedDisk {
     /// Makes `allocate_space` fail, as on a file system without `fallocate`.
     pub fn disable_preallocation(&self) {
         self.0.lock().supports_preallocation = false;
+    }
+
+    /// Makes `allocate_space` fail unless `byte_count` bytes stay free, as on XFS and Btrfs.
+    pub fn set_unallocatable_bytes(&self, byte_count: u64) {
+        self.0.lock().unallocatable_bytes = byte_count;
     }
 
     /// XORs the byte at `offset` of the file `name` with `mask`, in the cache and on disk.

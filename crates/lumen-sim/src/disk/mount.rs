@@ -179,10 +179,12 @@ impl File for FileHandle {
         if !state.supports_preallocation {
             return Err(io::ErrorKind::Unsupported.into());
         }
-        if length > state.get_max_length(&self.inode) {
+        let max_length =
+            (state.get_max_length(&self.inode)).saturating_sub(state.unallocatable_bytes);
+        let mut inode = self.inode.lock();
+        if length > max_length.max(inode.get_length()) {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        let mut inode = self.inode.lock();
         inode.allocated_length = inode.allocated_length.max(length);
         Ok(())
     }

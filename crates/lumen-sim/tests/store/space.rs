@@ -6,7 +6,7 @@ use lumen_store::{Origin, REPLICA_OVERHEAD_BYTES, StateFiles, Store, StoreError,
 
 use crate::support::*;
 
-const QUOTA_BYTES: u64 = 1_000_000;
+pub const QUOTA_BYTES: u64 = 1_000_000;
 /// The reserved log files, and garbage too sparse to compact, each take at most 1/16 of the quota.
 const MIN_RECORD_CAPACITY: u64 = QUOTA_BYTES / 8 * 7 / (400 + REPLICA_OVERHEAD_BYTES);
 
@@ -18,7 +18,7 @@ fn create_quota_options(quota_bytes: u64) -> StoreOptions {
 }
 
 /// The disk is as large as the quota, so exceeding the quota for a moment fails an operation.
-fn create_store_with_quota() -> (SimulatedDisk, Store) {
+pub fn create_store_with_quota() -> (SimulatedDisk, Store) {
     let disk = SimulatedDisk::new(0);
     disk.set_capacity(Some(QUOTA_BYTES));
     let store = Store::open(disk.mount(), create_quota_options(QUOTA_BYTES)).unwrap();
@@ -26,7 +26,7 @@ fn create_store_with_quota() -> (SimulatedDisk, Store) {
 }
 
 /// Appends records of 400 bytes until the store is full, and returns them.
-fn fill_store(store: &Store, first_timestamp_us: i64, origin: Origin) -> Vec<VerifiedRecord> {
+pub fn fill_store(store: &Store, first_timestamp_us: i64, origin: Origin) -> Vec<VerifiedRecord> {
     let mut records = Vec::new();
     loop {
         let start = first_timestamp_us + records.len() as i64;
@@ -39,7 +39,7 @@ fn fill_store(store: &Store, first_timestamp_us: i64, origin: Origin) -> Vec<Ver
     }
 }
 
-fn get_reserve_bytes(disk: &SimulatedDisk) -> u64 {
+pub fn get_reserve_bytes(disk: &SimulatedDisk) -> u64 {
     disk.mount()
         .open_file("reserve")
         .unwrap()
@@ -226,7 +226,7 @@ fn store_that_filled_its_disk_deletes_compacts_and_appends_again() {
 }
 
 /// Returns a disk without a free byte, its store, and the records of that store in ID order.
-fn create_store_on_full_disk(origin: Origin) -> (SimulatedDisk, Store, Vec<VerifiedRecord>) {
+pub fn create_store_on_full_disk(origin: Origin) -> (SimulatedDisk, Store, Vec<VerifiedRecord>) {
     let disk = SimulatedDisk::new(0);
     let store = open_store(&disk, 30_000);
     let mut records = create_records(0..200, 295);

@@ -122,8 +122,17 @@ pub(crate) fn get_free_bytes(directory: &Path) -> io::Result<u64> {
 
 #[cfg(not(target_vendor = "apple"))]
 pub(crate) fn allocate_space(file: &File, length: u64) -> io::Result<()> {
-    let flags = rustix::fs::FallocateFlags::empty();
-    Ok(rustix::fs::fallocate(file, flags, 0, length)?)
+    // XFS and Btrfs need free space for the whole range, also for the blocks that the file has.
+    let metadata = file.metadata()?;
+    let offset = match metadata.blocks() * 512 >= metadata.len() {
+        true => metadata.len(),
+        false => 0,
+    };
+    if length > offset {
+        let flags = rustix::fs::FallocateFlags::empty();
+        rustix::fs::fallocate(file, flags, offset, length - offset)?;
+    }
+    Ok(())
 }
 
 /// `F_PREALLOCATE` adds its length to the space that the file has.

@@ -81,9 +81,10 @@ fn decline_records(
 ) -> Bitmap {
     let reserved_bytes = replication.resources.reserved_bytes.load(Ordering::Relaxed);
     let store = &replication.services.store;
+    let has_disk_failed = store.has_disk_failed();
     let [bulk_room_bytes, voting_room_bytes] =
         [store.get_bulk_room_bytes(), store.get_voting_room_bytes()]
-            .map(|it| it.saturating_sub(reserved_bytes) * u64::from(!store.has_disk_failed()));
+            .map(|it| it.saturating_sub(reserved_bytes) * u64::from(!has_disk_failed));
     // The headroom goes only to the records that others wait for before they can make room.
     let urgent_range = match purpose {
         Purpose::Spread => AddressRange::FULL,
@@ -102,7 +103,10 @@ fn decline_records(
             false => bulk_room_bytes,
         };
         let cost = compute_cost(1, *byte_count);
-        if selected_bytes + cost <= room_bytes && accepted_range.contains(id.address()) {
+        let is_exempt = || !has_disk_failed && store.may_be_exempt(id, *byte_count as usize);
+        if accepted_range.contains(id.address())
+            && (selected_bytes + cost <= room_bytes || is_exempt())
+        {
             selected_bytes += cost;
         } else {
             declined.insert(index);
