@@ -171,14 +171,6 @@ pub(crate) fn encode_erased_frame(
     frame
 }
 
-/// Whether `buffer` has the length and the ID of `erased_frame`, which no overwrite changes.
-pub(crate) fn is_same_frame(erased_frame: &[u8], buffer: &[u8]) -> bool {
-    let id_range = HEADER_BYTES..RECORD_OVERHEAD_BYTES as usize;
-    buffer.len() == erased_frame.len()
-        && read_frame_length(buffer) == Some(buffer.len())
-        && buffer[id_range.clone()] == erased_frame[id_range]
-}
-
 /// Decodes the frame at `buffer[start..]`, which was read from `offset` in the file `file_number`.
 pub(crate) fn decode_frame(
     buffer: &Bytes,

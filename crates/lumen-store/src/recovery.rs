@@ -405,7 +405,9 @@ fn replay_file(
             LogEntry::Control(
                 commit @ (ControlEntry::Commit | ControlEntry::CommitAfterTornWrite),
             ) => {
-                if commit == ControlEntry::Commit && tail.gap_bytes >= MIN_RECORD_FRAME_BYTES {
+                if commit == ControlEntry::CommitAfterTornWrite {
+                    catalog.files.mark_stale(file_number);
+                } else if tail.gap_bytes >= MIN_RECORD_FRAME_BYTES {
                     report_gap(catalog, file_number);
                 }
                 tail.has_committed_gap |=
@@ -424,6 +426,10 @@ fn replay_file(
     catalog
         .files
         .set_length(file_number, tail.uncommitted_range.end);
+    // A torn write keeps parts of payloads that no index entry names, so only a compaction removes them.
+    if tail.commit == ControlEntry::CommitAfterTornWrite {
+        catalog.files.mark_stale(file_number);
+    }
     if !tail.unreadable_gaps.is_empty() {
         catalog.add_unreadable_gaps(file_number, &tail.unreadable_gaps, None);
         report_gap(catalog, file_number);

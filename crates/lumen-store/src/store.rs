@@ -1,7 +1,7 @@
 //! The store's state and the queries that need no I/O.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use lumen_core::{AddressRange, IdPrefix, PeerId, Timestamp};
 use lumen_sync::{IndexEntry, RegionIndex};
@@ -114,6 +114,8 @@ pub struct Store {
     /// The number and the length of the file under compaction, until it is removed from the disk.
     pub(crate) compacted_file: Mutex<Option<(u32, u64)>>,
     pub(crate) reserve: ReserveState,
+    /// Whether `erasure.state` may exist.
+    pub(crate) has_unfinished_erasure: AtomicBool,
     /// The bytes that own records may still take while replicas exceed a lowered quota.
     pub(crate) own_allowance_bytes: AtomicU64,
     is_new: bool,
@@ -148,7 +150,8 @@ impl Store {
         let log_files = LogFiles::new(file_system.clone());
         // A store opens without its reserve.
         let _ = reallocate_reserve(&*file_system);
-        if let Err(error) = finish_erasure(&file_system) {
+        let erasure_result = finish_erasure(&log_files);
+        if let Err(error) = &erasure_result {
             tracing::warn!(%error, "an interrupted erasure was not finished");
         }
         let mut recovery = recover_store(&log_files, is_from_earlier_release)?;
@@ -175,6 +178,7 @@ impl Store {
             append_failure: Mutex::default(),
             compacted_file: Mutex::default(),
             reserve: ReserveState::default(),
+            has_unfinished_erasure: erasure_result.is_err().into(),
             own_allowance_bytes: AtomicU64::default(),
             log_files,
             options,

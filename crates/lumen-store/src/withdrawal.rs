@@ -105,8 +105,20 @@ impl Store {
         Ok(records)
     }
 
+    /// Blocks. Those of `ids` that a stored matched retraction names, each with its timestamp.
+    pub fn find_withdrawn_ids(
+        &self,
+        ids: &BTreeSet<IdPrefix>,
+    ) -> Result<BTreeMap<IdPrefix, Timestamp>, StoreError> {
+        let records = self.read_by_ids(self.list_candidates(ids.iter().copied()))?;
+        let matched = records.iter().filter(|it| !it.is_unmatched_retraction());
+        let targets =
+            matched.filter_map(|it| Some((it.retraction()?.target.prefix(), it.timestamp())));
+        Ok(targets.filter(|(id, _)| ids.contains(id)).collect())
+    }
+
     /// The IDs of the entries that may be retractions of `ids`.
-    pub(crate) fn list_candidates(&self, ids: impl IntoIterator<Item = IdPrefix>) -> Vec<IdPrefix> {
+    pub fn list_candidates(&self, ids: impl IntoIterator<Item = IdPrefix>) -> Vec<IdPrefix> {
         let addresses = ids.into_iter().map(|id| id.address()).collect();
         let entries = self.index.list_entries_at(addresses).into_iter();
         (entries.filter(has_retraction_size).map(|entry| entry.id)).collect()

@@ -4,6 +4,8 @@ mod concurrency;
 mod crashes;
 mod damage;
 mod disk;
+mod erasure;
+mod exemption;
 mod log_end;
 mod log_loss;
 mod model;

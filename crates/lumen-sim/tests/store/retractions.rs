@@ -8,7 +8,7 @@ use crate::support::*;
 
 const LOG_FILE_BYTES: u64 = 16_000;
 
-fn sign_retraction(key_seed: u8, target: &VerifiedRecord) -> VerifiedRecord {
+pub fn sign_retraction(key_seed: u8, target: &VerifiedRecord) -> VerifiedRecord {
     let retraction = Retraction {
         target: target.id(),
         successor: None,
@@ -17,17 +17,17 @@ fn sign_retraction(key_seed: u8, target: &VerifiedRecord) -> VerifiedRecord {
     VerifiedRecord::sign_retraction(&key, target.timestamp(), retraction)
 }
 
-fn sign_retractions(targets: &[VerifiedRecord]) -> Vec<VerifiedRecord> {
+pub fn sign_retractions(targets: &[VerifiedRecord]) -> Vec<VerifiedRecord> {
     targets.iter().map(|it| sign_retraction(1, it)).collect()
 }
 
 /// Records with distinct payloads that span several sectors, and have bytes that frames escape.
-fn create_distinct_records(record_count: i64) -> Vec<VerifiedRecord> {
+pub fn create_distinct_records(record_count: i64) -> Vec<VerifiedRecord> {
     let create_payload = |index| [format!("<{index}>").repeat(200).as_bytes(), &[0xf5; 5]].concat();
     Vec::from_iter((0..record_count).map(|index| create_record(index, &create_payload(index))))
 }
 
-fn has_payload(disk: &SimulatedDisk, record: &VerifiedRecord) -> bool {
+pub fn has_payload(disk: &SimulatedDisk, record: &VerifiedRecord) -> bool {
     disk.contains_bytes(&record.payload()[..12])
 }
 

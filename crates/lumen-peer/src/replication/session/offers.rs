@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use lumen_core::{AddressRange, IdPrefix};
-use lumen_store::{REPLICA_OVERHEAD_BYTES, StoreError};
+use lumen_core::{AddressRange, IdPrefix, Timestamp};
+use lumen_store::{REPLICA_OVERHEAD_BYTES, Store, StoreError};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -139,7 +139,25 @@ fn create_selection(
     }
 }
 
-/// The offered records of which the disk returns no intact copy. The answer to a handoff confirms
+/// Removes from `ids`, and returns, the records whose matched retractions the disk returns. An append would
+/// drop them, and count them as stored.
+async fn take_withdrawn_ids(
+    replication: &Replication,
+    ids: &mut BTreeSet<IdPrefix>,
+) -> BTreeMap<IdPrefix, Timestamp> {
+    let services = &replication.services;
+    if (services.store.list_candidates(ids.iter().copied())).is_empty() {
+        return BTreeMap::new();
+    }
+    let job_ids = ids.clone();
+    let job = move |store: &Store| store.find_withdrawn_ids(&job_ids);
+    // After a failed read, the records are requested.
+    let withdrawn = services.run_store_job(job).await.unwrap_or_default();
+    ids.retain(|id| !withdrawn.contains_key(id));
+    withdrawn
+}
+
+/// The offered records of which the disk returns neither an intact copy nor a matched retraction. The answer to a handoff confirms
 /// the others, and its sender may then delete them.
 async fn find_unverified_ids(replication: &Replication, offers: &[Offer]) -> BTreeSet<IdPrefix> {
     let store = &replication.services.store;
@@ -153,7 +171,9 @@ async fn find_unverified_ids(replication: &Replication, offers: &[Offer]) -> BTr
             .await;
         unverified_ids.extend(indexed_ids.iter().filter(|id| !intact_ids.contains(id)));
     }
-    BTreeSet::from_iter(unverified_ids)
+    let mut unverified_ids = BTreeSet::from_iter(unverified_ids);
+    take_withdrawn_ids(replication, &mut unverified_ids).await;
+    unverified_ids
 }
 
 /// The next offers, each with the IDs that this side lacks. Empty once `receiver` is closed.
@@ -295,7 +315,7 @@ pub(super) async fn answer_offers(
     decline_cause.or(skip.await.err())
 }
 
-/// Moves the IDs that the store holds from `ids` into the session's final digest.
+/// Moves the IDs that the store holds or has withdrawn from `ids` into the session's final digest.
 async fn remove_stored_ids(session: &Session, ids: &mut BTreeSet<IdPrefix>) {
     let mut stored = Vec::new();
     let index = session.replication.services.store.get_index();
@@ -306,5 +326,6 @@ async fn remove_stored_ids(session: &Session, ids: &mut BTreeSet<IdPrefix>) {
             .is_none()
     });
     drop(index);
+    stored.extend(take_withdrawn_ids(&session.replication, ids).await);
     session.add_stored_records(stored).await;
 }
