@@ -49,7 +49,7 @@ pub use holders::Freshness;
 use lumen_core::{AddressRange, PeerId, Problem, SecretKey, Slice, Timestamp};
 use lumen_net::{NetError, Network, NetworkSecret, Service, Stream, Task, Ticket};
 use parking_lot::Mutex;
-pub use persistence::try_write_contacts;
+pub use persistence::{remove_contacts, try_write_contacts};
 pub use record::{MAX_MACHINE_ID_BYTES, MachineHash, PeerRecord, create_connected_address};
 pub use routing::get_ring_distance;
 use tokio::sync::{Notify, Semaphore, watch};

@@ -35,6 +35,11 @@ pub(super) async fn read_contacts(environment: &Environment) -> Result<Contacts,
         .unwrap_or_default())
 }
 
+/// Blocks until the contacts file is durably removed.
+pub fn remove_contacts(files: &StateFiles) -> Result<(), StoreError> {
+    files.remove_value(CONTACTS_FILE)
+}
+
 /// Calls [`try_write_contacts`] and logs a failure.
 pub(super) async fn write_contacts(membership: &Membership) {
     if let Err(error) = try_write_contacts(membership).await {

@@ -8,7 +8,8 @@ use lumen_store::{StateFiles, StoreError};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
-use crate::{Environment, NetworkChoice, PeerError};
+use crate::network_binding::bind_to_stored_network;
+use crate::{Environment, NetworkChoice, PeerError, voting};
 
 const FORMAT_VERSION: u16 = 1;
 /// Version 1 has the same content. Earlier releases read this file before they open the store, in
@@ -33,10 +34,13 @@ impl Identity {
     pub fn load_or_create(environment: &Environment) -> Result<Self, StoreError> {
         let files = StateFiles::new(environment.file_system.clone());
         if Self::read_author_key(&files)?.is_none()
-            && (files.read_value::<NetworkParameters>(NETWORK_FILE, FORMAT_VERSION)?).is_some()
+            && let Some(parameters) =
+                files.read_value::<NetworkParameters>(NETWORK_FILE, FORMAT_VERSION)?
         {
+            // The remedy deletes the only other file that names the network.
+            bind_to_stored_network(&files, parameters.secret)?;
             let message = "author-key.state is missing from the data directory: restore it or run \
-                `lumen key import`. To continue as a new author, delete network.state and pass --join TICKET";
+                `lumen key import`. To continue as a new author, delete network.state and pass --join with a ticket of the same network";
             return Err(io::Error::new(io::ErrorKind::NotFound, message).into());
         }
         let get_or_create_key = |stored: Option<SecretKey>, name, version| match stored {
@@ -59,6 +63,9 @@ impl Identity {
         let seed = match files.read_value(PEER_KEY_FILE, PEER_KEY_FORMAT_VERSION) {
             Err(StoreError::UnsupportedVersion { version: 1, .. }) => {
                 let seed: Option<[u8; 32]> = files.read_value(PEER_KEY_FILE, 1)?;
+                // A release without voters ran last. A ledger is left over from before a rollback, and
+                // that release has changed the store since.
+                voting::remove_ledger(files)?;
                 // A peer on a full disk must start, and its next start repeats this write.
                 if let Some(seed) = &seed
                     && let Err(error) =

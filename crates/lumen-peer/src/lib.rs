@@ -11,6 +11,7 @@ mod error;
 mod holder_selection;
 mod identity;
 mod ingest;
+mod network_binding;
 mod peer;
 mod placement;
 mod reachability;

@@ -6,13 +6,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use lumen_core::{ChunkState, PeerId, Record, RecordId, RingMap, Slice, Timestamp};
 use lumen_net::{Network, Ticket, Transport};
-use lumen_store::{ScrubReport, StateFiles, Store, StoreError};
+use lumen_store::{FileSystem, ScrubReport, StateFiles, Store, StoreError, StoreOptions};
 use tokio::sync::watch;
 
 use crate::error::PeerError;
 use crate::identity::NetworkParameters;
 use crate::ingest::Ingest;
 use crate::membership::{Membership, MembershipConfig, PeerRecord, try_write_contacts};
+use crate::network_binding::bind_to_network;
 use crate::reads::{self, CoverageRange, ListQuery, ListingPage, ReadError};
 use crate::reconfiguration::Reconfiguration;
 use crate::repair::{LeaveProgress, Repair};
@@ -43,6 +44,25 @@ pub struct Peer {
     reads: Arc<reads::Reads>,
 }
 
+/// Blocks. Also returns whether a release up to 0.2.0 has written the store, and whether it had a log.
+fn open_store(
+    file_system: Arc<dyn FileSystem>,
+    options: StoreOptions,
+) -> Result<(Store, bool, bool), StoreError> {
+    let files = StateFiles::new(file_system.clone());
+    let is_upgrade = PersistedState::is_from_earlier_release(&files)?;
+    // Once the store has created a log, no start could tell that the earlier one is lost.
+    let has_log = Store::has_log_file(file_system.clone())?;
+    if !has_log {
+        voting::remove_ledger(&files)?;
+    }
+    let store = match is_upgrade {
+        true => Store::open_from_earlier_release(file_system, options),
+        false => Store::open(file_system, options),
+    };
+    store.map(|store| (store, is_upgrade, has_log))
+}
+
 impl Peer {
     /// Opens the store while dialling the remembered peers, then starts every background task.
     /// `transport` must authenticate as `identity.peer_key`.
@@ -58,28 +78,23 @@ impl Peer {
         let (executor, called_at) = (environment.executor.clone(), tokio::time::Instant::now());
         let (parameters, is_first_start) = {
             let (environment, choice) = (environment.clone(), config.network.clone());
-            executor
-                .run_disk_job(move || NetworkParameters::load_or_create(&environment, &choice))
-                .await?
+            let options = config.store.clone();
+            let load_parameters = move || {
+                let (parameters, is_first_start) =
+                    NetworkParameters::load_or_create(&environment, &choice)?;
+                let file_system = &environment.file_system;
+                bind_to_network(file_system, parameters.secret, is_first_start, || {
+                    Ok(open_store(file_system.clone(), options)?.0)
+                })?;
+                Ok::<_, PeerError>((parameters, is_first_start))
+            };
+            executor.run_disk_job(load_parameters).await?
         };
         let is_new_network_requested = matches!(config.network, NetworkChoice::New { .. });
         let is_founder = is_first_start && is_new_network_requested;
         let opening_store = {
             let (file_system, options) = (environment.file_system.clone(), config.store.clone());
-            executor.run_disk_job(move || {
-                let files = StateFiles::new(file_system.clone());
-                let is_upgrade = PersistedState::is_from_earlier_release(&files)?;
-                // Once the store has created a log, no start could tell that the earlier one is lost.
-                let has_log = Store::has_log_file(file_system.clone())?;
-                if !has_log {
-                    voting::remove_ledger(&files)?;
-                }
-                let store = match is_upgrade {
-                    true => Store::open_from_earlier_release(file_system, options),
-                    false => Store::open(file_system, options),
-                };
-                store.map(|store| (Arc::new(store), is_upgrade, has_log))
-            })
+            executor.run_disk_job(move || open_store(file_system, options))
         };
         let network = Network::start(
             transport,
@@ -90,14 +105,9 @@ impl Peer {
         if config.is_paused {
             network.set_paused(true);
         }
-        // At a first start, a stored slice is that of a network whose founding was interrupted.
-        let persisted = match is_first_start {
-            true => PersistedState::default(),
-            false => PersistedState::load(&environment, identity.peer_key.peer_id()).await?,
-        };
+        let persisted = PersistedState::load(&environment, identity.peer_key.peer_id()).await?;
         let stored_ledger = voting::read_ledger(&environment).await?;
-        let is_sole_voter = (stored_ledger.as_ref())
-            .is_some_and(|ledger| ledger.is_sole_voter() && !is_first_start);
+        let is_sole_voter = (stored_ledger.as_ref()).is_some_and(|ledger| ledger.is_sole_voter());
         let membership_config = MembershipConfig {
             peer_key: identity.peer_key.clone(),
             machine_id: config.machine_id.clone(),
@@ -130,6 +140,7 @@ impl Peer {
             write_parameters().await?;
         }
         let (store, is_upgrade, has_log) = opening_store.await?;
+        let store = Arc::new(store);
         let voting = Voting::load(
             environment.clone(),
             network.clone(),

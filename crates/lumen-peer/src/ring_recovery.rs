@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, stream};
-use lumen_core::ranges::RangeSet;
+use lumen_core::ranges::{RangeSet, subtract_ranges};
 use lumen_core::{AddressRange, PeerId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -35,7 +35,7 @@ const RETRY_DELAY: Duration = Duration::from_secs(8);
 pub struct RecoveryOptions {
     /// Only reports what a recovery would abandon.
     pub is_dry_run: bool,
-    /// Recovers even if most remembered neighbors are unreachable.
+    /// Recovers even if most remembered neighbors are unreachable, or none is remembered.
     pub is_forced: bool,
 }
 
@@ -47,9 +47,9 @@ pub struct RecoveryReport {
     pub ranges_without_quorum: Vec<MissingQuorum>,
     /// Those of their addresses that have a quorum again.
     pub completed_ranges: Vec<AddressRange>,
-    /// Those that could not be recovered.
+    /// Those that could not be recovered, and the ranges that have lost their quorum meanwhile.
     pub failures: Vec<RecoveryFailure>,
-    /// Whether most remembered neighbors were unreachable, so that this peer may be on the side that is cut off.
+    /// Whether most remembered neighbors were unreachable or none was remembered, so that this peer may be on the side that is cut off.
     pub was_partition_suspected: bool,
 }
 
@@ -77,15 +77,23 @@ pub struct RecoveryProgress {
 
 /// The refusal of a recovery that is not forced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "{unreachable_count} of the {remembered_count} neighbors that this peer remembers are unreachable, \
-    so this side of the network may be the one that is cut off"
-)]
-pub struct PartitionSuspected {
-    /// The remembered neighbors that answer no ping.
-    pub unreachable_count: usize,
-    /// The voters that this peer has stored for its slice, and itself.
-    pub remembered_count: usize,
+pub enum PartitionSuspected {
+    /// Most of the remembered neighbors answer no ping.
+    #[error(
+        "{unreachable_count} of the {remembered_count} neighbors that this peer remembers are unreachable, \
+        so this side of the network may be the one that is cut off"
+    )]
+    NeighborsUnreachable {
+        /// The remembered neighbors that answer no ping.
+        unreachable_count: usize,
+        /// The voters that this peer has stored for its slice, and itself.
+        remembered_count: usize,
+    },
+    /// The peer has stored neither a voter nor a former holder, as when it is new.
+    #[error(
+        "this peer remembers no voter, so it cannot tell whether its side of the network is the one that is cut off"
+    )]
+    NoVoterRemembered,
 }
 
 /// Runs one recovery of the ring at a time.
@@ -232,9 +240,32 @@ impl RingRecovery {
                 }
             }
         }
+        // Further voters may have died. The operator has not seen whom their recovery would abandon.
+        let failed_ranges = Vec::from_iter(report.failures.iter().map(|it| it.range));
+        for range in self.find_lasting_losses(failed_ranges).await {
+            completed_ranges.remove(range);
+            let message =
+                "its voters have lost their quorum during the recovery; a dry run names them"
+                    .into();
+            report.failures.push(RecoveryFailure { range, message });
+        }
         report.completed_ranges = completed_ranges.list_ranges();
         report.failures.sort_by_key(|it| it.range.start());
         Ok(report)
+    }
+
+    /// The ranges outside `failed_ranges` that have no quorum, also after a delay in which a change of
+    /// their voters can end.
+    async fn find_lasting_losses(&self, failed_ranges: Vec<AddressRange>) -> Vec<AddressRange> {
+        let find_losses = async || {
+            let ranges = (self.find_missing_quorums().await.into_iter()).map(|it| it.range);
+            subtract_ranges(ranges.collect(), failed_ranges.iter().copied())
+        };
+        if find_losses().await.is_empty() {
+            return Vec::new();
+        }
+        sleep(RETRY_DELAY).await;
+        find_losses().await
     }
 
     /// Runs all steps for `ranges`. No restart is repeated without the steps before it, because the holders
@@ -253,9 +284,11 @@ impl RingRecovery {
             .collect())
         .await;
         let held_ranges = Vec::from_iter(results.extract_if(.., |it| it.1.is_ok()).map(|it| it.0));
-        let redelivery = &self.request_redeliveries(&held_ranges).await;
+        let redelivery_errors = &self.request_redeliveries(&held_ranges).await;
         let restart_range = async move |range: AddressRange| {
-            redelivery.clone()?;
+            if let Some(error) = redelivery_errors.iter().find(|it| it.affects_range(range)) {
+                return Err(error.clone());
+            }
             reconfiguration
                 .request_recovery(range, RecoveryStep::Restart)
                 .await?;
@@ -285,11 +318,14 @@ impl RingRecovery {
 
     /// Has every online peer of the ring deliver its records in `ranges` to their holders. This peer asks
     /// one peer per group, and then each member of the groups that did not succeed.
-    async fn request_redeliveries(&self, ranges: &[AddressRange]) -> Result<(), RecoveryError> {
+    async fn request_redeliveries(&self, ranges: &[AddressRange]) -> Vec<RecoveryError> {
         if ranges.is_empty() {
-            return Ok(());
+            return Vec::new();
         }
-        let peers = self.list_online_peers().await?;
+        let peers = match self.list_online_peers().await {
+            Ok(peers) => peers,
+            Err(error) => return vec![error],
+        };
         let request_group = |group: Vec<Arc<PeerRecord>>| async move {
             let request = (self.reconfiguration).request_group_redelivery(&group, ranges);
             if request.await { Vec::new() } else { group }
@@ -305,7 +341,7 @@ impl RingRecovery {
             .map(|peer| async move { self.reconfiguration.request_redelivery(&peer, ranges).await })
             .buffer_unordered(MAX_CONCURRENT_REDELIVERY_COUNT);
         let results: Vec<_> = results.collect().await;
-        results.into_iter().collect()
+        results.into_iter().filter_map(Result::err).collect()
     }
 
     /// Pings the stored voters of the slice. Unlike the view and the contacts, those stay as they were
@@ -317,9 +353,13 @@ impl RingRecovery {
         );
         let configurations = (ledger.histories().iter()).flat_map(|it| it.1.iter_configurations());
         let voters = configurations.flat_map(|configuration| configuration.voters());
-        let mut peer_ids = BTreeSet::from_iter(voters.map(|voter| voter.peer_id).chain([own_id]));
+        let mut peer_ids = BTreeSet::from_iter(voters.map(|voter| voter.peer_id));
         // A slice from a release without voters has only these.
         peer_ids.extend(self.slice.list_last_holders(self.slice.get_slice().range()));
+        if peer_ids.is_empty() {
+            return Err(PartitionSuspected::NoVoterRemembered);
+        }
+        peer_ids.insert(own_id);
         let membership = &self.services.membership;
         let is_reachable = |peer_id: PeerId| async move {
             match membership.find_peer(peer_id).await {
@@ -329,12 +369,12 @@ impl RingRecovery {
             }
         };
         let results = join_all(peer_ids.iter().copied().map(is_reachable)).await;
-        let suspicion = PartitionSuspected {
-            unreachable_count: results.iter().filter(|it| !**it).count(),
-            remembered_count: results.len(),
-        };
-        match 2 * suspicion.unreachable_count > suspicion.remembered_count {
-            true => Err(suspicion),
+        let unreachable_count = results.iter().filter(|it| !**it).count();
+        match 2 * unreachable_count > results.len() {
+            true => Err(PartitionSuspected::NeighborsUnreachable {
+                unreachable_count,
+                remembered_count: results.len(),
+            }),
             false => Ok(()),
         }
     }

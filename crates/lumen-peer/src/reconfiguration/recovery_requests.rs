@@ -126,7 +126,10 @@ impl Reconfiguration {
             if let Ok(None) = membership.try_find_peer(peer.peer_id()).await {
                 return Ok(());
             } else if started_at.elapsed() > RETRY_DURATION {
-                return Err(RecoveryError::DeliveryFailed(peer.machine_id.clone()));
+                return Err(RecoveryError::DeliveryFailed(
+                    peer.machine_id.clone(),
+                    ranges.to_vec(),
+                ));
             }
         }
     }
@@ -182,20 +185,25 @@ impl Reconfiguration {
         self: &Arc<Self>,
         step: &RecoveryStep,
     ) -> Result<(), RecoveryError> {
-        let wait_for_stall = async {
-            loop {
-                sleep(RETRY_DURATION / 2).await;
-                let store = self.services.store.clone();
-                let probe = (self.services.executor()).run_disk_job(move || store.probe_disk());
-                if timeout(RETRY_DURATION / 2, probe).await.is_err() {
-                    return RecoveryError::HolderFailed(self.services.config.machine_id.clone());
-                }
-            }
-        };
+        // A redelivery watches the disk itself, to name the ranges that a stall concerns.
+        let is_redelivery = matches!(step, RecoveryStep::Redeliver(_));
         tokio::select! {
             biased;
             result = self.run_step(step) => result,
-            error = wait_for_stall => Err(error),
+            () = self.wait_for_disk_stall(), if !is_redelivery => {
+                Err(RecoveryError::HolderFailed(self.services.config.machine_id.clone()))
+            }
+        }
+    }
+
+    pub(super) async fn wait_for_disk_stall(&self) {
+        loop {
+            sleep(RETRY_DURATION / 2).await;
+            let store = self.services.store.clone();
+            let probe = (self.services.executor()).run_disk_job(move || store.probe_disk());
+            if timeout(RETRY_DURATION / 2, probe).await.is_err() {
+                return;
+            }
         }
     }
 

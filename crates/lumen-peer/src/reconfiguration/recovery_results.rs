@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lumen_core::PeerId;
+use lumen_core::{AddressRange, PeerId};
 use lumen_net::NetError;
 use lumen_quorum::HistoryMap;
 use serde::{Deserialize, Serialize};
@@ -20,12 +20,12 @@ pub enum RecoveryError {
         repair its disk or stop its peer, then recover again"
     )]
     HolderFailed(Arc<str>),
-    /// The peer on this machine is online, but no holder has received its records.
+    /// The peer on this machine is online, but no holder has received its records in these ranges.
     #[error(
         "the peer on machine {0:?} is online, but does not answer or cannot deliver its records to the holders; \
         repair its disk or stop its peer, then recover again"
     )]
-    DeliveryFailed(Arc<str>),
+    DeliveryFailed(Arc<str>, Vec<AddressRange>),
     /// Another recovery or proposal interfered.
     #[error("another recovery of the range is running")]
     Conflict,
@@ -41,6 +41,14 @@ pub enum RecoveryError {
 }
 
 impl RecoveryError {
+    /// Whether this error of a redelivery can have left out records in `range`.
+    pub fn affects_range(&self, range: AddressRange) -> bool {
+        match self {
+            Self::DeliveryFailed(_, ranges) => ranges.iter().any(|it| it.overlaps(range)),
+            _ => true,
+        }
+    }
+
     /// Whether a repetition of all steps may succeed.
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Network(_) | Self::HoldersChanged)

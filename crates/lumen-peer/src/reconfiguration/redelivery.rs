@@ -2,9 +2,8 @@
 //! replicas that await a handoff. A recovery collects only from holders, so it would omit those.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use lumen_core::ranges::subtract_ranges;
 use lumen_core::{AddressRange, IdPrefix};
 use lumen_sync::{IndexEntry, RegionIndex};
@@ -21,21 +20,33 @@ const MAX_CONCURRENT_RANGE_COUNT: usize = 8;
 pub(super) const COPY_COUNT: usize = 3;
 
 impl Reconfiguration {
-    /// Succeeds once some holder has each record that this peer has in `ranges`.
+    /// Succeeds once some holder has each record that this peer has in `ranges`. A faulty disk fails only
+    /// the ranges with records that no holder has received.
     pub(super) async fn redeliver_records(
         &self,
         ranges: &[AddressRange],
     ) -> Result<(), RecoveryError> {
         let ranges = subtract_ranges(ranges.to_vec(), [self.slice.get_slice().range()]);
-        let parts = Vec::from_iter(ranges.iter().flat_map(|it| it.split_at_zero()));
-        let results = stream::iter(parts)
-            .map(|range| self.redeliver_range(range))
-            .buffer_unordered(MAX_CONCURRENT_RANGE_COUNT);
-        results.collect::<Vec<_>>().await.into_iter().collect()
+        let mut parts = Vec::from_iter(ranges.iter().flat_map(|it| it.split_at_zero()));
+        let index = self.services.store.get_index();
+        parts.retain(|range| index.iter_range(*range).next().is_some());
+        let results: Vec<_> = stream::iter(parts.clone())
+            .map(|range| (self.redeliver_range(range)).map(move |result| (range, result)))
+            .buffer_unordered(MAX_CONCURRENT_RANGE_COUNT)
+            .take_until(self.wait_for_disk_stall())
+            .collect()
+            .await;
+        for (range, result) in results {
+            if result? {
+                parts.retain(|it| *it != range);
+            }
+        }
+        let machine_id = self.services.config.machine_id.clone();
+        (parts.is_empty().then_some(())).ok_or(RecoveryError::DeliveryFailed(machine_id, parts))
     }
 
-    /// `range` does not cross address 0, so its records are in ID order.
-    async fn redeliver_range(&self, mut range: AddressRange) -> Result<(), RecoveryError> {
+    /// Returns whether all were delivered. `range` does not cross address 0, so its records are in ID order.
+    async fn redeliver_range(&self, mut range: AddressRange) -> Result<bool, RecoveryError> {
         let (index, membership) = (self.services.store.get_index(), &self.services.membership);
         let timestamp_limit = membership.get_timestamp_limit();
         let mut last_id = None;
@@ -45,7 +56,7 @@ impl Reconfiguration {
             let entries = index.iter_range(range).filter(is_due);
             let mut batch = Vec::from_iter(entries.take(MAX_BATCH_RECORD_COUNT));
             let Some(address) = batch.first().map(|entry| entry.id.address()) else {
-                return Ok(());
+                return Ok(true);
             };
             let holders = membership.find_holders(address, Freshness::Fresh).await?;
             let is_covered = |it: &&IndexEntry| {
@@ -54,7 +65,9 @@ impl Reconfiguration {
             batch.truncate(batch.iter().take_while(is_covered).count());
             let id = batch[batch.len() - 1].id;
             let passed_length = u64::from(id.address() - range.start());
-            self.offer_batch(range, &batch, &holders).await?;
+            if !self.offer_batch(range, &batch, &holders).await? {
+                return Ok(false);
+            }
             range = AddressRange::new(id.address(), range.length() - passed_length);
             last_id = Some(id);
         }
@@ -65,7 +78,7 @@ impl Reconfiguration {
         range: AddressRange,
         batch: &[IndexEntry],
         holders: &Holders,
-    ) -> Result<(), RecoveryError> {
+    ) -> Result<bool, RecoveryError> {
         let mut copy_counts = BTreeMap::from_iter(batch.iter().map(|entry| (entry.id, 0)));
         for holder in rank_holders(&self.services, holders) {
             let offered = Vec::from_iter(batch.iter().copied().filter(|entry| {
@@ -107,8 +120,6 @@ impl Reconfiguration {
         if copy_counts.iter().any(lacks_holder) {
             return Err(RecoveryError::HoldersChanged);
         }
-        let machine_id: Arc<str> = self.services.config.machine_id.clone();
-        (copy_counts.iter().all(is_delivered).then_some(()))
-            .ok_or(RecoveryError::DeliveryFailed(machine_id))
+        Ok(copy_counts.iter().all(is_delivered))
     }
 }

@@ -47,6 +47,11 @@ impl PersistedState {
         Ok(state.filter(is_valid).unwrap_or_default())
     }
 
+    /// Blocks until the file is durably removed.
+    pub fn remove_file(files: &StateFiles) -> Result<(), StoreError> {
+        files.remove_value(STATE_FILE)
+    }
+
     /// Blocks. Whether a release up to 0.2.0 has written the file. Each deletion first replaces it.
     pub fn is_from_earlier_release(files: &StateFiles) -> Result<bool, StoreError> {
         match files.read_value::<Self>(STATE_FILE, FORMAT_VERSION) {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lumen_core::ranges::RangeSet;
-use lumen_core::{RING_LENGTH, VerifiedRecord};
+use lumen_core::{Address, RING_LENGTH, VerifiedRecord};
 use lumen_peer::reads::ReadError;
 use lumen_peer::ring_recovery::{RecoveryOptions, RecoveryReport};
 use lumen_sim::{
@@ -20,6 +20,10 @@ use crate::reads::{UNKNOWN_ID, add_voters, get_sorted_ids};
 const DRY_RUN: RecoveryOptions = RecoveryOptions {
     is_dry_run: true,
     is_forced: false,
+};
+const FORCED: RecoveryOptions = RecoveryOptions {
+    is_dry_run: false,
+    is_forced: true,
 };
 
 /// Starts a ring that is larger than a neighborhood, with saved records.
@@ -489,6 +493,80 @@ fn check_recovery_beside_a_stalled_disk(has_write: bool) {
             "{report:?}"
         );
     });
+}
+
+/// The stalled author has the only online copy of a record in one lost range, and none in the other.
+#[test]
+fn stalled_author_blocks_only_the_ranges_of_its_records() {
+    run_simulation(1, async |simulation| {
+        let (mut peers, _) = start_ring(&simulation, 80).await;
+        let author = peers.remove(0);
+        let addresses = [1 << 30, 3 << 30].map(|it| author.peer_id().position().wrapping_add(it));
+        let is_near = |it: &VerifiedRecord| it.address().abs_diff(addresses[0]) < 1 << 22;
+        let records = simulation.create_records(4000, 100);
+        let record = records.into_iter().find(is_near).unwrap();
+        author.save_records(std::slice::from_ref(&record)).await;
+        sleep(Duration::from_secs(10)).await;
+        kill_holders(&mut peers, &[record.address(), addresses[1]]);
+        sleep(Duration::from_secs(90)).await;
+        (author.process()).set_disk_latency(Duration::from_hours(100));
+
+        let report = peers[0].peer().recover_ring(FORCED).await.unwrap();
+
+        let mut completed_ranges = report.completed_ranges.iter();
+        assert!(
+            completed_ranges.any(|it| it.contains(addresses[1])),
+            "{report:?}"
+        );
+        let mut failures = report.failures.iter();
+        assert!(
+            failures.any(|it| it.range.contains(record.address())),
+            "{report:?}"
+        );
+        let result = peers[0].peer().read_record(record.id()).await;
+        assert_ne!(result.err(), Some(ReadError::NotFound));
+    });
+}
+
+#[test]
+fn recovery_reports_a_range_that_loses_its_quorum_meanwhile() {
+    run_simulation(1, async |simulation| {
+        let (mut peers, _) = start_ring(&simulation, 80).await;
+        let operator = peers.remove(0);
+        let addresses = [1 << 30, 3 << 30].map(|it| operator.peer_id().position().wrapping_add(it));
+        kill_holders(&mut peers, &addresses[..1]);
+        sleep(Duration::from_secs(90)).await;
+        let operator = operator.peer();
+        let kill_after_inspection = async {
+            while operator.get_recovery_progress().inspected_length < RING_LENGTH {
+                sleep(Duration::from_millis(10)).await;
+            }
+            kill_holders(&mut peers, &addresses[1..]);
+        };
+
+        let (report, ()) = tokio::join!(operator.recover_ring(FORCED), kill_after_inspection);
+
+        let report = report.unwrap();
+        let mut completed_ranges = report.completed_ranges.iter();
+        assert!(
+            completed_ranges.any(|it| it.contains(addresses[0])),
+            "{report:?}"
+        );
+        let mut failures = report.failures.iter();
+        assert!(
+            failures.any(|it| it.range.contains(addresses[1])),
+            "{report:?}"
+        );
+    });
+}
+
+/// Kills the holders of `addresses`, and removes them from `peers`.
+fn kill_holders(peers: &mut Vec<SimulatedPeer>, addresses: &[Address]) {
+    let is_holder = |peer: &mut SimulatedPeer| {
+        let slice = peer.peer().get_status().slice;
+        addresses.iter().any(|address| slice.contains(*address))
+    };
+    peers.extract_if(.., is_holder).for_each(|peer| peer.kill());
 }
 
 /// Its look-ups fail too, which does not show that the peers that it asks are offline.

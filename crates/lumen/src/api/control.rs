@@ -135,7 +135,7 @@ pub(super) async fn recover_ring(
 ) -> Result<Json<RecoveryReport>, ApiError> {
     let options = RecoveryOptions {
         is_dry_run: parameters.dry_run.unwrap_or(false),
-        is_forced: parameters.force.unwrap_or(true),
+        is_forced: parameters.force.unwrap_or(false),
     };
     Ok(Json(state.peer.recover_ring(options).await?))
 }

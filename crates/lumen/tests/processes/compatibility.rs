@@ -6,6 +6,7 @@ use anyhow::Result;
 use lumen::api::WriteStatus;
 use lumen::cluster::{PeerProcess, PeerSpec};
 use lumen_net::Ticket;
+use lumen_store::{OsFileSystem, StateFiles};
 
 use crate::support::{BINARY, TestCluster, assert_failure, build_command, get_json};
 
@@ -181,6 +182,24 @@ async fn earlier_releases_cannot_read_an_upgraded_or_new_data_directory() -> Res
         let content = std::fs::read(peer.spec.data_directory.join("peer-key.state"))?;
         assert_eq!(content[..2], 2u16.to_le_bytes());
     }
+    Ok(())
+}
+
+/// A rollback copies a backup over the upgraded directory, which leaves `voters.state` in place.
+#[tokio::test]
+async fn second_upgrade_does_not_continue_the_voters_of_the_first() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let mut peer = start_peer_from_copy("release-0.3.0", directory.path()).await?;
+    assert_eq!(peer.client().get_status().await?.min_voter_count, 5);
+    peer.kill();
+    let files = StateFiles::new(OsFileSystem::open(&peer.spec.data_directory)?);
+    let peer_key: [u8; 32] = files.read_value("peer-key", 2)?.unwrap();
+    files.write_value("peer-key", 1, &peer_key)?;
+    drop(files);
+
+    peer.restart().await?;
+
+    assert_eq!(peer.client().get_status().await?.min_voter_count, 0);
     Ok(())
 }
 

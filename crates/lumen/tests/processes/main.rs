@@ -15,6 +15,7 @@ mod import_scope;
 mod invalid_input;
 mod leave_cancellation;
 mod metrics;
+mod network_binding;
 mod promises;
 mod put_outcomes;
 mod queries;

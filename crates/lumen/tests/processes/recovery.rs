@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use lumen::api::WriteStatus;
+use hyper::Method;
+use lumen::api::{RecoveryParameters, WriteStatus};
 use lumen::cluster::{PeerProcess, PeerSpec, poll_until};
 use lumen_core::{AddressRange, ChunkState, RING_LENGTH};
 
@@ -92,7 +93,10 @@ async fn new_peers_without_a_member_save_their_writes_after_new_network_and_reco
         .unwrap_err();
     assert_eq!(error.code(), Some("unavailable"));
 
-    cluster.build_command(1, &["recover"]).assert().success();
+    // A new peer cannot tell a lost network from a partition.
+    let mut command = cluster.build_command(1, &["recover"]);
+    assert_failure(&mut command, 1, "remembers no voter");
+    command.arg("--force").assert().success();
     let result = wait_until_saved(cluster.get_client(2), result.id).await?;
     assert!(result.replicas.len() >= 3);
     assert!(
@@ -221,8 +225,7 @@ async fn survivors_of_an_outage_confirm_no_absence_until_an_operator_runs_recove
 }
 
 #[tokio::test]
-async fn recovery_of_a_minority_needs_force_except_for_a_request_without_parameters() -> Result<()>
-{
+async fn recovery_of_a_minority_needs_force_in_the_command_and_the_api() -> Result<()> {
     let mut cluster = TestCluster::start(5).await?;
     save_records(cluster.get_client(0), &create_records(0..20)).await?;
     // The killed peers must be voters by then.
@@ -234,9 +237,20 @@ async fn recovery_of_a_minority_needs_force_except_for_a_request_without_paramet
     let mut command = cluster.build_command(0, &["recover"]);
     assert_failure(&mut command, 1, "3 of the 5 neighbors");
     let client = cluster.get_client(0);
+    let error = client.recover_ring(&Default::default()).await.unwrap_err();
+    assert_eq!(error.code(), Some("partition_suspected"));
+    for flag in ["dry_run", "dry_run=", "dry_run=1"] {
+        let request = client.build_request(Method::POST, &format!("/v1/recover?force=true&{flag}"));
+        let response = client.send_request(request, Default::default()).await?;
+        assert_eq!(response.status(), 400, "{flag}");
+    }
     assert_ne!(client.measure_coverage().await?.ranges_without_quorum, []);
 
-    let report = client.recover_ring(&Default::default()).await?;
+    let parameters = RecoveryParameters {
+        dry_run: None,
+        force: Some(true),
+    };
+    let report = client.recover_ring(&parameters).await?;
     assert!(report.was_partition_suspected);
     assert_eq!(report.completed_ranges, [AddressRange::FULL]);
     assert_eq!(
