@@ -130,7 +130,7 @@ pub struct ImportEntry {
     /// Whether the peer has counted the records of the stopped import on its disk.
     #[serde(default)]
     pub is_count_exact: bool,
-    /// The error that stopped it; null if its process or the peer ended.
+    /// The error that stopped it, without the text that it quoted; null if its process or the peer ended.
     pub error: Option<String>,
 }
 

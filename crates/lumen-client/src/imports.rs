@@ -34,7 +34,7 @@ impl Client {
         self.request_json(Method::POST, &path, Bytes::new()).await
     }
 
-    /// Has the peer erase what may quote a row: the errors in its import log, and the uploaded file.
+    /// Has the peer erase what may have a withdrawn row: the uploaded file and its preview.
     pub async fn erase_row_excerpts(&self) -> Result<(), ClientError> {
         let request = self.build_request(Method::DELETE, "/v1/row-excerpts");
         require_success(self.send_request(request, Bytes::new()).await?).map(drop)

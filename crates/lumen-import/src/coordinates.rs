@@ -5,7 +5,7 @@ use serde_json::value::RawValue;
 
 use super::json_filter::{MAX_NESTING_DEPTH, is_nested, visit_cells};
 use super::row_errors::RowExamples;
-use super::vocabulary::{is_listed, split_words};
+use super::vocabulary::{has_listed_word, is_listed, split_words};
 use super::{InvalidCoordinates, Question, QuestionKind, format_count};
 
 const LATITUDE_WORDS: &str = "lat latitude decimallatitude latitud breitengrad breedtegraad";
@@ -18,6 +18,11 @@ const QUALIFIER_WORDS: &str = "decimal dec dd deg degree degrees gps wgs geo pub
 const LENGTH_WORDS: &str = "long longitud";
 const MAX_LATITUDE: f64 = 90.0;
 const MAX_LONGITUDE: f64 = 180.0;
+
+/// Whether `name` says that its column has a latitude or a longitude.
+pub fn is_coordinate_column(name: &str) -> bool {
+    has_listed_word(LATITUDE_WORDS, name) || has_listed_word(LONGITUDE_WORDS, name)
+}
 
 #[derive(Default)]
 pub struct CoordinateFilter {

@@ -10,8 +10,8 @@ pub const MAX_NESTING_DEPTH: usize = 32;
 #[derive(Clone, Copy)]
 pub enum Value<'a> {
     Text(&'a str),
-    /// An object or array that is not empty.
-    Nested,
+    /// The JSON text of an object or array that is not empty.
+    Nested(&'a str),
 }
 
 pub fn is_nested(json: &str) -> bool {
@@ -69,7 +69,7 @@ impl<F: FnMut(&str, Value) -> bool> JsonFilter<F> {
             let json = value.get();
             let is_kept = match is_nested(json).then(|| json[1..json.len() - 1].trim()) {
                 Some("") => (self.keep_member)(name, Value::Text("")),
-                Some(_) => (self.keep_member)(name, Value::Nested),
+                Some(_) => (self.keep_member)(name, Value::Nested(json)),
                 None => (self.keep_member)(name, Value::Text(&get_cell_text(value))),
             };
             // A dropped value is searched too, because it can mark the whole row.

@@ -94,7 +94,10 @@ pub async fn run_import(
             let note = format!("Not published, because the author has withdrawn them: {records}.");
             summary.notes.push(note);
         }
-        if !summary.omissions.is_empty() {
+        // Only its preview lets the page restore the intact part of a backup.
+        if options.dry_run && options.file_name.is_some() {
+            summary.notes.extend_from_slice(&summary.omissions);
+        } else if !summary.omissions.is_empty() {
             let (row_count, omissions) = (summary.row_count, summary.omissions.join(" "));
             let verb = if options.dry_run { "would be" } else { "are" };
             bail!("{row_count} records {verb} published, but not all. {omissions}");

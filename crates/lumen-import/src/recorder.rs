@@ -173,13 +173,18 @@ fn hash_rows(mut entries: &File, row_count: u64) -> io::Result<String> {
 fn describe_source(path: &Path, options: &ImportOptions) -> ImportSource {
     let name = options.file_name.clone().or(path.canonicalize().ok());
     // A pipe can be read only once. The validation reports an error.
-    let file = path.is_file().then(|| File::open(path));
+    let hash_file = || {
+        let mut file = File::open(path)?;
+        // On macOS, a file in /dev/fd has the offset of its descriptor.
+        file.rewind()?;
+        hash_content(file)
+    };
     let mut given_options = options.to_map();
     given_options.retain(|name, _| !name.starts_with("file_"));
     ImportSource {
         file_name: name.as_deref().unwrap_or(path).to_string_lossy().into(),
         file_bytes: path.metadata().map_or(0, |metadata| metadata.len()),
-        content_hash: file.and_then(|file| file.and_then(hash_content).ok()),
+        content_hash: path.is_file().then(hash_file).and_then(Result::ok),
         is_upload: options.file_name.is_some(),
         is_withdrawal: false,
         options: given_options,

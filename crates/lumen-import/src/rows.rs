@@ -13,7 +13,7 @@ use super::columns::{MAX_COLUMN_COUNT, check_column_count, check_column_names, g
 use super::comparison::DroppedRow;
 use super::coordinates::CoordinateFilter;
 use super::datasets::hash_texts;
-use super::formats::InputFile;
+use super::formats::{InputFile, check_repeated_cells};
 use super::json_filter::{JsonFilter, Value, visit_cells};
 use super::locations::RowLocations;
 use super::privacy::{PrivacyFilter, RowFindings, find_row_mark, has_annotation_mark};
@@ -44,6 +44,8 @@ pub struct RowCollector<'a> {
     /// Why the next row is private, apart from its cells.
     pub row_mark: Option<String>,
     pub row_link: Option<RowLink>,
+    /// Whether the header of the current table has a name twice.
+    pub has_repeated_names: bool,
     /// What extension rows inherit: the text of the timestamp, and whether the row is private.
     core_rows: foldhash::HashMap<u64, (Box<str>, bool)>,
     entries: BufWriter<File>,
@@ -64,6 +66,7 @@ impl<'a> RowCollector<'a> {
             table_mark: None,
             row_mark: None,
             row_link: None,
+            has_repeated_names: false,
             core_rows: Default::default(),
             selection: Selection::new(options),
             entries: BufWriter::with_capacity(64 << 10, entries),
@@ -146,6 +149,14 @@ impl<'a> RowCollector<'a> {
         let mut findings = RowFindings::from_texts(cells.iter().map(|(_, text)| *text));
         let privacy = &mut self.privacy;
         cells.retain(|(name, text)| privacy.filter_cell(&mut findings, name, Value::Text(text)));
+        if findings.has_withheld_position() {
+            let privacy = &self.privacy;
+            cells
+                .retain(|(name, text)| privacy.filter_copy(&mut findings, name, Value::Text(text)));
+        }
+        if self.has_repeated_names {
+            check_repeated_cells(&cells, &self.options.drop_columns)?;
+        }
         self.add_payload(line, findings, &cells, encode_object(cells.iter().copied()))
     }
 
@@ -166,7 +177,17 @@ impl<'a> RowCollector<'a> {
             keep_member,
             is_compacting: json.contains('\n'),
         };
-        let replacement = filter.filter_members(members)?;
+        let mut replacement = filter.filter_members(members)?;
+        if findings.has_withheld_position() {
+            let json = replacement.as_ref().map_or(json, |json| json.get());
+            let keep_member =
+                |name: &str, value: Value| self.privacy.filter_copy(&mut findings, name, value);
+            let mut filter = JsonFilter {
+                keep_member,
+                is_compacting: false,
+            };
+            replacement = filter.filter_value("", json.trim(), 0)?.or(replacement);
+        }
         let json = replacement.as_ref().map_or(json, |json| json.get());
         let members = match replacement {
             Some(_) => &serde_json::from_str(json)?,

@@ -3,18 +3,18 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use itertools::Itertools;
-use jiff::civil::Time;
+use jiff::civil::{DateTime, Time};
 use jiff::tz::TimeZone;
 use lumen_query::Members;
 
+use super::QuestionKind;
 use super::columns::hash_column_name;
 use super::json_filter::{is_nested, visit_cells};
 use super::vocabulary::{has_listed_word, is_listed, is_missing_value, split_words};
-use super::{DateOrder, QuestionKind};
 use lumen_query::dates::{
-    has_unknown_year, parse_timestamp, parse_zone, split_time, strip_interval_end,
+    DATE_ORDERS, has_unknown_year, parse_timestamp, parse_zone, split_time, strip_interval_end,
 };
 
 /// What a column contributes, in the order of the joined text.
@@ -50,6 +50,7 @@ const PART_WORDS: [(TimestampPart, &str); 8] = [
         "second seconds sec seconde sekunde segundo",
     ),
 ];
+const NOON: Time = Time::constant(12, 0, 0, 0);
 const MONTH_OR_MINUTE_WORDS: &str = "m mm";
 
 pub struct TimestampColumn {
@@ -59,6 +60,8 @@ pub struct TimestampColumn {
     pub is_found: bool,
     /// Whether its times without a colon have minutes, as `630` has and `6` has not.
     has_compact_minutes: Option<bool>,
+    /// Whether its Unix times are in milliseconds, and not in seconds.
+    has_milliseconds: Option<bool>,
 }
 
 /// Splits each of `names` at commas, unless `cells`, the first row, has a column of that name.
@@ -75,6 +78,7 @@ pub fn parse_columns(
         name,
         is_found: false,
         has_compact_minutes: None,
+        has_milliseconds: None,
     };
     let mut columns = Vec::from_iter(names.iter().flat_map(split_name).map(create_column));
     infer_remaining_parts(&mut columns);
@@ -185,6 +189,9 @@ pub fn join_cells(
             }
             TimestampPart::Minute | TimestampPart::Second => joined += &format!(":{text:0>2}"),
             TimestampPart::Zone if !joined.contains(':') => joined += &format!(" 0:00 {text}"),
+            // As under `Day/Month`. Before the year, the order of its parts is that of `--date-order`.
+            TimestampPart::Month if has_several_parts(text) => joined = format!("{text} {joined}"),
+            TimestampPart::Other if index == 0 => joined += &convert_unix_time(column, text)?,
             _ if index == 0 => joined += text,
             _ => joined += &format!(" {text}"),
         }
@@ -192,39 +199,106 @@ pub fn join_cells(
             time_range.get_or_insert(start_offset..start_offset).end = joined.len();
         }
     }
-    Ok(match time_range {
-        _ if !has_date => String::new(),
-        Some(range) => {
-            merge_times(&joined, range, default_zone).map_or(joined, |text| text.trim_end().into())
-        }
-        None => joined,
-    })
+    match time_range {
+        _ if !has_date => Ok(String::new()),
+        Some(range) => Ok(merge_times(&joined, range, default_zone)?.trim_end().into()),
+        None => Ok(joined),
+    }
 }
 
-/// Removes the time of the date in `joined` if it is midnight or repeats the time at `time_range`.
-fn merge_times(joined: &str, time_range: Range<usize>, default_zone: &TimeZone) -> Option<String> {
-    let (date_text, date_time, date_zone) = split_time(&joined[..time_range.start])?;
-    let date_time = date_time?;
-    let (time_text, zone_text) = (&joined[time_range.clone()], &joined[time_range.end..]);
-    let (_, time, time_zone) = split_time(time_text)?;
-    let time = time?;
+fn has_several_parts(text: &str) -> bool {
+    let parts = text.split(|character: char| !character.is_alphanumeric());
+    parts.filter(|part| !part.is_empty()).nth(1).is_some()
+}
+
+/// Rewrites a Unix time as ISO 8601: in seconds with 10 digits, and in milliseconds with 11 to 13. Fewer
+/// digits can be a date or either unit.
+fn convert_unix_time<'a>(
+    column: &mut TimestampColumn,
+    text: &'a str,
+) -> anyhow::Result<Cow<'a, str>> {
+    let digits = text.strip_suffix(".0").unwrap_or(text);
+    let Ok(number) = digits.parse::<i64>() else {
+        return Ok(text.into());
+    };
+    let is_compact_date = ["18", "19", "20"].iter().any(|it| digits.starts_with(it))
+        && DateTime::strptime("%Y%m%d%H%M", format!("{digits:0<12}")).is_ok();
+    let has_milliseconds = match number.unsigned_abs().checked_ilog10() {
+        Some(9) if number > 0 && !is_compact_date => false,
+        Some(10..13) if !is_compact_date => true,
+        _ => return Ok(text.into()),
+    };
+    ensure!(
+        *column.has_milliseconds.get_or_insert(has_milliseconds) == has_milliseconds,
+        "column {:?}: {text:?}: the column has Unix times with 10 digits and with more, which could be seconds or milliseconds. Write the shorter ones as dates",
+        column.name
+    );
+    let milliseconds = if has_milliseconds {
+        number
+    } else {
+        1000 * number
+    };
+    Ok(jiff::Timestamp::from_millisecond(milliseconds)?
+        .to_string()
+        .into())
+}
+
+/// Removes the time of the date in `joined` if it only stands for the day, or repeats the time at `time_range`.
+fn merge_times(
+    joined: &str,
+    time_range: Range<usize>,
+    default_zone: &TimeZone,
+) -> anyhow::Result<String> {
     let date_and_time = &joined[..time_range.start];
+    let (time_text, zone_text) = (&joined[time_range.clone()], &joined[time_range.end..]);
+    let (Some((date_text, Some(date_time), date_zone)), Some((_, Some(time), time_zone))) =
+        (split_time(date_and_time), split_time(time_text))
+    else {
+        return Ok(joined.into());
+    };
     let is_same_minute =
         |other: Time| (other.hour(), other.minute()) == (time.hour(), time.minute());
     if date_time == Time::midnight() {
         // Exports append `T00:00:00Z` to a date whatever its zone is.
         let is_zone_replaced = date_zone == "Z" || !time_zone.is_empty() || !zone_text.is_empty();
         let date_zone = if is_zone_replaced { "" } else { date_zone };
-        Some(format!("{date_text}{time_text}{zone_text} {date_zone}"))
+        return Ok(format!("{date_text}{time_text}{zone_text} {date_zone}"));
     } else if is_same_minute(date_time) {
-        Some(format!("{date_and_time} {time_zone}{zone_text}"))
-    } else {
+        return Ok(format!("{date_and_time} {time_zone}{zone_text}"));
+    }
+    let zone = parse_zone(format!("{time_zone}{zone_text}").trim(), default_zone);
+    // The written time of the date, and the local time if that is in UTC or has its own zone.
+    let times = DATE_ORDERS.into_iter().filter_map(|order| {
+        let instant = parse_timestamp(date_and_time, order, &TimeZone::UTC).ok()?;
+        let day_start = parse_timestamp(date_text, order, &TimeZone::UTC).ok()?;
+        Some((
+            TimeZone::UTC.to_datetime(day_start).date(),
+            zone.as_ref()?.to_datetime(instant),
+        ))
+    });
+    let times = Vec::from_iter(times.dedup());
+    if times.is_empty() {
+        return Ok(joined.into());
+    } else if !date_zone.is_empty() && is_same_minute(times[0].1.time()) {
         // A date in UTC can have the same instant as a local time.
-        let zone = parse_zone(format!("{time_zone}{zone_text}").trim(), default_zone)
-            .filter(|_| !date_zone.is_empty())?;
-        let timestamp = parse_timestamp(date_and_time, DateOrder::DayFirst, default_zone)
-            .or_else(|_| parse_timestamp(date_and_time, DateOrder::MonthFirst, default_zone));
-        is_same_minute(zone.to_datetime(timestamp.ok()?).time()).then(|| date_and_time.into())
+        return Ok(date_and_time.into());
+    }
+    // Form servers store a day as its local noon or midnight, and export that in UTC.
+    let stands_for_day = |time: Time| [Time::midnight(), NOON].contains(&time);
+    match times.iter().find(|(_, local)| stands_for_day(local.time())) {
+        Some((date, local)) if *date == local.date() => {
+            Ok(format!("{date_text}{time_text}{zone_text}"))
+        }
+        Some((_, local)) if times.len() == 1 => {
+            Ok(format!("{}{time_text}{zone_text}", local.date()))
+        }
+        None if date_time == NOON && date_zone.is_empty() => {
+            Ok(format!("{date_text}{time_text}{zone_text}"))
+        }
+        _ => bail!(
+            "{date_and_time:?} has another time than {:?}. If it is a local noon or midnight in UTC, pass that --time-zone. Otherwise name only the date's column in --timestamp-column",
+            time_text.trim()
+        ),
     }
 }
 

@@ -1,6 +1,7 @@
 //! Gives each row its timestamp. All dates without a declared order of day and month have the same one.
 
 use anyhow::{Context, bail, ensure};
+use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use lumen_core::Timestamp;
 
@@ -34,6 +35,18 @@ pub struct TimestampCollector<'a> {
     /// The first cell whose value depends on the order.
     ambiguous_cell: Option<String>,
     undated_rows: RowExamples,
+    date_forms: DateForms,
+}
+
+/// The forms of the dates in the current sheet. A spreadsheet with the other order of day and month makes
+/// date cells, with both swapped, of the dates up to day 12. It leaves the others as text.
+#[derive(Default)]
+struct DateForms {
+    /// The first ISO 8601 date that would be another one with day and month swapped.
+    swappable_cell: Option<String>,
+    has_unswappable_date: bool,
+    /// The first date whose meaning depends on the order.
+    ordered_text: Option<String>,
 }
 
 impl<'a> TimestampCollector<'a> {
@@ -52,6 +65,7 @@ impl<'a> TimestampCollector<'a> {
             date_format: None,
             ambiguous_cell: None,
             undated_rows: RowExamples::default(),
+            date_forms: DateForms::default(),
         })
     }
 
@@ -147,7 +161,34 @@ impl<'a> TimestampCollector<'a> {
         if values[0] != values[1] && self.ambiguous_cell.is_none() {
             self.ambiguous_cell = Some(format!("{}: {}", describe_row(), describe_cell()));
         }
+        let forms = &mut self.date_forms;
+        if values[0] != values[1] {
+            forms.ordered_text.get_or_insert_with(|| text.into());
+        } else if !forms.has_unswappable_date
+            && let Some(Ok(date)) = text.get(.."2024-01-31".len()).map(str::parse::<Date>)
+        {
+            forms.has_unswappable_date = date.day() > 12;
+            if date.day() != date.month() && forms.swappable_cell.is_none() {
+                forms.swappable_cell = Some(format!("{}: {}", describe_row(), describe_cell()));
+            }
+        }
         Ok(true)
+    }
+
+    /// Call this after the last row of a sheet.
+    pub fn check_converted_dates(&mut self) -> Result<(), Question> {
+        let DateForms {
+            swappable_cell: Some(cell),
+            has_unswappable_date: false,
+            ordered_text: Some(text),
+        } = std::mem::take(&mut self.date_forms)
+        else {
+            return Ok(());
+        };
+        Err(QuestionKind::Timestamps.ask(format!(
+            "{cell} may have its day and month swapped: the dates up to day 12 are date cells, and others are text, such as {text:?}, \
+             as after a spreadsheet has opened a file with the other order. Import that original file, or check the date cells and give all dates one form"
+        )))
     }
 
     fn ask_for_zone(&self, text: &str, zone: &str) -> Question {

@@ -124,13 +124,10 @@ pub fn split_time(text: &str) -> Option<(&str, Option<Time>, &str)> {
     let mut zone_text = remainder
         .trim_start_matches(|character| is_digit(character) || ":.,".contains(character))
         .trim_start();
-    if let Some((word, suffix)) = zone_text.split_at_checked(2)
-        && is_meridiem(word)
-        && !suffix.starts_with(char::is_alphabetic)
-    {
-        zone_text = suffix.trim_start();
+    let mut time_text = Cow::from(remainder[..remainder.len() - zone_text.len()].trim());
+    if let Some((letter, suffix)) = split_meridiem(zone_text) {
+        (time_text, zone_text) = (format!("{time_text} {letter}m").into(), suffix.trim_start());
     }
-    let time_text = remainder[..remainder.len() - zone_text.len()].trim();
     let formats: &[&str] = match time_text.len() {
         _ if time_text.contains(':') => &TIME_FORMATS,
         2 => &["%H"],
@@ -143,8 +140,13 @@ pub fn split_time(text: &str) -> Option<(&str, Option<Time>, &str)> {
     Some((date_text, Some(time.to_time().ok()?), zone_text))
 }
 
-fn is_meridiem(word: &str) -> bool {
-    word.eq_ignore_ascii_case("am") || word.eq_ignore_ascii_case("pm")
+/// Returns the first letter of a leading `PM`, `p.m.` or `p. m.`, and the text after it.
+fn split_meridiem(text: &str) -> Option<(&str, &str)> {
+    let suffix = text.strip_prefix(['a', 'A', 'p', 'P'])?;
+    let suffix = suffix.strip_prefix('.').map_or(suffix, str::trim_start);
+    let suffix = suffix.strip_prefix(['m', 'M'])?;
+    let suffix = suffix.strip_prefix('.').unwrap_or(suffix);
+    (!suffix.starts_with(char::is_alphabetic)).then(|| (&text[..1], suffix))
 }
 
 /// Also returns the text after the time.
@@ -206,7 +208,7 @@ pub fn parse_zone(text: &str, default_zone: &TimeZone) -> Option<TimeZone> {
         _ => return None,
     };
     let name = suffix.split(['[', '(']).next()?.trim_end();
-    (suffix == word || !name.contains(is_digit) && !is_meridiem(name)).then_some(zone)
+    (suffix == word || !name.contains(is_digit) && split_meridiem(name).is_none()).then_some(zone)
 }
 
 fn is_year(part: &str) -> bool {
@@ -222,7 +224,7 @@ fn is_unknown_part(part: &str) -> bool {
 /// Whether `text` is a date whose year is a placeholder, as in `0000-06-14` and `??/??/????`.
 pub fn has_unknown_year(text: &str) -> bool {
     let is_unknown = |part: &&str| {
-        matches!(*part, "0000" | "9999") || is_year(part) && !part.starts_with(is_digit)
+        matches!(*part, "0000" | "0001" | "9999") || is_year(part) && !part.starts_with(is_digit)
     };
     text == "00000000" || split_date(text).iter().take(3).any(is_unknown)
 }

@@ -103,6 +103,11 @@ impl Catalog {
 }
 
 impl Store {
+    /// The own records that retractions have removed.
+    pub fn get_withdrawn_write_count(&self) -> u64 {
+        self.catalog.read().withdrawn_write_count
+    }
+
     /// Blocks until durable. Returns saved own records to the outbox. Ignores other IDs.
     pub fn revoke_receipts(&self, mut ids: Vec<IdPrefix>) -> Result<(), StoreError> {
         let catalog = self.catalog.read();

@@ -25,8 +25,10 @@ pub struct SimilarDataset(pub Option<u32>, pub usize, pub String);
 
 #[derive(Default)]
 struct Outline {
-    /// The [`hash_cell`] and the column of each cell that is not blank.
+    /// The column and the [`hash_cell`] of each cell that is not blank, in ascending order.
     cells: Vec<(u64, u64)>,
+    /// Only the hashes, in ascending order.
+    values: Vec<u64>,
     /// A Bloom filter of the cells' hashes.
     filter: u128,
     key: Option<u64>,
@@ -41,40 +43,58 @@ impl Outline {
             let (text, column) = (text.trim(), hash_column_name(name));
             if !text.is_empty() && !ignored_columns.contains(&column) {
                 let hash = hash_cell(text);
-                outline.cells.push((hash, column));
+                outline.cells.push((column, hash));
                 outline.filter |= 1 << (hash % 128);
                 outline.dates ^= u64::from(has_date_shape(text)) * hash_value(column ^ hash);
             }
         }
         outline.cells.sort_unstable();
+        outline.values = outline
+            .cells
+            .iter()
+            .map(|cell| cell.1)
+            .sorted_unstable()
+            .collect();
         outline.key = RowIdentity::from_members(members, key_columns, &[]).key;
         outline
     }
 
     fn resembles(&self, other: &Self) -> bool {
-        let shared_cells = self.cells.iter().filter(|cell| other.cells.contains(cell));
+        let cell_count = self.cells.len();
         let has_same_key = self.key.is_some() && self.key == other.key;
         // The list of another day can also differ in one column, but that is its date.
         let has_same_dates = self.dates != 0 && self.dates == other.dates;
         let may_be_edited = has_same_dates && (self.filter & !other.filter).count_ones() <= 1;
-        has_same_key && 3 * shared_cells.clone().count() > 2 * self.cells.len()
+        has_same_key && self.has_shared_cells(other, 2 * cell_count / 3 + 1)
             || may_be_edited
-                && shared_cells.count() >= MIN_SHARED_CELL_COUNT.max(self.cells.len() - 1)
+                && self.has_shared_cells(other, MIN_SHARED_CELL_COUNT.max(cell_count - 1))
             || self.is_part_of(other)
             || other.is_part_of(self)
     }
 
+    /// Whether `other` has `min_count` of these cells. Stops at the first one too many that it lacks.
+    fn has_shared_cells(&self, other: &Self, min_count: usize) -> bool {
+        let cells = self.cells.iter();
+        let mut missing_cells = cells.filter(|cell| other.cells.binary_search(cell).is_err());
+        let max_missing_count = self.cells.len().checked_sub(min_count);
+        max_missing_count.is_some_and(|count| missing_cells.nth(count).is_none())
+    }
+
     /// Whether these cells are two thirds of `other`'s, and no shared column has another value.
     fn is_part_of(&self, other: &Self) -> bool {
-        let mut other_cells = other.cells.iter();
-        let is_consistent = |&(hash, column): &(u64, u64)| {
-            (other.cells.iter()).all(|cell| cell.1 != column || cell.0 == hash)
+        let is_consistent = |&(column, hash): &(u64, u64)| {
+            let start = other.cells.partition_point(|cell| cell.0 < column);
+            let mut cells = other.cells[start..]
+                .iter()
+                .take_while(|cell| cell.0 == column);
+            cells.all(|cell| cell.1 == hash)
         };
+        let mut other_values = other.values.iter();
         self.filter & !other.filter == 0
             && !self.cells.is_empty()
             && 3 * self.cells.len() >= 2 * other.cells.len()
-            && (self.cells.iter()).all(|cell| other_cells.any(|other| other.0 == cell.0))
             && self.cells.iter().all(is_consistent)
+            && (self.values.iter()).all(|value| other_values.any(|other| other == value))
     }
 }
 

@@ -10,10 +10,12 @@ use super::row::Row;
 use super::row_shape::ObservationShape;
 use crate::columns::get_column_role;
 use crate::format_excerpt;
-use crate::privacy::{has_annotation_mark, has_explicit_mark, has_private_mark, is_marked_name};
+use crate::privacy::{
+    ColumnRole, has_annotation_mark, has_explicit_mark, has_private_mark, is_marked_name,
+};
 use crate::row_errors::SuspiciousRow;
 use crate::rows::RowCollector;
-use crate::vocabulary::has_listed_word;
+use crate::vocabulary::{has_listed_word, is_numeric};
 
 /// The rows above the header that can name groups of columns.
 const MAX_GROUP_ROW_COUNT: usize = 3;
@@ -265,5 +267,10 @@ fn find_marked_pair(row: &Row) -> Option<String> {
 
 /// Whether `value` is a mark because of `name`.
 fn is_marked_pair(name: &str, value: &str) -> bool {
-    get_column_role(name).marks_row(value) && !has_annotation_mark(value)
+    let role = match get_column_role(name) {
+        // As in `Private position,Result`, both can be the titles of groups of columns.
+        ColumnRole::PrivateValueOrFlag if !is_numeric(value) => ColumnRole::AmbiguousFlag,
+        role => role,
+    };
+    role.marks_row(value) && !has_annotation_mark(value)
 }

@@ -62,10 +62,11 @@ impl ZipReader<'_> {
         };
         let mut terminator = Some(table.line_terminator);
         // With another terminator than the declared one, the header would extend over data rows.
-        if table.header_line_count > 0 {
+        if table.header_line_count > 0 && table.line_terminator.trim().is_empty() {
             let mut lines = LineReader::new(self.zip.by_name(&path)?, encoding, None);
             let header = lines.read_line().context(describe_entry(location))?;
-            terminator.take_if(|text| header.is_none_or(|(_, line)| !line.ends_with(*text)));
+            terminator
+                .take_if(|text| header.is_none_or(|(_, line)| !line.ends_with(text.as_str())));
         }
         let entry = self.zip.by_name(&path)?;
         check_file_size(entry.size())?;

@@ -1,7 +1,7 @@
 //! Splits delimited text into rows. Unlike the `csv` crate, it reports an unbalanced quote instead
 //! of merging the rows that follow it.
 
-use super::lines::{LineReader, MAX_ROW_BYTES};
+use super::lines::{Delimiter, LineReader, MAX_ROW_BYTES};
 use super::row::Row;
 
 /// The values of `--separator`, in descending order of precedence for inference.
@@ -12,6 +12,8 @@ const LINE_TERMINATORS: [char; 2] = ['\r', '\n'];
 #[derive(Clone, Copy, Debug)]
 pub struct Dialect {
     pub separator: char,
+    /// The whole separator, if an archive declares one with several characters.
+    pub long_separator: Option<Delimiter>,
     /// The character that encloses cells, if any does.
     pub quote: Option<char>,
     /// Whether one space after a separator belongs to the separator.
@@ -22,6 +24,20 @@ impl Dialect {
     pub fn remove_quote(mut self) -> Self {
         self.quote = None;
         self
+    }
+
+    fn find_separator(&self, text: &str) -> Option<usize> {
+        match &self.long_separator {
+            Some(separator) => text.find(separator.as_str()),
+            None => text.find(self.separator),
+        }
+    }
+
+    fn strip_separator<'a>(&self, text: &'a str) -> Option<&'a str> {
+        match &self.long_separator {
+            Some(separator) => text.strip_prefix(separator.as_str()),
+            None => text.strip_prefix(self.separator),
+        }
     }
 }
 
@@ -49,8 +65,16 @@ pub fn read_row(lines: &mut LineReader, dialect: Dialect) -> anyhow::Result<Opti
 }
 
 pub fn read_any_row(lines: &mut LineReader, dialect: Dialect) -> anyhow::Result<Option<Row>> {
+    let terminator = lines.get_custom_terminator();
     let Some((line_number, mut remainder)) = lines.read_line()? else {
         return Ok(None);
+    };
+    let measure_content = |text: &str| {
+        let content = terminator.and_then(|terminator| text.strip_suffix(terminator.as_str()));
+        content
+            .unwrap_or(text)
+            .trim_end_matches(LINE_TERMINATORS)
+            .len()
     };
     let mut row_bytes = remainder.len();
     let mut row = Row::with_capacity(line_number, row_bytes);
@@ -74,17 +98,21 @@ pub fn read_any_row(lines: &mut LineReader, dialect: Dialect) -> anyhow::Result<
             };
             row.end_cell(true);
         } else {
-            let end = remainder
-                .find(dialect.separator)
-                .unwrap_or_else(|| remainder.trim_end_matches(LINE_TERMINATORS).len());
+            let end = dialect.find_separator(remainder);
+            let end = match terminator {
+                None => end.unwrap_or_else(|| measure_content(remainder)),
+                // It can contain the separator.
+                Some(_) => end.unwrap_or(usize::MAX).min(measure_content(remainder)),
+            };
             row.text.push_str(&remainder[..end]);
             row.end_cell(false);
             remainder = &remainder[end..];
         }
-        remainder = match remainder.strip_prefix(dialect.separator) {
+        remainder = match dialect.strip_separator(remainder) {
+            _ if terminator.is_some() && measure_content(remainder) == 0 => return Ok(Some(row)),
             Some(next) if dialect.has_separator_space => next.strip_prefix(' ').unwrap_or(next),
             Some(next) => next,
-            None if remainder.trim_end_matches(LINE_TERMINATORS).is_empty() => {
+            None if measure_content(remainder) == 0 => {
                 return Ok(Some(row));
             }
             None => return Err(error.into()),

@@ -8,6 +8,7 @@ use itertools::Itertools;
 use roxmltree::{Document, Node, ParsingOptions};
 
 use super::delimited::Dialect;
+use super::lines::Delimiter;
 use crate::CORE_ID_COLUMN;
 use crate::columns::{check_column_count, check_column_names};
 
@@ -35,7 +36,7 @@ pub struct DescriptorTable {
     pub locations: Vec<String>,
     pub encoding: &'static Encoding,
     pub dialect: Dialect,
-    pub line_terminator: &'static str,
+    pub line_terminator: Delimiter,
     pub header_line_count: u64,
     pub date_format: Option<String>,
     /// The index of the `id` or `coreid` in a row.
@@ -136,6 +137,16 @@ fn parse_table(node: Node, is_core: bool) -> anyhow::Result<DescriptorTable> {
         let character = (!value.is_empty()).then(|| value.parse()).transpose();
         character.with_context(|| format!("{name} is {value:?}, but must be one character"))
     };
+    let parse_delimiter = |name: &str, text: &str| {
+        let max_bytes = Delimiter::new().capacity();
+        let delimiter = Delimiter::from(text).ok().filter(|it| !it.is_empty());
+        delimiter
+            .with_context(|| format!("{name} is {text:?}, but must have 1 to {max_bytes} bytes"))
+    };
+    let separator = parse_delimiter(
+        "fieldsTerminatedBy",
+        &get_attribute("fieldsTerminatedBy", ","),
+    )?;
     let encoding = get_attribute("encoding", "UTF-8");
     let locations = find_elements(node, "location").filter_map(|element| element.text());
     let locations = locations.map(|location| location.trim().trim_start_matches("./").to_owned());
@@ -150,19 +161,15 @@ fn parse_table(node: Node, is_core: bool) -> anyhow::Result<DescriptorTable> {
             format!("the encoding {encoding:?} is not supported. Convert the file to UTF-8")
         })?,
         dialect: Dialect {
-            separator: parse_character("fieldsTerminatedBy", ",")?
-                .context("fieldsTerminatedBy is empty")?,
+            separator: separator.chars().next().unwrap_or_default(),
+            long_separator: Some(separator).filter(|text| text.chars().count() > 1),
             quote: parse_character("fieldsEnclosedBy", "\"")?,
             has_separator_space: false,
         },
         // XML turns a literal line break in an attribute into a space.
         line_terminator: match get_attribute("linesTerminatedBy", "").trim_matches(' ') {
-            "" | "\n" => "\n",
-            "\r\n" => "\r\n",
-            "\r" => "\r",
-            value => {
-                bail!("linesTerminatedBy is {value:?}, but only \\n, \\r\\n and \\r are supported")
-            }
+            "" => parse_delimiter("linesTerminatedBy", "\n")?,
+            text => parse_delimiter("linesTerminatedBy", text)?,
         },
         header_line_count: header_line_count.context("ignoreHeaderLines is not a number")?,
         date_format: Some(get_attribute("dateFormat", "")).filter(|format| !format.is_empty()),

@@ -100,6 +100,7 @@ pub fn infer_dialect(
             || options.quotes.is_none() && separator != '\t';
         let dialect = Dialect {
             separator,
+            long_separator: None,
             quote: is_quoted.then_some('"'),
             has_separator_space: false,
         };

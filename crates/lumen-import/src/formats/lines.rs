@@ -9,6 +9,9 @@ use encoding_rs::{Decoder, DecoderResult, Encoding};
 pub const MAX_ROW_BYTES: usize = 256 << 10;
 const READ_BYTES: usize = 64 << 10;
 
+/// A separator or a line terminator that an archive declares.
+pub type Delimiter = arrayvec::ArrayString<16>;
+
 /// Splits text at its line terminator. A lone CR in a file with LF or CRLF is part of its line.
 pub struct LineReader<'a> {
     source: BufReader<Box<dyn Read + 'a>>,
@@ -21,7 +24,7 @@ pub struct LineReader<'a> {
     is_malformed: bool,
     line_number: u64,
     /// `None` for any of LF, CRLF and CR.
-    terminator: Option<&'static str>,
+    terminator: Option<Delimiter>,
 }
 
 impl<'a> LineReader<'a> {
@@ -29,7 +32,7 @@ impl<'a> LineReader<'a> {
     pub fn new(
         source: impl Read + 'a,
         encoding: &'static Encoding,
-        declared_terminator: Option<&'static str>,
+        declared_terminator: Option<Delimiter>,
     ) -> Self {
         Self {
             source: BufReader::with_capacity(READ_BYTES, Box::new(source)),
@@ -53,6 +56,11 @@ impl<'a> LineReader<'a> {
         self.decoder.encoding()
     }
 
+    /// The terminator, unless it is a line break.
+    pub fn get_custom_terminator(&self) -> Option<Delimiter> {
+        (self.terminator).filter(|text| !text.trim_matches(['\r', '\n']).is_empty())
+    }
+
     /// Returns the next line's number and its text with the terminator.
     pub fn read_line(&mut self) -> anyhow::Result<Option<(u64, &str)>> {
         if self.line_number == 0 {
@@ -60,9 +68,10 @@ impl<'a> LineReader<'a> {
         }
         self.line_number += 1;
         let line_number = self.line_number;
+        let custom_length = self.get_custom_terminator().map_or(0, |text| text.len());
         let length = loop {
             let remainder = &self.text.as_bytes()[self.offset..];
-            let end = match self.terminator.map(str::as_bytes) {
+            let end = match self.terminator.as_deref().map(str::as_bytes) {
                 None => memchr::memchr2(b'\n', b'\r', remainder),
                 Some(&[byte]) => memchr::memchr(byte, remainder),
                 Some(terminator) => memchr::memmem::find(remainder, terminator),
@@ -73,6 +82,7 @@ impl<'a> LineReader<'a> {
                 "line {line_number} exceeds the maximum of {MAX_ROW_BYTES} bytes"
             );
             match remainder[end..] {
+                [_, ..] if custom_length > 0 => break end + custom_length,
                 [b'\r', b'\n', ..] => break end + 2,
                 [b'\r'] if !self.is_at_end && !self.is_malformed => self.decode_block()?,
                 [_, ..] => break end + 1,
@@ -94,11 +104,12 @@ impl<'a> LineReader<'a> {
         while self.text.len() < READ_BYTES / 2 && !self.is_at_end && !self.is_malformed {
             self.decode_block()?;
         }
-        let is_present = |terminator: &&str| self.text.contains(terminator);
+        let is_present = |terminator: &Delimiter| self.text.contains(terminator.as_str());
         let suffix = self.text.trim_start_matches(|next| !"\r\n".contains(next));
         let has_line_feeds = suffix.trim_start_matches('\r').starts_with('\n');
         let declared_terminator = self.terminator.filter(is_present);
-        self.terminator = declared_terminator.or(has_line_feeds.then_some("\n"));
+        self.terminator =
+            declared_terminator.or(Delimiter::from("\n").ok().filter(|_| has_line_feeds));
         Ok(())
     }
 

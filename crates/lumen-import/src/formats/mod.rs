@@ -37,11 +37,13 @@ use flate2::read::MultiGzDecoder;
 use indicatif::ProgressBar;
 use lumen_core::{RECORD_VERSION, RETRACTION_VERSION, Timestamp};
 
+use super::privacy::has_explicit_mark;
 use super::rows::RowCollector;
 use super::{ImportFormat, ImportOptions, Question, QuestionKind, ValidatedFile, start_phase};
 use lines::LineReader;
 use lumen_client::backup_marker::BackupMarker;
 use lumen_client::record_file::read_entry;
+pub use table::check_repeated_cells;
 
 /// The largest file of rows, after decompression. A backup in a regular file has no limit.
 const MAX_FILE_BYTES: u64 = 4 << 30;
@@ -95,6 +97,11 @@ impl<'a> InputFile<'a> {
         let format = input.choose_format(inferred_format, collector.options)?;
         collector.summary.format = format;
         collector.options.check_applicability(format)?;
+        let path = collector.options.file_name.as_deref().unwrap_or(self.path);
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        if format != ImportFormat::Records && has_explicit_mark(&name) {
+            collector.privacy.footer_mark = Some(format!("the file's name has the note {name:?}"));
+        }
         match format {
             ImportFormat::Csv => table::read_delimited_table(&input, collector),
             ImportFormat::Dwca => archive::read_archive(&input, collector),

@@ -15,8 +15,11 @@ use crate::vocabulary::{
 const TOTAL_LABELS: &str = "total totals subtotal sum totaal subtotaal summe gesamt ergebnis \
     gesamtergebnis insgesamt totale totaux somme suma summa totalt razem average итого всего 合計 合计";
 /// A summary row has one of these in its label, as in `Total birds`.
-const SUMMARY_WORDS: &str =
-    "total* totaal* subtotal* sum summe gesamt* mean average median gemiddeld* mittelwert moyenne";
+const SUMMARY_WORDS: &str = "total* totaal* subtotal* sum summe gesamt* mean average avg median gemiddeld* \
+    mittelwert moyenne mediaan mediane promedio medel* gjennomsnitt durchschnitt srednia yhteensa celkem \
+    osszesen toplam soma som overall";
+/// These are also epithets and first names, so they count only as a whole label.
+const STATISTIC_LABELS: &str = "max min maximum minimum highest lowest sd stdev stddev variance";
 /// A note starts with one of these.
 const NOTE_WORDS: &str = "export* generated created printed downloaded source note notes copyright page end eof \
     last legend rows row records bron quelle erstellt geexporteerd fuente";
@@ -243,7 +246,11 @@ impl RowClassifier {
         let header_evidence = misplaced_count + usize::from(starts_block) + usize::from(has_names);
         let has_labels = |column: &ColumnProfile| column.text_count == profile.row_count;
         let is_total = match row.iter_values().filter(|it| !is_numeric(it)).at_most_one() {
-            Ok(Some(it)) => (is_at_boundary || is_sparser) && has_listed_word(SUMMARY_WORDS, it),
+            Ok(Some(label)) => {
+                let is_statistic = is_listed(STATISTIC_LABELS, &split_words(label).concat());
+                (is_at_boundary || is_sparser)
+                    && (is_statistic || has_listed_word(SUMMARY_WORDS, label))
+            }
             Ok(None) => is_at_boundary && is_sparser && profile.columns.iter().any(has_labels),
             Err(_) => false,
         };

@@ -24,6 +24,8 @@ use crate::vocabulary::is_listed;
 
 const RELATIONSHIPS_PATH: &str = "xl/_rels/workbook.xml.rels";
 const AGGREGATE_FUNCTIONS: &str = "SUM* SUBTOTAL *AGGREGATE AVERAGE* MEDIAN COUNT*";
+/// These count only as a whole formula, unlike in the serial number `MAX(A$1:A4)+1`.
+const STATISTIC_FUNCTIONS: &str = "MAX* MIN MINA *STDEV* *MODE*";
 /// The rows of a sheet in Excel. It also bounds the hidden and merged ranges.
 pub const MAX_ROW_COUNT: u32 = 1 << 20;
 /// Bounds the memory of a scan.
@@ -234,8 +236,11 @@ fn is_column_total(formula: &str, column_index: u32) -> bool {
     let is_in_column = |text: &str| {
         text.contains(':') && parse_range(text.trim()).columns == (column_index..=column_index)
     };
+    let is_statistic = formula.ends_with(')')
+        && (formula.split_once('(')).is_some_and(|(name, _)| is_listed(STATISTIC_FUNCTIONS, name));
     // `any` consumes the terms up to the function.
-    terms.any(|name| is_listed(AGGREGATE_FUNCTIONS, name.trim())) && terms.any(is_in_column)
+    (is_statistic || terms.any(|name| is_listed(AGGREGATE_FUNCTIONS, name.trim())))
+        && terms.any(is_in_column)
 }
 
 /// A size below `min_size` hides a row or column too.

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, bail};
+use itertools::Itertools;
 
 use super::InputFile;
 use super::annotations::{BodyScanner, TitleScanner};
@@ -13,8 +14,10 @@ use super::row::Row;
 use super::row_classifier::RowClassifier;
 use super::text_kind::check_for_plain_text;
 use crate::columns::{check_column_count, check_column_names};
+use crate::privacy::DropList;
 use crate::row_errors::SuspiciousRow;
 use crate::rows::RowCollector;
+use crate::{Question, QuestionKind};
 
 /// R and pandas write row labels in a first column without a name.
 pub const ROW_LABEL_COLUMN: &str = "column_1";
@@ -76,9 +79,13 @@ pub fn read_table(
     layout.check_header(collector)?;
     let location = (collector.locations).describe_current_line(header.line_number);
     check_column_count(header.get_width()).context(location.clone())?;
-    check_column_names(&Vec::from_iter(header.iter_values())).context(location)?;
+    let distinct_names = Vec::from_iter(header.iter_values().unique());
+    check_column_names(&distinct_names).context(location)?;
+    collector.has_repeated_names = distinct_names.len() < header.count_values();
     collector.selection.match_lines(0, header.line_number);
     let names = Vec::from_iter(header.iter_texts().map(str::trim));
+    let mut earlier_names = foldhash::HashSet::default();
+    let is_repeated = Vec::from_iter(names.iter().map(|name| !earlier_names.insert(*name)));
     let mut annotations = BodyScanner::new(layout);
     let mut classifier = RowClassifier::new(layout, dialect.map(|dialect| dialect.separator));
     let mut rows = rows.peekable();
@@ -105,19 +112,42 @@ pub fn read_table(
                 bail!(SuspiciousRow(description));
             }
             collector.row_mark = get_row_mark(line_number);
-            collector.add_table_row(line_number, name_cells(&names, &row)?)
+            collector.add_table_row(line_number, name_cells(&names, &is_repeated, &row)?)
         })?;
     }
     annotations.apply_footer(collector);
     Ok(())
 }
 
-/// Pairs each column name with its text. A short row gets empty cells.
-fn name_cells<'a>(names: &[&'a str], row: &'a Row) -> anyhow::Result<Vec<(&'a str, &'a str)>> {
+/// Asks if `cells`, which no option drops, have a name twice.
+pub fn check_repeated_cells(
+    cells: &[(&str, &str)],
+    drop_columns: &[String],
+) -> Result<(), Question> {
+    let Some(name) = cells.iter().map(|cell| cell.0).duplicates().next() else {
+        return Ok(());
+    };
+    let message =
+        format!("two columns are named {name:?}, and the later one has a value. Rename one");
+    let names = [drop_columns, &[DropList::quote_name(name)]].concat();
+    let label = "Omit all columns with that name";
+    Err(QuestionKind::Layout
+        .ask(message)
+        .with_choice(label, "drop_columns", names))
+}
+
+/// Pairs each column name with its text. A short row gets empty cells. A template can repeat a name for
+/// further values, so a blank cell under a repeated name is omitted.
+fn name_cells<'a>(
+    names: &[&'a str],
+    is_repeated: &[bool],
+    row: &'a Row,
+) -> anyhow::Result<Vec<(&'a str, &'a str)>> {
     let mut cells = Vec::with_capacity(names.len());
     for column_index in 0..names.len().max(row.get_cell_count()) {
         let text = row.get_text(column_index);
         match names.get(column_index) {
+            Some(_) if is_repeated.get(column_index) == Some(&true) && text.trim().is_empty() => {}
             Some(&name) if !name.is_empty() => cells.push((name, text)),
             _ if text.trim().is_empty() => {}
             _ if column_index == 0 && !names.contains(&ROW_LABEL_COLUMN) => {

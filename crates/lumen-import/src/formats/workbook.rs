@@ -257,8 +257,12 @@ fn read_sheet(mut reader: SheetReader, collector: &mut RowCollector) -> anyhow::
                 } else if text == "0"
                     && role.marks_row(label)
                     && !ColumnRole::AmbiguousFlag.marks_row(label)
+                    || text == "1"
+                        && role.marks_row(label)
+                        && role == ColumnRole::Consent
+                        && !ColumnRole::AmbiguousConsent.marks_row(label)
                 {
-                    // `role` takes an unknown negation for a mark.
+                    // `role` takes an unknown negation or permission for a mark.
                     row = row.replace_text(index, text);
                 }
             }
@@ -297,6 +301,7 @@ fn read_sheet(mut reader: SheetReader, collector: &mut RowCollector) -> anyhow::
     };
     let totals = &scan.total_rows;
     read_table(&layout, None, rows, get_row_mark, totals, collector)?;
+    collector.timestamps.check_converted_dates()?;
     collector.privacy.footer_mark = footer_mark.or(collector.privacy.footer_mark.take());
     Ok(())
 }

@@ -1,10 +1,16 @@
 //! Recognizes private columns and rows by their names and values.
 
+use lumen_query::Members;
+
 use super::contacts::{has_contact_details, is_dialable_number};
 use super::phrases::{has_private_mark, has_private_word};
+use super::positions::is_position;
 use crate::booleans::parse_boolean;
 use crate::columns::get_column_role;
-use crate::vocabulary::{has_listed_word, is_listed, is_missing_value, is_numeric, separate_words};
+use crate::json_filter::MAX_NESTING_DEPTH;
+use crate::vocabulary::{
+    has_listed_word, has_only_listed_words, is_listed, is_missing_value, is_numeric, separate_words,
+};
 
 /// Matched against the concatenated words of a name.
 const PRIVATE_COMPOUNDS: &str = "*privat* *confidential* *donotpublish* *dontpublish* *donotshare* \
@@ -26,8 +32,12 @@ const PROTECTION_WORDS: &str = "location* localit* coordinate* *latitude* georef
 const PRIVACY_LEVEL_WORDS: &str = "*privacy* *obscured obscur* confidentiality confidentialite \
     privacidad vervaag* vervaging floutage";
 const CONSENT_WORDS: &str = "public publish publishable share shareable openbaar publiceren \
-    offentlich veroffentlichen publier publicar publico published consent permission diffusion publiczn* publikus \
-    visible";
+    offentlich veroffentlichen publier publicar publico consent permission diffusion publiczn* publikus";
+/// A column with such a name can also hold other values, such as a year or the parts of a plant.
+const AMBIGUOUS_CONSENT_WORDS: &str = "published visible";
+/// A form asks for a consent with these further words, as in `May we publish this?`.
+const QUESTION_WORDS: &str = "we i you your my our this the it be a of agree agreed allow allowed given \
+    granted okay happy want make made online publicly show owner landowner observer informed";
 /// A column with such a name can also hold other values, such as the name of a bird hide.
 const AMBIGUOUS_FLAG_WORDS: &str = "protected protect hide masked mask";
 const ACCESS_WORDS: &str = "access visibility sharing";
@@ -41,6 +51,11 @@ const LOCATION_WORDS: &str = "location locality coordinates";
 /// Unlike a compound such as `privatelatitude`, these can name a flag.
 const FLAG_WORDS: &str =
     "private privat prive confidential secret sensitive hidden restricted geheim";
+/// With one of these, a private name is that of an embargo.
+const DEADLINE_WORDS: &str = "until till before til tot bis jusqu* hasta";
+/// A private column with one of these words, or of [`VALUE_WORDS`], has text that is no flag.
+const TEXT_WORDS: &str = "name address guess description text details kommentar* opmerking* \
+    bemerkung* notat* notiz* anteckning* comentario*";
 /// A private column with one of these words is no flag.
 const VALUE_WORDS: &str =
     "*lat *latitude *lon *longitude lng x y count number id note* comment* remark*";
@@ -60,6 +75,14 @@ const PERSON_WORDS: &str = "observer recorder collector volunteer user owner lan
 const TRUE_VALUES: &str = "true t 1 1.0 -1 yes y x ja j oui si sim waar wahr vrai checked on ✓ ✔";
 const FALSE_VALUES: &str =
     "false f no n 0 0.0 nee nein non nej nie nem não denied onwaar falsch faux unchecked off";
+/// A consent has only these words and [`TRUE_VALUES`], as in `Yes, I agree`.
+const PERMISSION_WORDS: &str = "ok okay i agree* accept* allow* approved granted given permitted consent* \
+    please may can to publish* share* public open everyone all visible openbaar offentlich cc by nc sa";
+/// These end the answer in a value such as `no (nest)`.
+const REMARK_SEPARATORS: [char; 8] = [',', ';', ':', '(', '[', '-', '–', '!'];
+/// Form servers and flattened JSON put the name of a group and one of these before a name.
+const GROUP_SEPARATORS: [char; 4] = ['/', '-', '.', ':'];
+const MAX_GROUP_DEPTH: usize = 4;
 const OPEN_VALUES: &str = "open public none visible openbaar öffentlich";
 /// In these columns, the value `private` describes the land.
 const LAND_WORDS: &str = "land* owner* ownership property tenure habitat";
@@ -79,7 +102,7 @@ pub enum ColumnRole {
     Land,
     /// Its values are private, as in `latitude (private)`.
     Private,
-    /// The same, but its value can also be a flag for the row, as in `sensitive location`.
+    /// Like [`Self::PrivateFlag`], but a position is only a private value, as in `sensitive location`.
     PrivateValueOrFlag,
     /// Its values are contact details.
     Contact,
@@ -91,8 +114,10 @@ pub enum ColumnRole {
     PrivacyLevel,
     /// Only an affirmation makes the row private, as in `protected`.
     AmbiguousFlag,
-    /// A negation makes the row private, as in `public`.
+    /// Any value but a permission makes the row private, as in `public`.
     Consent,
+    /// Only a negation makes the row private, as in `published`.
+    AmbiguousConsent,
     /// Some values make the row private, as in `accessRights`.
     Access,
     /// The same, and so does a code other than 0 in a table without [`Self::Weather`].
@@ -104,7 +129,34 @@ pub enum ColumnRole {
 }
 
 impl ColumnRole {
+    /// A flag counts under any group, as in `visit/publish`.
     pub fn from_name(name: &str) -> Self {
+        let role = Self::from_words(name);
+        let is_neutral = matches!(
+            role,
+            Self::Ordinary | Self::Land | Self::Weather | Self::Access
+        );
+        let separators = name.rmatch_indices(GROUP_SEPARATORS).take(MAX_GROUP_DEPTH);
+        let mut flag_roles = separators.filter_map(|(offset, separator)| {
+            // Other separators also join the words of one name, as in `bird-hide` and `lat-private`.
+            let is_path = separator == "/";
+            match Self::from_words(&name[offset + 1..]) {
+                flag @ (Self::Consent | Self::PrivacyLevel) if is_neutral => Some(flag),
+                flag @ (Self::AmbiguousFlag | Self::AmbiguousConsent) if is_neutral && is_path => {
+                    Some(flag)
+                }
+                Self::PrivateFlag | Self::PrivateValueOrFlag
+                    if is_path && (is_neutral || role == Self::Private) =>
+                {
+                    Some(Self::PrivateValueOrFlag)
+                }
+                _ => None,
+            }
+        });
+        flag_roles.next().unwrap_or(role)
+    }
+
+    fn from_words(name: &str) -> Self {
         let spaced_words = separate_words(name);
         let mut words = Vec::from_iter(spaced_words.split_whitespace());
         // A name can end with its possible values, as in `publish (y/n)`.
@@ -154,9 +206,17 @@ impl ColumnRole {
             Self::Withholding
         } else if is_level && !is_listed("*unobscured* *privat*", &joined_words) {
             Self::PrivacyLevel
-        } else if is_private && has_only(&[FLAG_WORDS, CONSENT_WORDS, ROW_WORDS]) {
+        } else if is_private
+            && (has_word(DEADLINE_WORDS)
+                || has_only(&[
+                    FLAG_WORDS,
+                    CONSENT_WORDS,
+                    AMBIGUOUS_CONSENT_WORDS,
+                    ROW_WORDS,
+                ]))
+        {
             Self::PrivateFlag
-        } else if is_private && has_word(VALUE_WORDS) {
+        } else if is_private && (has_word(VALUE_WORDS) || has_word(TEXT_WORDS)) {
             Self::Private
         } else if is_private {
             Self::PrivateValueOrFlag
@@ -171,8 +231,21 @@ impl ColumnRole {
             && has_only(&[CELL_WORDS, AMBIGUOUS_CONTACT_WORDS, PERSON_WORDS])
         {
             Self::TelephoneOrGrid
-        } else if describes_row(CONSENT_WORDS) {
-            Self::Consent
+        } else if has_word(CONSENT_WORDS)
+            && has_only(&[
+                CONSENT_WORDS,
+                AMBIGUOUS_CONSENT_WORDS,
+                QUESTION_WORDS,
+                ROW_WORDS,
+                LOCATION_WORDS,
+            ])
+        {
+            match has_word("not") {
+                true => Self::PrivacyLevel,
+                false => Self::Consent,
+            }
+        } else if describes_row(AMBIGUOUS_CONSENT_WORDS) {
+            Self::AmbiguousConsent
         } else if describes_row(AMBIGUOUS_FLAG_WORDS) {
             Self::AmbiguousFlag
         } else if has_word("visibility") && has_only(&["visibility locality", ROW_WORDS]) {
@@ -194,24 +267,61 @@ impl ColumnRole {
         matches!(self, Private | PrivateValueOrFlag | Contact | PrivateFlag)
     }
 
-    /// Whether a cell with `text` makes its whole row private.
+    /// Whether a cell with `text` makes its whole row private. Under the name of a flag, it does unless
+    /// it is known to permit the publication. Under a name with other meanings, it needs a known answer.
     pub fn marks_row(self, text: &str) -> bool {
         let text = text.trim();
-        let is_boolean =
-            |list, value| is_value_listed(list, text) || parse_boolean(text) == Some(value);
+        let get_answer = || match text.split_once(REMARK_SEPARATORS) {
+            Some((answer, _)) if answer.contains(char::is_alphabetic) => answer.trim_end(),
+            _ => text,
+        };
+        let has_answer = |list, value| {
+            is_value_listed(list, get_answer()) || parse_boolean(get_answer()) == Some(value)
+        };
         match self {
             _ if text.is_empty() => false,
             Self::PrivateFlag | Self::PrivacyLevel => !is_negation(text),
+            Self::PrivateValueOrFlag => !is_negation(text) && !is_position(text),
+            Self::Consent => !is_permission(text),
+            // As in `sensitive (see notes)`. A count can be 1, and a note can start with `on`.
+            Self::Private if is_value_listed("yes true ja oui", text) => true,
             // A habitat or the name of a bird hide. A Danish spreadsheet writes `SAND` for true.
             Self::AmbiguousFlag if matches!(text, "Sand" | "sand") => false,
-            Self::PrivateValueOrFlag | Self::AmbiguousFlag if is_boolean(TRUE_VALUES, true) => true,
-            Self::Consent if is_boolean(FALSE_VALUES, false) => true,
+            Self::AmbiguousFlag if has_answer(TRUE_VALUES, true) => true,
+            Self::AmbiguousConsent if has_answer(FALSE_VALUES, false) => true,
             Self::Land if text.eq_ignore_ascii_case("private") => false,
             Self::Withholding if has_listed_word(PROTECTION_WORDS, text) => true,
-            Self::Access | Self::Visibility if is_value_listed(RESTRICTED_VALUES, text) => true,
+            Self::Access | Self::Visibility if is_value_listed(RESTRICTED_VALUES, get_answer()) => {
+                true
+            }
             _ if iter_embedded_cells(text).next().is_none() => has_private_mark(text),
             _ => text.split(PAIR_SEPARATORS).any(is_marked_part),
         }
+    }
+
+    /// Whether the JSON object `json` makes its whole row private, as in `"embargo": {"until": 2030}`.
+    pub fn has_marked_member(self, json: &str, depth: usize) -> bool {
+        use ColumnRole::{Consent, PrivacyLevel, PrivateFlag, PrivateValueOrFlag};
+        let is_flag = matches!(
+            self,
+            PrivateFlag | PrivateValueOrFlag | PrivacyLevel | Consent
+        );
+        if !is_flag || depth > MAX_NESTING_DEPTH {
+            return false;
+        }
+        let Some(members) = Members::from_payload(json.as_bytes()) else {
+            return false;
+        };
+        members.iter_cells().any(|(name, text)| {
+            let is_value = self != Consent
+                && (has_listed_word(VALUE_WORDS, name)
+                    || has_listed_word(TEXT_WORDS, name)
+                    || is_position(text.trim_matches(['[', ']'])));
+            match text.starts_with('{') {
+                true => self.has_marked_member(&text, depth + 1),
+                false => !is_value && self.marks_row(&text),
+            }
+        })
     }
 
     /// Whether a cell with `text` is private itself. A flag is not.
@@ -239,8 +349,6 @@ impl ColumnRole {
 /// `part` is a pair of a name and a value, or other text beside such pairs.
 fn is_marked_part(part: &str) -> bool {
     match iter_embedded_cells(part).next() {
-        // A label such as `secret location:` is about the row. A number is a private value.
-        Some((ColumnRole::PrivateValueOrFlag, value)) if !is_numeric(value) => !is_negation(value),
         Some((role, value)) => role.marks_row(value),
         None => has_private_mark(part),
     }
@@ -253,6 +361,15 @@ fn is_value_listed(list: &str, text: &str) -> bool {
 /// In lowercase, such a word can be a private name, as `Salah` or `Sand` is.
 fn is_uppercase_boolean(text: &str, value: bool) -> bool {
     parse_boolean(text) == Some(value) && !text.contains(char::is_lowercase)
+}
+
+fn is_permission(text: &str) -> bool {
+    is_missing_value(text) && text != "?"
+        || is_value_listed(TRUE_VALUES, text)
+        || parse_boolean(text) == Some(true)
+        || text.contains(char::is_alphabetic)
+            && !text.contains('?')
+            && has_only_listed_words(&format!("{PERMISSION_WORDS} {TRUE_VALUES}"), text)
 }
 
 fn is_negation(text: &str) -> bool {

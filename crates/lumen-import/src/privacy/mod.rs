@@ -4,6 +4,7 @@ mod contacts;
 mod drop_list;
 mod marks;
 mod phrases;
+mod positions;
 
 use std::hash::BuildHasher;
 
@@ -13,11 +14,13 @@ use super::columns::{MAX_COLUMN_COUNT, get_column_role};
 use super::json_filter::Value;
 use super::row_errors::RowExamples;
 use super::{ImportOptions, Inclusion, Question, QuestionKind, format_count, format_names};
+use crate::coordinates::is_coordinate_column;
 use crate::format_excerpt;
 use contacts::{has_telephone_label, is_labeled_number};
 pub use drop_list::DropList;
 pub use marks::ColumnRole;
 pub use phrases::{has_explicit_mark, has_private_mark};
+use positions::CoordinateSet;
 
 const PUBLIC_CELL_CACHE_LENGTH: usize = 4096;
 
@@ -51,6 +54,9 @@ pub struct RowFindings {
     /// The columns with a private value, and whether each is private as a whole.
     pub private_cells: Vec<(String, bool)>,
     has_telephone_label: bool,
+    /// Those of the private cells, and those of the other dropped cells.
+    private_coordinates: CoordinateSet,
+    dropped_coordinates: CoordinateSet,
 }
 
 impl RowFindings {
@@ -60,6 +66,16 @@ impl RowFindings {
             has_telephone_label: texts.into_iter().any(has_telephone_label),
             ..Self::default()
         }
+    }
+
+    /// Takes a cell that an option omits.
+    pub fn add_dropped_value(&mut self, (Value::Text(text) | Value::Nested(text)): Value) {
+        self.dropped_coordinates.add_text(text);
+    }
+
+    /// Whether the row needs a pass of [`PrivacyFilter::filter_copy`].
+    pub fn has_withheld_position(&self) -> bool {
+        !self.private_coordinates.is_empty() || !self.dropped_coordinates.is_empty()
     }
 }
 
@@ -124,8 +140,12 @@ impl<'a> PrivacyFilter<'a> {
     fn inspect_cell(&mut self, findings: &mut RowFindings, name: &str, value: Value) -> bool {
         let is_hidden = self.is_hidden(name);
         let role = get_column_role(name);
-        if let (Value::Text(text), None) = (value, &findings.mark) {
-            findings.mark = find_row_mark([(name, text)]);
+        if findings.mark.is_none() {
+            findings.mark = match value {
+                Value::Text(text) => find_row_mark([(name, text)]),
+                Value::Nested(json) => (role.has_marked_member(json, 0))
+                    .then(|| format!("column {name:?} is {}", format_excerpt(json))),
+            };
         }
         self.has_weather_column |= role == ColumnRole::Weather;
         if let (ColumnRole::Visibility, Value::Text(text)) = (role, value)
@@ -145,8 +165,16 @@ impl<'a> PrivacyFilter<'a> {
                     role.has_private_value(text)
                         || findings.has_telephone_label && is_labeled_number(name, text)
                 }
-                Value::Nested => is_private_column,
+                Value::Nested(_) => is_private_column,
             };
+        let (Value::Text(text) | Value::Nested(text)) = value;
+        if is_private_column
+            && (is_dropped || self.options.private_columns != Some(Inclusion::Include))
+        {
+            findings.private_coordinates.add_text(text);
+        } else if is_dropped {
+            findings.add_dropped_value(value);
+        }
         let cell = is_private.then(|| (name.into(), is_private_column));
         findings.private_cells.extend(cell);
         let drops_private = self.options.private_columns == Some(Inclusion::Drop);
@@ -156,6 +184,21 @@ impl<'a> PrivacyFilter<'a> {
             names.insert(name.into());
         }
         !(is_dropped || drops_private && is_private)
+    }
+
+    /// Returns whether a cell stays that [`Self::filter_cell`] has kept. Exporters repeat a position in
+    /// columns of their own, so a cell with a withheld coordinate of its row is private.
+    pub fn filter_copy(&self, findings: &mut RowFindings, name: &str, value: Value) -> bool {
+        let Value::Text(text) = value else {
+            return true;
+        };
+        // Whoever keeps a latitude and drops its duplicate means to publish the position.
+        let is_copy = findings.private_coordinates.is_repeated_in(text)
+            || findings.dropped_coordinates.is_repeated_in(text) && !is_coordinate_column(name);
+        if is_copy && findings.private_cells.iter().all(|cell| cell.0 != name) {
+            findings.private_cells.push((name.into(), false));
+        }
+        !is_copy || self.options.private_columns != Some(Inclusion::Drop)
     }
 
     /// Call this after the last cell of a row.
@@ -236,7 +279,9 @@ impl<'a> PrivacyFilter<'a> {
                     let cause = match get_column_role(name) {
                         ColumnRole::Contact => "has contact details",
                         role if role.is_private() => "has a value, and is marked private",
-                        _ if !is_whole => "has contact details or another private value",
+                        _ if !is_whole => {
+                            "has contact details, a withheld position or another private value"
+                        }
                         _ => "has a value, and is hidden or marked private",
                     };
                     causes.push(format!("{location}: column {name:?} {cause}"));

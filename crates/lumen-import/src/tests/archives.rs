@@ -72,6 +72,30 @@ fn rows_end_only_at_the_declared_terminator() {
 }
 
 #[test]
+fn separator_and_terminator_can_be_any_text() {
+    let create_file = |separator: &str, terminator: &str| {
+        let descriptor = format!(
+            r#"<archive><core fieldsTerminatedBy="{separator}" linesTerminatedBy="{terminator}" ignoreHeaderLines="1">
+            <files><location>o.txt</location></files><id index="0"/><field index="1" term="name"/></core></archive>"#
+        );
+        let rows = "id,name;a,x|y;b,\"z,;\";c,;"
+            .replace(',', separator)
+            .replace(';', terminator);
+        create_archive(&[("meta.xml", descriptor), ("o.txt", rows)])
+    };
+    for (separator, terminator) in [("||", "~"), ("@", "~@"), ("::", "¶")] {
+        let archive = create_file(separator, terminator);
+        let payloads = validate_content(archive, "").map(|file| read_payloads(&file));
+        let expected = [
+            r#"{"id":"a","name":"x|y"}"#.into(),
+            format!(r#"{{"id":"b","name":"z{separator}{terminator}"}}"#),
+            r#"{"id":"c","name":""}"#.into(),
+        ];
+        assert_eq!(payloads.unwrap(), expected);
+    }
+}
+
+#[test]
 fn file_that_contradicts_the_descriptor_is_refused() {
     let cases = r#"a\tx\ny\t2024\n | | error line 1: the row looks like the first part of a row
         a,x,2024\n | | error line 1: the row looks like a fragment

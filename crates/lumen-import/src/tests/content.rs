@@ -8,7 +8,7 @@ const TABLE: &[u8] = b"species,count\nHeron,1\n";
 fn invalid_files_name_the_line() {
     let cases = r#"| | error no rows
         a,b\n | | error no data rows
-        a,a\n1,2\n | | error line 1: two columns are named "a"
+        a,a\n1,2\n | | error line 2: two columns are named "a"
         a,b\n1,"x\ny"\n2,x\n3,x,y\n | | error line 5: column 3 has the value "y"
         {"a":1}\n[1]\n | | error line 2: expected one complete JSON object
         {"id":1,"author":2,"timestamp_us":3} | | error --format backup

@@ -82,6 +82,66 @@ fn private_rows_need_their_own_decision() {
 }
 
 #[test]
+fn flag_makes_its_row_private_unless_it_is_a_known_permission() {
+    let create_file = |input: &str| {
+        let [name, public_text, private_text] = split_input(input);
+        format!("species;lat;{name}\nHeron;10.1;{public_text}\nEagle;10.123456;{private_text}\n")
+    };
+    let cases = r#"Hide until &  & 2030-09-01 ~ Hide until &  & 09.2030 ~ Do not publish before &  & spring
+        Skjul funn til dato &  & 01.09.2030 ~ Dölj fyndet t.o.m. &  & 2030-09-01 ~ Dölj fyndet &  & 20300901
+        Dölj fyndet &  & 1.9.30 ~ Sensitive site & no & yes (roost) ~ Sensitive site & 0.0 & 2.0
+        secret location & 50.1 4.2 & ask Ann ~ Sensitive (see notes) & no & yes
+        publish & yes & no (nest) ~ OK to share? & Yes, I agree & No, landowner ~ consent & OK & pending
+        publish & 1 & 2 ~ publish & NA & yes, but not the site ~ publish & ja & ? ~ publish &  & yes?
+        May we publish this observation? & Yes & Not yet ~ not ok to publish & no & yes
+        visit/publish & yes & no ~ visit-consent & yes & no ~ a.b.share & y & n ~ visit/publish (y/n) & y & n
+        site/protected & no & yes ~ notes/sensitive & no & roost ~ visit/hide_location & 0 & 1
+        protected & no & yes (annex I) ~ published & 1998 & no, thesis ~ visibility & public & friends (3)
+            | ~ --private-columns drop | error line 3 is marked private
+            | --private-rows drop --private-columns drop | locations line 2"#;
+    assert_files(create_file, cases);
+    let cases = r#"{"species":"Eagle","embargo":{"until":"2030-09-01"}}
+        {"species":"Eagle","sensitive":{"reason":{"kind":"nest"}}} ~ {"species":"Eagle","publish":{"value":false}}
+            | --private-columns drop | error line 1 is marked private
+        {"species":"Eagle","embargo":{"until":null},"publish":{"value":true}}
+        species,bird-hide,nest-visible,date published\nEagle,yes,no,2020-01-31
+        species,private_place_guess,Privat kommentar,secret site\nEagle,Ghent,at the barn,51°12' N
+            | --private-columns drop | rows 1"#;
+    assert_texts(cases);
+}
+
+#[test]
+fn cell_that_repeats_a_withheld_position_is_private() {
+    let cases = r#"{"_geolocation":[51.123451,-4.65432],"n":1.2345,"private_location":"51.123451 -4.654321 12 4"}
+        {"_geolocation":[51.1235,-4.6543],"n":1.2345,"private":{"lat":51.123451,"lon":-4.654321}}
+            | | error column "_geolocation" has contact details, a withheld position
+            | --private-columns drop | payloads {"_geolocation":[],"n":1.2345} | note "_geolocation"
+            | --private-columns include | payloads $
+        n;private_lat;lat;map\n1;51,123451;51.12;https://example.org/?q=51.123451,4.2
+            | --private-columns drop | payloads {"n":"1","lat":"51.12"}
+        n,lat,geometry\n1,51.123451,POINT (4.2 51.123451)
+            | --drop-columns lat | error column "geometry"
+            | --drop-columns lat --private-columns drop | payloads {"n":"1"}
+            | --drop-columns geometry | payloads {"n":"1","lat":"51.123451"}
+        n,private_lat,lat\n1,51.123451,51.123452 | --private-columns drop | payloads {"n":"1","lat":"51.123452"}"#;
+    assert_texts(cases);
+}
+
+#[test]
+fn explicit_mark_in_the_name_of_the_file_makes_every_row_private() {
+    let validate_named_file = |name: &str, arguments| {
+        let mut options = parse_options(arguments);
+        options.file_name = Some(name.into());
+        validate_with_options(b"species,count\nEagle,1\n", &options).is_ok()
+    };
+    for name in ["nests_CONFIDENTIAL.csv", "nests (do not publish).csv"] {
+        assert!(!validate_named_file(name, "--private-rows drop"));
+        assert!(validate_named_file(name, "--private-rows include"));
+    }
+    assert!(validate_named_file("confidential/private garden.csv", ""));
+}
+
+#[test]
 fn marks_are_found_at_any_depth_of_json() {
     let cases = r#"{"species":"Eagle","private":{"latitude":10.123456},"user":{"name":"Ann","links":["a@example.org","x"]}}
             | | error column "private"

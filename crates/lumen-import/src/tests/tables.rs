@@ -51,6 +51,23 @@ fn ambiguous_files_name_the_cause_and_an_option_resolves_it() {
 }
 
 #[test]
+fn repeated_column_name_is_accepted_if_it_is_blank_or_dropped() {
+    let cases = r#"species,with,n,with\nOwl,Ann,1,\n | | payloads {"species":"Owl","with":"Ann","n":"1"}
+        species,with,n,with\nOwl,,1,Bob\n ~ species,with,n,with\nOwl,Ann,1,Bob\n
+            | | error two columns are named "with" | choices drop_columns
+            | --drop-columns with | payloads {"species":"Owl","n":"1"}
+        species,publish,publish\nOwl,yes,no\n | --drop-columns publish | error is marked private"#;
+    assert_texts(cases);
+}
+
+#[test]
+fn last_row_with_the_label_of_a_statistic_is_a_total() {
+    let cases = r"Max ~ Maximum: ~ Min. ~ St.dev. ~ Mediaan ~ Yhteensä | | error line 5: the row looks like a total
+        Glycine max | | rows 4";
+    assert_template("species,count\nOwl,3\nTit,8\nJay,4\n{},8\n", cases);
+}
+
+#[test]
 fn footers_totals_and_further_tables_name_their_line() {
     let cases = r"\nExported by ExampleApp on 2024-05-17 ~ ,,\nExported on,2024-05-17, ~ \nThanks
         \nExportiert von App, Version 3, am 17.05.2024

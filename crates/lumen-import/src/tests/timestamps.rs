@@ -143,6 +143,47 @@ fn time_column_can_repeat_the_instant_in_another_zone() {
 }
 
 #[test]
+fn column_with_day_and_month_has_the_date_order() {
+    let cases = r"11/5,2024 ~ 11.5.,2024 | @ | error is ambiguous
+            | @ --date-order day-first | times 2024-05-11
+            | @ --date-order month-first | times 2024-11-05
+        11/5,2024\nOwl,13/5,2024 ~ 11 May,2024\nOwl,May 13,2024 | @ | times 2024-05-11 2024-05-13";
+    let cases = cases.replace('@', "--timestamp-column Day/Month,Year");
+    assert_template("species,Day/Month,Year\nOwl,{}\n", &cases);
+}
+
+#[test]
+fn sheet_whose_dates_are_converted_only_up_to_day_12_is_refused() {
+    // 45693 is 5 February 2025, and 45802 is 25 May.
+    let cases = r"45693 & 14/05/2025 | @ ~ @ --date-order day-first | error may have its day and month swapped
+        45802 & 14/05/2025 ~ 45693 & 2025-05-14 ~ 45693 & 14 May 2025 | @ | rows 2";
+    let create_file = |input: &str| {
+        let [serial, text] = split_input(input);
+        let table = format!("species,date\nOwl,<c s=\"1\"><v>{serial}</v></c>\nTit,{text}");
+        create_single_sheet(&create_sheet(&table))
+    };
+    assert_files(create_file, &cases.replace('@', "--timestamp-column date"));
+}
+
+#[test]
+fn dates_of_form_servers_are_read() {
+    let cases = r"date & 1714545000000\n-315619200000 & Asia/Tokyo | times 2024-05-01T06:30:00Z 1960-01-01
+        date & 1714545000 & UTC | times 2024-05-01T06:30:00Z
+        date & 1714545000000\n1714545000 & UTC | error seconds or milliseconds
+        date & 202405010630 & UTC | error is a number
+        date & 0001-01-01 & UTC | error there is no date
+        date & 1/1/0001 12:00:00 AM & UTC | error there is no date
+        date & 2024-05-01 10:30 p.m. & UTC | times 2024-05-01T22:30:00Z
+        date,time & 2024-05-01,12:30 a. m. & UTC | times 2024-05-01T00:30:00Z
+        date,time & 5/13/2024 10:00:00 AM,06:30 & Europe/Paris | times 2024-05-13T04:30:00Z
+        date,time & 5/13/2024 12:00:00 PM,06:30 & Europe/Paris | times 2024-05-13T04:30:00Z
+        date,time & 2024-05-12T22:00:00Z,06:30 & Europe/Paris | times 2024-05-13T04:30:00Z
+        date,time & 1715594400000,06:30 & Europe/Paris | times 2024-05-13T04:30:00Z
+        date,time & 5/13/2024 10:00:00 AM,06:30 & UTC | error pass that --time-zone";
+    assert_timestamps(cases);
+}
+
+#[test]
 fn undated_rows_need_a_decision() {
     let cases = r#"species,date\nHeron,\nStork,1999-02-03\n ~ species,date\nHeron,NA\nStork,1999-02-03\n
         \n{"species":"Heron"}\n{"species":"Stork","date":"1999-02-03"}\n

@@ -17,6 +17,7 @@ fn declared_total_needs_a_decision() {
         |cell: &str| create_sheet(&format!("laji,määrä\nTiainen,2\nVaris,4\nKeskiarvo,{cell}"));
     let cases = "<c><f>SUM(C4:F4)</f><v>3</v></c> ~ <c><f>SUM(C$2:C4)</f><v>3</v></c>
         <c><f>MAX(B$2:B3)-1</f><v>3</v></c> | | rows 3
+        <c><f>MAX(B2:B3)</f><v>7</v></c>
         <c><f>AVERAGE(B$2:B3)</f><v>3</v></c> | | error row 4: the row looks like a total
             | --keep-lines 4 | rows 3";
     assert_files(|cell| create_single_sheet(&create_table(cell)), cases);

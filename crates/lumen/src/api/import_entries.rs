@@ -67,7 +67,7 @@ impl ImportEntries {
                 };
             }
             Some(ImportOutcome::Failed { message }) => {
-                entry.error = Some(message);
+                entry.error = Some(redact_quotations(&message));
                 // The page may be closed, so nobody need have seen the error of an upload.
                 entry.state = match entry.progress.plan.is_some() || entry.source.is_upload {
                     true => ImportState::Unfinished,
@@ -117,11 +117,14 @@ impl ImportEntries {
         }
     }
 
-    /// An error can quote the values of a row.
-    pub fn erase_errors(&mut self) {
+    /// Earlier releases stored the errors with the cells that they quote. Returns whether any had one.
+    pub fn redact_errors(&mut self) -> bool {
+        let mut has_changed = false;
         for error in self.0.iter_mut().filter_map(|entry| entry.error.as_mut()) {
-            *error = "a withdrawal has erased this message, which may have quoted a row".into();
+            let text = redact_quotations(error);
+            has_changed |= std::mem::replace(error, text) != *error;
         }
+        has_changed
     }
 
     /// No import survives a restart of the peer.
@@ -205,6 +208,26 @@ impl ImportEntries {
     fn find_entry(&mut self, id: u32) -> Option<&mut ImportEntry> {
         self.0.iter_mut().find(|entry| entry.id == id)
     }
+}
+
+/// Omits the text in double quotes, where an error has the cells of files and records. Any row can be
+/// withdrawn later, also on another machine and without this peer's knowledge.
+fn redact_quotations(message: &str) -> String {
+    let (mut text, mut is_quoted, mut is_escaped) = (String::new(), false, false);
+    for character in message.chars() {
+        match character {
+            _ if std::mem::take(&mut is_escaped) => {}
+            '\\' if is_quoted => is_escaped = true,
+            '"' if is_quoted => is_quoted = false,
+            '"' => {
+                text += "\"…\"";
+                is_quoted = true;
+            }
+            _ if is_quoted => {}
+            _ => text.push(character),
+        }
+    }
+    text
 }
 
 /// Only one import publishes at a time, so an earlier one with a plan has stopped.
@@ -428,6 +451,23 @@ mod tests {
             entries.apply_update(id, create_update(digest, 0, outcome));
             assert_eq!(entries.iter_problems().count(), expected);
         }
+    }
+
+    #[test]
+    fn error_is_stored_and_migrated_without_its_quotations() {
+        let message = r#"line 2, "Bubo \"nest\" | C:\\". Lacking: "12 Heron La"#.to_owned();
+        let expected = r#"line 2, "…". Lacking: "…""#;
+        let mut entries = ImportEntries::default();
+        let id = start_import(&mut entries, false);
+        let outcome = ImportOutcome::Failed {
+            message: message.clone(),
+        };
+        entries.apply_update(id, create_update(None, 0, Some(outcome)));
+        assert_eq!(entries.0[0].error.as_deref(), Some(expected));
+        assert!(!entries.redact_errors());
+        entries.0[0].error = Some(message);
+        assert!(entries.redact_errors());
+        assert_eq!(entries.0[0].error.as_deref(), Some(expected));
     }
 
     #[test]

@@ -26,11 +26,6 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// Applies while batches of a stopped import are still in progress.
 const RECOUNT_INTERVAL: Duration = Duration::from_millis(250);
 
-pub(super) async fn erase_errors(state: &Arc<ApiState>) -> Result<(), StoreError> {
-    state.imports.entries.lock().erase_errors();
-    write_log(state).await
-}
-
 fn update_pending_counts(state: &Arc<ApiState>) {
     let mut entries = state.imports.entries.lock();
     // Read under the lock, so that the count includes the writes of every ended import.
@@ -45,10 +40,17 @@ fn update_pending_counts(state: &Arc<ApiState>) {
 }
 
 /// Logs each unfinished import once. Also notices that an import is saved while nobody asks, before
-/// later writes are pending.
+/// later writes are pending, and that another machine has withdrawn a row that the upload may have.
 pub(super) async fn watch_imports(state: Arc<ApiState>) {
     let mut logged_problems = Vec::new();
+    let mut is_log_outdated = state.imports.entries.lock().redact_errors();
     loop {
+        if is_log_outdated {
+            is_log_outdated = write_log(&state).await.is_err();
+        }
+        state
+            .uploads
+            .delete_outdated_file(state.peer.store().get_withdrawn_write_count());
         let problems = state.imports.list_problems();
         for problem in &problems {
             if !logged_problems.contains(problem) {

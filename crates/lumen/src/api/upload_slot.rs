@@ -29,6 +29,16 @@ impl UploadSlot {
         upload.iter_mut().for_each(|upload| upload.file = None);
     }
 
+    /// Takes the peer's total of withdrawn own records.
+    pub fn delete_outdated_file(&self, withdrawn_write_count: u64) {
+        let is_outdated = |upload: &Upload| {
+            upload.file.is_some() && upload.withdrawn_write_count != withdrawn_write_count
+        };
+        if self.upload.lock().as_ref().is_some_and(is_outdated) {
+            self.delete_file();
+        }
+    }
+
     pub(super) fn lock_upload(&self, id: u32) -> Result<MappedMutexGuard<'_, Upload>, ApiError> {
         MutexGuard::try_map(self.upload.lock(), |upload| {
             upload.as_mut().filter(|upload| upload.id == id)
@@ -48,9 +58,11 @@ pub(super) fn create_expiry_error() -> ApiError {
 
 pub(super) struct Upload {
     pub(super) id: u32,
-    /// On Linux and Windows, even a killed peer leaves no copy of private columns.
+    /// Even a killed peer leaves no copy of private columns.
     /// `None` after a withdrawal.
     pub(super) file: Option<Arc<TemporaryPath>>,
+    /// The peer's total of withdrawn own records when the file arrived.
+    pub(super) withdrawn_write_count: u64,
     pub(super) content_hash: blake3::Hash,
     pub(super) import: UploadState,
     pub(super) options: Option<ImportOptions>,

@@ -47,6 +47,7 @@ pub(super) async fn create_upload(
     let (file, content_hash) = receive_file(body, MAX_UPLOAD_BYTES).await?;
     let upload = Upload {
         file: Some(Arc::new(file)),
+        withdrawn_write_count: state.peer.store().get_withdrawn_write_count(),
         content_hash,
         id: rand::random(),
         import: UploadState::Uploaded,

@@ -8,7 +8,6 @@ use indicatif::ProgressBar;
 use super::confirmation::Confirmation;
 use super::error::ApiError;
 use super::extract::read_body;
-use super::imports::erase_errors;
 use super::{ErrorResponse, MAX_BATCH_BODY_BYTES, SharedState};
 use crate::client::ClientError;
 use crate::import::{PlanSummary, Question, WithdrawalReport, WithdrawalRequest, withdraw_records};
@@ -47,16 +46,15 @@ pub(super) async fn create_withdrawal(
     task.await.expect("the task is never aborted")
 }
 
-/// Erase what may quote a withdrawn row: the errors in the import log, and the uploaded file.
+/// Erase what may have a withdrawn row: the uploaded file and its preview.
 #[utoipa::path(
     delete, path = "/v1/row-excerpts",
     responses(
-        (status = 204, description = "The erasure is durable"),
+        (status = 204, description = "They are erased"),
         (status = "default", description = "Error", body = ErrorResponse),
     ),
 )]
-pub(super) async fn erase_row_excerpts(state: SharedState) -> Result<StatusCode, ApiError> {
+pub(super) async fn erase_row_excerpts(state: SharedState) -> StatusCode {
     state.uploads.delete_file();
-    erase_errors(&state).await?;
-    Ok(StatusCode::NO_CONTENT)
+    StatusCode::NO_CONTENT
 }

@@ -50,8 +50,8 @@ pub(crate) fn get_descriptor_limit() -> u64 {
     rlimit::Resource::NOFILE.get_soft().unwrap_or(u64::MAX)
 }
 
-/// Creates a file without a name.
-#[cfg(target_os = "linux")]
+/// Creates a file without a name. On macOS, all files that are opened through its path share one offset,
+/// so each reader must rewind.
 pub(crate) fn create_reopenable_file() -> io::Result<(File, TemporaryPath)> {
     use std::os::fd::AsRawFd;
 
@@ -61,19 +61,6 @@ pub(crate) fn create_reopenable_file() -> io::Result<(File, TemporaryPath)> {
         guard.try_clone()?,
         TemporaryPath {
             path: path.into(),
-            _guard: Box::new(guard),
-        },
-    ))
-}
-
-/// Creates a temporary file. On macOS, the files that are opened through `/dev/fd` share one offset.
-#[cfg(not(target_os = "linux"))]
-pub(crate) fn create_reopenable_file() -> io::Result<(File, TemporaryPath)> {
-    let (file, guard) = tempfile::NamedTempFile::new()?.into_parts();
-    Ok((
-        file,
-        TemporaryPath {
-            path: guard.to_path_buf(),
             _guard: Box::new(guard),
         },
     ))

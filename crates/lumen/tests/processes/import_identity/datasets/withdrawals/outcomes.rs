@@ -105,6 +105,22 @@ async fn deleted_row_with_several_equally_similar_new_rows_has_no_successor() ->
 }
 
 #[tokio::test]
+async fn import_log_has_no_row_that_a_question_has_quoted() -> Result<()> {
+    let importer = Importer::start().await?;
+    importer.assert_new_count("a.csv", TABLE, 4);
+    importer.assert_question("a.csv", &TABLE.replace("Ophrys", "Orchis"), &["Ophrys"]);
+    let log = std::fs::read(importer.cluster.get_data_directory(0).join("imports.state"))?;
+    let list = importer.run_command(0, "imports").to_string();
+    for text in [String::from_utf8_lossy(&log), list.into()] {
+        assert!(
+            text.contains("--replace") && !text.contains("Ophrys"),
+            "{text}"
+        );
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn id_that_shares_only_its_prefix_with_a_record_is_unknown() -> Result<()> {
     let importer = Importer::start().await?;
     importer.assert_new_count("a.csv", TABLE, 4);

@@ -1,0 +1,17 @@
+# A retraction was saved before its correction
+
+**Found by** the tester of corrections and withdrawals, a model.
+
+**Symptom.** A laptop corrected 1,500 rows offline with `--replace`, reconnected, and was lost while it sent. 279 to 357 observations then existed in neither version.
+
+**Cause.** The import waited only until the corrections were on its own disk, and the outbox sends in ID order. `withdraw --successor` accepted a pending successor too.
+
+**Fix.** A retraction with a successor is signed only once that successor is `saved`. Otherwise the command exits with 4, and the import is listed as unfinished until it is repeated.
+A successor from an earlier run or another machine is submitted first, because only a submission waits and only an own record has a receipt.
+
+Two options were rejected. Holding the retraction in the outbox fails: once stored, it erases the own copy, and rounds spread it. Letting the peer sign it later needs a stored plan, and the
+file may have been changed back by then: the peer would withdraw a row that a later import had reported as published.
+
+**Tests.** `replacement_withdraws_a_record_only_once_its_correction_is_saved`, `withdrawal_names_only_a_saved_successor_and_never_changes_it`.
+
+**Cost.** An offline correction takes a second command, and both versions are public in between. A retraction without a successor is still signed at once, so an edit that the import cannot pair with its old row has no such protection.
