@@ -6,7 +6,7 @@
 
 **Cause.** The import waited only until the corrections were on its own disk, and the outbox sends in ID order. `withdraw --successor` accepted a pending successor too.
 
-**Fix.** A retraction with a successor is signed only once that successor is `saved`. Otherwise the command exits with 4, and the import is listed as unfinished until it is repeated.
+**Fix.** A retraction with a successor is signed only once that successor is `saved`. Otherwise `withdraw` fails, and an import exits with 4 and is listed as unfinished until it is repeated.
 A successor from an earlier run or another machine is submitted first, because only a submission waits and only an own record has a receipt.
 
 Two options were rejected. Holding the retraction in the outbox fails: once stored, it erases the own copy, and rounds spread it. Letting the peer sign it later needs a stored plan, and the

@@ -41,8 +41,14 @@ impl SuspiciousRow {
     pub const MERGED_ROWS: &'static str = "two rows with ditto marks (see --quotes literal)";
     pub const SPLIT_ROW: &'static str =
         "the first part of a row with a line break in a cell without quotes";
+    pub const TRUNCATED_ROW: &'static str =
+        "the end of a truncated file, because it lacks cells and a line break";
+    pub const MISSING_CELL: &'static str =
+        "one with values in the wrong columns, because it has fewer cells than other rows";
     /// These describe a malformed observation, whose private mark applies to no other row.
-    pub const SYNTAX_ERRORS: [&'static str; 4] = [
+    pub const SYNTAX_ERRORS: [&'static str; 6] = [
+        Self::TRUNCATED_ROW,
+        Self::MISSING_CELL,
         Self::SURPLUS_CELL,
         Self::OTHER_SEPARATOR,
         Self::MERGED_ROWS,

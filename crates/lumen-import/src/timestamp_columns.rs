@@ -34,6 +34,7 @@ enum TimestampPart {
 
 const YEAR_WORDS: &str = "year y yr yyyy jaar jahr annee ano anno ar rok 年";
 const MONTH_WORDS: &str = "month m mm mon mo maand monat mois mes mese 月";
+const DAY_WORDS: &str = "day d dy dd dag tag jour dia giorno 日";
 const TIME_WORDS: &str = "time hour h hr hh tijd uur *zeit stunde heure hora ora";
 const MINUTE_WORDS: &str = "minute minutes min minuut minuto";
 /// In descending order of precedence.
@@ -42,7 +43,7 @@ const PART_WORDS: [(TimestampPart, &str); 8] = [
     (TimestampPart::Other, "date datum fecha data"),
     (TimestampPart::Year, YEAR_WORDS),
     (TimestampPart::Month, MONTH_WORDS),
-    (TimestampPart::Day, "day d dy dd dag tag jour dia giorno 日"),
+    (TimestampPart::Day, DAY_WORDS),
     (TimestampPart::Time, TIME_WORDS),
     (TimestampPart::Minute, MINUTE_WORDS),
     (
@@ -103,11 +104,29 @@ pub fn parse_columns(
         }
     }
     columns.sort_by_key(|column| column.part);
+    // Otherwise the second would be parsed as the next part.
+    let has_same_part = |pair: &&[TimestampColumn]| {
+        pair[0].part == pair[1].part && pair[0].part < TimestampPart::Other
+    };
+    if let Some([first, second]) = columns.windows(2).find(has_same_part) {
+        let (first, second) = (&first.name, &second.name);
+        let message = format!(
+            "--timestamp-column has {first:?} and {second:?}, which name the same part of a date. Omit or rename one"
+        );
+        bail!(QuestionKind::Timestamps.ask(message));
+    }
     Ok(columns)
 }
 
 fn infer_part(name: &str) -> TimestampPart {
     let mut words = split_words(name);
+    // As in `day_of_month` and `time of day`.
+    if let Some(index) = words.iter().position(|word| word == "of")
+        && let part = infer_part(&words[..index].join(" "))
+        && part != TimestampPart::Other
+    {
+        return part;
+    }
     // As in `Time (hh:mm)`.
     if has_listed_word(TIME_WORDS, name) || has_listed_word(MINUTE_WORDS, name) {
         words.retain(|word| !is_listed(MONTH_OR_MINUTE_WORDS, word));
@@ -120,6 +139,17 @@ fn infer_part(name: &str) -> TimestampPart {
 
 /// Resolves the names whose part follows from the other columns.
 fn infer_remaining_parts(columns: &mut [TimestampColumn]) {
+    let is_month = |column: &TimestampColumn| column.part == TimestampPart::Month;
+    if columns.iter().filter(|column| is_month(column)).count() > 1 {
+        // As in `jour du mois`.
+        let is_day = |column: &&mut TimestampColumn| {
+            is_month(column) && has_listed_word(DAY_WORDS, &column.name)
+        };
+        columns
+            .iter_mut()
+            .filter(is_day)
+            .for_each(|column| column.part = TimestampPart::Day);
+    }
     for index in 1..columns.len() {
         let name = columns[index].name.to_lowercase();
         let count_columns = |part| columns.iter().filter(|column| column.part == part).count();

@@ -9,6 +9,7 @@ use itertools::Itertools;
 use zip::ZipArchive;
 
 use super::annotations::check_omitted_note;
+use super::delimited::check_merged_rows;
 use super::descriptor::{
     DESCRIPTOR_NAME, DescriptorField, DescriptorTable, ROW_TYPE_NAME, read_descriptor,
 };
@@ -326,10 +327,12 @@ fn read_table_file(
                 row.get_width()
             );
             let cells = name_cells(&table.fields, &row);
-            if let Some(description) = describe_row(&row, next_row, &cells)
-                && !collector.options.keep_lines.contains(&row.line_number)
-            {
-                bail!(SuspiciousRow(description));
+            if !collector.options.keep_lines.contains(&row.line_number) {
+                if let Some(description) = describe_row(&row, next_row, &cells) {
+                    bail!(SuspiciousRow(description));
+                } else if collector.options.quotes.is_none() {
+                    check_merged_rows(&row, table.dialect, column_count)?;
+                }
             }
             collector.row_mark = find_header_mark(&privacy_columns, &row);
             collector.row_link = get_link(&row);

@@ -2,6 +2,8 @@
 
 use anyhow::{bail, ensure};
 use calamine::{DataRef, ExcelDateTime, ExcelDateTimeType, FillPattern, Style};
+use jiff::tz::TimeZone;
+use lumen_query::dates::parse_zone;
 
 use super::colors::{BLACK, Color, WHITE, is_illegible};
 use super::number_format::FormatToken::{self, *};
@@ -94,21 +96,24 @@ impl CellFormatter {
         let code = format.map_or("", |format| &format.format_code);
         let code = (code.len() <= MAX_FORMAT_CODE_BYTES).then_some(code);
         let font = style.and_then(|style| style.font.as_ref());
+        let get_channels = |color: calamine::Color| [color.red, color.green, color.blue];
         let fill_color = style.and_then(|style| match style.fill.as_ref()? {
             fill if fill.pattern == FillPattern::None => None,
-            fill if fill.pattern == FillPattern::Solid => fill.foreground_color,
+            // The automatic foreground color is black.
+            fill if fill.pattern == FillPattern::Solid => {
+                fill.foreground_color.map(get_channels).or(BLACK)
+            }
             // The foreground color of any other pattern covers only its lines or dots.
-            fill => fill.background_color,
+            fill => fill.background_color.map(get_channels),
         });
         let font_size = font.and_then(|font| font.size);
-        let get_channels = |color: calamine::Color| [color.red, color.green, color.blue];
         Self {
             code: code.unwrap_or_default().into(),
             format: code.map(NumberFormat::from_code),
             date_system,
             has_tiny_font: font_size.is_some_and(|size| size < MIN_FONT_SIZE),
             font_color: font.and_then(|font| font.color).map(get_channels).or(BLACK),
-            background_color: fill_color.map(get_channels).or(WHITE),
+            background_color: fill_color.or(WHITE),
         }
     }
 
@@ -148,9 +153,17 @@ impl CellFormatter {
         let is_time = matches!(value, DataRef::DateTime(_));
         // The East Asian built-in formats have no code.
         if section.tokens.iter().any(FormatToken::is_time) || is_time && self.code == "General" {
-            Ok((self.format_serial_date(number, section, series)?, None))
+            let text = self.format_serial_date(number, section, series)?;
+            let labeled_text = find_zone_label(section).map(|zone| format!("{text} {zone}"));
+            Ok((text, labeled_text))
         } else if section.shows_value() {
-            Ok(format_number(number, section))
+            let (text, labeled_text) = format_number(number, section);
+            let format_displayed_number = |_| {
+                let displayed_number = compute_displayed_number(number, section, positive_section);
+                let (text, labeled_text) = format_number(displayed_number, section);
+                labeled_text.unwrap_or(text)
+            };
+            Ok((text, labeled_text.map(format_displayed_number)))
         } else if number == 0.0
             && (positive_section.shows_value()
                 || has_label(positive_section) && !has_label(section))
@@ -286,14 +299,49 @@ fn add_affixes(value: String, section: &Section, is_padded: bool) -> CellText {
     (value, has_label.then_some(labeled_value))
 }
 
+/// The time zone that `section` displays after a time, as in `hh:mm"+10:00"`.
+fn find_zone_label(section: &Section) -> Option<String> {
+    let end_index = section.tokens.iter().rposition(FormatToken::is_time)?;
+    let text = join_literals(&section.tokens[end_index..])
+        .trim()
+        .to_owned();
+    let is_abbreviation = text.len() > 2 && text.bytes().all(|byte| byte.is_ascii_uppercase());
+    let is_zone =
+        is_abbreviation || !text.is_empty() && parse_zone(&text, &TimeZone::UTC).is_some();
+    is_zone.then_some(text)
+}
+
+/// The number that belongs beside the label of `section`, which can stand for its sign, as in `33.5 S`, or
+/// for its scale, as in `15k`.
+fn compute_displayed_number(number: f64, section: &Section, positive_section: &Section) -> f64 {
+    let get_label = |section: &Section| {
+        let mut label = join_literals(&section.tokens);
+        label.retain(|character| !" +()".contains(character));
+        label
+    };
+    let label = get_label(section);
+    let has_sign_label = label != get_label(positive_section) && !label.contains(['-', '−']);
+    // Each comma after the last digit divides by 1,000.
+    let last_index = section.tokens.iter().rposition(FormatToken::is_digit);
+    let suffix = last_index.map_or(&[][..], |index| &section.tokens[index + 1..]);
+    let scale = suffix
+        .iter()
+        .take_while(|&&token| token == Notation(','))
+        .count();
+    let number = number / 1000_f64.powi(scale as i32);
+    if has_sign_label { number.abs() } else { number }
+}
+
 /// Applies only the formats that change the meaning: percentages, and codes such as `001-234`.
 fn format_number(number: f64, section: &Section) -> CellText {
     if section.has_token(Percent) {
         return add_affixes(format_decimal(100.0 * number) + "%", section, false);
     }
-    let mut digits = format_decimal(number);
+    let digits = format_decimal(number);
     let tokens = &section.tokens;
     let has_notation = (tokens.iter()).any(|token| matches!(token, Notation(_)));
+    let point_index = tokens.iter().position(|&token| token == Notation('.'));
+    let tokens = &tokens[..point_index.unwrap_or(tokens.len())];
     let end_index = tokens.iter().rposition(FormatToken::is_digit);
     let start_index = tokens.iter().position(FormatToken::is_digit).unwrap_or(0);
     let tokens = &tokens[start_index..end_index.map_or(0, |index| index + 1)];
@@ -302,10 +350,24 @@ fn format_number(number: f64, section: &Section) -> CellText {
     let has_infix = join_literals(tokens)
         .contains(|character: char| !character.is_whitespace() && !"'’".contains(character));
     let is_integer = digits.bytes().all(|byte| byte.is_ascii_digit());
-    if zeros.count() < 2 && !has_infix || has_notation || !is_integer {
-        return add_affixes(digits, section, false);
+    if (zeros.count() > 1 || has_infix) && !has_notation && is_integer {
+        add_affixes(fill_placeholders(&digits, tokens), section, true)
+    } else if has_infix && point_index.is_some() {
+        // As in `51°12.345`, which is not the stored number 5112.345.
+        let magnitude = digits.trim_start_matches('-');
+        let sign = &digits[..digits.len() - magnitude.len()];
+        let (integer, decimals) =
+            magnitude.split_at(magnitude.find('.').unwrap_or(magnitude.len()));
+        let text = format!("{sign}{}{decimals}", fill_placeholders(integer, tokens));
+        let (text, labeled_text) = add_affixes(text, section, false);
+        (digits, labeled_text.or(Some(text)))
+    } else {
+        add_affixes(digits, section, false)
     }
-    let mut reversed_text = String::new();
+}
+
+fn fill_placeholders(integer: &str, tokens: &[FormatToken]) -> String {
+    let (mut digits, mut reversed_text) = (integer.to_owned(), String::new());
     for token in tokens.iter().rev() {
         match *token {
             Digit(placeholder) => {
@@ -316,7 +378,7 @@ fn format_number(number: f64, section: &Section) -> CellText {
         }
     }
     digits.extend(reversed_text.chars().rev());
-    add_affixes(digits.trim().into(), section, true)
+    digits.trim().into()
 }
 
 fn format_decimal(number: f64) -> String {

@@ -81,6 +81,11 @@ pub struct ColorScanner {
     references: String,
     rule_styles: Vec<ConditionalStyle>,
     pub conditional_formats: Vec<(CellRange, ConditionalStyle)>,
+    /// The mean color of the stops of the current fill, and of each earlier fill, if it is a gradient.
+    gradient_color: Option<Color>,
+    fill_colors: Vec<Option<Color>>,
+    /// The same by style ID.
+    pub gradient_colors: Vec<Option<Color>>,
 }
 
 impl ColorScanner {
@@ -97,6 +102,24 @@ impl ColorScanner {
             }
             ("color", XmlEvent::Start(element)) if parent.ends_with("/rPr") => {
                 self.run_color = Some(self.resolve_color(element))
+            }
+            ("color", XmlEvent::Start(element))
+                if parent.ends_with("/fills/fill/gradientFill/stop") =>
+            {
+                let color = self.resolve_color(element);
+                self.gradient_color =
+                    Some(mix_colors(self.gradient_color.unwrap_or(color), color, 0.5));
+            }
+            ("fill", XmlEvent::End) if parent.ends_with("/fills") => {
+                self.fill_colors.push(self.gradient_color.take())
+            }
+            ("xf", XmlEvent::Start(element)) if parent.ends_with("/cellXfs") => {
+                let index = parse_attribute(element, "fillId")
+                    .ok()
+                    .flatten()
+                    .unwrap_or(0_usize);
+                self.gradient_colors
+                    .push(self.fill_colors.get(index).copied().flatten());
             }
             ("t", XmlEvent::Text(text)) if !text.is_empty() => {
                 self.run_colors.extend(self.run_color.take())
@@ -137,7 +160,11 @@ impl ColorScanner {
             }
             _ => {}
         }
-        let item_count = self.rule_styles.len() + self.references.len() + self.run_colors.len();
+        let item_count = self.rule_styles.len()
+            + self.references.len()
+            + self.run_colors.len()
+            + self.fill_colors.len()
+            + self.gradient_colors.len();
         ensure!(item_count <= MAX_ITEM_COUNT, TOO_MANY_ITEMS);
         Ok(())
     }

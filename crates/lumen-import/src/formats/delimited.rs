@@ -3,6 +3,7 @@
 
 use super::lines::{Delimiter, LineReader, MAX_ROW_BYTES};
 use super::row::Row;
+use crate::Question;
 
 /// The values of `--separator`, in descending order of precedence for inference.
 pub const SEPARATORS: [char; 4] = ['\t', ';', '|', ','];
@@ -113,6 +114,7 @@ pub fn read_any_row(lines: &mut LineReader, dialect: Dialect) -> anyhow::Result<
             Some(next) if dialect.has_separator_space => next.strip_prefix(' ').unwrap_or(next),
             Some(next) => next,
             None if measure_content(remainder) == 0 => {
+                row.lacks_terminator = remainder.is_empty();
                 return Ok(Some(row));
             }
             None => return Err(error.into()),
@@ -124,6 +126,36 @@ pub fn read_any_row(lines: &mut LineReader, dialect: Dialect) -> anyhow::Result<
 pub fn spans_rows(quoted_text: &str, separator: char, column_count: usize) -> bool {
     quoted_text.contains(LINE_TERMINATORS)
         && quoted_text.matches(separator).count() + 1 >= column_count.max(2)
+}
+
+/// Asks if a quoted cell of `row` also reads as the end of one row and the start of another, as between
+/// a quote that starts a cell and an inch mark. A note with line breaks rarely has those separators.
+pub fn check_merged_rows(row: &Row, dialect: Dialect, column_count: usize) -> Result<(), Question> {
+    let count_cells = |line: &str| match &dialect.long_separator {
+        Some(separator) => line.split(separator.as_str()).count(),
+        None => line.split(dialect.separator).count(),
+    };
+    let is_merged = |(index, (text, is_quoted)): &(usize, (&str, bool))| {
+        // Only a program that encloses cells doubles a quote.
+        if !is_quoted || !text.contains(LINE_TERMINATORS) || text.contains('"') {
+            return false;
+        }
+        let mut cell_counts = Vec::from_iter(text.split(LINE_TERMINATORS).map(count_cells));
+        cell_counts[0] += index;
+        *cell_counts.last_mut().expect("a split has a part") += row.get_cell_count() - index - 1;
+        cell_counts
+            .iter()
+            .filter(|&&count| count == column_count)
+            .count()
+            > 1
+    };
+    match row.iter_cells().enumerate().find(is_merged) {
+        Some((index, _)) if column_count > 1 => Err(Question::for_quotes(format!(
+            "the quotes in column {} enclose several lines, which could also be rows of their own",
+            index + 1
+        ))),
+        _ => Ok(()),
+    }
 }
 
 /// Unescapes `content` into `text`. Returns what follows the closing quote, if there is one.

@@ -16,6 +16,8 @@ pub struct Row {
     pub line_number: u64,
     /// The blank lines directly above the row.
     pub blank_line_count: u64,
+    /// Whether the file ends in this row.
+    pub lacks_terminator: bool,
     /// The concatenated cells. What follows the last cell belongs to the next [`Self::end_cell`].
     pub text: String,
     cells: Vec<RowCell>,
@@ -26,6 +28,7 @@ impl Row {
         Self {
             line_number,
             blank_line_count: 0,
+            lacks_terminator: false,
             text: String::with_capacity(text_bytes),
             cells: Vec::with_capacity(32),
         }

@@ -7,6 +7,7 @@ use super::delimited::{SEPARATORS, spans_rows};
 use super::layout::{Layout, SAMPLE_ROW_COUNT, has_column_names, infer_cell_count};
 use super::row::Row;
 
+use crate::columns::get_column_role;
 use crate::row_errors::SuspiciousRow;
 use crate::vocabulary::{
     has_listed_word, is_listed, is_missing_value, is_numeric, is_observation_column, split_words,
@@ -23,6 +24,7 @@ const STATISTIC_LABELS: &str = "max min maximum minimum highest lowest sd stdev 
 /// A note starts with one of these.
 const NOTE_WORDS: &str = "export* generated created printed downloaded source note notes copyright page end eof \
     last legend rows row records bron quelle erstellt geexporteerd fuente";
+const MIN_COMPLETE_ROWS_PER_SHORT_ROW: usize = 4;
 const MIN_WORDS_IN_NOTE: usize = 4;
 /// A note is split at its commas.
 const MAX_VALUES_IN_NOTE: usize = 4;
@@ -144,6 +146,8 @@ pub struct RowClassifier {
     follows_other_header: bool,
     /// See [`MIN_VALUES_IN_DENSE_ROW`].
     is_dense: bool,
+    /// Whether a short row needs a confirmation, because it may lack another cell than the last.
+    expects_complete_rows: bool,
 }
 
 impl RowClassifier {
@@ -155,7 +159,15 @@ impl RowClassifier {
         let later_rows = Profile::from_rows(layout.sample.iter().skip(1), width);
         let regular_rows = (layout.sample.iter()).filter(|row| row.get_cell_count() == cell_count);
         let is_sparse = |count| (2..MIN_VALUES_IN_DENSE_ROW).contains(&count);
+        let (short_rows, complete_rows): (Vec<_>, Vec<_>) =
+            (layout.sample.iter()).partition(|row| row.get_cell_count() < width);
+        // Some writers omit the blank cells at the end of a row. A flag must not move in any case.
+        let expects_complete_rows = MIN_COMPLETE_ROWS_PER_SHORT_ROW * short_rows.len()
+            <= complete_rows.len()
+            && (complete_rows.iter().any(|row| row.get_width() < width)
+                || (layout.header.iter_values()).any(|name| get_column_role(name).is_flag()));
         Self {
+            expects_complete_rows,
             header: layout.header.clone(),
             width,
             cell_count,
@@ -191,6 +203,7 @@ impl RowClassifier {
             .or_else(|| self.describe_deviation(row, next_row))
             .or_else(|| self.describe_syntax(row, next_row))
             .filter(|_| !is_confirmed);
+        self.expects_complete_rows &= !is_confirmed || row.get_cell_count() >= self.width;
         self.follows_other_header = description == Some(SuspiciousRow::OTHER_HEADER);
         if description.is_some() {
             return description;
@@ -302,6 +315,12 @@ impl RowClassifier {
             && next_row.is_some_and(|next_row| row.is_continued_by(next_row, self.width))
         {
             Some(SuspiciousRow::SPLIT_ROW)
+        } else if row.get_cell_count() >= self.width {
+            None
+        } else if row.lacks_terminator && are_rows_complete && self.earlier_rows.row_count > 1 {
+            Some(SuspiciousRow::TRUNCATED_ROW)
+        } else if self.expects_complete_rows {
+            Some(SuspiciousRow::MISSING_CELL)
         } else {
             None
         }

@@ -164,8 +164,14 @@ impl<'a, 'file> SheetReader<'a, 'file> {
                 break;
             };
             let styles = self.cells.styles();
-            let formatter = (self.formatters.entry(style_id.min(styles.len())))
-                .or_insert_with(|| CellFormatter::new(styles.get(style_id), self.date_system));
+            let formatter =
+                (self.formatters.entry(style_id.min(styles.len()))).or_insert_with(|| {
+                    let mut formatter = CellFormatter::new(styles.get(style_id), self.date_system);
+                    if let Some(&color) = self.scan.gradient_colors.get(&style_id) {
+                        formatter.background_color = color;
+                    }
+                    formatter
+                });
             let (value, position) = (cell.get_value(), cell.get_position());
             let (row_index, column_index) = position;
             let stored_text = format_stored_value(value);

@@ -50,6 +50,8 @@ pub struct SheetScan {
     pub hidden_columns: Vec<RangeInclusive<u32>>,
     /// Their conditions are not evaluated.
     pub conditional_formats: Vec<(CellRange, ConditionalStyle)>,
+    /// By style ID, the background of a style with a gradient.
+    pub gradient_colors: HashMap<usize, Color>,
     /// The totals rows of tables, and the rows with a formula that aggregates its own column.
     pub total_rows: BTreeSet<u32>,
     /// By column.
@@ -227,6 +229,9 @@ pub fn scan_sheet(
         Ok(())
     });
     scan.conditional_formats = std::mem::take(&mut colors.conditional_formats);
+    let gradient_colors = colors.gradient_colors.iter().enumerate();
+    scan.gradient_colors
+        .extend(gradient_colors.filter_map(|(id, color)| Some((id, (*color)?))));
     result.map(|()| scan)
 }
 

@@ -7,7 +7,7 @@ use itertools::Itertools;
 
 use super::InputFile;
 use super::annotations::{BodyScanner, TitleScanner};
-use super::delimited::{Dialect, read_any_row, read_row};
+use super::delimited::{Dialect, check_merged_rows, read_any_row, read_row};
 use super::dialect::infer_dialect;
 use super::layout::{Layout, SAMPLE_ROW_COUNT};
 use super::row::Row;
@@ -110,6 +110,10 @@ pub fn read_table(
         collector.check_row(line_number, row.blank_line_count, texts, |collector| {
             if let Some(description) = suspicion {
                 bail!(SuspiciousRow(description));
+            } else if let (Some(dialect), None, false) =
+                (dialect, collector.options.quotes, is_kept)
+            {
+                check_merged_rows(&row, dialect, header.get_cell_count())?;
             }
             collector.row_mark = get_row_mark(line_number);
             collector.add_table_row(line_number, name_cells(&names, &is_repeated, &row)?)

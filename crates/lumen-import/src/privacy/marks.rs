@@ -267,6 +267,15 @@ impl ColumnRole {
         matches!(self, Private | PrivateValueOrFlag | Contact | PrivateFlag)
     }
 
+    /// Whether the name alone shows that the column can make a row private.
+    pub fn is_flag(self) -> bool {
+        use ColumnRole::{Consent, PrivacyLevel, PrivateFlag, PrivateValueOrFlag};
+        matches!(
+            self,
+            PrivateFlag | PrivateValueOrFlag | PrivacyLevel | Consent
+        )
+    }
+
     /// Whether a cell with `text` makes its whole row private. Under the name of a flag, it does unless
     /// it is known to permit the publication. Under a name with other meanings, it needs a known answer.
     pub fn marks_row(self, text: &str) -> bool {
@@ -301,19 +310,14 @@ impl ColumnRole {
 
     /// Whether the JSON object `json` makes its whole row private, as in `"embargo": {"until": 2030}`.
     pub fn has_marked_member(self, json: &str, depth: usize) -> bool {
-        use ColumnRole::{Consent, PrivacyLevel, PrivateFlag, PrivateValueOrFlag};
-        let is_flag = matches!(
-            self,
-            PrivateFlag | PrivateValueOrFlag | PrivacyLevel | Consent
-        );
-        if !is_flag || depth > MAX_NESTING_DEPTH {
+        if !self.is_flag() || depth > MAX_NESTING_DEPTH {
             return false;
         }
         let Some(members) = Members::from_payload(json.as_bytes()) else {
             return false;
         };
         members.iter_cells().any(|(name, text)| {
-            let is_value = self != Consent
+            let is_value = self != Self::Consent
                 && (has_listed_word(VALUE_WORDS, name)
                     || has_listed_word(TEXT_WORDS, name)
                     || is_position(text.trim_matches(['[', ']'])));

@@ -49,6 +49,35 @@ fn row_with_other_cells_than_the_rest_names_its_line() {
 }
 
 #[test]
+fn quotes_around_lines_that_are_rows_cause_a_question() {
+    let cases = r#"Owl;"Oak wood;1\nJay;Ghent;2\nTit;depth 5";3 ~ Owl;"Oak wood;1\r\n\r\nTit;depth 5";3\r\nJay;x;1
+            | | error line 2: the quotes in column 2 enclose several lines
+            | --quotes literal | rows 3
+        Owl;"Oak wood;1\nTit;depth 5";3 | --quotes enclosing | rows 1
+        Owl;"wet; cold; windy\nlater dry; warm; calm; sunny";3 | | rows 1"#;
+    assert_template("species;site;count\n{}\n", cases);
+    let cases = r#"a\t"\t2024\nb\tx\t2024\nc\t"\t2024\n | | error enclose several lines
+        | --quotes literal | rows 3"#;
+    let create_file =
+        |rows: &str| replace_xml(&create_core_archive(rows), r#"fieldsEnclosedBy="""#, "");
+    assert_files(create_file, cases);
+}
+
+#[test]
+fn short_row_among_complete_ones_needs_a_decision() {
+    let cases = r"n\n@Owl,5 | | error line 6: the row looks like the end of a truncated file
+            | --keep-lines 6 | rows 5
+        private\n@Owl,yes\n ~ n\nTit,51.2,\n@Owl,3\n | | error fewer cells than other rows
+        private\nOwl,51.1\n@@Jay,51.2\n | --keep-lines 2 | rows 10
+        n\n@Owl,51.3\n ~ n\n@Owl,51.3,1 | | rows 5";
+    let rows = "Heron,51.1,0\nStork,51.5,0\nCrane,51.2,0\nSwan,51.7,0\n";
+    assert_files(
+        |input| format!("species,lat,{}", input.replace('@', rows)),
+        cases,
+    );
+}
+
+#[test]
 fn trailing_separator_is_accepted_if_no_value_can_have_shifted() {
     let cases = r"Stork,50.3,3,heard,\nCrane,50.4,4,,
             | | cells Heron,50.1,1,seen / Owl,50.2,2, / Stork,50.3,3,heard / Crane,50.4,4,

@@ -91,6 +91,9 @@ fn every_part_of_a_date_is_applied() {
         date,time,zone & 2024-01-31,14:00/16:00,Europe/Paris & UTC | times 2024-01-31T13:00:00Z
         date,zone & 2024-01-31 14:00 UTC,Europe/Paris & UTC | times 2024-01-31T14:00:00Z
         yyyy,MM,dd,hh,mm & 2024,03,05,6,7 & UTC | times 2024-03-05T06:07:00Z
+        day_of_month,month,year & 2,5,2024 & UTC | times 2024-05-02
+        MonthDay,month_of_year,year,time_of_day & 2,5,2024,06:30 & UTC | times 2024-05-02T06:30:00Z
+        month,mois,year & 2,5,2024 & UTC | error the same part of a date
         mm,dd,yyyy & 03,05,2024 & UTC | times 2024-03-05";
     assert_timestamps(cases);
 }

@@ -81,6 +81,15 @@ fn label_beside_a_value_needs_a_decision() {
         (r#"12 & "R"0.00"#, "12", "R12"),
         (r#"7.2 & "pH "General"#, "7.2", "pH 7.2"),
         (r#"12 & "n="0"#, "12", "n=12"),
+        (r#"-33.5 & 0.0"°N";0.0"°S""#, "-33.5", "33.5°S"),
+        (r#"-2.5 & 0.0" g";[Red]0.0" g""#, "-2.5", "-2.5 g"),
+        (r#"15500 & 0,"k""#, "15500", "15.5k"),
+        (r#"512.345 & 00"°"00.000"#, "512.345", "05°12.345"),
+        (
+            r#"45413.25 & yyyy-mm-dd"T"hh:mm"+10:00""#,
+            "2024-05-01 06:00",
+            "2024-05-01 06:00 +10:00",
+        ),
     ] {
         let cases = format!(
             "{input} | | error {value:?} as {labeled_value:?}
@@ -193,6 +202,21 @@ fn text_in_the_color_of_its_background_is_private() {
         <sz val="1"/><color rgb="FF000000"/> & solid & FFFFFFFF | | error row 2 is marked private
         <color rgb="FF000000"/> & lightUp & FF000000 ~ <color rgb="FFFFFFFF"/> & solid & FF000000 | | rows 1"#;
     assert_files(create_file, cases);
+    let (pattern, black_cell) = (r#"<fgColor rgb="0"/>"#, create_file("<b/> & solid & 0"));
+    let cases =
+        r#"<bgColor indexed="64"/> ~ <fgColor auto="1"/> | | error row 2 is marked private"#;
+    assert_files(|color| replace_xml(&black_cell, pattern, color), cases);
+    let create_gradient = |color: &str| {
+        let stops =
+            format!(r#"<stop><color rgb="FF000000"/></stop><stop><color rgb="{color}"/></stop>"#);
+        let fill = format!("<fills><fill><gradientFill>{stops}</gradientFill></fill><fill>");
+        let workbook = replace_xml(&create_file("<b/> & none & 0"), "<fills><fill>", &fill);
+        replace_xml(&workbook, "<xf numFmtId", "<xf fillId='1' numFmtId")
+    };
+    assert_files(
+        create_gradient,
+        "FF101010 | | error row 2 is marked private\nFFFFFFFF | | rows 1",
+    );
     let red_cell = create_file(r#"<color rgb="FF000000"/> & solid & FFFF0000"#);
     let cases = r#"B2 & expression & <font><color rgb="FFFF0000"/></font> | | error row 2 is marked private"#;
     assert_files(|input| add_conditional_format(&red_cell, input), cases);

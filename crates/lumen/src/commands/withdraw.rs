@@ -6,6 +6,7 @@ use indicatif::ProgressBar;
 
 use super::context::{Context, Outcome};
 use super::format::{create_progress_bar, describe_pending_location, escape_control_characters};
+use crate::client::ClientError;
 use crate::import::{PlanSummary, WITHDRAWAL_LIMITS, WithdrawalRequest, withdraw_records};
 
 #[derive(clap::Args)]
@@ -23,7 +24,15 @@ pub(super) async fn run_command(
 ) -> anyhow::Result<Outcome> {
     let (data_directory, progress) = (context.get_data_directory()?, create_progress_bar(0));
     let confirm = |plan: &PlanSummary| confirm_withdrawal(plan, yes, &progress);
-    let report = withdraw_records(&data_directory, &request, &progress, &confirm).await?;
+    let result = withdraw_records(&data_directory, &request, &progress, &confirm).await;
+    // An error loses any other API code, because the exit code 4 promises that the peer saves the retractions later.
+    let report =
+        result.map_err(
+            |error| match error.downcast_ref().and_then(ClientError::code) {
+                Some("not_found") => error,
+                _ => anyhow::anyhow!("{error:#}"),
+            },
+        )?;
     progress.finish_and_clear();
     context.print_result(&report, |report| {
         let label = if request.dry_run {

@@ -71,7 +71,9 @@ async fn withdrawal_names_only_a_saved_successor_and_never_changes_it() -> Resul
     let client = importer.cluster.get_client(0);
     let write = client.write_payload(r#"{"species":"Egret"}"#, None, Default::default());
     let arguments = format!("withdraw {heron} --successor {}", write.await?.id);
-    importer.assert_exit(0, &arguments, 4, "is not yet saved");
+    importer.assert_exit(0, &arguments, 1, "is not yet saved");
+    let offline_arguments = format!("withdraw {heron} {}", "0".repeat(64));
+    importer.assert_exit(0, &offline_arguments, 1, "nothing was withdrawn");
     importer.run_command(0, "resume");
     importer.wait_until_saved(0).await?;
     importer.assert_species(&["Coot", "Egret", "Heron", "Ophrys", "Swan"]);
