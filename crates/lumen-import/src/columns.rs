@@ -1,12 +1,12 @@
 //! The rules for column names.
 
 use std::cell::RefCell;
-use std::hash::{DefaultHasher, Hash, Hasher};
 
 use anyhow::{bail, ensure};
 use foldhash::HashSetExt;
 
 use super::privacy::ColumnRole;
+use super::stable_hash::hash_sequence;
 use lumen_client::export_columns::{JSON_METADATA_NAMES, METADATA_COLUMNS, OPAQUE_COLUMNS};
 
 pub const MAX_COLUMN_COUNT: usize = 4096;
@@ -62,14 +62,7 @@ pub fn get_column_role(name: &str) -> ColumnRole {
 
 /// Ignores case.
 pub fn hash_characters(characters: impl Iterator<Item = char>) -> u64 {
-    let mut hasher = DefaultHasher::new();
-    for character in characters {
-        match character.is_ascii() {
-            true => character.to_ascii_lowercase().hash(&mut hasher),
-            false => (character.to_lowercase()).for_each(|letter| letter.hash(&mut hasher)),
-        }
-    }
-    hasher.finish()
+    hash_sequence(characters.flat_map(char::to_lowercase).map(u32::from))
 }
 
 /// Whether `character` only separates or encloses words. Symbols, such as `%` and `?`, have a meaning.

@@ -26,6 +26,13 @@ pub fn read_optional_file(path: &Path) -> io::Result<Option<Vec<u8>>> {
     }
 }
 
+pub fn remove_optional_file(path: &Path) -> io::Result<()> {
+    match fs_err::remove_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
+
 /// An absent file has no words.
 pub fn read_words(path: &Path, decode: fn([u8; 8]) -> u64) -> io::Result<Vec<u64>> {
     let content = read_optional_file(path)?.unwrap_or_default();

@@ -24,6 +24,7 @@ mod row_errors;
 mod rows;
 mod selection;
 mod signing;
+mod stable_hash;
 mod submission;
 mod summary;
 #[cfg(test)]

@@ -116,10 +116,10 @@ pub struct ImportOptions {
     #[arg(skip)]
     #[serde(skip)]
     pub withheld_columns: WithheldColumns,
-    /// The hashes of the rows that other datasets omit by `--skip-lines`.
+    /// Set by the import, if an earlier one has omitted rows
     #[arg(skip)]
     #[serde(skip)]
-    pub foreign_skipped_rows: foldhash::HashSet<u64>,
+    pub needs_content_hashes: bool,
 }
 
 impl ImportOptions {

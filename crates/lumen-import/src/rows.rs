@@ -9,10 +9,12 @@ use itertools::Itertools;
 use lumen_core::{MAX_PAYLOAD_BYTES, RecordError, Timestamp};
 use lumen_query::{Members, encode_object};
 
-use super::columns::{MAX_COLUMN_COUNT, check_column_count, check_column_names, get_column_role};
-use super::comparison::DroppedRow;
+use super::columns::{
+    MAX_COLUMN_COUNT, check_column_count, check_column_names, get_column_role, hash_column_name,
+};
+use super::comparison::{DroppedRow, RowIdentity, hash_source, list_key_columns};
 use super::coordinates::CoordinateFilter;
-use super::datasets::hash_texts;
+use super::datasets::{RowHashes, WithholdingReason, hash_texts};
 use super::formats::{InputFile, check_repeated_cells};
 use super::json_filter::{JsonFilter, Value, visit_cells};
 use super::locations::RowLocations;
@@ -20,12 +22,15 @@ use super::privacy::{PrivacyFilter, RowFindings, find_row_mark, has_annotation_m
 use super::row_errors::RowErrors;
 use super::selection::Selection;
 use super::timestamps::TimestampCollector;
-use super::validation::RowDetails;
+use super::validation::{OmittedRow, RowDetails};
 use super::{
     FileSummary, ImportFormat, ImportOptions, Inclusion, InvalidCoordinates, Question,
     SOURCE_COLUMN, TableSummary, ValidatedFile,
 };
 use lumen_client::record_file::write_entry;
+
+/// The [`RowCollector::row_mark`] of a row that its sheet hides.
+pub const HIDDEN_ROW_MARK: &str = "it is hidden";
 
 /// In a Darwin Core Archive: the hash of a core row's ID, and whether the row is that one or extends it.
 pub type RowLink = (u64, bool);
@@ -48,6 +53,10 @@ pub struct RowCollector<'a> {
     pub has_repeated_names: bool,
     /// What extension rows inherit: the text of the timestamp, and whether the row is private.
     core_rows: foldhash::HashMap<u64, (Box<str>, bool)>,
+    /// The hashes of the names of the columns that only other tables publish.
+    withheld_keys: Vec<u64>,
+    /// Has a value while an omitted row is read, which is only hashed.
+    omitted_hashes: Option<RowHashes>,
     entries: BufWriter<File>,
     errors: RowErrors,
 }
@@ -68,6 +77,8 @@ impl<'a> RowCollector<'a> {
             row_link: None,
             has_repeated_names: false,
             core_rows: Default::default(),
+            withheld_keys: options.withheld_columns.list_table_keys(None),
+            omitted_hashes: None,
             selection: Selection::new(options),
             entries: BufWriter::with_capacity(64 << 10, entries),
             errors: RowErrors::default(),
@@ -89,6 +100,7 @@ impl<'a> RowCollector<'a> {
 
     pub fn start_table(&mut self, name: &str) {
         self.locations.start_table(name);
+        self.withheld_keys = self.options.withheld_columns.list_table_keys(Some(name));
         let is_marked = get_column_role(name).is_private() || has_annotation_mark(name);
         self.table_mark = is_marked.then(|| format!("its table is named {name:?}"));
     }
@@ -109,7 +121,7 @@ impl<'a> RowCollector<'a> {
         });
     }
 
-    /// Runs `add_row` unless the line is skipped, and records its error. `blank_line_count` lines
+    /// Runs `add_row`, and records its error. A row that is skipped or after `--last-line` is only hashed. `blank_line_count` lines
     /// precede the row, whose cells are `texts`. Fails if the validation should not continue.
     pub fn check_row<'t>(
         &mut self,
@@ -118,23 +130,41 @@ impl<'a> RowCollector<'a> {
         texts: impl IntoIterator<Item = &'t str> + Clone,
         add_row: impl FnOnce(&mut Self) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        let is_selected = self.selection.select_row(line_number, blank_line_count);
-        let is_named = !is_selected || self.options.keep_lines.contains(&line_number);
-        let named_lines = &mut self.details.named_lines;
-        if !named_lines.add_row(line_number, texts.clone(), is_named) || !is_selected {
+        let options = self.options;
+        let is_past_end = options.is_past_end(line_number);
+        let is_selected = !is_past_end && self.selection.select_row(line_number, blank_line_count);
+        let is_kept = options.keep_lines.contains(&line_number);
+        if !is_past_end && !(self.details.named_lines).add_row(line_number, texts.clone(), is_kept)
+        {
+            return Ok(());
+        } else if !is_selected {
+            self.omitted_hashes = Some(RowHashes::default());
+            // An omitted row need not be valid.
+            let _ = add_row(self);
+            (self.row_mark, self.row_link) = (None, None);
+            let hashes = self.omitted_hashes.take().unwrap_or_default();
+            let reason = match self.details.named_lines.suspicious_lines.last() {
+                _ if is_past_end && hashes.is_unknown() => return Ok(()),
+                _ if is_past_end => WithholdingReason::PastLastLine,
+                Some(&line) if line == line_number => WithholdingReason::Summary,
+                _ => WithholdingReason::Skipped,
+            };
+            self.add_omitted_row(line_number, reason, hashes, texts);
             return Ok(());
         }
         let (row_index, dropped_index) = (self.summary.row_count, self.details.dropped_rows.len());
         let result = add_row(self);
-        let foreign_rows = &self.options.foreign_skipped_rows;
-        if let Some(row) = self.details.dropped_rows.get_mut(dropped_index) {
-            row.content_hash = hash_texts(texts);
+        if let Some(row) = self.details.dropped_rows.get(dropped_index) {
+            // Its digest already lacks the source.
+            let hashes = RowHashes::from_identity(&RowIdentity {
+                source: 0,
+                ..row.identity
+            });
+            self.add_omitted_row(line_number, WithholdingReason::Private, hashes, texts);
         } else if self.summary.row_count > row_index
-            && !is_named
-            && !foreign_rows.is_empty()
-            && foreign_rows.contains(&hash_texts(texts))
+            && (options.needs_content_hashes || !options.skip_lines.is_empty())
         {
-            self.details.named_lines.foreign_indexes.push(row_index);
+            self.details.content_hashes.push(hash_texts(texts));
         }
         match result.with_context(|| self.locations.describe_current_line(line_number)) {
             Err(error) if !error.is::<Question>() && !error.is::<std::io::Error>() => {
@@ -144,11 +174,29 @@ impl<'a> RowCollector<'a> {
         }
     }
 
+    fn add_omitted_row<'t>(
+        &mut self,
+        line_number: u64,
+        reason: WithholdingReason,
+        hashes: RowHashes,
+        texts: impl IntoIterator<Item = &'t str>,
+    ) {
+        let hashes = RowHashes {
+            content: hash_texts(texts),
+            source: hash_source(self.options.source.as_deref()),
+            ..hashes
+        };
+        self.details.omitted_rows.push(OmittedRow {
+            line_number,
+            reason,
+            hashes,
+        });
+    }
+
     /// Adds a row of column names and texts.
     pub fn add_table_row(&mut self, line: u64, mut cells: Vec<(&str, &str)>) -> anyhow::Result<()> {
         let mut findings = RowFindings::from_texts(cells.iter().map(|(_, text)| *text));
-        let privacy = &mut self.privacy;
-        cells.retain(|(name, text)| privacy.filter_cell(&mut findings, name, Value::Text(text)));
+        cells.retain(|(name, text)| self.filter_cell(&mut findings, name, Value::Text(text)));
         if findings.has_withheld_position() {
             let privacy = &self.privacy;
             cells
@@ -160,14 +208,26 @@ impl<'a> RowCollector<'a> {
         self.add_payload(line, findings, &cells, encode_object(cells.iter().copied()))
     }
 
+    /// Returns whether the cell stays.
+    fn filter_cell(&mut self, findings: &mut RowFindings, name: &str, value: Value) -> bool {
+        let is_kept = self.privacy.filter_cell(findings, name, value);
+        if !self.withheld_keys.is_empty() && self.withheld_keys.contains(&hash_column_name(name)) {
+            findings.private_cells.retain(|cell| cell.0 != name);
+            self.privacy.dropped_columns.insert(name.into());
+            return false;
+        }
+        is_kept
+    }
+
     /// Adds a JSON object. Its text is the payload, so that numbers keep their spelling.
     pub fn add_json_row(&mut self, line: u64, json: &str, members: &Members) -> anyhow::Result<()> {
         check_column_names(&members.0.iter().map(|(name, _)| &**name).collect_vec())?;
         let mut findings = RowFindings::from_texts([json.trim_start()]);
-        let names = &mut self.details.member_names;
         let keep_member = |name: &str, value: Value| {
-            let is_kept = self.privacy.filter_cell(&mut findings, name, value);
-            let has_value = is_kept && !matches!(value, Value::Text(""));
+            let is_kept = self.filter_cell(&mut findings, name, value);
+            let names = &mut self.details.member_names;
+            let has_value =
+                is_kept && self.omitted_hashes.is_none() && !matches!(value, Value::Text(""));
             if has_value && names.len() < MAX_COLUMN_COUNT && !names.contains(name) {
                 names.insert(name.into());
             }
@@ -241,13 +301,21 @@ impl<'a> RowCollector<'a> {
         cells: &[(&str, &str)],
         mut payload: Vec<u8>,
     ) -> anyhow::Result<()> {
+        if let Some(hashes) = &mut self.omitted_hashes {
+            let members = Members::from_payload(&payload).context("the row is no object")?;
+            let identity =
+                RowIdentity::from_members(&members, &list_key_columns(self.options), &[]);
+            *hashes = RowHashes::from_identity(&identity);
+            return Ok(());
+        }
         self.privacy.resolve_marks(&mut findings);
         let timestamp_text = self.link_row(&mut findings.mark, cells)?;
         let (options, details) = (self.options, &mut self.details);
         let describe_row = || self.locations.describe_current_line(line_number);
         if !self.privacy.filter_row(&findings, describe_row) {
             let row = DroppedRow::from_payload(&payload, describe_row(), options);
-            details.dropped_rows.extend(row);
+            let is_hidden = findings.mark.as_deref() == Some(HIDDEN_ROW_MARK);
+            (details.dropped_rows).extend(row.map(|row| DroppedRow { is_hidden, ..row }));
             return Ok(());
         }
         if cells.iter().all(|(_, text)| text.trim().is_empty())
@@ -323,10 +391,14 @@ impl<'a> RowCollector<'a> {
         notes.extend(has_rows.then(|| self.timestamps.describe_source()));
         summary.dropped_columns = Vec::from_iter(self.privacy.dropped_columns);
         let timestamps = self.timestamps.into_timestamps(limit, &locations)?;
-        ensure!(
-            summary.row_count > 0 || !has_rows,
-            "the file has no data rows, or the options omit all of them"
-        );
+        let has_private_rows = !self.details.dropped_rows.is_empty();
+        if summary.row_count == 0 && has_rows && !(has_private_rows && options.replace) {
+            let message = "the file has no data rows, or the options omit all of them";
+            ensure!(has_private_rows, message);
+            bail!(
+                "{message}. Any that are published stay public until --replace or `lumen withdraw` withdraws them"
+            );
+        }
         if self.privacy.footer_mark.is_some() {
             self.details.private_indexes = Vec::from_iter(0..summary.row_count);
         }

@@ -9,7 +9,7 @@ use rayon::prelude::*;
 
 use crate::MIN_ROWS_PER_JOB;
 use crate::comparison::{Comparison, DigestCache, ImportPlan, extend_history};
-use crate::datasets::{Datasets, NO_TAG};
+use crate::datasets::{Datasets, EQUAL_ROW_TAG, NO_TAG};
 use crate::withdrawal::Withdrawal;
 
 /// The index, digest, timestamp and timestamp offset of a row.
@@ -43,15 +43,19 @@ impl RowSigner {
         let started_at = Instant::now();
         let (file, settings) = (comparison.file, comparison.settings);
         let file_digests = comparison.hash_file();
-        let mut dataset = settings.update_dataset(file, !comparison.keys.is_empty(), now);
-        comparison.update_private_rows(&mut dataset);
-        let (dataset_tag, import_tag) = (dataset.tag, rand::random_range(NO_TAG + 1..=u32::MAX));
+        let dataset = comparison.update_dataset(plan, now);
+        let mut dataset = dataset.context("nothing was published")?;
+        let (dataset_tag, import_tag) =
+            (dataset.tag, rand::random_range(NO_TAG + 1..EQUAL_ROW_TAG));
         (dataset.replacement_tags).extend(settings.options.replace.then_some(import_tag));
         let mut datasets = comparison.datasets.clone();
         let latest_digests = plan.new_indexes.first().map(|_| file_digests);
-        (datasets.record_import(dataset, &plan.adopted_ids, latest_digests))
-            .and_then(|()| Ok(comparison.update_withdrawn_rows(plan)?))
-            .context("nothing was published: cannot store the dataset")?;
+        (settings
+            .withheld_list
+            .store_rows(&datasets, &plan.review.rows))
+        .map_err(anyhow::Error::from)
+        .and_then(|()| datasets.record_import(dataset, &plan.adopted_ids, latest_digests))
+        .context("nothing was published: cannot store the dataset")?;
         let offsets = plan.timestamp_offsets.iter().enumerate();
         let rows = offsets.map(|(index, offset)| {
             let timestamp = file.timestamps.get(index).copied().flatten();

@@ -14,7 +14,7 @@ use lumen_query::Members;
 use rayon::prelude::*;
 
 use super::comparison::DroppedRow;
-use super::datasets::NamedLines;
+use super::datasets::{NamedLines, RowHashes, WithholdingReason};
 use super::formats::InputFile;
 use super::locations::RowLocations;
 use super::submission::iter_batches;
@@ -38,6 +38,16 @@ pub(super) struct RowDetails {
     /// Those that have an included private value, by its column and whether that is private as a whole.
     pub private_cells: IndexMap<(String, bool), Vec<usize>>,
     pub dropped_rows: Vec<DroppedRow>,
+    /// The dropped rows, the skipped ones, and the observations after `--last-line`.
+    pub omitted_rows: Vec<OmittedRow>,
+    /// By row index, the [`RowHashes::content`]. Empty unless this import or an earlier one omits rows.
+    pub content_hashes: Vec<u64>,
+}
+
+pub(super) struct OmittedRow {
+    pub line_number: u64,
+    pub reason: WithholdingReason,
+    pub hashes: RowHashes,
 }
 
 /// The content of a valid file. Later changes to the file do not affect it.

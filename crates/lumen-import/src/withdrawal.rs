@@ -17,7 +17,7 @@ use tokio::task::block_in_place;
 
 use self::targets::find_targets;
 use crate::comparison::{AuthorRecords, DigestCache, RETRACTION_DIGEST, RecordScope};
-use crate::datasets::WithdrawnRows;
+use crate::datasets::record_withdrawal;
 use crate::publication::{count_pending_records, lock_imports, read_author_key};
 use crate::recorder::ImportRecorder;
 use crate::submission::{CONCURRENT_READ_COUNT, Submitter};
@@ -124,14 +124,9 @@ pub async fn withdraw_records(
         if !targets.is_empty() {
             let saving = save_successor(&submitter, request.successor);
             saving.await.context(NOTHING_WITHDRAWN)?;
-            let remember_rows = || {
-                let mut rows = WithdrawnRows::load(data_directory)?;
-                for ((_, retraction), row) in &targets {
-                    rows.insert_record(retraction.target.prefix(), *row);
-                }
-                rows.save()
-            };
-            block_in_place(remember_rows).context(NOTHING_WITHDRAWN)?;
+            let rows = targets.iter().map(|(_, row)| *row).collect();
+            block_in_place(|| record_withdrawal(data_directory, rows))
+                .context(NOTHING_WITHDRAWN)?;
         }
         start_phase(progress, "Withdrawing", targets.len() as u64);
         if let Some(recorder) = &recorder

@@ -7,12 +7,13 @@ use std::io;
 use itertools::Itertools;
 use lumen_query::Members;
 
-use super::identity::{RowIdentity, hash_value};
+use super::identity::RowIdentity;
 use super::published_rows::{PublishedRows, format_values};
 use super::{Comparison, ImportPlan};
 use crate::SOURCE_COLUMN;
 use crate::columns::{hash_characters, hash_column_name, is_separator};
 use crate::datasets::{NO_TAG, Owners};
+use crate::stable_hash::hash_value;
 use lumen_query::dates::has_date_shape;
 
 /// Fewer sampled records can resemble new rows by chance.

@@ -7,8 +7,9 @@ use std::io;
 use itertools::Itertools;
 use lumen_query::Members;
 
-use super::identity::{RowIdentity, hash_value};
+use super::identity::RowIdentity;
 use crate::ValidatedFile;
+use crate::stable_hash::hash_sequence;
 
 /// As in a new species with both coordinates rounded.
 const MAX_CHANGED_CELL_COUNT: usize = 3;
@@ -52,7 +53,7 @@ pub fn find_corrections(
             .iter()
             .filter_map(|cell| lists_by_cell.get(cell).copied());
         let candidates = lists.take(MAX_CHANGED_CELL_COUNT + 1).flatten();
-        let content_hash = hash_value(&cells);
+        let content_hash = hash_sequence(&cells);
         let pairs =
             (candidates.map(|it| it.1 as usize).sorted_unstable().dedup()).filter_map(|it| {
                 Some((

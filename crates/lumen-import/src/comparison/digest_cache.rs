@@ -19,10 +19,11 @@ use lumen_store::platform;
 use rayon::prelude::*;
 use tokio::task::block_in_place;
 
-use super::identity::{RowIdentity, hash_value};
+use super::identity::RowIdentity;
 use super::listing::{list_write_ids, select_writes};
 use crate::MIN_ROWS_PER_JOB;
 use crate::files::{ID_ENTRY_BYTES, IdEntry, decode_id_entry, encode_id_entries};
+use crate::stable_hash::hash_value;
 
 pub const PARTITION_COUNT: u64 = 16;
 const PARTITION_LENGTH: u64 = RING_LENGTH / PARTITION_COUNT;
@@ -45,7 +46,7 @@ impl DigestCache {
         Self {
             data_directory: data_directory.into(),
             author,
-            mask_key: hash_value((HASH_CONTEXT, author)),
+            mask_key: hash_value((HASH_CONTEXT, &author.0[..])),
         }
     }
 

@@ -8,8 +8,9 @@ use std::io;
 use std::path::Path;
 
 use super::Comparison;
-use super::identity::{RowIdentity, hash_value};
+use super::identity::RowIdentity;
 use crate::files::{read_words, replace_file};
+use crate::stable_hash::hash_value;
 
 const HISTORY_FILE: &str = "import-history-v1";
 const MAX_DIGEST_COUNT: usize = 1 << 16;
@@ -71,12 +72,12 @@ impl Comparison<'_> {
     /// The tables that `--table` selects, in any order, and `--header-line` are part of the path.
     fn add_path(&self, file_digest: u64) -> u64 {
         let (file, options) = (self.file, &self.settings.options);
-        let file_digest = (options.table.iter().map(hash_value))
+        let file_digest = (options.table.iter().map(|name| hash_value(name.as_str())))
             .chain(options.header_line.filter(|&line| line > 1).map(hash_value))
             .fold(file_digest, u64::wrapping_add);
         match options.file_modified_ms {
-            Some(modified_ms) => hash_value((file_digest, &file.path, modified_ms)),
-            None => hash_value((file_digest, &file.path)),
+            Some(modified_ms) => hash_value(((file_digest, &*file.path), modified_ms)),
+            None => hash_value((file_digest, &*file.path)),
         }
     }
 }

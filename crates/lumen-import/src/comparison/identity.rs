@@ -1,11 +1,10 @@
 //! The hashes by which an import recognizes a row among published records.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
-
 use lumen_query::{Members, get_cell_text};
 use serde_json::value::RawValue;
 
 use crate::columns::{ColumnMeaning, hash_column_name};
+use crate::stable_hash::hash_value;
 use crate::{ImportOptions, SOURCE_COLUMN};
 
 /// The key of a file in which its values are present and distinct.
@@ -21,6 +20,8 @@ pub struct RowIdentity {
     pub history_digest: u64,
     /// The hash of the values in the key columns; `None` if all are blank.
     pub key: Option<u64>,
+    /// What the column of `--source` adds to the digest, or 0.
+    pub source: u64,
 }
 
 impl RowIdentity {
@@ -41,6 +42,9 @@ impl RowIdentity {
                 let hash = hash_nested_value(name_hash, text, 0);
                 if key_columns.contains(&column.key) {
                     row.key = Some(row.key.unwrap_or(0).wrapping_add(hash));
+                }
+                if *name == SOURCE_COLUMN {
+                    row.source = hash;
                 }
                 if !ignored_columns.contains(&column.key) {
                     let history_hash = hash_value((column.history_key, text.trim()));
@@ -64,8 +68,8 @@ pub struct DroppedRow {
     /// The columns with a mark, and that of `--source`.
     pub ignored_columns: Vec<u64>,
     pub identity: RowIdentity,
-    /// The hash of its cells in the file, which no option changes.
-    pub content_hash: u64,
+    /// Whether it is only hidden in its sheet.
+    pub is_hidden: bool,
 }
 
 impl DroppedRow {
@@ -79,7 +83,7 @@ impl DroppedRow {
         let key_columns = list_key_columns(options);
         Some(Self {
             location,
-            content_hash: 0,
+            is_hidden: false,
             identity: RowIdentity::from_members(&members, &key_columns, &ignored_columns),
             ignored_columns,
         })
@@ -93,8 +97,9 @@ pub fn list_key_columns(options: &ImportOptions) -> Vec<u64> {
     names.map(hash_column_name).collect()
 }
 
-pub fn hash_value(value: impl Hash) -> u64 {
-    BuildHasherDefault::<DefaultHasher>::new().hash_one(value)
+/// The [`RowIdentity::source`] of the rows that `--source` gives `name`.
+pub fn hash_source(name: Option<&str>) -> u64 {
+    name.map_or(0, |name| RowIdentity::hash_cell(SOURCE_COLUMN, name))
 }
 
 /// Ignores the order of members, blank members, escape sequences, and whitespace around values.
@@ -108,7 +113,11 @@ fn hash_nested_value(column: u64, text: &str, depth: usize) -> u64 {
         let mut cells = Vec::from_iter(cells);
         cells.sort_by_key(|(name, _)| *name);
         return cells.iter().fold(column, |hash, (name, text)| {
-            hash_value(hash_nested_value(hash_value((hash, name)), text, depth + 1))
+            hash_value(hash_nested_value(
+                hash_value((hash, *name)),
+                text,
+                depth + 1,
+            ))
         });
     }
     if depth < MAX_NESTING_DEPTH

@@ -241,6 +241,7 @@ impl Comparison<'_> {
             .map(read_partition)
             .buffered(CONCURRENT_PARTITION_COUNT);
         let (mut ids, mut total_count) = (&self.member_ids | &self.dataset_sample_ids, 0);
+        ids.extend(&self.unproven_ids);
         while let Some(result) = partitions.next().await {
             let mut entries = result??;
             let retractions = entries.extract_if(.., |(_, digest)| *digest == RETRACTION_DIGEST);
@@ -252,7 +253,9 @@ impl Comparison<'_> {
                 ids.extend(sample.map(|(id, _)| *id));
             }
             total_count += entries.len();
-            entries.retain(|(_, digest)| self.digests.contains(digest));
+            entries.retain(|(_, digest)| {
+                self.digests.contains_key(digest) || self.sourceless_digests.contains(digest)
+            });
             ids.extend(entries.iter().map(|(id, _)| *id));
             progress.inc(1);
         }

@@ -3,33 +3,39 @@
 mod copy_hint;
 mod corrections;
 mod digest_cache;
+mod foreign_records;
 mod history;
 mod identity;
 mod listing;
 mod plan;
 mod published_rows;
 mod questions;
+mod reused_answers;
 pub mod stamp;
 mod withheld_rows;
 
 use std::collections::BTreeMap;
+use std::io;
 
 use anyhow::ensure;
 pub use digest_cache::{DigestCache, RETRACTION_DIGEST};
 pub use history::extend_history;
-pub use identity::{DEFAULT_KEY_COLUMN, DroppedRow, RowIdentity, hash_value, list_key_columns};
+pub use identity::{DEFAULT_KEY_COLUMN, DroppedRow, RowIdentity, hash_source, list_key_columns};
+use itertools::Itertools;
 pub use listing::{
     AuthorRecords, PENDING_WRITES, RecordScope, list_write_ids, may_lack_own_records,
     needs_network_search, select_writes,
 };
+use lumen_core::Timestamp;
 use lumen_query::Members;
 pub use plan::ImportPlan;
 #[cfg(test)]
 pub use published_rows::PublishedRows;
+pub use withheld_rows::hash_column_names;
 
 use crate::columns::hash_column_name;
-use crate::datasets::{Datasets, IdSet, Settings, WithdrawnRows};
-use crate::{ChoiceAction, QuestionKind, ValidatedFile};
+use crate::datasets::{Dataset, Datasets, IdSet, RowHashes, Settings, WITHDRAWN_ROWS, WithheldRow};
+use crate::{ChoiceAction, QuestionKind, SOURCE_COLUMN, ValidatedFile};
 
 /// The rows of a file, and what its dataset knows of the author's records.
 pub struct Comparison<'a> {
@@ -37,7 +43,14 @@ pub struct Comparison<'a> {
     pub settings: &'a Settings,
     pub datasets: &'a Datasets,
     pub identities: Vec<RowIdentity>,
-    digests: foldhash::HashSet<u64>,
+    /// The index of the first row with each digest.
+    digests: foldhash::HashMap<u64, u32>,
+    /// The digests of the rows that have a source, without it.
+    sourceless_digests: foldhash::HashSet<u64>,
+    /// That of `--source` or 0, and those of the file's own column. Each is a separate set of observations.
+    sources: foldhash::HashSet<u64>,
+    /// The hashes of the names of the published columns, without that of the source.
+    columns: foldhash::HashSet<u64>,
     /// Empty if rows are compared as a whole.
     key_columns: Vec<u64>,
     /// The row index of each key.
@@ -45,11 +58,13 @@ pub struct Comparison<'a> {
     /// Indexes into the dropped rows, by their ignored columns and digest.
     dropped_digests: BTreeMap<&'a [u64], foldhash::HashMap<u64, u32>>,
     dropped_keys: foldhash::HashMap<u64, u32>,
-    /// The records that were signed for the dataset or joined it. Some may never have been stored.
+    /// The records that were signed for the dataset or have equalled one of its rows. Only those can be
+    /// withdrawn. Some may never have been stored.
     member_ids: IdSet,
-    /// Those that an interrupted `--replace` has signed.
+    /// See [`Datasets::list_unproven_ids`].
+    unproven_ids: IdSet,
+    /// The members that an interrupted `--replace` has signed.
     replacement_ids: IdSet,
-    withdrawn_rows: WithdrawnRows,
     /// A few records of each recent dataset.
     dataset_sample_ids: IdSet,
 }
@@ -65,11 +80,32 @@ impl<'a> Comparison<'a> {
         let identify_row =
             |_, row: &Members| Some(RowIdentity::from_members(row, &key_columns, &[]));
         let identities = file.map_rows(|_| true, identify_row)?;
+        let dropped_identities = file.details.dropped_rows.iter().map(|row| &row.identity);
+        let sources = identities
+            .iter()
+            .chain(dropped_identities)
+            .map(|row| row.source);
+        let sourced_rows = identities.iter().filter(|row| row.source != 0);
+        let names = file
+            .details
+            .columns
+            .keys()
+            .filter(|name| *name != SOURCE_COLUMN);
         let mut comparison = Self {
             file,
             settings,
             datasets,
-            digests: identities.iter().map(|row| row.digest).collect(),
+            digests: (identities.iter().enumerate().rev())
+                .map(|(index, row)| (row.digest, index as u32))
+                .collect(),
+            sourceless_digests: sourced_rows
+                .map(|row| RowHashes::from_identity(row).digest)
+                .collect(),
+            sources: (sources.filter(|&source| source != 0))
+                .chain([settings.get_source_hash()])
+                .dedup()
+                .collect(),
+            columns: names.map(hash_column_name).collect(),
             identities,
             key_columns,
             keys: Default::default(),
@@ -77,7 +113,7 @@ impl<'a> Comparison<'a> {
             dropped_keys: Default::default(),
             member_ids: IdSet::default(),
             replacement_ids: IdSet::default(),
-            withdrawn_rows: WithdrawnRows::load(&datasets.data_directory)?,
+            unproven_ids: IdSet::default(),
             dataset_sample_ids: IdSet::default(),
         };
         if let Err(cause) = comparison.index_keys() {
@@ -101,7 +137,9 @@ impl<'a> Comparison<'a> {
         }
         if let Some(dataset) = settings.get_stored_dataset() {
             let (log, tags) = (&datasets.record_log, &dataset.replacement_tags);
-            comparison.member_ids = log.list_ids(|entry| entry.dataset_tag == dataset.tag)?;
+            comparison.member_ids = datasets.list_member_ids(dataset)?;
+            comparison.unproven_ids =
+                datasets.list_unproven_ids(dataset, &comparison.member_ids)?;
             if !tags.is_empty() {
                 comparison.replacement_ids = log.list_ids(|it| tags.contains(&it.import_tag))?;
             }
@@ -111,9 +149,29 @@ impl<'a> Comparison<'a> {
         Ok(comparison)
     }
 
+    /// The dataset after the import of `plan`. Blocks.
+    pub fn update_dataset(&self, plan: &ImportPlan, now: Timestamp) -> io::Result<Dataset> {
+        let (settings, has_new_rows) = (self.settings, !plan.new_indexes.is_empty());
+        let mut dataset = settings.update_dataset(self.file, !self.keys.is_empty(), now)?;
+        dataset.unproven_ids = Some(plan.unproven_ids.iter().copied().sorted().collect());
+        // Only an import with new rows has asked about the withheld ones.
+        let stored_dataset = settings.get_stored_dataset().filter(|_| !has_new_rows);
+        dataset.layout_hash =
+            Some(stored_dataset.map_or(self.hash_layout(), Dataset::get_layout_hash));
+        dataset.answered_withdrawal_sum = match settings.is_forgotten(WITHDRAWN_ROWS) {
+            true => plan.review.unknown_sum,
+            false => self.datasets.get_answered_sum(dataset.tag),
+        };
+        let rows = plan.review.rows.iter();
+        let is_skipped = |row: &&WithheldRow| row.dataset_tag == dataset.tag && row.is_skipped();
+        dataset.skipped_row_count = rows.filter(is_skipped).count();
+        Ok(dataset)
+    }
+
     fn index_keys(&mut self) -> Result<(), String> {
         let keys = Vec::from_iter(self.file.details.columns.keys().map(hash_column_name));
-        let mut names = self.settings.options.key.iter();
+        // If every row is private, no column is imported.
+        let mut names = (self.settings.options.key.iter()).filter(|_| !self.identities.is_empty());
         if let Some(name) = names.find(|name| !keys.contains(&hash_column_name(name))) {
             return Err(format!("no column {name:?} is imported"));
         }

@@ -11,7 +11,11 @@ use super::Comparison;
 use super::copy_hint::{SimilarDataset, find_similar_dataset};
 use super::corrections::find_corrections;
 use super::published_rows::{MAX_EXAMPLE_COUNT, PublishedRow, PublishedRows};
-use crate::datasets::{IdSet, NO_TAG, Owners};
+use super::withheld_rows::WithheldReview;
+use crate::datasets::{FOREIGN_RECORDS, IdSet, NO_TAG, Owners};
+
+/// Identical and withdrawn rows shift a timestamp by a microsecond each. This is the slack beyond that.
+const TIMESTAMP_TOLERANCE_US: usize = 1_000_000;
 
 /// What to do with each row of a file.
 #[derive(Default)]
@@ -19,9 +23,8 @@ pub struct ImportPlan {
     /// `None` for a published row. For a new one, the microseconds to add to its timestamp, so that
     /// its record differs from those of identical rows.
     pub timestamp_offsets: Vec<Option<u32>>,
-    /// The ascending indexes of the new rows, and of those that the author has withdrawn before.
+    /// The ascending indexes of the new rows.
     pub new_indexes: Vec<usize>,
-    pub withdrawn_indexes: Vec<usize>,
     /// The published rows of the file that are not yet saved.
     pub pending_ids: Vec<IdPrefix>,
     /// The ascending indexes of the rows that equal a record outside the dataset, each with the tag
@@ -37,14 +40,26 @@ pub struct ImportPlan {
     pub exposed_indexes: Vec<usize>,
     /// With `--replace`: the records to withdraw, each with the index of the row that corrects it.
     pub withdrawals: Vec<(PublishedRow, Option<usize>)>,
-    /// The withdrawn records whose rows this peer does not remember.
-    pub unknown_target_ids: Vec<IdPrefix>,
+    /// The records that the file may change, lack or mark as private, but that are no members, each with
+    /// the tag of its dataset.
+    pub foreign_rows: Vec<(PublishedRow, Option<u32>)>,
+    /// The next value of [`Datasets::list_unproven_ids`](crate::datasets::Datasets::list_unproven_ids).
+    pub unproven_ids: IdSet,
+    /// The rows that are published with another timestamp than the timestamp column gives.
+    pub retimed_count: usize,
+    /// The members that are not compared, because they have another source.
+    pub other_source_count: usize,
+    /// The tag and the source of each other set of records that the file has rows of.
+    pub copied_groups: foldhash::HashSet<(u32, u64)>,
+    /// The columns that an import with unknown options has published new rows without.
+    pub omitted_columns: Vec<String>,
+    pub review: WithheldReview,
     /// With `--replace`: the record of each published row.
     pub record_ids: Vec<Option<RecordId>>,
     /// The records of the dataset that the file lacks, and that stay.
     pub missing_count: usize,
     pub missing_examples: Vec<String>,
-    /// The records that join the dataset without being signed for it.
+    /// The records that join the dataset, because each equals a row.
     pub adopted_ids: Vec<IdPrefix>,
     /// Whether the file has every row that the author has published.
     pub has_all_published_rows: bool,
@@ -74,104 +89,180 @@ impl Comparison<'_> {
         mut published: PublishedRows,
         pending_ids: &IdSet,
     ) -> Result<ImportPlan> {
-        let (dataset, options) = (&self.settings.dataset, &self.settings.options);
-        let replaces = options.replace;
+        let withdrawn_ids = &published.withdrawn_ids;
         // A holder, or this peer, may have a record until its retraction arrives.
-        (published.rows).retain(|row| !published.withdrawn_ids.contains(&row.get_id()));
-        let other_rows = (published.rows.iter()).filter(|row| !row.is_member || replaces);
+        (published.rows).retain(|row| !withdrawn_ids.contains(&row.get_id()));
+        let public_ids = Vec::from_iter(published.rows.iter().map(PublishedRow::get_id));
+        let needs_owner = |row: &&PublishedRow| {
+            !row.is_member || self.settings.options.replace || self.is_mistimed(row, &published)
+        };
         let samples = published.sample.iter().chain(&published.dataset_sample);
-        let ids = (other_rows.map(PublishedRow::get_id)).chain(samples.map(|entry| *entry.0));
+        let ids = (published
+            .rows
+            .iter()
+            .filter(needs_owner)
+            .map(PublishedRow::get_id))
+        .chain(samples.map(|entry| *entry.0))
+        .chain(published.copied_records.iter().map(|entry| entry.0));
         let owners = self.datasets.find_owners(&ids.collect())?;
-        let ids = published.rows.iter().map(PublishedRow::get_id);
-        let withdrawn_hashes = self.withdrawn_rows.list_hashes(ids);
-        let (mut plan, mut missing_rows) = (ImportPlan::default(), Vec::new());
-        let ids = published.withdrawn_ids.iter();
-        (plan.unknown_target_ids)
-            .extend(ids.filter(|id| !self.withdrawn_rows.contains_record(**id)));
-        let row_count = published.rows.len();
+        let mut plan = ImportPlan {
+            unproven_ids: &self.unproven_ids - withdrawn_ids,
+            other_source_count: (published.other_source_ids.iter())
+                .filter(|id| !withdrawn_ids.contains(id))
+                .count(),
+            ..ImportPlan::default()
+        };
+        // Two sources can have a few equal rows.
+        let get_group =
+            |(id, source): &(IdPrefix, u64)| (*owners.get(id).unwrap_or(&NO_TAG), *source);
+        let group_counts = published
+            .copied_records
+            .iter()
+            .counts_by(get_group)
+            .into_iter();
+        let copied_groups = group_counts.filter(|(_, count)| 2 * count > self.identities.len());
+        (plan.copied_groups).extend(copied_groups.map(|(group, _)| group));
         let rows = self.take_unequal_rows(&mut published, &owners, pending_ids, &mut plan);
-        plan.has_all_published_rows = row_count - rows.len() == published.total_count;
+        plan.has_all_published_rows = public_ids.len() - rows.len() == published.total_count;
         if self.may_ask_about_copy() {
             plan.similar_dataset = find_similar_dataset(self, &published, &owners, &plan)?;
         }
-        // Keys such as 1, 2 and 3 recur in unrelated files. So those of records without a dataset
-        // count only if other such records are rows of this file, or if an option says so.
-        let is_copy = (plan.similar_dataset.as_ref()).is_some_and(|similar| similar.0.is_none());
-        let is_related = plan.equal_rows.iter().any(|(_, owner)| owner.is_none())
-            || options.append && is_copy
-            || dataset.is_none() && (options.append || !options.key.is_empty());
-        plan.needs_all_records =
-            is_related && !(self.keys.is_empty() && self.file.details.dropped_rows.is_empty());
-        for row in rows {
-            let is_claimed = is_related && self.get_owner(&owners, &row).is_none();
-            if !row.is_member && !is_claimed {
-                continue;
-            }
-            let key_index = row.key_index.map(|index| index as usize);
-            // A record that an earlier dataset has too is withdrawn only for a change or a mark.
-            let owner = self.get_owner(&owners, &row);
-            let is_own =
-                row.is_member && owner.is_none_or(|it| it == self.settings.get_dataset_tag());
-            if replaces && (row.key_index.or(row.dropped_index).is_some() || is_own) {
-                plan.withdrawals.push((row, key_index));
-            } else if let Some(index) = key_index {
-                if plan.timestamp_offsets[index].take().is_some() {
-                    plan.changed_indexes.push(index);
-                    plan.pending_ids.extend(pending_ids.get(&row.get_id()));
-                } else if !self.replacement_ids.is_empty() {
-                    // An interrupted `--replace` has published its correction.
-                    missing_rows.push(row);
-                }
-            } else if let Some(index) = row.dropped_index {
-                plan.exposed_indexes.push(index as usize);
-            } else if row.is_member {
-                missing_rows.push(row);
-            } else {
-                continue;
-            }
-            (plan.adopted_ids).extend((!row.is_member).then_some(row.get_id()));
-        }
-        plan.update_new_indexes();
-        plan.withdrawn_indexes = plan.new_indexes.clone();
-        (plan.withdrawn_indexes).retain(|&index| {
-            self.hash_row(index)
-                .iter()
-                .any(|it| withdrawn_hashes.contains(it))
-        });
+        plan.omitted_columns = self.find_omitted_columns(&published.narrow_records, &plan)?;
+        let (members, other_rows): (Vec<_>, Vec<_>) = rows.into_iter().partition(|it| it.is_member);
+        self.select_foreign_rows(other_rows, &members, &owners, &mut plan);
+        let mut missing_rows = self.classify_rows(members, &owners, pending_ids, &mut plan);
         self.pair_corrections(&published, &mut plan)?;
         plan.missing_count = missing_rows.len();
-        if replaces {
+        if self.settings.options.replace {
             let rows = plan.withdrawals.iter().filter(|it| it.1.is_none());
             missing_rows =
                 Vec::from_iter(rows.map(|it| it.0).filter(|it| it.dropped_index.is_none()));
         }
         // The file can have a row, but less often than the dataset.
-        let describe_row = |row: &PublishedRow| match self.digests.contains(&row.digest) {
-            true => (self
-                .identities
-                .iter()
-                .position(|it| it.digest == row.digest))
-            .map(|index| {
-                format!(
-                    "another copy of {}",
-                    self.file.locations.describe_row(index)
-                )
-            }),
-            false => published.missing_examples.get(&row.digest).cloned(),
+        let describe_row = |row: &PublishedRow| match self.digests.get(&row.identity.digest) {
+            Some(&index) => {
+                let location = self.file.locations.describe_row(index as usize);
+                Some(format!("another copy of {location}"))
+            }
+            None => published
+                .missing_examples
+                .get(&row.identity.digest)
+                .cloned(),
         };
         let examples = missing_rows.iter().filter_map(describe_row);
         plan.missing_examples = examples.take(MAX_EXAMPLE_COUNT).collect();
+        plan.review = self.review_withheld_rows(&public_ids, &published.withdrawn_ids, &plan);
+        Ok(plan)
+    }
+
+    /// Selects those of `rows`, which are no members and equal no row, that may be versions of the file's rows.
+    fn select_foreign_rows(
+        &self,
+        rows: Vec<PublishedRow>,
+        unequal_members: &[PublishedRow],
+        owners: &Owners,
+        plan: &mut ImportPlan,
+    ) {
+        let (dataset, options) = (&self.settings.dataset, &self.settings.options);
+        // Keys such as 1, 2 and 3 recur in unrelated files. So those of another dataset, or of the records
+        // without one, count only if the file has some of its rows, or if an option says so.
+        let mut related_owners =
+            foldhash::HashSet::from_iter(plan.equal_rows.iter().map(|it| it.1));
+        let is_copy = (plan.similar_dataset.as_ref()).is_some_and(|similar| similar.0.is_none());
+        if options.append && is_copy
+            || dataset.is_none() && (options.append || !options.key.is_empty())
+        {
+            related_owners.insert(None);
+        }
+        // A new file of private rows has no public one that could show what it is.
+        let is_unidentified = self.identities.is_empty() && self.member_ids.is_empty();
+        plan.needs_all_records = (is_unidentified || !related_owners.is_empty())
+            && !(self.keys.is_empty() && self.file.details.dropped_rows.is_empty());
+        let get_indexes = |row: &PublishedRow| (row.key_index, row.dropped_index);
+        let member_indexes = foldhash::HashSet::from_iter(unequal_members.iter().map(get_indexes));
+        for row in rows {
+            let owner = self.get_owner(owners, &row);
+            if !(row.is_unproven || is_unidentified || related_owners.contains(&owner)) {
+                continue;
+            }
+            // A row has one record, so any other with its key is that of another file.
+            let has_other_record = match get_indexes(&row) {
+                (None, None) => !row.is_unproven,
+                (Some(index), _) if !plan.is_new(index as usize) => true,
+                indexes => member_indexes.contains(&indexes),
+            };
+            if has_other_record || self.settings.is_forgotten(FOREIGN_RECORDS) {
+                plan.unproven_ids.remove(&row.get_id());
+            } else {
+                plan.unproven_ids.insert(row.get_id());
+                plan.foreign_rows.push((row, owner));
+            }
+        }
+    }
+
+    /// Decides what becomes of the `members` that equal no row, and of the foreign rows. Returns those that the
+    /// file lacks, and that stay.
+    fn classify_rows(
+        &self,
+        members: Vec<PublishedRow>,
+        owners: &Owners,
+        pending_ids: &IdSet,
+        plan: &mut ImportPlan,
+    ) -> Vec<PublishedRow> {
+        let foreign_rows = Vec::from_iter(plan.foreign_rows.iter().map(|it| it.0));
+        let mut missing_rows = Vec::new();
+        for row in members.into_iter().chain(foreign_rows) {
+            let key_index = row.key_index.map(|index| index as usize);
+            // A record that an earlier dataset has too is withdrawn only for a change or a mark.
+            let has_row = row.key_index.or(row.dropped_index).is_some();
+            let may_withdraw = row.is_member && (has_row || self.is_own(owners, &row));
+            if self.settings.options.replace && may_withdraw {
+                plan.withdrawals.push((row, key_index));
+            } else if let Some(index) = key_index {
+                if plan.timestamp_offsets[index].take().is_some() {
+                    plan.changed_indexes.push(index);
+                    plan.pending_ids.extend(pending_ids.get(&row.get_id()));
+                } else if row.is_member && !self.replacement_ids.is_empty() {
+                    // An interrupted `--replace` has published its correction.
+                    missing_rows.push(row);
+                }
+            } else if let Some(index) = row.dropped_index {
+                plan.exposed_indexes.push(index as usize);
+            } else {
+                missing_rows.push(row);
+            }
+        }
+        plan.update_new_indexes();
         plan.changed_indexes.sort_unstable();
         plan.exposed_indexes.sort_unstable();
         plan.exposed_indexes.dedup();
-        Ok(plan)
+        missing_rows
+    }
+
+    /// Whether no earlier dataset has the member `row`.
+    fn is_own(&self, owners: &Owners, row: &PublishedRow) -> bool {
+        let owner = self.get_owner(owners, row);
+        row.is_member && owner.is_none_or(|tag| tag == self.settings.get_dataset_tag())
+    }
+
+    /// Whether the timestamp column gives the row that equals `row` another time than its record has.
+    fn is_mistimed(&self, row: &PublishedRow, published: &PublishedRows) -> bool {
+        let index = self.digests.get(&row.identity.digest);
+        let time = index.and_then(|&index| *self.file.timestamps.get(index as usize)?);
+        let max_offset =
+            TIMESTAMP_TOLERANCE_US + published.total_count + published.withdrawn_ids.len();
+        time.is_some_and(|time| {
+            !(0..max_offset as i64).contains(&row.timestamp.0.saturating_sub(time.0))
+        })
     }
 
     /// Gives the withdrawals of a file without a key their successors.
     fn pair_corrections(&self, published: &PublishedRows, plan: &mut ImportPlan) -> Result<()> {
         let (old_rows, successors): (Vec<_>, Vec<_>) = (plan.withdrawals.iter_mut())
-            .filter(|(row, _)| row.dropped_index.is_none())
-            .filter_map(|(row, it)| Some((&published.missing_cells.get(&row.digest)?[..], it)))
+            .filter(|(row, successor)| row.dropped_index.is_none() && successor.is_none())
+            .filter_map(|(row, it)| {
+                Some((&published.missing_cells.get(&row.identity.digest)?[..], it))
+            })
             .unzip();
         if !old_rows.is_empty() {
             let is_candidate = |index: usize| {
@@ -202,19 +293,24 @@ impl Comparison<'_> {
         plan: &mut ImportPlan,
     ) -> Vec<PublishedRow> {
         let (identities, file) = (&self.identities, self.file);
-        let keeps_equal_rows = self.settings.options.keep_equal_rows;
+        let options = &self.settings.options;
+        let (keeps_equal_rows, replaces) = (options.keep_equal_rows, options.replace);
         let mut rows = std::mem::take(&mut published.rows);
+        let is_outdated =
+            |row: &PublishedRow| self.is_own(owners, row) && self.is_mistimed(row, published);
         let get_rank = |row: &PublishedRow| {
             let (owner, id) = (self.get_owner(owners, row), row.get_id());
-            (!row.is_member, owner, pending_ids.contains(&id), id)
+            let membership = (!row.is_member, !row.is_unproven, owner);
+            (membership, is_outdated(row), pending_ids.contains(&id), id)
         };
         rows.par_sort_unstable_by(|left, right| {
-            (left.digest.cmp(&right.digest)).then_with(|| get_rank(left).cmp(&get_rank(right)))
+            (left.identity.digest.cmp(&right.identity.digest))
+                .then_with(|| get_rank(left).cmp(&get_rank(right)))
         });
         let mut row_indexes = Vec::from_iter(0..identities.len());
         row_indexes.par_sort_unstable_by_key(|&index| (identities[index].digest, index));
         plan.timestamp_offsets = vec![None; identities.len()];
-        if self.settings.options.replace {
+        if replaces {
             plan.record_ids = vec![None; identities.len()];
         }
         let (mut is_paired, mut start) = (vec![false; rows.len()], 0);
@@ -224,24 +320,41 @@ impl Comparison<'_> {
             // The digests ascend, so the search continues after the previous one.
             start += rows[start..]
                 .iter()
-                .take_while(|it| it.digest < digest)
+                .take_while(|it| it.identity.digest < digest)
                 .count();
             let count = rows[start..]
                 .iter()
-                .take_while(|it| it.digest == digest)
+                .take_while(|it| it.identity.digest == digest)
                 .count();
-            let matches = &rows[start..start + count];
-            let is_usable = |row: &&PublishedRow| row.is_member || !keeps_equal_rows;
-            let mut paired_count = 0;
-            for (&index, row) in indexes.iter().zip(matches.iter().filter(is_usable)) {
-                is_paired[start + paired_count] = true;
-                paired_count += 1;
+            let matches = &mut rows[start..start + count];
+            let (mut paired_count, mut corrected_count) = (0, 0);
+            for (row, is_paired) in matches.iter_mut().zip(&mut is_paired[start..]) {
+                let [index, ..] = indexes[paired_count..indexes.len() - corrected_count] else {
+                    break;
+                };
+                let (id, is_known) = (row.get_id(), row.is_member || row.is_unproven);
+                if is_outdated(row) {
+                    plan.retimed_count += 1;
+                    if replaces {
+                        corrected_count += 1;
+                        row.key_index = Some(indexes[indexes.len() - corrected_count] as u32);
+                        continue;
+                    }
+                } else if keeps_equal_rows && !is_known {
+                    continue;
+                }
+                (*is_paired, paired_count) = (true, paired_count + 1);
                 (plan.record_ids.get_mut(index)).map(|id| id.replace(row.record_id));
-                plan.pending_ids.extend(pending_ids.get(&row.get_id()));
+                plan.pending_ids.extend(pending_ids.get(&id));
                 if !row.is_member {
+                    plan.adopted_ids.push(id);
+                    plan.unproven_ids.remove(&id);
+                    let tag = *owners.get(&id).unwrap_or(&NO_TAG);
+                    plan.copied_groups.insert((tag, row.identity.source));
+                }
+                if !is_known {
                     plan.equal_rows.push((index, self.get_owner(owners, row)));
-                    plan.adopted_ids.push(row.get_id());
-                    if !owners.contains_key(&row.get_id()) {
+                    if !owners.contains_key(&id) {
                         plan.unlogged_rows.push((index, row.timestamp));
                     }
                 }

@@ -7,9 +7,10 @@ use lumen_query::Members;
 use rayon::prelude::*;
 
 use super::corrections::hash_cells;
+use super::foreign_records::NarrowRecords;
 use super::{Comparison, RowIdentity};
-use crate::datasets::IdSet;
-use crate::{MIN_ROWS_PER_JOB, SOURCE_COLUMN};
+use crate::MIN_ROWS_PER_JOB;
+use crate::datasets::{IdSet, RowHashes};
 
 pub const MAX_EXAMPLE_COUNT: usize = 3;
 /// IDs are hashes, so the records with the lowest are a uniform sample.
@@ -20,14 +21,14 @@ const MAX_EXAMPLE_LENGTH: usize = 100;
 #[derive(Clone, Copy)]
 pub struct PublishedRow {
     pub record_id: RecordId,
-    pub digest: u64,
-    pub key: Option<u64>,
+    pub identity: RowIdentity,
     pub timestamp: Timestamp,
-    /// The index of the file's row with its key.
+    /// The index of the file's row with its key, or of the equal row that corrects its timestamp.
     pub key_index: Option<u32>,
     /// The index of the dropped private row that it equals apart from the mark, or whose key it has.
     pub dropped_index: Option<u32>,
     pub is_member: bool,
+    pub is_unproven: bool,
 }
 
 impl PublishedRow {
@@ -39,6 +40,11 @@ impl PublishedRow {
 #[derive(Default)]
 pub struct PublishedRows {
     pub rows: Vec<PublishedRow>,
+    /// The members with another source.
+    pub other_source_ids: Vec<IdPrefix>,
+    /// The records that equal a row apart from their source, each with that source.
+    pub copied_records: Vec<(IdPrefix, u64)>,
+    pub narrow_records: NarrowRecords,
     /// The targets, the timestamps and the successors of the author's retractions.
     pub withdrawn_ids: IdSet,
     pub withdrawn_times: foldhash::HashSet<Timestamp>,
@@ -64,11 +70,7 @@ impl PublishedRows {
         let parse_record = |record: &Record| {
             let members = Members::from_payload(record.payload())?;
             let identity = RowIdentity::from_members(&members, &comparison.key_columns, &[]);
-            let (digest, key) = (identity.digest, identity.key);
-            // Each `--source` is a separate set of observations, also within one dataset.
-            let has_source = comparison.settings.get_given_source().is_none_or(|source| {
-                (members.iter_cells()).any(|(name, text)| name == SOURCE_COLUMN && text == source)
-            });
+            let (id, key) = (record.id().prefix(), identity.key);
             let mut dropped_indexes =
                 (comparison.dropped_digests.iter()).filter_map(|(ignored, it)| {
                     it.get(&RowIdentity::from_members(&members, &[], ignored).digest)
@@ -76,16 +78,17 @@ impl PublishedRows {
             let dropped_index = key.and_then(|key| comparison.dropped_keys.get(&key));
             let row = PublishedRow {
                 record_id: record.id(),
-                digest,
-                key,
+                identity,
                 timestamp: record.timestamp(),
                 key_index: key.and_then(|key| Some(*comparison.keys.get(&key)? as u32)),
                 dropped_index: dropped_index.or_else(|| dropped_indexes.next()).copied(),
-                is_member: comparison.member_ids.contains(&record.id().prefix()),
+                is_member: comparison.member_ids.contains(&id),
+                is_unproven: comparison.unproven_ids.contains(&id),
             };
-            let has_digest = comparison.digests.contains(&digest);
+            let has_digest = comparison.digests.contains_key(&identity.digest);
             let needs_cells = pairs_by_cells && row.is_member && !has_digest;
-            (has_source || has_digest).then(|| (row, needs_cells.then(|| hash_cells(&members))))
+            let cells = needs_cells.then(|| hash_cells(&members));
+            Some((row, cells, comparison.find_absent_columns(&members)))
         };
         let parallel_records = records.par_iter().with_min_len(MIN_ROWS_PER_JOB);
         let rows: Vec<_> = parallel_records.map(parse_record).collect();
@@ -95,23 +98,40 @@ impl PublishedRows {
                 (self.successor_ids).extend(retraction.successor.map(|id| id.prefix()));
                 self.withdrawn_times.insert(record.timestamp());
             }
-            let Some((row, mut cells)) = row else {
+            let Some((row, mut cells, absent_columns)) = row else {
                 continue;
             };
-            let (id, payload) = (row.get_id(), record.payload());
-            if pairs_by_cells && row.is_member && !self.member_digests.insert(row.digest) {
+            let (id, payload, digest) = (row.get_id(), record.payload(), row.identity.digest);
+            if let Some(columns) = absent_columns {
+                self.narrow_records.add_record(columns, &row.identity, id);
+            }
+            let has_source = comparison.sources.contains(&row.identity.source);
+            if !has_source {
+                let digest = RowHashes::from_identity(&row.identity).digest;
+                if comparison.sourceless_digests.contains(&digest)
+                    || comparison.digests.contains_key(&digest)
+                {
+                    self.copied_records.push((id, row.identity.source));
+                }
+                self.other_source_ids.extend(row.is_member.then_some(id));
+                // Without `--source`, the hint about a copy and the count cover every source.
+                if comparison.settings.options.source.is_some() {
+                    continue;
+                }
+            }
+            if pairs_by_cells && row.is_member && !self.member_digests.insert(digest) {
                 cells = Members::from_payload(payload).as_ref().map(hash_cells);
             }
-            self.missing_cells.extend(cells.map(|it| (row.digest, it)));
+            self.missing_cells.extend(cells.map(|it| (digest, it)));
             self.total_count += 1;
-            let is_in_file = comparison.digests.contains(&row.digest)
+            let is_in_file = comparison.digests.contains_key(&digest)
                 || row.key_index.or(row.dropped_index).is_some();
-            if is_in_file || row.is_member {
+            let is_in_dataset = has_source && (row.is_member || row.is_unproven);
+            if is_in_dataset || has_source && is_in_file {
                 self.rows.push(row);
             }
-            if row.is_member && !is_in_file && self.missing_examples.len() < SAMPLE_RECORD_COUNT {
-                self.missing_examples
-                    .insert(row.digest, format_values(payload));
+            if is_in_dataset && !is_in_file && self.missing_examples.len() < SAMPLE_RECORD_COUNT {
+                self.missing_examples.insert(digest, format_values(payload));
             }
             if comparison.dataset_sample_ids.contains(&id) {
                 self.dataset_sample.insert(id, payload.into());

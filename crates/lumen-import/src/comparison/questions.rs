@@ -22,18 +22,18 @@ impl Comparison<'_> {
     /// Blocks.
     pub fn check_plan(&self, plan: &ImportPlan) -> anyhow::Result<()> {
         let (settings, has_new_rows) = (self.settings, !plan.new_indexes.is_empty());
-        let dataset = settings.get_stored_dataset();
-        let private_count = dataset.map_or(0, |it| self.find_missing_private_rows(it).len());
         let question = (settings.ask_about_columns(&self.file.details))
             .filter(|_| has_new_rows)
             .or(self.ask_about_equal_rows(plan)?)
+            .or(self.ask_about_omitted_columns(plan))
             .or(self.ask_about_copy(plan))
-            .or(self.ask_about_withheld_rows(plan))
-            .or(self.ask_about_withdrawn_rows(plan))
+            .or(self.ask_about_listed_rows(plan))
             .or(self.ask_about_included_rows(plan))
             .or(self.ask_about_included_values(plan))
+            .or(self.ask_about_foreign_records(plan))
             .or(self.ask_about_changes(plan)?)
-            .or((settings.ask_about_omitted_rows(private_count)).filter(|_| has_new_rows));
+            .or(self.ask_about_reused_omissions(plan))
+            .or(self.ask_about_unlocated_rows(plan));
         let Some(mut question) = question else {
             return Ok(());
         };
@@ -68,8 +68,21 @@ impl Comparison<'_> {
                 "Not in the file, but still public: {rows} of the dataset. {remedy}"
             ));
         }
-        if self.settings.options.replace && !plan.unlogged_rows.is_empty() {
-            notes.push("Some rows were published before this peer had the dataset. It cannot tell which others were, so withdraw those by their IDs.".into());
+        let replaces = self.settings.options.replace;
+        if replaces && !plan.equal_rows.is_empty() {
+            notes.push("Some rows were published outside this dataset. It cannot tell which others were, so withdraw those by their IDs.".into());
+        }
+        if replaces && plan.other_source_count > 0 {
+            let rows = format_count(plan.other_source_count, "published row");
+            notes.push(format!(
+                "Not compared, because of another source: {rows} of the dataset."
+            ));
+        }
+        if !replaces && plan.retimed_count > 0 {
+            let rows = format_count(plan.retimed_count, "row");
+            notes.push(format!(
+                "Published with another timestamp: {rows}. To correct them, pass --replace."
+            ));
         }
     }
 
@@ -101,12 +114,21 @@ impl Comparison<'_> {
 
     fn describe_exposed_rows(&self, plan: &ImportPlan) -> Option<String> {
         let rows = self.describe_dropped_rows(&plan.exposed_indexes);
+        let is_foreign = plan
+            .foreign_rows
+            .iter()
+            .any(|it| it.0.dropped_index.is_some());
+        let command = if is_foreign {
+            "`lumen withdraw`"
+        } else {
+            "--replace"
+        };
         (!plan.exposed_indexes.is_empty()).then(|| {
-            format!("Marked private, but already public until --replace withdraws them: {rows}")
+            format!("Marked private, but already public until {command} withdraws them: {rows}")
         })
     }
 
-    fn describe_dropped_rows(&self, indexes: &[usize]) -> String {
+    pub(super) fn describe_dropped_rows(&self, indexes: &[usize]) -> String {
         let rows = &self.file.details.dropped_rows;
         format_examples(
             indexes.len(),

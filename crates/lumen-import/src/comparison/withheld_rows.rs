@@ -1,167 +1,501 @@
-//! Asks before a new row is published that the user has withheld or withdrawn before, or has marked private.
+//! The one rule for skipped, private and withdrawn rows: an import publishes new rows only while each such
+//! row of its file is located among the omitted rows, or the user has answered for it.
 
-use std::collections::BTreeSet;
+use foldhash::{HashMap, HashSet};
+use itertools::Itertools;
+use lumen_core::IdPrefix;
 
-use super::{Comparison, ImportPlan, RowIdentity};
+use super::{Comparison, ImportPlan};
+use crate::columns::hash_column_name;
+use crate::datasets::WithholdingReason::{PastLastLine, Private, Skipped, Summary, Withdrawn};
 use crate::datasets::{
-    Dataset, MISSING_ROWS, RowHashes, WITHDRAWN_ROWS, WITHHELD_ROWS, WithdrawnRows,
+    IdSet, MISSING_ROWS, NO_TAG, RowHashes, STREAMS_TAG, WITHDRAWN_ROWS, WITHHELD_ROWS,
+    WithheldRow, add_withdrawn_rows, hash_record_id,
 };
-use crate::{Question, QuestionKind, SOURCE_COLUMN, format_count, format_names};
+use crate::stable_hash::{hash_sequence, hash_value};
+use crate::{Question, QuestionKind, SOURCE_COLUMN, format_count};
 
-impl Comparison<'_> {
-    /// For each dropped private row: the hash of its cells, its digest without its mark, and its key.
-    fn iter_private_rows(&self) -> impl Iterator<Item = Vec<u64>> {
-        let source = self.settings.options.source.as_deref();
-        let source_digest = source.map_or(0, |name| RowIdentity::hash_cell(SOURCE_COLUMN, name));
-        self.file.details.dropped_rows.iter().map(move |row| {
-            let digest = row.identity.digest.wrapping_add(source_digest);
-            [&[row.content_hash, digest], row.identity.key.as_slice()].concat()
+/// How an entry of the list concerns a file.
+#[derive(Clone, Copy, PartialEq)]
+enum Relevance {
+    None,
+    /// It is a row of another file, so only an equal row matters.
+    Content,
+    /// It is a row of this file, or of one that this file copies.
+    Full,
+}
+
+/// What became of an entry's row.
+#[derive(Clone, Copy, PartialEq)]
+enum RowState {
+    /// Nothing is known of it, and nothing is expected.
+    Unchanged,
+    /// The file has it, and this import omits it.
+    Located,
+    /// It is public, or an option of this import names it for publication.
+    Released,
+    /// It is among the new rows.
+    New,
+    /// It may be among the new rows, in another spelling.
+    Missing,
+}
+
+/// The result of the rule for one import. Each pair has the withheld rows first, and the withdrawn ones second.
+#[derive(Default)]
+pub struct WithheldReview {
+    /// The ascending indexes of the new rows that are in the list.
+    new_indexes: [Vec<usize>; 2],
+    missing_counts: [usize; 2],
+    /// The number of the withdrawn records that the list lacks, and the sum of their hashes.
+    unknown_count: usize,
+    pub unknown_sum: u64,
+    /// The list after the import.
+    pub rows: Vec<WithheldRow>,
+}
+
+/// Finds the rows of a file by any of their hashes.
+#[derive(Default)]
+struct RowIndex(HashMap<u64, Vec<usize>>);
+
+impl RowIndex {
+    fn add_row(&mut self, index: usize, hashes: impl IntoIterator<Item = u64>) {
+        for hash in hashes.into_iter().filter(|&hash| hash != 0) {
+            let indexes = self.0.entry(hash).or_default();
+            indexes.extend((indexes.last() != Some(&index)).then_some(index));
+        }
+    }
+
+    fn get_rows(&self, hash: u64) -> &[usize] {
+        self.0.get(&hash).map_or(&[], Vec::as_slice)
+    }
+}
+
+/// Pairs entries with omitted rows. One row locates one entry of each group.
+#[derive(Default)]
+struct Locator {
+    used_indexes: HashSet<usize>,
+    /// For each hash, how many of its rows were tried.
+    offsets: HashMap<u64, usize>,
+}
+
+impl Locator {
+    fn locate_row(&mut self, omitted_rows: &RowIndex, hashes: RowHashes) -> bool {
+        let mut hashes = [hashes.content, hashes.digest, hashes.key].into_iter();
+        hashes.any(|hash| {
+            let indexes = omitted_rows.get_rows(hash);
+            !indexes.is_empty() && {
+                let offset = self.offsets.entry(hash).or_default();
+                let mut indexes = indexes[*offset..].iter().inspect(|_| *offset += 1);
+                indexes.any(|&index| self.used_indexes.insert(index))
+            }
         })
     }
+}
 
-    fn hash_private_rows(&self) -> BTreeSet<u64> {
-        self.iter_private_rows().flatten().collect()
+impl Comparison<'_> {
+    /// Identifies what a row is recognized by: the key columns, or else all published ones.
+    pub(super) fn hash_layout(&self) -> u64 {
+        match self.keys.is_empty() {
+            true => hash_column_names(self.file.details.columns.keys()),
+            false => hash_sequence(self.key_columns.iter().sorted()),
+        }
     }
 
-    /// The rows that `dataset` has dropped as private, and that the file has neither with nor without a mark.
-    pub(super) fn find_missing_private_rows(&self, dataset: &Dataset) -> BTreeSet<Vec<u64>> {
-        if self.settings.is_forgotten(MISSING_ROWS) || self.settings.has_other_source() {
-            return BTreeSet::new();
-        }
-        let (mut rows, marked_hashes) = (dataset.marked_rows.clone(), self.hash_private_rows());
-        let is_present = |hash: &u64| {
-            marked_hashes.contains(hash)
-                || self.digests.contains(hash)
-                || self.keys.contains_key(hash)
+    fn get_list_tag(&self) -> u32 {
+        (self.settings.dataset.as_ref()).map_or(STREAMS_TAG, |dataset| dataset.tag)
+    }
+
+    /// A line of units or a total recurs in every source.
+    fn has_source(&self, row: &WithheldRow) -> bool {
+        self.sources.contains(&row.hashes.source) || row.reason == Summary
+    }
+
+    /// An import and its answers change no other entry.
+    fn is_own_entry(&self, row: &WithheldRow) -> bool {
+        row.dataset_tag == self.get_list_tag() && self.has_source(row)
+    }
+
+    /// Each entry that can concern the file, with its index in the list.
+    fn select_entries(
+        &self,
+        public_ids: &[IdPrefix],
+        plan: &ImportPlan,
+    ) -> Vec<(usize, WithheldRow, Relevance)> {
+        let (list, tag) = (&self.settings.withheld_list.rows, self.get_list_tag());
+        let hash_ids = |is_needed: bool, ids: &mut dyn Iterator<Item = _>| {
+            HashSet::from_iter(ids.take_while(|_| is_needed).map(hash_record_id))
         };
-        rows.retain(|hashes| !hashes.iter().any(is_present));
+        let withdrawn_rows = || list.iter().filter(|row| row.reason == Withdrawn);
+        let public_hashes = hash_ids(
+            withdrawn_rows().next().is_some(),
+            &mut public_ids.iter().copied(),
+        );
+        let member_hashes = hash_ids(
+            withdrawn_rows().any(|row| row.dataset_tag != tag),
+            &mut self.member_ids.union(&self.unproven_ids).copied(),
+        );
+        // The dataset's own entry for a row has its answer.
+        let get_identity = |row: &WithheldRow| match row.record_hash {
+            0 => hash_sequence([row.hashes.content, row.hashes.digest]),
+            hash => hash,
+        };
+        let own_rows = list.iter().filter(|row| row.dataset_tag == tag);
+        let own_rows = own_rows.filter(|row| self.has_source(row) || !row.is_expected);
+        let own_identities = HashSet::from_iter(own_rows.map(get_identity));
+        let select_entry = |(index, mut row): (usize, WithheldRow)| {
+            let (has_tag, has_source) = (row.dataset_tag == tag, self.has_source(&row));
+            let is_shared = !has_tag && member_hashes.contains(&row.record_hash);
+            // The file of another dataset may have lost the row, but this one has not said so.
+            row.is_expected |= is_shared && !row.hashes.is_unknown();
+            let owner = Some(row.dataset_tag).filter(|&tag| tag != STREAMS_TAG);
+            let group = (owner.unwrap_or(NO_TAG), row.hashes.source);
+            let is_copied = plan.copied_groups.contains(&group) && row.reason != Summary;
+            let is_same_file = has_tag && tag != STREAMS_TAG || is_shared;
+            let is_same_name = is_same_file || self.settings.sibling_tags.contains(&group.0);
+            // Nothing tells which file a record without a dataset came from.
+            let is_unassigned = row.dataset_tag == NO_TAG && row.is_expected;
+            let is_in_file = is_same_file && has_source || is_copied;
+            // Unrelated files number their rows alike. Imports without a dataset have no other evidence.
+            let is_stream_row = tag == STREAMS_TAG && group.0 == NO_TAG && row.reason == Withdrawn;
+            let has_answer =
+                !self.is_own_entry(&row) && own_identities.contains(&get_identity(&row));
+            if has_answer || !is_in_file && !is_stream_row {
+                row.hashes.key = 0;
+            }
+            let relevance = if public_hashes.contains(&row.record_hash) {
+                Relevance::None
+            } else if (is_in_file || is_unassigned) && !has_answer {
+                Relevance::Full
+            } else if (row.reason == Withdrawn || is_same_name) && (has_source || row.is_expected)
+                || has_source && !plan.equal_rows.is_empty()
+            {
+                Relevance::Content
+            } else {
+                Relevance::None
+            };
+            (relevance != Relevance::None).then_some((index, row, relevance))
+        };
+        list.iter()
+            .copied()
+            .enumerate()
+            .filter_map(select_entry)
+            .collect()
+    }
+
+    /// Indexes the rows of the file that are not omitted, by those of their hashes that are in `searched_hashes`.
+    fn index_rows(&self, searched_hashes: &HashSet<u64>) -> RowIndex {
+        let (mut rows, tag) = (RowIndex::default(), self.settings.get_dataset_tag());
+        let identities = self.identities.iter().enumerate();
+        for (index, identity) in identities.take_while(|_| !searched_hashes.is_empty()) {
+            let RowHashes { digest, key, .. } = RowHashes::from_identity(identity);
+            let content = self.file.details.content_hashes.get(index).copied();
+            // Release 0.3.0 stored the digest with the source, and the key of a withdrawn row with its tag.
+            let old_key = identity.key.map(|key| hash_value((tag, key)));
+            let hashes = [digest, key, identity.digest].into_iter();
+            let hashes = hashes.chain(content).chain(old_key);
+            rows.add_row(index, hashes.filter(|hash| searched_hashes.contains(hash)));
+        }
         rows
     }
 
-    pub fn update_private_rows(&self, dataset: &mut Dataset) {
-        dataset.marked_rows = self.find_missing_private_rows(dataset);
-        dataset.marked_rows.extend(self.iter_private_rows());
-        if self.settings.is_forgotten(WITHHELD_ROWS) {
-            dataset.private_rows.clear();
+    /// Whether the stored hashes of rows that left the file may differ from what those rows would have now.
+    fn has_new_layout(&self, plan: &ImportPlan) -> bool {
+        let corrected_count = plan.withdrawals.iter().filter_map(|it| it.1).count();
+        let is_respelled = self.keys.is_empty()
+            && plan.new_indexes.len() == self.identities.len()
+            && 2 * corrected_count > plan.withdrawals.len().max(2)
+            && plan.retimed_count == 0;
+        let dataset = self.settings.get_stored_dataset();
+        is_respelled || dataset.is_some_and(|it| it.get_layout_hash() != self.hash_layout())
+    }
+
+    /// Applies the rule to `plan`, whose rows are paired.
+    pub(super) fn review_withheld_rows(
+        &self,
+        public_ids: &[IdPrefix],
+        withdrawn_ids: &IdSet,
+        plan: &ImportPlan,
+    ) -> WithheldReview {
+        let (settings, details, tag) = (self.settings, &self.file.details, self.get_list_tag());
+        let entries = self.select_entries(public_ids, plan);
+        let mut omitted_rows = RowIndex::default();
+        let mut searched_hashes = HashSet::default();
+        for (index, row) in details.omitted_rows.iter().enumerate() {
+            let RowHashes {
+                content,
+                digest,
+                key,
+                source,
+            } = row.hashes;
+            let old_hashes = [
+                digest.wrapping_add(source),
+                hash_value((settings.get_dataset_tag(), key)),
+            ];
+            let old_hashes = old_hashes.into_iter().filter(|_| digest != 0);
+            omitted_rows.add_row(index, [content, digest, key].into_iter().chain(old_hashes));
+            searched_hashes.extend([content, digest]);
         }
-        dataset.private_rows.extend(self.hash_private_rows());
+        for (_, row, _) in &entries {
+            searched_hashes.extend([row.hashes.content, row.hashes.digest, row.hashes.key]);
+        }
+        let rows = self.index_rows(&searched_hashes);
+        let has_new_layout = self.has_new_layout(plan);
+        let mut review = WithheldReview::default();
+        let mut locators = HashMap::<_, Locator>::default();
+        let mut visited_hashes = HashMap::default();
+        let mut states = Vec::new();
+        for (_, row, relevance) in &entries {
+            let (is_full, is_withdrawn) = (*relevance == Relevance::Full, row.reason == Withdrawn);
+            let hashes = row.hashes;
+            let locator = locators.entry((row.dataset_tag, is_withdrawn, is_full));
+            let is_located = (row.is_expected || !is_withdrawn)
+                && locator.or_default().locate_row(&omitted_rows, hashes);
+            let is_released = !is_withdrawn && self.is_named_for_publication(row, &rows);
+            let mut is_new = false;
+            // A located row may have an identical one that was never withheld, but no record tells which
+            // of two rows was withdrawn.
+            if is_withdrawn || !is_located && !is_released {
+                for hash in [hashes.content, hashes.digest, hashes.key] {
+                    let new_indexes = &mut review.new_indexes[usize::from(is_withdrawn)];
+                    is_new |= *visited_hashes
+                        .entry((hash, is_withdrawn))
+                        .or_insert_with(|| {
+                            let length = new_indexes.len();
+                            new_indexes
+                                .extend(rows.get_rows(hash).iter().filter(|it| plan.is_new(**it)));
+                            new_indexes.len() > length
+                        });
+                }
+            }
+            let has_public_key =
+                matches!(row.reason, Private | Withdrawn) && !rows.get_rows(hashes.key).is_empty();
+            let has_public_copy =
+                row.reason == Private && rows.get_rows(hashes.digest).len() as u64 > row.copy_count;
+            // No option changes the hash of the content, but a record has none.
+            let is_outdated = has_new_layout
+                && self.is_own_entry(row)
+                && hashes.content == 0
+                && !hashes.is_unknown();
+            states.push(match () {
+                _ if is_new => RowState::New,
+                _ if is_located => RowState::Located,
+                _ if !is_full => RowState::Unchanged,
+                _ if is_released || has_public_key || has_public_copy => RowState::Released,
+                _ if row.is_expected || is_outdated => RowState::Missing,
+                _ => RowState::Unchanged,
+            });
+        }
+        // A total or a footer changes with every version, and the newly omitted row takes its place.
+        let known_indexes = locators.get(&(tag, false, true)).map(|it| &it.used_indexes);
+        let added_rows = details
+            .omitted_rows
+            .iter()
+            .enumerate()
+            .filter(|(index, row)| {
+                row.reason != Private && known_indexes.is_none_or(|it| !it.contains(index))
+            });
+        let replaceable_states = std::iter::zip(&entries, &mut states).filter(|(entry, state)| {
+            **state == RowState::Missing && matches!(entry.1.reason, Summary | PastLastLine)
+        });
+        let replaceable_states = Vec::from_iter(replaceable_states.map(|(_, state)| state));
+        if replaceable_states.len() <= added_rows.count() {
+            (replaceable_states.into_iter()).for_each(|state| *state = RowState::Released);
+        }
+        let mut list = Vec::from_iter(settings.withheld_list.rows.iter().copied().map(Some));
+        for ((index, row, relevance), state) in std::iter::zip(entries, states) {
+            review.missing_counts[usize::from(row.reason == Withdrawn)] +=
+                usize::from(state == RowState::Missing);
+            let updated_row = self.update_entry(row, state);
+            if self.is_own_entry(&row) {
+                if state != RowState::Unchanged {
+                    list[index] = updated_row;
+                }
+            } else if relevance == Relevance::Full && row.is_expected {
+                // The next import of a copy no longer shows what it is a copy of.
+                list.push(updated_row.filter(|it| tag != STREAMS_TAG || !it.is_expected));
+            }
+        }
+        review.rows = list.into_iter().flatten().collect();
+        review.rows.extend(self.list_omitted_rows(&rows));
+        add_withdrawn_rows(&mut review.rows, self.list_withdrawn_rows(plan));
+        for indexes in &mut review.new_indexes {
+            indexes.sort_unstable();
+            indexes.dedup();
+        }
+        let list = settings.withheld_list.rows.iter();
+        let known_hashes = HashSet::from_iter(list.map(|row| row.record_hash));
+        let hashes = withdrawn_ids.iter().copied().map(hash_record_id);
+        for hash in hashes.filter(|hash| !known_hashes.contains(hash)) {
+            review.unknown_count += 1;
+            review.unknown_sum = review.unknown_sum.wrapping_add(hash);
+        }
+        review
     }
 
-    pub(super) fn hash_row(&self, index: usize) -> RowHashes {
-        let row = self.identities[index];
-        WithdrawnRows::hash_row(row.digest, row.key, self.settings.get_dataset_tag())
+    /// Whether `--keep-lines`, `--private-rows include` or another `--last-line` is the answer for `row`.
+    fn is_named_for_publication(&self, row: &WithheldRow, rows: &RowIndex) -> bool {
+        let (file, settings) = (self.file, self.settings);
+        let is_named = |index: &usize| {
+            let is_included = file.details.private_indexes.binary_search(index).is_ok();
+            let line_number = &file.locations.line_numbers[*index];
+            is_included && row.reason == Private
+                || settings.options.keep_lines.contains(line_number)
+        };
+        let is_own_tail = row.reason == PastLastLine && self.is_own_entry(row);
+        is_own_tail && settings.overrides_last_line()
+            || rows.get_rows(row.hashes.content).iter().any(is_named)
     }
 
-    /// `lumen withdraw` leaves the row in the file, and an older version of the file has it again.
-    /// After a restore of the key or of a disk, any new row may be one that was withdrawn.
-    pub(super) fn ask_about_withdrawn_rows(&self, plan: &ImportPlan) -> Option<Question> {
-        let (message, label) = if self.settings.is_forgotten(WITHDRAWN_ROWS) {
+    /// The entry of this dataset for `row`, once the import is done. It has passed all questions by then.
+    fn update_entry(&self, mut row: WithheldRow, state: RowState) -> Option<WithheldRow> {
+        let is_withdrawn = row.reason == Withdrawn;
+        if !self.is_own_entry(&row) {
+            row.dataset_tag = self.get_list_tag();
+            row.hashes.source = self.settings.get_source_hash();
+        }
+        match state {
+            // The entry of the omitted row takes over.
+            RowState::Located if is_withdrawn => row.is_expected = false,
+            RowState::Released if is_withdrawn => (row.is_expected, row.hashes.key) = (false, 0),
+            // The record stays known.
+            RowState::New if is_withdrawn => {
+                (row.is_expected, row.hashes) = (false, RowHashes::default())
+            }
+            RowState::Located | RowState::New | RowState::Released => return None,
+            RowState::Missing if self.is_absence_confirmed(is_withdrawn) => {
+                // An identical row is public, so nothing is left to withhold.
+                if row.reason == Summary || row.copy_count > 0 {
+                    return None;
+                }
+                row.is_expected = false;
+            }
+            RowState::Missing | RowState::Unchanged => {}
+        }
+        Some(row)
+    }
+
+    fn is_absence_confirmed(&self, is_withdrawn: bool) -> bool {
+        let settings = self.settings;
+        settings.is_forgotten(MISSING_ROWS) || is_withdrawn && settings.is_forgotten(WITHDRAWN_ROWS)
+    }
+
+    fn list_omitted_rows(&self, rows: &RowIndex) -> impl Iterator<Item = WithheldRow> {
+        let dataset_tag = self.get_list_tag();
+        self.file.details.omitted_rows.iter().map(move |row| {
+            // The next import finds the line of a skipped row by its content.
+            let copy_hash = match row.reason {
+                Skipped | Summary => row.hashes.content,
+                _ => row.hashes.digest,
+            };
+            WithheldRow {
+                dataset_tag,
+                reason: row.reason,
+                is_expected: dataset_tag != STREAMS_TAG,
+                copy_count: rows.get_rows(copy_hash).len() as u64,
+                record_hash: 0,
+                hashes: row.hashes,
+            }
+        })
+    }
+
+    /// `--replace` withdraws only rows that the file no longer publishes, so it is not expected to have them.
+    fn list_withdrawn_rows(&self, plan: &ImportPlan) -> Vec<WithheldRow> {
+        Vec::from_iter(plan.withdrawals.iter().map(|(row, successor)| {
+            let mut hashes = RowHashes::from_identity(&row.identity);
+            if let Some(index) = successor {
+                hashes.key = 0;
+                if self.identities[*index].digest == row.identity.digest {
+                    hashes.digest = 0;
+                }
+            }
+            WithheldRow {
+                is_expected: false,
+                ..WithheldRow::for_record(row.get_id(), self.get_list_tag(), hashes)
+            }
+        }))
+    }
+
+    /// Asks about the new rows that are in the list.
+    pub(super) fn ask_about_listed_rows(&self, plan: &ImportPlan) -> Option<Question> {
+        let [withheld_indexes, withdrawn_indexes] = &plan.review.new_indexes;
+        let (cause, withheld_indexes) = match withheld_indexes.is_empty() {
+            true => ("may have withheld", &self.find_passed_rows(plan)),
+            false => ("withheld", withheld_indexes),
+        };
+        let is_open =
+            |indexes: &[usize], name| !indexes.is_empty() && !self.settings.is_forgotten(name);
+        let (message, name) = if is_open(withheld_indexes, WITHHELD_ROWS) {
+            let rows = self.describe_rows(withheld_indexes);
+            let message = format!(
+                "an earlier import {cause} {rows} that this one would publish. A private mark may have been lost, or this import lacks the options of that one"
+            );
+            (message, WITHHELD_ROWS)
+        } else if is_open(withdrawn_indexes, WITHDRAWN_ROWS) {
+            let rows = self.describe_rows(withdrawn_indexes);
+            let message = format!("you have withdrawn {rows} that this import would publish again");
+            (message, WITHDRAWN_ROWS)
+        } else {
             return None;
-        } else if !plan.withdrawn_indexes.is_empty() {
-            let rows = self.describe_rows(&plan.withdrawn_indexes);
-            (
-                format!("you have withdrawn {rows} that this import would publish again"),
-                "Publish them",
+        };
+        Some(self.create_withheld_question(message, "Publish them", name))
+    }
+
+    /// Asks if there are new rows while a withheld or withdrawn one is not located.
+    pub(super) fn ask_about_unlocated_rows(&self, plan: &ImportPlan) -> Option<Question> {
+        let (review, settings) = (&plan.review, self.settings);
+        let rows = self.describe_rows(&plan.new_indexes);
+        let describe_absence = |count, cause| {
+            let missing_rows = format_count(count, "row");
+            format!(
+                "the file no longer has {missing_rows} that {cause}. After an edit or a change of the columns, such a row may be among the new ones: {rows}"
             )
-        } else if !plan.unknown_target_ids.is_empty() && !plan.new_indexes.is_empty() {
-            let records = format_count(plan.unknown_target_ids.len(), "record");
-            let rows = self.describe_rows(&plan.new_indexes);
+        };
+        // Different files pass through stdin, so an answer does not cover one with another peer's rows.
+        let is_answered = self.datasets.get_answered_sum(settings.get_dataset_tag())
+            == review.unknown_sum
+            && (settings.dataset.is_some() || plan.unlogged_rows.is_empty());
+        let [withheld_count, withdrawn_count] = review.missing_counts;
+        let (message, name) = if plan.new_indexes.is_empty() {
+            return None;
+        } else if review.unknown_count > 0 && !is_answered && !settings.is_forgotten(WITHDRAWN_ROWS)
+        {
+            let records = format_count(review.unknown_count, "record");
             let message = format!(
                 "your key has withdrawn {records} that this peer does not remember, so this import may publish such a row again among {rows}"
             );
+            (message, WITHDRAWN_ROWS)
+        } else if withdrawn_count > 0 && !self.is_absence_confirmed(true) {
             (
-                message,
-                "Publish the new rows, once each withdrawn row is omitted or deleted",
+                describe_absence(withdrawn_count, "you have withdrawn"),
+                MISSING_ROWS,
+            )
+        } else if withheld_count > 0 && !self.is_absence_confirmed(false) {
+            (
+                describe_absence(withheld_count, "an earlier import omitted"),
+                MISSING_ROWS,
             )
         } else {
             return None;
         };
-        let question = (QuestionKind::PrivateData.ask(message)).with_input(
-            "Delete the withdrawn rows from the file, or omit them",
-            "skip_lines",
-            "LINE,...",
-        );
-        Some(question.with_choice(
-            label,
-            "forget",
-            self.settings.extend_forget_list(WITHDRAWN_ROWS),
-        ))
+        let label = "Publish the new rows, once each such row is omitted or deleted";
+        Some(self.create_withheld_question(message, label, name))
     }
 
-    /// Durably forgets the rows that `plan` publishes, and remembers those that it withdraws.
-    pub fn update_withdrawn_rows(&self, plan: &ImportPlan) -> std::io::Result<()> {
-        let is_forgotten = self.settings.is_forgotten(WITHDRAWN_ROWS);
-        if plan.withdrawals.is_empty() && !is_forgotten {
-            return Ok(());
-        }
-        let (mut rows, tag) = (self.withdrawn_rows.clone(), self.settings.get_dataset_tag());
-        let hashes = plan
-            .withdrawn_indexes
-            .iter()
-            .flat_map(|&it| self.hash_row(it));
-        rows.forget_hashes(&hashes.collect());
-        for id in plan.unknown_target_ids.iter().filter(|_| is_forgotten) {
-            rows.insert_record(*id, RowHashes::default());
-        }
-        for (row, successor) in &plan.withdrawals {
-            let key = row.key.filter(|_| successor.is_none());
-            rows.insert_record(row.get_id(), WithdrawnRows::hash_row(row.digest, key, tag));
-        }
-        rows.save()
-    }
-
-    /// A mark is lost with its column, or when a workbook is saved as CSV. A copy under another name,
-    /// or on stdin, does not have the options of its dataset.
-    pub(super) fn ask_about_withheld_rows(&self, plan: &ImportPlan) -> Option<Question> {
-        let (details, settings) = (&self.file.details, self.settings);
-        let foreign_indexes = &details.named_lines.foreign_indexes;
-        if settings.is_forgotten(WITHHELD_ROWS) {
-            return None;
-        }
-        // An unrelated file can have an equal row or key by chance.
-        let is_copy = !plan.equal_rows.is_empty();
-        let datasets = match is_copy {
-            true => Vec::from_iter(self.datasets.iter_datasets()),
-            false => Vec::from_iter(settings.get_stored_dataset()),
-        };
-        let marked_hashes = self.hash_private_rows();
-        let has_lost_mark = |hash: u64| {
-            let mut datasets = datasets.iter();
-            datasets.any(|dataset| dataset.private_rows.contains(&hash))
-                && !marked_hashes.contains(&hash)
-        };
-        let indexes = Vec::from_iter(plan.new_indexes.iter().copied().filter(|index| {
-            let row = self.identities[*index];
-            // A row that has a mark is new only with `--private-rows include`.
-            (has_lost_mark(row.digest) || row.key.is_some_and(has_lost_mark))
-                && details.private_indexes.binary_search(index).is_err()
-                || is_copy && foreign_indexes.binary_search(index).is_ok()
-        }));
-        let (cause, indexes) = match indexes.is_empty() {
-            false => ("withheld", indexes),
-            true => ("may have withheld", self.find_passed_rows(plan)),
-        };
-        let rows = self.describe_rows(&indexes);
-        let message = format!(
-            "an earlier import {cause} {rows} that this one would publish. A private mark may have been lost, or this import lacks the options of that one"
-        );
-        let names = settings.extend_forget_list(WITHHELD_ROWS);
-        let question = QuestionKind::PrivateData
-            .ask(message)
-            .with_input("Omit them", "skip_lines", "LINE,...")
-            .with_choice("Publish them", "forget", names);
-        (!indexes.is_empty()).then_some(question)
+    /// `name` is the value of `--forget` that publishes the rows.
+    fn create_withheld_question(&self, message: String, label: &str, name: &str) -> Question {
+        (QuestionKind::PrivateData.ask(message))
+            .with_input("Omit such rows", "skip_lines", "LINE,...")
+            .with_choice(label, "forget", self.settings.extend_forget_list(name))
     }
 
     /// The new rows that an import with unknown options has seemingly read without publishing them:
     /// those above its last row, or all if it omitted lines or the file is older than its records.
     fn find_passed_rows(&self, plan: &ImportPlan) -> Vec<usize> {
         let (file, options) = (self.file, &self.settings.options);
-        let is_answered = !options.skip_lines.is_empty() || options.last_line.is_some();
-        let Some(&(last_index, _)) = plan.unlogged_rows.iter().max().filter(|_| !is_answered)
-        else {
+        let Some(&(last_index, _)) = plan.unlogged_rows.iter().max() else {
             return Vec::new();
         };
+        let omits_lines = !options.skip_lines.is_empty() || options.last_line.is_some();
         let first_time = plan.unlogged_rows.iter().map(|row| row.1).min();
         let is_unchanged = file.modified_at.is_some() && file.modified_at < first_time;
         let mut indexes = plan.new_indexes.clone();
@@ -169,46 +503,13 @@ impl Comparison<'_> {
         let is_version =
             indexes.partition_point(|&index| index < last_index) <= plan.unlogged_rows.len();
         let is_passed = |index| is_version && (is_unchanged || index < last_index);
-        indexes.retain(|&index| plan.has_logged_omission || is_passed(index));
+        indexes.retain(|&index| plan.has_logged_omission && !omits_lines || is_passed(index));
         indexes
     }
+}
 
-    /// An earlier `--private-columns include` was an answer about whole columns, and about the
-    /// other private values of that time.
-    pub(super) fn ask_about_included_values(&self, plan: &ImportPlan) -> Option<Question> {
-        let (file, settings) = (self.file, self.settings);
-        let is_reused = settings.is_reused("private_columns");
-        let dataset = settings.get_stored_dataset().filter(|_| is_reused)?;
-        let (mut names, mut indexes) = (Vec::new(), BTreeSet::new());
-        for ((name, is_whole), row_indexes) in &file.details.private_cells {
-            let new_indexes = Vec::from_iter(row_indexes.iter().filter(|it| plan.is_new(**it)));
-            let is_covered = *is_whole && dataset.included_columns.contains(name);
-            if !is_covered && !new_indexes.is_empty() {
-                names.push(name);
-                indexes.extend(new_indexes);
-            }
-        }
-        let columns = format_names(&names);
-        let rows = self.describe_rows(&Vec::from_iter(indexes));
-        let message = format!(
-            "an earlier import included private values, but those in {columns} are new: {rows}"
-        );
-        let question = QuestionKind::PrivateData
-            .ask(message)
-            .with_choice("Omit all private values", "private_columns", "drop")
-            .with_choice("Publish them too", "private_columns", "include");
-        (!names.is_empty()).then_some(question)
-    }
-
-    /// An earlier `--private-rows include` was an answer about the rows of that time.
-    pub(super) fn ask_about_included_rows(&self, plan: &ImportPlan) -> Option<Question> {
-        let mut indexes = self.file.details.private_indexes.clone();
-        indexes.retain(|&index| plan.is_new(index));
-        let rows = self.describe_rows(&indexes);
-        let question = QuestionKind::PrivateData
-            .ask(format!("an earlier import included private rows, but these are new and marked private: {rows}"))
-            .with_choice("Publish the file without them", "private_rows", "drop")
-            .with_choice("Publish them too, with their locations", "private_rows", "include");
-        (self.settings.is_reused("private_rows") && !indexes.is_empty()).then_some(question)
-    }
+/// Ignores the order of `names`, and the source.
+pub fn hash_column_names<'a>(names: impl IntoIterator<Item = &'a String>) -> u64 {
+    let names = names.into_iter().filter(|name| *name != SOURCE_COLUMN);
+    hash_sequence(names.map(hash_column_name).sorted())
 }

@@ -1,11 +1,12 @@
 //! The datasets of a peer: which records each has, and with which options it was imported.
 
+mod migration;
 mod named_lines;
 mod record_log;
 mod settings;
-mod withdrawn_rows;
+mod withheld_list;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -15,16 +16,24 @@ use lumen_client::import_log::{DatasetList, DatasetSummary};
 use lumen_core::IdPrefix;
 pub use named_lines::{NamedLines, hash_texts};
 use record_log::RecordLog;
-pub use record_log::{LOG_ENTRY_BYTES, NO_TAG};
+pub use record_log::{EQUAL_ROW_TAG, LOG_ENTRY_BYTES, NO_TAG};
 use serde::{Deserialize, Serialize};
-pub use settings::{MISSING_ROWS, Settings, WITHDRAWN_ROWS, WITHHELD_ROWS, WithheldColumns};
-pub use withdrawn_rows::{RowHashes, WithdrawnRows};
+pub use settings::{
+    FOREIGN_RECORDS, MISSING_ROWS, Settings, WITHDRAWN_ROWS, WITHHELD_ROWS, WithheldColumns,
+};
+pub use withheld_list::{
+    RowHashes, STREAMS_TAG, WithheldList, WithheldRow, WithholdingReason, add_withdrawn_rows,
+    hash_record_id, record_withdrawal,
+};
 
 use crate::columns::hash_column_name;
-use crate::files::{read_optional_file, replace_file};
+use crate::comparison::hash_column_names;
+use crate::files::{read_optional_file, remove_optional_file, replace_file};
 
 /// Has the [`DatasetsState`].
-const STATE_FILE: &str = "datasets-v1.json";
+const STATE_FILE: &str = "datasets-v2.json";
+/// Has the withheld rows too, and lacks the fields that are optional in [`Dataset`].
+const VERSION_1_STATE_FILE: &str = "datasets-v1.json";
 const SAMPLED_DATASET_COUNT: usize = 64;
 const SAMPLED_RECORDS_PER_DATASET: usize = 8;
 
@@ -43,15 +52,22 @@ pub struct Dataset {
     /// The names that may be published.
     columns: BTreeSet<String>,
     dropped_columns: BTreeSet<String>,
-    /// The hashes of the rows that `--skip-lines` and `--keep-lines` have named.
-    skipped_rows: Vec<u64>,
+    /// The columns that some of several tables hide, each with the tables that publish it.
+    table_columns: BTreeMap<String, BTreeSet<String>>,
+    /// The content hashes of the rows that `--keep-lines` has named.
     kept_rows: Vec<u64>,
-    /// Those of `skipped_rows` that did not look like observations, such as totals.
-    suspicious_rows: Vec<u64>,
-    /// The hashes of the rows that `--private-rows drop` has omitted.
-    pub private_rows: BTreeSet<u64>,
-    /// Those of them that the file is expected to have, each with every hash that identifies it.
-    pub marked_rows: BTreeSet<Vec<u64>>,
+    /// The rows of `--skip-lines`. Version 1 has their hashes instead.
+    #[serde(
+        alias = "skipped_rows",
+        deserialize_with = "migration::deserialize_count"
+    )]
+    pub skipped_row_count: usize,
+    /// See [`Datasets::list_unproven_ids`].
+    pub unproven_ids: Option<Vec<IdPrefix>>,
+    /// Identifies the columns by which the withheld rows were last located.
+    pub layout_hash: Option<u64>,
+    /// The sum of the hashes of the withdrawn records with unknown rows that the user has answered for.
+    pub answered_withdrawal_sum: u64,
     /// The columns that are private as a whole, and that `--private-columns include` has published.
     pub included_columns: BTreeSet<String>,
     /// The hash of the file that `--last-line` applied to.
@@ -61,12 +77,21 @@ pub struct Dataset {
     pub replacement_tags: Vec<u32>,
 }
 
+impl Dataset {
+    pub fn get_layout_hash(&self) -> u64 {
+        let key = self.parse_options().unwrap_or_default().key;
+        let names = Vec::from_iter(self.columns.iter().cloned());
+        (self.layout_hash)
+            .unwrap_or_else(|| hash_column_names(if key.is_empty() { &names } else { &key }))
+    }
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(default)]
 struct DatasetsState {
     /// The most recently imported is last.
     datasets: Vec<Dataset>,
-    /// What the imports without a dataset have withheld.
+    /// The dropped columns and the answer of the imports without a dataset.
     streams: Dataset,
     /// The history entries of the latest file with new rows. They reach the history only once all rows
     /// are published, because another import can publish rows that equal the remaining ones.
@@ -83,9 +108,16 @@ pub struct Datasets {
 impl Datasets {
     /// Blocks.
     pub fn load(data_directory: &Path) -> anyhow::Result<Self> {
-        let path = data_directory.join(STATE_FILE);
+        let [mut path, old_path] =
+            [STATE_FILE, VERSION_1_STATE_FILE].map(|name| data_directory.join(name));
+        // In this order, a concurrent migration cannot hide both files.
+        let old_content = read_optional_file(&old_path);
+        let mut content = read_optional_file(&path);
+        if matches!(content, Ok(None)) {
+            (content, path) = (old_content, old_path);
+        }
         let read_state = || {
-            anyhow::Ok(match read_optional_file(&path)? {
+            anyhow::Ok(match content? {
                 Some(content) => serde_json::from_slice(&content)?,
                 None => DatasetsState::default(),
             })
@@ -121,7 +153,43 @@ impl Datasets {
         &self.state.latest_file_digests
     }
 
-    /// Durably stores an import of `dataset`, before its first record is signed.
+    pub fn get_answered_sum(&self, tag: u32) -> u64 {
+        let dataset = self.iter_datasets().find(|dataset| dataset.tag == tag);
+        dataset.map_or(0, |dataset| dataset.answered_withdrawal_sum)
+    }
+
+    /// The records that were signed for `dataset` or have equalled one of its rows. Blocks.
+    pub fn list_member_ids(&self, dataset: &Dataset) -> io::Result<IdSet> {
+        (self.record_log).list_ids(|entry| entry.dataset_tag == dataset.tag && entry.is_proven())
+    }
+
+    /// The records that may be versions of the rows of `dataset`, but are not among its `member_ids`: those
+    /// that only had a row's key, and all that release 0.3.0 adopted without logging why. Blocks.
+    pub fn list_unproven_ids(&self, dataset: &Dataset, member_ids: &IdSet) -> io::Result<IdSet> {
+        let ids = match &dataset.unproven_ids {
+            Some(ids) => ids.iter().copied().collect(),
+            None => (self.record_log).list_ids(|entry| entry.dataset_tag == dataset.tag)?,
+        };
+        Ok(&ids - member_ids)
+    }
+
+    /// Counts the unproven records of `dataset` that have no other dataset, and that this peer has not withdrawn. Blocks.
+    pub fn count_unproven_records(
+        &self,
+        dataset: &Dataset,
+        member_ids: &IdSet,
+    ) -> anyhow::Result<usize> {
+        let mut ids = self.list_unproven_ids(dataset, member_ids)?;
+        let owners = self.find_owners(&ids)?;
+        ids.retain(|id| owners.get(id).is_none_or(|&tag| tag == NO_TAG));
+        let rows = WithheldList::load(self)?.rows;
+        let withdrawn_hashes = foldhash::HashSet::from_iter(rows.iter().map(|row| row.record_hash));
+        ids.retain(|id| !withdrawn_hashes.contains(&hash_record_id(*id)));
+        Ok(ids.len())
+    }
+
+    /// Durably stores an import of `dataset`, before its first record is signed. Store the [`WithheldList`]
+    /// first, because this removes the file that it is migrated from.
     pub fn record_import(
         &mut self,
         dataset: Dataset,
@@ -130,12 +198,14 @@ impl Datasets {
     ) -> anyhow::Result<()> {
         if dataset.tag == NO_TAG {
             let streams = &mut self.state.streams;
-            streams.skipped_rows.extend(dataset.skipped_rows);
-            streams.skipped_rows = streams.skipped_rows.drain(..).unique().collect();
-            streams.private_rows.extend(dataset.private_rows);
+            streams.answered_withdrawal_sum = dataset.answered_withdrawal_sum;
             streams.dropped_columns.extend(dataset.dropped_columns);
         } else {
-            (self.record_log).append_ids(adopted_ids.iter().copied(), dataset.tag, NO_TAG)?;
+            (self.record_log).append_ids(
+                adopted_ids.iter().copied(),
+                dataset.tag,
+                EQUAL_ROW_TAG,
+            )?;
             self.state.datasets.retain(|other| other.tag != dataset.tag);
             self.state.datasets.push(dataset);
         }
@@ -155,15 +225,21 @@ impl Datasets {
     fn write_state(&self) -> anyhow::Result<()> {
         let content = serde_json::to_vec(&self.state)?;
         let path = self.data_directory.join(STATE_FILE);
-        Ok(replace_file(&path, &content)?)
+        replace_file(&path, &content)?;
+        Ok(remove_optional_file(
+            &path.with_file_name(VERSION_1_STATE_FILE),
+        )?)
     }
 
     /// Has [`NO_TAG`] for those of `ids` that were signed without a dataset, and omits the unknown ones.
     pub fn find_owners(&self, ids: &IdSet) -> io::Result<Owners> {
         let tags = foldhash::HashSet::from_iter(self.iter_datasets().map(|dataset| dataset.tag));
         let mut owners = Owners::default();
+        if ids.is_empty() {
+            return Ok(owners);
+        }
         self.record_log.read_entries(|entry| {
-            if ids.contains(&entry.id) {
+            if entry.is_proven() && ids.contains(&entry.id) {
                 if entry.is_signing() {
                     owners.remove(&entry.id);
                 }
@@ -189,7 +265,10 @@ impl Datasets {
             if entry.is_signing() && !tags.is_empty() {
                 tags.remove(&entry.id);
             }
-            if tag.is_some_and(|tag| tag != entry.dataset_tag) && ids.contains(&entry.id) {
+            if tag.is_some_and(|tag| tag != entry.dataset_tag)
+                && entry.is_proven()
+                && ids.contains(&entry.id)
+            {
                 tags.entry(entry.id)
                     .or_insert(BTreeSet::new())
                     .insert(entry.dataset_tag);
@@ -233,9 +312,15 @@ pub fn list_datasets(
 ) -> anyhow::Result<DatasetList> {
     let datasets = Datasets::load(data_directory)?;
     let (mut signer_tags, mut adoptions) = (Owners::default(), foldhash::HashSet::default());
+    let old_datasets = datasets
+        .iter_datasets()
+        .filter(|it| it.unproven_ids.is_none());
+    let old_tags = BTreeSet::from_iter(old_datasets.map(|dataset| dataset.tag));
     datasets.record_log.read_entries(|entry| {
         if !entry.is_signing() {
-            adoptions.insert((entry.id, entry.dataset_tag));
+            if entry.is_proven() || old_tags.contains(&entry.dataset_tag) {
+                adoptions.insert((entry.id, entry.dataset_tag));
+            }
         } else if is_stored(&entry.id) {
             signer_tags.insert(entry.id, entry.dataset_tag);
         }
@@ -247,7 +332,7 @@ pub fn list_datasets(
     let summaries = datasets.map(|dataset| DatasetSummary {
         record_count: record_counts.get(&dataset.tag).copied().unwrap_or(0) as u64,
         imported_at_us: dataset.imported_at_us,
-        omitted_row_count: dataset.skipped_rows.len() as u64,
+        omitted_row_count: dataset.skipped_row_count as u64,
         options: dataset.list_reusable_options(),
         columns: Vec::from_iter(dataset.columns),
         dropped_columns: Vec::from_iter(dataset.dropped_columns),

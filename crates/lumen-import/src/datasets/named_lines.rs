@@ -1,5 +1,7 @@
 //! Remembers the rows of `--skip-lines` and `--keep-lines` by their content, because edits move them.
 
+use itertools::Itertools;
+
 /// The rows of one file that are named by number, or that a search finds by their hashes.
 #[derive(Default)]
 pub struct NamedLines {
@@ -11,8 +13,6 @@ pub struct NamedLines {
     pub rows: Vec<(u64, u64)>,
     /// The skipped lines that do not look like observations.
     pub suspicious_lines: Vec<u64>,
-    /// The ascending indexes of the imported rows that another dataset skips.
-    pub foreign_indexes: Vec<usize>,
 }
 
 impl NamedLines {
@@ -40,16 +40,11 @@ impl NamedLines {
         self.searched_hashes.is_none()
     }
 
-    /// Pairs each of `hashes` with one row. Returns the lines of those rows, and the remaining hashes.
-    pub fn take_lines(&mut self, hashes: &[u64]) -> (Vec<u64>, Vec<u64>) {
-        let (mut lines, mut missing_hashes) = (Vec::new(), Vec::new());
-        for &hash in hashes {
-            match self.rows.iter().position(|row| row.1 == hash) {
-                Some(index) => lines.push(self.rows.remove(index).0),
-                None => missing_hashes.push(hash),
-            }
-        }
-        (lines, missing_hashes)
+    /// Takes the last row with `hash`, if more than `copy_count` rows have it, and returns its line.
+    pub fn take_line(&mut self, hash: u64, copy_count: usize) -> Option<u64> {
+        let indexes = self.rows.iter().positions(|row| row.1 == hash);
+        let index = indexes.skip(copy_count).last()?;
+        Some(self.rows.remove(index).0)
     }
 }
 

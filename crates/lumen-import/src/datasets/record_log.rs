@@ -21,8 +21,10 @@ const VERSION_1_LOG_FILE: &str = "dataset-records-v1";
 pub const LOG_ENTRY_BYTES: usize = ID_ENTRY_BYTES + size_of::<u32>();
 /// Bounds the time that a read spends on the remains of a destroyed sector.
 const MAX_REPAIR_ATTEMPT_COUNT: usize = 1024;
-/// The dataset of an import without one, and the import of a record that joined a dataset later.
+/// The dataset of an import without one, and the import of a record that release 0.3.0 adopted.
 pub const NO_TAG: u32 = 0;
+/// The import of a record that joined a dataset because it equals a row.
+pub const EQUAL_ROW_TAG: u32 = u32::MAX;
 
 #[derive(Clone, Copy)]
 pub struct RecordLogEntry {
@@ -34,6 +36,11 @@ pub struct RecordLogEntry {
 impl RecordLogEntry {
     /// A record is signed only while it does not exist, so that voids its earlier entries.
     pub fn is_signing(&self) -> bool {
+        self.is_proven() && self.import_tag != EQUAL_ROW_TAG
+    }
+
+    /// Release 0.3.0 also adopted the records of other files, for an equal key.
+    pub fn is_proven(&self) -> bool {
         self.import_tag != NO_TAG
     }
 }

@@ -1,17 +1,19 @@
 //! Combines the given options with those of the dataset's earlier imports.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
 use indicatif::ProgressBar;
 use itertools::Itertools;
 use lumen_core::Timestamp;
+use lumen_query::Members;
 use serde_json::{Map, Value};
 
-use super::{Dataset, Datasets, NO_TAG, NamedLines};
+use super::{Dataset, Datasets, NO_TAG, NamedLines, STREAMS_TAG, WithheldList, WithholdingReason};
 use crate::columns::hash_column_name;
-use crate::comparison::DEFAULT_KEY_COLUMN;
+use crate::comparison::{DEFAULT_KEY_COLUMN, hash_source};
 use crate::files::hash_content;
 use crate::formats::InputFile;
 use crate::privacy::DropList;
@@ -27,6 +29,8 @@ use crate::{
 const REUSED_OPTIONS: &str = "key source timestamp_column date_order time_zone undated_rows \
     private_columns private_rows invalid_coordinates cell_labels table core_only separator quotes \
     header_line last_line";
+/// These describe where one table is, so no other table of its file inherits them.
+const LAYOUT_OPTIONS: &str = "table core_only header_line last_line";
 const LINE_LIST_OPTIONS: &str = "skip_lines keep_lines";
 /// The value of `--forget` for the omitted rows that the file no longer has.
 pub const MISSING_ROWS: &str = "missing-rows";
@@ -34,6 +38,8 @@ pub const MISSING_ROWS: &str = "missing-rows";
 pub const WITHHELD_ROWS: &str = "withheld-rows";
 /// The value of `--forget` for the withdrawn rows that the file has again.
 pub const WITHDRAWN_ROWS: &str = "withdrawn-rows";
+/// The value of `--forget` for the records that have a row's key, but belong to another file.
+pub const FOREIGN_RECORDS: &str = "foreign-records";
 
 /// The columns that earlier imports of a dataset have dropped.
 #[derive(Clone, Debug, Default)]
@@ -41,6 +47,8 @@ pub struct WithheldColumns {
     keys: Vec<u64>,
     /// Stay although their key is that of a dropped column, as with `M` and `m`.
     published_names: BTreeSet<String>,
+    /// The columns that only these tables publish.
+    table_columns: BTreeMap<String, BTreeSet<String>>,
 }
 
 impl WithheldColumns {
@@ -48,6 +56,14 @@ impl WithheldColumns {
         !self.keys.is_empty()
             && self.keys.contains(&hash_column_name(name))
             && !self.published_names.contains(name)
+    }
+
+    /// The hashes of the names of the further columns that `table` is published without.
+    pub fn list_table_keys(&self, table: Option<&str>) -> Vec<u64> {
+        let columns = self.table_columns.iter();
+        let columns =
+            columns.filter(|(_, tables)| !table.is_some_and(|name| tables.contains(name)));
+        columns.map(|(name, _)| hash_column_name(name)).collect()
     }
 }
 
@@ -71,11 +87,13 @@ pub struct Settings {
     /// As its earlier imports left it.
     pub dataset: Option<Dataset>,
     is_dataset_stored: bool,
+    has_inherited_options: bool,
     reused_options: Map<String, Value>,
-    /// The hashes of the omitted rows that the file no longer has.
-    missing_rows: Vec<u64>,
-    /// The rows that `--skip-lines` omits for the first time.
-    added_omission_count: usize,
+    pub withheld_list: WithheldList,
+    /// The datasets of the other tables of the file.
+    pub sibling_tags: Vec<u32>,
+    /// The lines that are skipped only because an earlier import skipped their rows.
+    pub reused_lines: Vec<u64>,
     content_hash: Option<String>,
 }
 
@@ -93,9 +111,10 @@ impl Settings {
         let input = InputFile::open(path, timestamp_limit, progress).context(failure.clone())?;
         let mut settings = Self::new(datasets, &input, given_options).context(failure.clone())?;
         loop {
-            settings.merge_options(datasets, given_options)?;
+            settings.merge_options(given_options)?;
             settings.find_named_lines(&input)?;
             let mut error = match input.validate(&settings.options) {
+                Ok(file) if settings.inherit_options(datasets, &file, given_options) => continue,
                 Ok(file) => return Ok((settings, file)),
                 Err(error) => error,
             };
@@ -123,7 +142,9 @@ impl Settings {
         input: &InputFile,
         options: &ImportOptions,
     ) -> anyhow::Result<Self> {
-        let names = format!("{REUSED_OPTIONS} {MISSING_ROWS} {WITHHELD_ROWS} {WITHDRAWN_ROWS}");
+        let names = format!(
+            "{REUSED_OPTIONS} {MISSING_ROWS} {WITHHELD_ROWS} {WITHDRAWN_ROWS} {FOREIGN_RECORDS}"
+        );
         let names = names.replace('_', "-");
         let forgotten_names = Vec::from_iter(options.forget.iter().map(|it| it.replace('_', "-")));
         if let Some(name) = forgotten_names.iter().find(|it| !is_listed(&names, it)) {
@@ -133,7 +154,16 @@ impl Settings {
             );
             bail!(Question::for_inapplicable_option("forget", &cause));
         }
-        let name = (options.dataset.clone()).or(derive_dataset_name(input.path, options));
+        let file_stem = get_file_stem(input.path, options).filter(|_| options.dataset.is_none());
+        let tables = options.table.iter().sorted().dedup().join("+");
+        let name = options.dataset.clone().or(match tables.is_empty() {
+            true => file_stem.clone(),
+            false => file_stem.as_ref().map(|stem| format!("{stem}/{tables}")),
+        });
+        let siblings = Vec::from_iter(datasets.iter_datasets().filter(|dataset| {
+            let stem = dataset.name.split('/').next();
+            stem == file_stem.as_deref() && Some(&dataset.name) != name.as_ref()
+        }));
         let given_options = options.to_map();
         for option in ["replace", "keep_equal_rows"] {
             let question =
@@ -157,9 +187,7 @@ impl Settings {
                 QuestionKind::Layout.ask("an earlier import read another table of this file");
             bail!(question.with_input("Name the dataset of this table", "dataset", "NAME"));
         }
-        reused_options.retain(|name, _| {
-            !given_options.contains_key(name) && !forgotten_names.contains(&name.replace('_', "-"))
-        });
+        reused_options.retain(|name, _| !is_overridden(options, name));
         let has_last_line = options.last_line.is_some() || reused_options.contains_key("last_line");
         let content_hash = has_last_line
             .then(|| hash_content(input.read_from_start()?))
@@ -180,36 +208,74 @@ impl Settings {
         }
         let create_dataset = |name| Dataset {
             name,
-            tag: rand::random_range(NO_TAG + 1..=u32::MAX),
+            tag: rand::random_range(NO_TAG + 1..STREAMS_TAG),
+            dropped_columns: BTreeSet::from_iter(siblings.iter().flat_map(|sibling| {
+                let names = sibling.dropped_columns.iter();
+                names.chain(sibling.table_columns.keys()).cloned()
+            })),
             ..Dataset::default()
         };
         Ok(Self {
             options: options.clone(),
             dataset: stored_dataset.cloned().or(name.map(create_dataset)),
             is_dataset_stored: stored_dataset.is_some(),
+            has_inherited_options: false,
             reused_options,
-            missing_rows: Vec::new(),
-            added_omission_count: 0,
+            withheld_list: WithheldList::load(datasets)?,
+            sibling_tags: siblings.iter().map(|sibling| sibling.tag).collect(),
+            reused_lines: Vec::new(),
             content_hash,
         })
     }
 
-    fn merge_options(
+    /// The first import of a table takes the options of the latest other table of its file that has the
+    /// same columns. Returns whether that has added an option, which happens only once.
+    fn inherit_options(
         &mut self,
         datasets: &Datasets,
+        file: &ValidatedFile,
         given_options: &ImportOptions,
-    ) -> anyhow::Result<()> {
+    ) -> bool {
+        if self.is_dataset_stored || std::mem::replace(&mut self.has_inherited_options, true) {
+            return false;
+        }
+        let names = file
+            .details
+            .columns
+            .keys()
+            .chain(&file.details.member_names);
+        let names = names
+            .chain(&file.summary.dropped_columns)
+            .map(String::as_str);
+        let keys = foldhash::HashSet::from_iter(names.chain([SOURCE_COLUMN]).map(hash_column_name));
+        let siblings = datasets.iter_datasets().filter(|dataset| {
+            self.sibling_tags.contains(&dataset.tag)
+                && (dataset.columns.iter()).all(|name| keys.contains(&hash_column_name(name)))
+        });
+        let mut options = siblings
+            .last()
+            .map_or_else(Map::new, Dataset::list_reusable_options);
+        options.retain(|name, _| {
+            !is_listed(LAYOUT_OPTIONS, name) && !is_overridden(given_options, name)
+        });
+        self.reused_options = options;
+        !self.reused_options.is_empty()
+    }
+
+    fn merge_options(&mut self, given_options: &ImportOptions) -> anyhow::Result<()> {
         let mut options = given_options.to_map();
         options.extend(self.reused_options.clone());
         self.options = serde_json::from_value(options.into())?;
-        let tag = self.dataset.as_ref().map(|dataset| dataset.tag);
-        let others = datasets.iter_datasets().filter(|it| Some(it.tag) != tag);
-        (self.options.foreign_skipped_rows).extend(others.flat_map(|it| &it.skipped_rows));
+        let mut rows = self.withheld_list.rows.iter();
+        self.options.needs_content_hashes = rows.any(|row| row.hashes.content != 0);
         if let Some(dataset) = &self.dataset {
             let mut added_columns = DropList::from_values(&given_options.add_columns);
             let mut names = dataset.dropped_columns.clone();
             names.retain(|name| !added_columns.match_column(name));
+            let mut table_columns = dataset.table_columns.clone();
+            table_columns.retain(|name, _| !added_columns.match_column(name));
             self.options.withheld_columns = WithheldColumns {
+                table_columns,
                 keys: names.iter().map(hash_column_name).collect(),
                 published_names: dataset.columns.clone(),
             };
@@ -224,7 +290,13 @@ impl Settings {
         };
         let mut earlier_lines = dataset.options.clone();
         earlier_lines.retain(|name, _| is_listed(LINE_LIST_OPTIONS, name));
-        if earlier_lines.is_empty() && dataset.skipped_rows.is_empty() {
+        let source = self.get_source_hash();
+        let skipped_rows = Vec::from_iter(self.withheld_list.rows.iter().filter(|row| {
+            let has_source =
+                row.hashes.source == source || row.reason == WithholdingReason::Summary;
+            row.dataset_tag == dataset.tag && row.is_skipped() && has_source
+        }));
+        if earlier_lines.is_empty() && skipped_rows.is_empty() {
             return Ok(());
         }
         // The search needs the lines above the header, which are known only by number.
@@ -236,7 +308,8 @@ impl Settings {
                 ..self.options.clone()
             };
             let mut collector = RowCollector::new(&search_options)?;
-            let hashes = dataset.skipped_rows.iter().chain(&dataset.kept_rows);
+            let hashes = skipped_rows.iter().map(|row| &row.hashes.content);
+            let hashes = hashes.chain(&dataset.kept_rows);
             collector.details.named_lines = NamedLines::for_search(hashes.copied());
             // The validation reports an error of the file, and rows that are not found cause a question.
             let _ = input.read_rows(&mut collector);
@@ -248,21 +321,32 @@ impl Settings {
             earlier.skip_lines.clear();
             found = search_rows(&earlier)?;
         }
-        let (mut skip_lines, missing_rows) = found.take_lines(&dataset.skipped_rows);
-        let (mut keep_lines, _) = found.take_lines(&dataset.kept_rows);
+        let options = &mut self.options;
+        // A given line is the copy that the user means.
+        let mut given_rows = found.rows.clone();
+        given_rows.retain(|row| options.skip_lines.contains(&row.0));
+        found.rows.retain(|row| !given_rows.contains(row));
+        let mut skip_lines = Vec::new();
+        for row in skipped_rows {
+            match given_rows.iter().position(|it| it.1 == row.hashes.content) {
+                Some(index) => _ = given_rows.swap_remove(index),
+                None => {
+                    skip_lines.extend(found.take_line(row.hashes.content, row.copy_count as usize))
+                }
+            }
+        }
+        let kept_rows = dataset.kept_rows.iter();
+        let mut keep_lines = Vec::from_iter(kept_rows.filter_map(|&hash| found.take_line(hash, 0)));
         let is_title = |line: &u64| Some(*line) < found.first_line;
         skip_lines.extend(earlier.skip_lines.into_iter().filter(is_title));
         keep_lines.extend(earlier.keep_lines.into_iter().filter(is_title));
-        let options = &mut self.options;
-        let is_added = |line: &&u64| !skip_lines.contains(line);
-        self.added_omission_count = options.skip_lines.iter().filter(is_added).count();
-        self.missing_rows = missing_rows;
         let given_lines = [&options.skip_lines[..], &options.keep_lines].concat();
         for lines in [&mut skip_lines, &mut keep_lines] {
             lines.retain(|line| !given_lines.contains(line));
             lines.sort_unstable();
         }
-        options.skip_lines.extend(skip_lines);
+        options.skip_lines.extend(&skip_lines);
+        self.reused_lines = skip_lines;
         options.keep_lines.extend(keep_lines);
         Ok(())
     }
@@ -271,16 +355,16 @@ impl Settings {
         self.dataset.as_ref().filter(|_| self.is_dataset_stored)
     }
 
-    pub fn get_given_source(&self) -> Option<&str> {
-        (self.options.source.as_deref()).filter(|_| !self.is_reused("source"))
+    pub fn get_source_hash(&self) -> u64 {
+        hash_source(self.options.source.as_deref())
     }
 
-    /// Whether `--source` names other observations than in the previous import.
-    pub fn has_other_source(&self) -> bool {
-        let options = self.get_stored_dataset().map(|dataset| &dataset.options);
-        let earlier_source = options.and_then(|options| options.get("source")?.as_str());
-        let source = self.get_given_source();
-        source.is_some() && source != earlier_source
+    /// Whether the options name the rows after the earlier `--last-line` for publication. In a changed
+    /// file, another line number does not say which rows it has moved.
+    pub fn overrides_last_line(&self) -> bool {
+        let is_unchanged = |dataset: &Dataset| dataset.content_hash == self.content_hash;
+        self.options.last_line.is_none() && is_overridden(&self.options, "last_line")
+            || self.content_hash.is_some() && self.get_stored_dataset().is_some_and(is_unchanged)
     }
 
     pub fn get_dataset_tag(&self) -> u32 {
@@ -320,14 +404,17 @@ impl Settings {
         let mut names = Vec::from_iter(dataset.dropped_columns.clone());
         names.retain(|name| self.options.withheld_columns.contains(name));
         options.extend((!names.is_empty()).then(|| ("drop_columns".into(), names.into())));
-        if dataset.skipped_rows.len() > self.missing_rows.len()
-            && !self.options.skip_lines.is_empty()
-        {
+        if !self.reused_lines.is_empty() {
             options.insert("skip_lines".into(), self.options.skip_lines.clone().into());
         }
         let name = &dataset.name;
         Some(match (self.is_dataset_stored, format_options(&options)) {
-            (false, _) => format!("Dataset {name:?}: this is its first import."),
+            (false, text) if text.is_empty() => {
+                format!("Dataset {name:?}: this is its first import.")
+            }
+            (false, text) => format!(
+                "Dataset {name:?}: this is its first import, with the options of the file's other tables, {text}."
+            ),
             (true, text) if text.is_empty() => format!("Dataset {name:?}: imported before."),
             (true, text) => {
                 format!("Dataset {name:?}: reusing the options of its earlier imports, {text}.")
@@ -361,50 +448,33 @@ impl Settings {
             format_count(names.len(), "column"),
             format_names(&names)
         );
+        let question = self.create_column_question(message, &names);
+        (!names.is_empty()).then(|| question.with_separate_dataset())
+    }
+
+    /// Offers to drop or to publish the columns `names`.
+    pub fn create_column_question(&self, message: String, names: &[&String]) -> Question {
+        let options = &self.options;
         let values = names.iter().map(|name| match name.contains([',', '"']) {
             true => DropList::quote_name(name),
             false => name.to_string(),
         });
         let [dropped, added] = [&options.drop_columns, &options.add_columns]
             .map(|list| list.iter().cloned().chain(values.clone()).collect_vec());
-        let question = QuestionKind::PrivateData
+        QuestionKind::PrivateData
             .ask(message)
             .with_choice("Publish the rows without them", "drop_columns", dropped)
-            .with_choice("Publish them too", "add_columns", added);
-        (!names.is_empty()).then(|| question.with_separate_dataset())
-    }
-
-    /// Whether the missing rows are no longer withheld. A newly omitted row may be unrelated to them,
-    /// so it replaces only a row such as a total, which would otherwise cause a question of its own.
-    fn are_missing_rows_resolved(&self) -> bool {
-        let is_suspicious =
-            |hash| (self.dataset.iter()).any(|dataset| dataset.suspicious_rows.contains(hash));
-        self.missing_rows.len() <= self.added_omission_count
-            && self.missing_rows.iter().all(is_suspicious)
-            || self.is_forgotten(MISSING_ROWS)
-    }
-
-    /// An omitted row that was edited looks new. The file lacks `private_count` dropped private rows.
-    pub fn ask_about_omitted_rows(&self, private_count: usize) -> Option<Question> {
-        let row_count = match self.are_missing_rows_resolved() {
-            true => private_count,
-            false => private_count + self.missing_rows.len(),
-        };
-        let message = format!(
-            "the file no longer has {} that an earlier import omitted. Such a row may have been edited, and be among the new rows",
-            format_count(row_count, "row")
-        );
-        let label = "Publish the new rows, once each such row is omitted or deleted";
-        let question = QuestionKind::PrivateData
-            .ask(message)
-            .with_input("Omit the edited rows", "skip_lines", "LINE,...")
-            .with_choice(label, "forget", self.extend_forget_list(MISSING_ROWS));
-        (row_count > 0).then_some(question)
+            .with_choice("Publish them too", "add_columns", added)
     }
 
     /// The dataset after the import of `file`, with [`NO_TAG`] if it has none.
     /// `has_key` says whether its rows were compared by key.
-    pub fn update_dataset(&self, file: &ValidatedFile, has_key: bool, now: Timestamp) -> Dataset {
+    pub fn update_dataset(
+        &self,
+        file: &ValidatedFile,
+        has_key: bool,
+        now: Timestamp,
+    ) -> io::Result<Dataset> {
         let mut dataset = self.dataset.clone().unwrap_or_default();
         (dataset.imported_at_us, dataset.content_hash) = (now.0, self.content_hash.clone());
         dataset.options = self.options.to_map();
@@ -421,30 +491,47 @@ impl Settings {
         dataset.columns.extend(names.filter(is_accepted).cloned());
         let dropped_columns = &mut dataset.dropped_columns;
         dropped_columns.retain(|name| self.options.withheld_columns.contains(name));
-        dropped_columns.extend(file.summary.dropped_columns.clone());
-        dataset.columns = &dataset.columns - dropped_columns;
-        let list_hashes = |lines: &[u64]| {
-            let rows = file.details.named_lines.rows.iter();
-            Vec::from_iter(rows.filter(|row| lines.contains(&row.0)).map(|row| row.1))
-        };
-        dataset.skipped_rows = list_hashes(&self.options.skip_lines);
-        dataset.kept_rows = list_hashes(&self.options.keep_lines);
-        if !self.are_missing_rows_resolved() {
-            dataset.skipped_rows.extend(&self.missing_rows);
+        dataset.table_columns = self.options.withheld_columns.table_columns.clone();
+        for name in &file.summary.dropped_columns {
+            let tables = list_publishing_tables(file, name)?;
+            if tables.is_empty() {
+                dataset.table_columns.remove(name);
+                dropped_columns.insert(name.clone());
+            } else {
+                dataset.table_columns.insert(name.clone(), tables);
+            }
         }
-        (dataset.suspicious_rows)
-            .retain(|hash| self.missing_rows.contains(hash) && dataset.skipped_rows.contains(hash));
-        (dataset.suspicious_rows).extend(list_hashes(&file.details.named_lines.suspicious_lines));
+        dataset.columns = &dataset.columns - dropped_columns;
+        let rows = file.details.named_lines.rows.iter();
+        let kept_rows = rows.filter(|row| self.options.keep_lines.contains(&row.0));
+        dataset.kept_rows = kept_rows.map(|row| row.1).collect();
         for (name, _) in file.details.private_cells.keys().filter(|column| column.1) {
             dataset.included_columns.insert(name.clone());
         }
-        dataset
+        Ok(dataset)
     }
 }
 
-/// The file's name without its directory and extension, and the tables that `--table` selects.
-/// `None` for stdin and for a pipe.
-fn derive_dataset_name(path: &Path, options: &ImportOptions) -> Option<String> {
+/// Whether `options` give or forget the option `name`.
+fn is_overridden(options: &ImportOptions, name: &str) -> bool {
+    options.to_map().contains_key(name)
+        || options.forget.iter().any(|it| it.replace('-', "_") == name)
+}
+
+/// Those of several tables that have the column `name`, although another one drops it.
+fn list_publishing_tables(file: &ValidatedFile, name: &str) -> io::Result<BTreeSet<String>> {
+    if !file.locations.has_several_tables || !file.details.columns.contains_key(name) {
+        return Ok(BTreeSet::new());
+    }
+    let find_column = |index, row: &Members| row.0.iter().any(|it| it.0 == name).then_some(index);
+    let row_indexes = file.map_rows(|_| true, find_column)?;
+    let tables = (file.locations.iter_tables())
+        .filter(|(_, indexes)| row_indexes.iter().any(|index| indexes.contains(index)));
+    Ok(tables.map(|(table, _)| table.into()).collect())
+}
+
+/// The file's name without its directory and extension. `None` for stdin and for a pipe.
+fn get_file_stem(path: &Path, options: &ImportOptions) -> Option<String> {
     let is_stream =
         path == "-" || path == "/dev/stdin" || path.starts_with("/dev/fd") || !path.is_file();
     let local_path = (!is_stream).then_some(path);
@@ -455,9 +542,5 @@ fn derive_dataset_name(path: &Path, options: &ImportOptions) -> Option<String> {
     {
         path = path.file_stem()?.as_ref();
     }
-    let name = path.file_stem()?.to_string_lossy();
-    Some(match options.table.iter().sorted().dedup().join("+") {
-        tables if tables.is_empty() => name.into(),
-        tables => format!("{name}/{tables}"),
-    })
+    Some(path.file_stem()?.to_string_lossy().into())
 }

@@ -311,13 +311,16 @@ fn read_table_file(
     let later_rows = std::iter::from_fn(|| file.read_row().transpose());
     let mut rows = sample.into_iter().chain(later_rows).peekable();
     collector.selection.match_lines(0, table.header_line_count);
-    while let Some(row) = rows.next().transpose()? {
-        if row.get_width() == 1 {
+    let mut is_past_end = false;
+    // What follows the last line need not be valid.
+    while let Some(row) = rows
+        .next_if(|row| row.is_ok() || !is_past_end)
+        .transpose()?
+    {
+        if row.get_width() == 1 && !is_past_end {
             check_omitted_note(row.line_number, row.get_text(0), collector);
         }
-        if collector.options.is_past_end(row.line_number) {
-            break;
-        }
+        is_past_end = collector.options.is_past_end(row.line_number);
         let next_row = rows.peek().and_then(|result| result.as_ref().ok());
         let texts = row.iter_texts();
         collector.check_row(row.line_number, row.blank_line_count, texts, |collector| {

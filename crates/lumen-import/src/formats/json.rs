@@ -115,9 +115,13 @@ fn check_item(json: &str) -> Result<(), Question> {
 
 fn read_json_lines(input: &InputFile, collector: &mut RowCollector) -> anyhow::Result<()> {
     let mut lines = input.read_lines_from(1)?;
-    while let Some((line_number, line)) = lines.read_line()? {
+    let mut is_past_end = false;
+    // What follows the last line need not be valid.
+    while let Some((line_number, line)) =
+        (lines.read_line()).or_else(|error| is_past_end.then_some(None).ok_or(error))?
+    {
         let line = line.trim();
-        if !line.starts_with('{') {
+        if !line.starts_with('{') && !is_past_end {
             check_omitted_note(line_number, line, collector);
         }
         let options = collector.options;
@@ -125,7 +129,7 @@ fn read_json_lines(input: &InputFile, collector: &mut RowCollector) -> anyhow::R
             collector.selection.match_lines(line_number, line_number);
             continue;
         } else if options.is_past_end(line_number) {
-            break;
+            is_past_end = true;
         } else if options.format != Some(ImportFormat::Jsonl)
             && !options.skip_lines.contains(&line_number)
         {

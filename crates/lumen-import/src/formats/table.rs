@@ -100,9 +100,6 @@ pub fn read_table(
         let suspicion = suspicion.or(is_total.then_some("a total"));
         let suspicion = annotations.add_row(&row, next_row, suspicion, collector);
         is_at_end = collector.options.is_past_end(line_number + 1);
-        if collector.options.is_past_end(line_number) {
-            continue;
-        }
         let is_skipped = collector.options.skip_lines.contains(&line_number);
         let suspicious_lines = &mut collector.details.named_lines.suspicious_lines;
         suspicious_lines.extend(suspicion.filter(|_| is_skipped).map(|_| line_number));

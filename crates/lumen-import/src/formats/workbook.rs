@@ -22,7 +22,7 @@ use super::zip_content::find_entry;
 use super::{InputFile, check_file_size};
 use crate::columns::get_column_role;
 use crate::privacy::{ColumnRole, DropList, has_explicit_mark};
-use crate::rows::RowCollector;
+use crate::rows::{HIDDEN_ROW_MARK, RowCollector};
 use crate::vocabulary::is_listed;
 use crate::{Inclusion, QuestionKind, format_excerpt, format_names};
 
@@ -295,7 +295,7 @@ fn read_sheet(mut reader: SheetReader, collector: &mut RowCollector) -> anyhow::
     let rows = first_rows.into_iter().map(Ok).chain(rows).map(check_cells);
     let get_row_mark = |row_number: u64| {
         (scan.hidden_rows.contains(&(row_number as u32 - 1)))
-            .then(|| "it is hidden".into())
+            .then(|| HIDDEN_ROW_MARK.into())
             .or(cell_marks.borrow_mut().remove(&row_number))
             .or_else(|| get_comment_mark(row_number))
     };

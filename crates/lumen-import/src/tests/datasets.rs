@@ -3,15 +3,13 @@
 use std::collections::HashMap;
 
 use itertools::Itertools;
-use lumen_core::{Record, RecordId, SecretKey, VerifiedRecord};
+use lumen_core::{Record, RecordId};
 use lumen_query::Members;
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 
+use super::memory_peer::MemoryPeer;
 use super::*;
-use crate::comparison::{Comparison, PublishedRows};
-use crate::datasets::{Datasets, Settings};
-use crate::signing::RowSigner;
 
 /// An observation's number, its species, and the version of its spelling.
 type ObservationRow = (u32, &'static str, u32);
@@ -20,22 +18,17 @@ type ObservationRow = (u32, &'static str, u32);
 const SECRET_ROW: ObservationRow = (u32::MAX, "Orchid", 0);
 
 struct TestPeer {
-    directory: tempfile::TempDir,
-    /// With the retractions, and without their targets.
-    records: Vec<Record>,
+    memory: MemoryPeer,
     /// The first cell of every record that was ever stored.
     names: HashMap<RecordId, String>,
-    now: Timestamp,
     has_key: bool,
 }
 
 impl TestPeer {
     fn new(has_key: bool) -> std::io::Result<Self> {
         Ok(Self {
-            directory: tempfile::tempdir()?,
-            records: Vec::new(),
+            memory: MemoryPeer::new()?,
             names: HashMap::new(),
-            now: Timestamp(0),
             has_key,
         })
     }
@@ -53,9 +46,8 @@ impl TestPeer {
         &mut self,
         rows: &[ObservationRow],
         arguments: &str,
-        mut is_stored: impl FnMut() -> bool,
+        is_stored: impl FnMut() -> bool,
     ) -> anyhow::Result<bool> {
-        let path = self.directory.path().join("list.csv");
         let first_column = if self.has_key {
             "occurrenceID"
         } else {
@@ -65,54 +57,16 @@ impl TestPeer {
             format!("{},2024-05-01,{},oak\n", self.get_name(row), 10 + row.2)
         };
         let lines = rows.iter().map(format_row).join("");
-        std::fs::write(&path, format!("{first_column},date,count,nest\n{lines}"))?;
-        let (options, progress) = (parse_options(arguments), ProgressBar::hidden());
-        let datasets = Datasets::load(self.directory.path())?;
-        let (settings, file) =
-            Settings::validate_file(&datasets, &path, &options, TIMESTAMP_LIMIT, &progress)?;
-        let comparison = Comparison::new(&file, &settings, &datasets)?;
-        let mut published_rows = PublishedRows::default();
-        published_rows.add_records(&self.records, &comparison);
-        let plan = comparison.pair_rows(published_rows, &Default::default())?;
-        comparison.check_plan(&plan)?;
-        self.now.0 += 1_000_000_000;
-        let key = SecretKey::from_bytes([1; 32]);
-        let mut signer = RowSigner::start(&comparison, &plan, key.clone(), self.now)?;
-        let payloads = read_payloads(&file).into_iter().map_into().collect();
-        let mut is_complete = true;
-        for bytes in signer.sign_new_rows(payloads)? {
-            let record = Record::decode(bytes)?;
-            if !is_stored() {
-                is_complete = false;
-            } else if self
-                .names
-                .insert(record.id(), get_cell(&record, 0))
-                .is_none()
-            {
-                self.records.push(record);
-            }
-        }
-        let withdrawals = is_complete.then(|| signer.list_withdrawals(&plan));
-        for (timestamp, retraction) in withdrawals.into_iter().flatten() {
-            let retraction =
-                VerifiedRecord::sign_retraction(&key, timestamp, retraction).into_record();
-            if is_stored() {
-                self.records.retain(|record| !retraction.withdraws(record));
-                self.records.push(retraction);
-            } else {
-                is_complete = false;
-            }
-        }
-        if is_complete {
-            signer.finish(true);
-        }
-        Ok(is_complete)
+        let content = format!("{first_column},date,count,nest\n{lines}");
+        let options = parse_options(arguments);
+        let outcome = (self.memory).import_file("list.csv", content, &options, is_stored)?;
+        let records = outcome.records.iter();
+        (self.names).extend(records.map(|record| (record.id(), get_cell(record, 0))));
+        Ok(outcome.is_complete)
     }
 
     fn iter_rows(&self) -> impl Iterator<Item = &Record> {
-        self.records
-            .iter()
-            .filter(|record| record.retraction().is_none())
+        self.memory.iter_rows()
     }
 
     fn iter_published_names(&self) -> impl Iterator<Item = String> {
@@ -218,8 +172,8 @@ fn run_replacements(seed: u64) -> anyhow::Result<usize> {
             3 if rows.len() > 1 => drop(rows.remove(index)),
             _ => rows = versions.choose(&mut rng).unwrap().clone(),
         }
-        let old_count = peer.records.len();
-        let old_ids = Vec::from_iter(peer.records.iter().map(Record::id));
+        let old_count = peer.memory.records.len();
+        let old_ids = Vec::from_iter(peer.memory.records.iter().map(Record::id));
         let mut arguments = "--replace";
         // One step in four stays interrupted while the next edit is made.
         is_finished = loop {
@@ -247,7 +201,11 @@ fn run_replacements(seed: u64) -> anyhow::Result<usize> {
             .counts_by(|it| (get_cell(it, 0), get_cell(it, 2)));
         assert_eq!(published, expected, "seed {seed}");
         if is_settled && edit == 2 {
-            let new_records = peer.records.iter().filter(|it| !old_ids.contains(&it.id()));
+            let new_records = peer
+                .memory
+                .records
+                .iter()
+                .filter(|it| !old_ids.contains(&it.id()));
             let retraction = new_records
                 .filter_map(Record::retraction)
                 .exactly_one()
@@ -257,7 +215,7 @@ fn run_replacements(seed: u64) -> anyhow::Result<usize> {
                 peer.names[&retraction.target],
                 peer.names[&retraction.successor.unwrap()]
             );
-            assert_eq!(peer.records.len(), old_count + 1, "seed {seed}");
+            assert_eq!(peer.memory.records.len(), old_count + 1, "seed {seed}");
         }
         assert!(
             peer.import_rows(&rows, "--replace", || false)?,
@@ -266,6 +224,7 @@ fn run_replacements(seed: u64) -> anyhow::Result<usize> {
         versions.push(rows.clone());
     }
     let successors = peer
+        .memory
         .records
         .iter()
         .filter_map(|record| record.retraction()?.successor);

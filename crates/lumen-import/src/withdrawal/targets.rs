@@ -17,13 +17,13 @@ use crate::comparison::{
     AuthorRecords, RecordScope, RowIdentity, list_key_columns, may_lack_own_records,
     needs_network_search, select_writes,
 };
-use crate::datasets::{Datasets, IdSet, NO_TAG, Owners, RowHashes, WithdrawnRows};
+use crate::datasets::{Datasets, IdSet, NO_TAG, Owners, RowHashes, STREAMS_TAG, WithheldRow};
 use crate::{MIN_ROWS_PER_JOB, Question, QuestionKind, format_count};
 
 const MAX_NAMED_ID_COUNT: usize = 3;
 
-/// A record to withdraw, and the hashes of its row.
-pub type Target = (Withdrawal, RowHashes);
+/// A record to withdraw, and its row.
+pub type Target = (Withdrawal, WithheldRow);
 
 struct TargetSearch<'a> {
     records: &'a AuthorRecords<'a>,
@@ -63,13 +63,14 @@ pub async fn find_targets(
     }
     let datasets = &block_in_place(|| Datasets::load(data_directory))?;
     let mut remaining_ids = IdSet::from_iter(request.ids.iter().map(RecordId::prefix));
-    let mut tag = None;
+    let (mut tag, mut unproven_count) = (None, 0);
     if let Some(name) = &request.dataset {
         let message = format!("this peer has no dataset {name:?}; `lumen datasets` lists them");
         let dataset = datasets.find_dataset(name).ok_or(create_refusal(message))?;
         tag = Some(dataset.tag);
-        let log = &datasets.record_log;
-        remaining_ids = block_in_place(|| log.list_ids(|entry| entry.dataset_tag == dataset.tag))?;
+        remaining_ids = block_in_place(|| datasets.list_member_ids(dataset))?;
+        unproven_count =
+            block_in_place(|| datasets.count_unproven_records(dataset, &remaining_ids))?;
     }
     let owners = block_in_place(|| datasets.find_owners(&remaining_ids))?;
     let mut report = WithdrawalReport::default();
@@ -97,6 +98,12 @@ pub async fn find_targets(
         None => search.read_remaining_records().await?,
     }
     let (mut targets, mut report) = (search.targets, search.report);
+    if unproven_count > 0 {
+        let records = format_count(unproven_count, "record");
+        report.omissions.push(format!(
+            "Possibly public: {records} that the dataset is not known to have had, and that may be another file's. Import the dataset's unedited file once before you withdraw it, or withdraw them by their IDs."
+        ));
+    }
     targets.par_sort_unstable_by_key(|((_, retraction), _)| retraction.target);
     let ids = targets.iter().map(|((_, it), _)| it.target.prefix());
     report.notes = block_in_place(|| datasets.describe_shared_records(ids, tag))?;
@@ -105,14 +112,21 @@ pub async fn find_targets(
 }
 
 impl TargetSearch<'_> {
-    fn create_target(&self, record: &Record) -> Target {
+    /// `default_tag` is that of its row if the record log lacks it.
+    fn create_target(&self, record: &Record, default_tag: u32) -> Target {
         let (target, members) = (record.id(), Members::from_payload(record.payload()));
-        let tag = *self.owners.get(&target.prefix()).unwrap_or(&NO_TAG);
+        let owner = self.owners.get(&target.prefix()).copied();
+        let tag = owner.unwrap_or(NO_TAG);
         let row = members.map(|it| RowIdentity::from_members(&it, &self.key_columns[&tag], &[]));
-        let hashes = row.map_or([0; 2], |it| WithdrawnRows::hash_row(it.digest, it.key, tag));
+        let hashes = row.as_ref().map(RowHashes::from_identity);
+        let row = WithheldRow::for_record(
+            target.prefix(),
+            owner.unwrap_or(default_tag),
+            hashes.unwrap_or_default(),
+        );
         let successor = self.request.successor;
         let retraction = Retraction { target, successor };
-        ((record.timestamp(), retraction), hashes)
+        ((record.timestamp(), retraction), row)
     }
 
     /// Resolves the remaining IDs that `page` has a record or a matched retraction of. Blocks.
@@ -142,7 +156,9 @@ impl TargetSearch<'_> {
             is_own && !is_retraction
         });
         let records = page.par_iter().with_min_len(MIN_ROWS_PER_JOB);
-        let targets: Vec<_> = records.map(|it| self.create_target(it)).collect();
+        let targets: Vec<_> = records
+            .map(|it| self.create_target(it, STREAMS_TAG))
+            .collect();
         self.targets.extend(targets);
     }
 
@@ -172,7 +188,7 @@ impl TargetSearch<'_> {
                     format!("record {id} is a retraction, which is final")
                 )),
                 Ok(Some(record)) if record.author() == self.records.1 => {
-                    self.targets.push(self.create_target(&record))
+                    self.targets.push(self.create_target(&record, NO_TAG))
                 }
                 Ok(Some(record)) => bail!(create_refusal(format!(
                     "record {id} has the author {}, and only that key can withdraw it",

@@ -284,11 +284,14 @@ async fn overwritten_file_with_a_new_source_omits_no_row() -> Result<()> {
             expected,
         );
     }
-    importer.assert_question(
-        "a.csv",
-        "species,count\nHeron,1\nCoot,2\nSwan,3\n",
-        &["lacks or changes 2"],
-    );
+    for arguments in ["a.csv", "a.csv --source monday"] {
+        let table = "species,count\nHeron,1\nSwan,3\n";
+        importer.assert_question(
+            arguments,
+            table,
+            &["1 new row, and also lacks or changes 1"],
+        );
+    }
     Ok(())
 }
 
@@ -298,7 +301,7 @@ async fn file_that_was_imported_without_a_dataset_is_recognized_by_its_path() ->
     let table = "species,count\nHeron,1\nCoot,2\n";
     importer.assert_new_count("a.csv", table, 2);
     // Leaves what an earlier release wrote.
-    for name in ["datasets-v1.json", "dataset-records-v2"] {
+    for name in ["datasets-v2.json", "dataset-records-v2"] {
         std::fs::remove_file(importer.cluster.get_data_directory(0).join(name))?;
     }
     importer.assert_question("b.csv", table, &["--skip-equal-rows"]);
@@ -513,7 +516,7 @@ async fn row_that_an_import_with_unknown_options_has_passed_causes_a_question() 
     let expected = ["may have withheld 1 row (line 3)"];
     importer.assert_question("a.csv --skip-equal-rows", &table, &expected);
     // Leaves what an earlier release wrote, which includes the log of imports.
-    for name in ["datasets-v1.json", "dataset-records-v2"] {
+    for name in ["datasets-v2.json", "dataset-records-v2", "withheld-rows-v1"] {
         std::fs::remove_file(importer.cluster.get_data_directory(0).join(name))?;
     }
     importer.peer_index = 0;

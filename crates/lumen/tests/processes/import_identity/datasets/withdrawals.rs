@@ -142,7 +142,16 @@ async fn withdrawn_row_stays_out_of_later_imports_and_of_the_import_log() -> Res
     importer.assert_new_count("a.csv --skip-lines 3", TABLE, 0);
 
     let extended = TABLE.replace("Ophrys", "Kite");
-    importer.assert_new_count("b.csv --skip-equal-rows", &extended, 1);
+    importer.assert_question(
+        "b.csv --skip-equal-rows",
+        &extended,
+        &["no longer has 1 row"],
+    );
+    importer.assert_new_count(
+        "b.csv --skip-equal-rows --forget missing-rows",
+        &extended,
+        1,
+    );
     let report = importer.run_command(0, "withdraw --dataset b");
     assert_eq!(
         json!([report["withdrawn_count"], report["shared_count"]]),
@@ -285,7 +294,7 @@ async fn import_asks_once_about_a_withdrawal_that_the_peer_does_not_remember() -
         importer
             .cluster
             .get_data_directory(0)
-            .join("withdrawn-rows-v1"),
+            .join("withheld-rows-v1"),
     )?;
     importer.assert_question("a.csv", TABLE, &["does not remember"]);
     importer.assert_species(&["Coot", "Heron", "Swan"]);

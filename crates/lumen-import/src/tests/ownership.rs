@@ -1,0 +1,284 @@
+//! Which records `--replace` and `withdraw --dataset` may withdraw.
+
+use anyhow::Result;
+
+use super::memory_peer::{MemoryPeer, parse_cells};
+use super::*;
+
+pub const BIRDS: &str =
+    "occurrenceID,species,count,sensitive\n1,Heron,5,\n2,Stork,3,\n3,Crane,9,\n";
+pub const MOTHS: &str =
+    "occurrenceID,taxon,trap\n1,Noctua,A\n2,Agrotis,B\n3,Xestia,C\n4,Plusia,D\n";
+
+fn create_restored_peer() -> Result<MemoryPeer> {
+    let mut peer = MemoryPeer::new()?;
+    peer.assert_counts("birds.csv", BIRDS, [3, 0]);
+    peer.assert_counts("moths.csv", MOTHS, [4, 0]);
+    peer.restore_key()?;
+    Ok(peer)
+}
+
+#[test]
+fn equal_key_gives_a_dataset_no_record_of_another_file() -> Result<()> {
+    let mut peer = create_restored_peer()?;
+    peer.assert_counts("birds.csv", BIRDS, [0, 0]);
+    let edited = BIRDS.replace("Stork,3", "Stork,4") + "4,Swan,1,\n";
+    peer.assert_counts("birds.csv --replace", edited, [2, 1]);
+    assert_eq!(peer.withdraw_dataset("birds")?.len(), 4);
+    assert_eq!(peer.iter_rows().count(), 4);
+    Ok(())
+}
+
+#[test]
+fn record_that_only_has_the_key_of_a_row_causes_a_question_until_it_is_answered() -> Result<()> {
+    let mut peer = create_restored_peer()?;
+    let edited = BIRDS.replace("Stork,3", "Stork,4");
+    peer.assert_question("birds.csv --replace", &edited, "has the key of line 3");
+    peer.assert_counts("birds.csv --append", &edited, [0, 0]);
+    for command in ["birds.csv", "birds.csv --replace"] {
+        peer.assert_question(
+            command,
+            &edited,
+            "2 records that this dataset has not published",
+        );
+    }
+    peer.assert_counts("birds.csv", BIRDS, [0, 0]);
+    peer.assert_counts("birds.csv --replace", &edited, [1, 1]);
+
+    let mut peer = create_restored_peer()?;
+    let extended = format!("{BIRDS}4,Swan,1,\n");
+    peer.assert_question("birds.csv", &extended, "--forget foreign-records");
+    peer.assert_counts(
+        "birds.csv --replace --forget foreign-records",
+        &extended,
+        [1, 0],
+    );
+    peer.assert_counts("birds.csv --replace", &extended, [0, 0]);
+    Ok(())
+}
+
+#[test]
+fn renamed_file_is_compared_with_the_keys_and_records_of_the_dataset_that_it_copies() -> Result<()>
+{
+    let mut peer = MemoryPeer::new()?;
+    peer.assert_counts("may.csv", BIRDS, [3, 0]);
+    let (edited, marked) = (
+        BIRDS.replace("Stork,3", "Stork,4"),
+        BIRDS.replace("9,", "9,yes"),
+    );
+    let command = "year.csv --skip-equal-rows --private-rows drop";
+    peer.assert_question(command, edited, "--dataset may");
+    peer.assert_question(
+        &format!("{command} --replace"),
+        &marked,
+        "the private line 4",
+    );
+    let notes = peer.assert_counts(command, &marked, [0, 0]);
+    assert!(
+        notes.contains("already public") && !notes.contains("Dropped"),
+        "{notes}"
+    );
+    Ok(())
+}
+
+#[test]
+fn replacement_withdraws_only_the_records_of_its_source() -> Result<()> {
+    let mut peer = MemoryPeer::new()?;
+    peer.assert_counts(
+        "today.csv --source monday",
+        "species,count\nHeron,1\nCoot,2\n",
+        [2, 0],
+    );
+    peer.assert_counts(
+        "today.csv --source tuesday",
+        "species,count\nHeron,1\nSwan,3\n",
+        [2, 0],
+    );
+    let edited = "species,count\nHeron,1\nSwan,4\n";
+    let notes = peer.assert_counts("today.csv --replace", edited, [1, 1]);
+    assert!(
+        notes.contains("another source: 2 published rows"),
+        "{notes}"
+    );
+    peer.assert_counts("today.csv --replace --forget source", edited, [2, 0]);
+    Ok(())
+}
+
+#[test]
+fn skipped_copy_never_stands_for_the_published_one_or_for_another_source() -> Result<()> {
+    let mut peer = MemoryPeer::new()?;
+    let table = "species,count\nHeron,1\nCoot,2\n";
+    peer.assert_counts("a.csv --skip-lines 4", format!("{table}Coot,2\n"), [2, 0]);
+    peer.assert_counts(
+        "a.csv --replace",
+        format!("{table}Coot,2\nSwan,7\n"),
+        [1, 0],
+    );
+    peer.assert_counts("a.csv --replace", table, [0, 1]);
+    peer.assert_counts("b.csv --source monday --skip-lines 3", table, [1, 0]);
+    let other_table = "species,count\nTeal,4\nCoot,2\n";
+    peer.assert_question(
+        "b.csv --source tuesday",
+        other_table,
+        "withheld 1 row (line 3)",
+    );
+    peer.assert_counts(
+        "b.csv --source tuesday --forget withheld-rows",
+        other_table,
+        [2, 0],
+    );
+    peer.assert_counts("b.csv --source monday", table, [0, 0]);
+    Ok(())
+}
+
+#[test]
+fn reused_option_withdraws_no_row_that_a_filter_hides() -> Result<()> {
+    let mut peer = MemoryPeer::new()?;
+    let table = "species,count,sensitive\nHeron,5,no\nStork,3,no\nEagle,1,yes";
+    let workbook = create_single_sheet(&create_sheet(table));
+    peer.assert_counts("a.xlsx --private-rows drop", &workbook, [2, 0]);
+    let filtered = replace_xml(&workbook, r#"<row r="3""#, r#"<row r="3" hidden="1""#);
+    peer.assert_question(
+        "a.xlsx --replace",
+        &filtered,
+        "1 row (row 3) only because the sheet hides",
+    );
+    peer.assert_counts("a.xlsx", &filtered, [0, 0]);
+    let extended = create_single_sheet(&create_sheet(&format!("{table}\nSwan,2,no")));
+    peer.assert_counts("a.xlsx", extended, [1, 0]);
+    peer.assert_counts("a.xlsx --replace --private-rows drop", &filtered, [0, 2]);
+    Ok(())
+}
+
+#[test]
+fn replacement_withdraws_a_file_whose_rows_are_all_private() -> Result<()> {
+    let mut peer = MemoryPeer::new()?;
+    peer.assert_counts("a.csv", BIRDS, [3, 0]);
+    let marked = BIRDS.replace(",\n", ",yes\n");
+    peer.assert_question(
+        "a.csv --private-rows drop",
+        &marked,
+        "stay public until --replace",
+    );
+    peer.assert_question(
+        "b.csv --private-rows drop --replace",
+        &marked,
+        "--dataset a",
+    );
+    peer.assert_counts("a.csv --private-rows drop --replace", &marked, [0, 3]);
+    Ok(())
+}
+
+#[test]
+fn replacement_corrects_the_timestamp_of_an_equal_row() -> Result<()> {
+    let mut peer = MemoryPeer::new()?;
+    let table = "species,date\nHeron,02/05/2024\nHeron,02/05/2024\nCoot,03/03/2024\n";
+    peer.assert_counts(
+        "a.csv --timestamp-column date --date-order month-first",
+        table,
+        [3, 0],
+    );
+    let notes = peer.assert_counts("a.csv --date-order day-first", table, [0, 0]);
+    assert!(notes.contains("another timestamp: 2 rows"), "{notes}");
+    for expected in [[2, 2], [0, 0]] {
+        peer.assert_counts("a.csv --replace", table, expected);
+    }
+    let herons = peer
+        .iter_rows()
+        .filter(|it| parse_cells(it)["species"] == "Heron");
+    let (mut seconds, mut ids) = (Vec::new(), Vec::new());
+    for record in herons {
+        seconds.push(record.timestamp().0 / 1_000_000);
+        ids.push(Some(record.id()));
+    }
+    assert_eq!(seconds, [1_714_608_000; 2]);
+    let mut retractions = peer.records.iter().filter_map(|it| it.retraction());
+    assert!(retractions.all(|it| ids.contains(&it.successor)));
+    Ok(())
+}
+
+fn create_two_sheets(first_sheet: &str, second_table: &str) -> Vec<u8> {
+    let second_sheet = create_sheet(second_table);
+    create_workbook(
+        &[
+            (r#"name="May""#, first_sheet),
+            (r#"name="June""#, &second_sheet),
+        ],
+        &[],
+    )
+}
+
+#[test]
+fn column_that_one_sheet_hides_stays_published_in_the_other_and_dropped_in_that_one() -> Result<()>
+{
+    let mut peer = MemoryPeer::new()?;
+    let hidden_columns = r#"<cols><col min="2" max="3" hidden="1"/></cols>"#;
+    let second_table = "species,lat,lon\nFinch,51.5,5.1\nWren,51.7,5.9";
+    let create_file = |columns: &str| {
+        create_two_sheets(
+            &(columns.to_owned() + &create_sheet(BIRD_TABLE)),
+            second_table,
+        )
+    };
+    let command = "a.xlsx --table May --table June --private-columns drop --replace";
+    for (columns, expected) in [
+        (hidden_columns, [5, 0]),
+        (hidden_columns, [0, 0]),
+        ("", [0, 0]),
+    ] {
+        peer.assert_counts(command, create_file(columns), expected);
+    }
+    let located_rows = peer
+        .iter_rows()
+        .filter(|it| parse_cells(it).contains_key("lat"));
+    assert_eq!(located_rows.count(), 2);
+    Ok(())
+}
+
+#[test]
+fn further_table_of_a_file_gets_its_dropped_columns_and_its_options() -> Result<()> {
+    let first_sheet = create_sheet("species,lat,date\nHeron,50.1,2024-05-01\nOwl,50.7,2024-05-02");
+    for (second_table, expected_seconds) in [
+        ("species,lat,date\nFinch,51.5,2024-06-01", 1_717_200_000),
+        ("site,lat,area\nPond,51.5,12", 2_000),
+    ] {
+        let mut peer = MemoryPeer::new()?;
+        let command = "a.xlsx --drop-columns lat --timestamp-column date";
+        peer.assert_counts(command, create_single_sheet(&first_sheet), [2, 0]);
+        let workbook = create_two_sheets(&first_sheet, second_table);
+        for expected in [[1, 0], [0, 0]] {
+            peer.assert_counts("a.xlsx --table June --replace", &workbook, expected);
+        }
+        assert!(
+            peer.iter_rows()
+                .all(|it| !parse_cells(it).contains_key("lat"))
+        );
+        assert_eq!(peer.records[2].timestamp().0 / 1_000_000, expected_seconds);
+    }
+    Ok(())
+}
+
+#[test]
+fn second_computer_asks_about_the_columns_that_the_published_rows_lack() -> Result<()> {
+    let mut peer = MemoryPeer::new()?;
+    peer.assert_counts(
+        "a.csv --drop-columns lat,lon --source ann",
+        BIRD_TABLE,
+        [3, 0],
+    );
+    peer.restore_key()?;
+    for command in ["a.csv", "a.csv --source ann", "b.csv --dataset b"] {
+        peer.assert_question(command, BIRD_TABLE, "--drop-columns lat,lon");
+    }
+    peer.assert_counts(
+        "c.csv",
+        "species,lat,lon\nHeron,53,6\nWren,53,6\nTit,53,6",
+        [3, 0],
+    );
+    peer.assert_counts(
+        "a.csv --drop-columns lat,lon --source ann",
+        BIRD_TABLE,
+        [0, 0],
+    );
+    Ok(())
+}

@@ -1,0 +1,179 @@
+//! A skipped, private or withdrawn row is published again only after a question.
+
+use anyhow::Result;
+
+use super::memory_peer::MemoryPeer;
+
+const TABLE: &str = "species,date,count,sensitive\n\
+    Heron,2024-05-01,5,\nCoot,2024-05-02,3,\nSwan,2024-05-03,9,\nOrchid,2024-05-04,2,\n";
+
+/// Each peer has published all rows of `a.csv` but the orchid, for another reason.
+fn create_peers() -> Result<Vec<(&'static str, MemoryPeer)>> {
+    let mut peers = Vec::new();
+    for (options, mark) in [
+        ("--skip-lines 5", ""),
+        ("--private-rows drop", "yes"),
+        ("--last-line 4", ""),
+        ("", ""),
+    ] {
+        let mut peer = MemoryPeer::new()?;
+        let table = TABLE.replace(",2,", &format!(",2,{mark}"));
+        peer.assert_counts(
+            &format!("a.csv {options}"),
+            table,
+            [3 + usize::from(options.is_empty()), 0],
+        );
+        if options.is_empty() {
+            peer.withdraw_species("Orchid");
+        }
+        peers.push((options, peer));
+    }
+    Ok(peers)
+}
+
+#[test]
+fn no_change_of_the_file_or_of_the_options_publishes_a_withheld_row() -> Result<()> {
+    // `--last-line` is reused only for an unchanged file, so the orchid moves above it.
+    let table = TABLE
+        .replace("Orchid,2024-05-04,2,\n", "")
+        .replace("Heron", "Orchid,2024-05-04,2,\nHeron");
+    let edited = table.replace(",2,", ",4,");
+    let widened = table
+        .replace(",\n", ",,pond\n")
+        .replace("sensitive", "sensitive,site");
+    for (command, table) in [
+        ("a.csv", &edited),
+        ("a.csv --key species", &edited),
+        ("a.csv --replace", &table.replace("2024-05-", "2024/05/")),
+        ("a.csv --replace --drop-columns count", &table),
+        ("a.csv --replace --add-columns site", &widened),
+        ("a.csv --source ann", &table),
+        ("a.csv --source ann", &edited),
+        ("b.csv --source ann", &edited),
+        ("b.csv --skip-equal-rows", &table),
+        ("b.csv --skip-equal-rows", &edited),
+    ] {
+        for (options, mut peer) in create_peers()? {
+            let (name, arguments) = command.split_once(' ').unwrap_or((command, ""));
+            let arguments = format!("{arguments} --last-line 5 --dataset {}", &name[..1]);
+            let result = peer.import_file(name, table, &super::parse_options(&arguments), || true);
+            match result.map_err(|error| error.to_string()) {
+                Err(message) => assert!(
+                    message.contains("--skip-lines"),
+                    "{options}, {command}: {message}"
+                ),
+                // A skipped row is found by its cells in the file.
+                Ok(outcome) => assert!(
+                    options.contains("skip") && outcome.new_count == 3,
+                    "{options}, {command}"
+                ),
+            }
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn withdrawn_row_that_is_skipped_or_confirmed_as_deleted_causes_no_further_question() -> Result<()>
+{
+    let shortened = TABLE.replace("Orchid,2024-05-04,2,\n", "");
+    for (answer, table) in [
+        ("--skip-lines 5", TABLE),
+        ("--forget missing-rows", &shortened),
+    ] {
+        let (_, mut peer) = create_peers()?.pop().unwrap();
+        let table = format!("{table}Wren,2024-05-05,1,\n");
+        peer.assert_question("a.csv", &table, "you have withdrawn");
+        peer.assert_counts(&format!("a.csv {answer}"), &table, [1, 0]);
+        peer.assert_counts("a.csv", format!("{table}Tit,2024-05-06,7,\n"), [1, 0]);
+        peer.assert_counts("b.csv", "plant,cover\nPoa,4\n", [1, 0]);
+    }
+    Ok(())
+}
+
+#[test]
+fn row_that_a_replacement_has_withdrawn_causes_a_question_only_if_it_may_have_returned()
+-> Result<()> {
+    let mut peer = MemoryPeer::new()?;
+    peer.assert_counts("a.csv", TABLE, [4, 0]);
+    let table = TABLE.replace("Orchid,2024-05-04,2,\n", "");
+    peer.assert_counts("a.csv --replace", &table, [0, 1]);
+    peer.assert_counts("a.csv", format!("{table}Wren,2024-05-05,1,\n"), [1, 0]);
+    let respelled = TABLE.replace("2024-05-", "2024/05/");
+    for (options, table) in [
+        ("", TABLE),
+        ("--drop-columns count", TABLE),
+        ("", &respelled),
+    ] {
+        peer.assert_question(
+            &format!("a.csv --replace {options}"),
+            table,
+            "you have withdrawn",
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn answer_about_the_withdrawals_of_another_computer_covers_one_dataset() -> Result<()> {
+    let (_, mut peer) = create_peers()?.pop().unwrap();
+    peer.restore_key()?;
+    peer.assert_question("b.csv", "plant,cover\nPoa,4\n", "does not remember");
+    peer.assert_counts(
+        "b.csv --forget withdrawn-rows",
+        "plant,cover\nPoa,4\n",
+        [1, 0],
+    );
+    peer.assert_counts("b.csv", "plant,cover\nPoa,4\nCarex,9\n", [1, 0]);
+    peer.assert_question("a.csv --skip-equal-rows", TABLE, "does not remember");
+    Ok(())
+}
+
+#[test]
+fn withdrawn_record_without_a_dataset_counts_for_each() -> Result<()> {
+    let mut peer = MemoryPeer::new()?;
+    peer.assert_counts("a.csv", TABLE, [4, 0]);
+    peer.restore_key()?;
+    peer.withdraw_species("Orchid");
+    peer.assert_counts(
+        "b.csv --forget missing-rows",
+        "plant,cover\nPoa,4\n",
+        [1, 0],
+    );
+    peer.assert_counts("b.csv", "plant,cover\nPoa,4\nCarex,9\n", [1, 0]);
+    let respelled = TABLE.replace("2024-05-", "2024/05/");
+    peer.assert_question(
+        "a.csv --dataset a",
+        respelled,
+        "1 row that you have withdrawn",
+    );
+    Ok(())
+}
+
+#[test]
+fn skipped_total_is_no_answer_for_the_rows_that_another_computer_has_passed() -> Result<()> {
+    let mut peer = MemoryPeer::new()?;
+    let table = "species,count\nHeron,5\nOrchid,1\nCoot,3\nSwan,8\nTotal,17\n";
+    peer.assert_counts("a.csv --skip-lines 3,6", table, [3, 0]);
+    peer.restore_key()?;
+    let command = "a.csv --skip-equal-rows --skip-lines";
+    peer.assert_question(
+        &format!("{command} 6"),
+        table,
+        "may have withheld 1 row (line 3)",
+    );
+    peer.assert_counts(&format!("{command} 3,6"), table, [0, 0]);
+    Ok(())
+}
+
+#[test]
+fn another_last_line_publishes_further_rows_of_an_unchanged_file() -> Result<()> {
+    let rows = "{\"species\":\"Heron\"}\n{\"species\":\"Coot\"}\n{\"species\":\"Orchid\"}\n";
+    let mut peer = MemoryPeer::new()?;
+    for command in ["a.jsonl --last-line 1", "a.jsonl --last-line 2"] {
+        peer.assert_counts(command, rows, [1, 0]);
+    }
+    peer.assert_question("b.jsonl --skip-equal-rows", rows, "withheld 1 row (line 3)");
+    peer.assert_counts("a.jsonl --forget last-line", rows, [1, 0]);
+    Ok(())
+}
