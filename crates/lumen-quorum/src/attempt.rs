@@ -7,6 +7,7 @@ use lumen_core::ranges::subtract_ranges;
 use lumen_core::{AddressRange, PeerId};
 use serde::{Deserialize, Serialize};
 
+use crate::configuration::FOUNDING_EPOCH;
 use crate::encoding::MAX_CONFIGURATION_COUNT;
 use crate::{
     Ballot, Branch, Configuration, Epoch, HistoryMap, Lineage, Rule, Tally, Voter, VoterHistory,
@@ -31,10 +32,10 @@ pub struct Probe {
 }
 
 impl Probe {
-    /// Starts a probe whose requests reserve `epoch`.
+    /// Starts a probe whose requests reserve `epoch`, or the first one after the founder's.
     pub fn new(epoch: Epoch) -> Self {
         Self {
-            epoch,
+            epoch: epoch.max(FOUNDING_EPOCH + 1),
             replies: BTreeMap::new(),
         }
     }
@@ -106,10 +107,15 @@ impl VoterHistory {
     }
 
     /// The history with which a recovery begins.
-    pub fn from_recovery(lineage: Lineage, configuration: &Arc<Configuration>) -> Self {
+    pub fn from_recovery(
+        lineage: Lineage,
+        configuration: &Arc<Configuration>,
+        replaced_ids: BTreeSet<u64>,
+    ) -> Self {
         let branch = Branch {
             installed: None,
             proposed: BTreeSet::from([configuration.clone()]),
+            replaced_ids,
         };
         Self::from_iter([(lineage, branch)])
     }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::HistoryList;
 use crate::history::HistoryDigest;
-use crate::{Epoch, Incarnation, StoreId};
+use crate::{Epoch, HistoryMap, Incarnation, StoreId};
 
 /// The digests of the histories that a requester has, and that a [`Ballot`] thus need not contain.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -33,6 +33,8 @@ pub struct Ballot {
     pub(crate) votes: Vec<(AddressRange, Vote)>,
     /// The stamps that the requester did not know.
     pub(crate) histories: HistoryList,
+    /// Only in the reply to a probe of lineages.
+    pub(crate) dormant_histories: Option<Box<HistoryMap>>,
 }
 
 impl Ballot {

@@ -8,7 +8,10 @@ use serde::{Deserialize, Serialize};
 /// The most voters that an address has.
 pub const MAX_VOTER_COUNT: usize = 9;
 
-/// Orders configurations. The first one has epoch 1.
+/// Only the founder's first configuration has this epoch.
+pub(crate) const FOUNDING_EPOCH: Epoch = 1;
+
+/// Orders configurations.
 pub type Epoch = u64;
 /// Random. A peer draws a new one when it has lost its log or its [`Ledger`](crate::Ledger).
 pub type StoreId = u64;
@@ -79,11 +82,12 @@ impl Configuration {
         2 * vote_count > self.voters.len() && 2 * (vote_count - discount) >= self.voters.len()
     }
 
-    /// How many voters may run on a reverted or duplicated disk without a wrong answer.
+    /// How many voters may run on a reverted or duplicated disk without a wrong answer. A sole voter
+    /// thus has no quorum after a restart, except the founder, whose image begins another lineage.
     pub fn get_divergence_bound(&self) -> usize {
         match self.voters.len() {
-            0 | 1 => 0,
-            2..MAX_VOTER_COUNT => 1,
+            1 if self.epoch == FOUNDING_EPOCH => 0,
+            0..MAX_VOTER_COUNT => 1,
             _ => 2,
         }
     }

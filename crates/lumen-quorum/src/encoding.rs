@@ -1,6 +1,6 @@
 //! The serialized form of histories. Adjacent ranges share most voters, so each is listed once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use lumen_core::AddressRange;
@@ -23,12 +23,13 @@ pub(crate) const MAX_EPOCH: Epoch = 1 << 62;
 pub(crate) struct InvalidHistory(&'static str);
 
 /// The epoch, and indices into [`EncodedHistories::voters`].
-type EncodedConfiguration = (Epoch, Vec<u32>);
-/// The lineage, the installed configuration and the proposed ones.
+pub(crate) type EncodedConfiguration = (Epoch, Vec<u32>);
+/// The lineage, the installed configuration, the proposed ones and the replaced lineages.
 type EncodedBranch = (
     Lineage,
     Option<EncodedConfiguration>,
     Vec<EncodedConfiguration>,
+    BTreeSet<u64>,
 );
 
 #[derive(Serialize, Deserialize)]
@@ -40,7 +41,7 @@ pub(crate) struct EncodedHistories {
 /// Histories that serialize as [`EncodedHistories`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(into = "EncodedHistories", try_from = "EncodedHistories")]
-pub(crate) struct HistoryList(pub Vec<VoterHistory>);
+pub(crate) struct HistoryList(pub Box<[VoterHistory]>);
 
 impl From<HistoryList> for EncodedHistories {
     fn from(list: HistoryList) -> Self {
@@ -60,7 +61,12 @@ impl From<HistoryList> for EncodedHistories {
         let mut encode_branch = |(lineage, branch): (&Lineage, &Branch)| -> EncodedBranch {
             let installed = branch.installed.as_ref().map(&mut encode_configuration);
             let proposed = branch.proposed.iter().map(&mut encode_configuration);
-            (*lineage, installed, proposed.collect())
+            (
+                *lineage,
+                installed,
+                proposed.collect(),
+                branch.replaced_ids.clone(),
+            )
         };
         let histories = (list.0.iter())
             .map(|history| history.branches().iter().map(&mut encode_branch).collect())
@@ -82,7 +88,7 @@ impl TryFrom<EncodedHistories> for HistoryList {
     }
 }
 
-fn decode_history(
+pub(crate) fn decode_history(
     voters: &[Voter],
     branches: &[EncodedBranch],
 ) -> Result<VoterHistory, InvalidHistory> {
@@ -92,14 +98,15 @@ fn decode_history(
     }
     let decode = |encoded| decode_configuration(voters, encoded);
     (branches.iter())
-        .map(|(lineage, installed, proposed)| {
+        .map(|(lineage, installed, proposed, replaced_ids)| {
             let is_origin = !lineage.is_recovery() && *lineage != Lineage::FOUNDING;
-            if installed.is_none() && proposed.is_empty() && !is_origin {
+            if installed.is_none() && proposed.is_empty() && replaced_ids.is_empty() && !is_origin {
                 return Err(InvalidHistory("a lineage has no configuration"));
             }
             let branch = Branch {
                 installed: installed.as_ref().map(decode).transpose()?,
                 proposed: proposed.iter().map(decode).collect::<Result<_, _>>()?,
+                replaced_ids: replaced_ids.clone(),
             };
             Ok((*lineage, branch))
         })
@@ -127,8 +134,9 @@ pub(crate) struct EncodedHistoryMap(Vec<AddressRange>, HistoryList);
 
 impl From<HistoryMap> for EncodedHistoryMap {
     fn from(map: HistoryMap) -> Self {
-        let (ranges, histories) = map.iter().map(|(range, it)| (range, it.clone())).unzip();
-        Self(ranges, HistoryList(histories))
+        let (ranges, histories): (_, Vec<_>) =
+            map.iter().map(|(range, it)| (range, it.clone())).unzip();
+        Self(ranges, HistoryList(histories.into()))
     }
 }
 

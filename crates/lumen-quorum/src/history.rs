@@ -21,6 +21,9 @@ pub struct Branch {
     pub installed: Option<Arc<Configuration>>,
     /// Each is greater than `installed`.
     pub proposed: BTreeSet<Arc<Configuration>>,
+    /// The lineages that the recovery at its start has declared lost. The ID of [`Lineage::FOUNDING`]
+    /// stands for every lineage that replaces none.
+    pub replaced_ids: BTreeSet<u64>,
 }
 
 impl Branch {
@@ -29,7 +32,7 @@ impl Branch {
         self.installed.iter().chain(&self.proposed)
     }
 
-    /// Whether the branch is a recovery without an install, which has saved nothing.
+    /// Whether the branch is a recovery without a known install.
     pub fn is_unfinished(&self) -> bool {
         self.installed.is_none() && !self.proposed.is_empty()
     }
@@ -82,6 +85,7 @@ impl FromIterator<(Lineage, Branch)> for VoterHistory {
             let branch = branches.entry(lineage).or_default();
             branch.installed = branch.installed.take().max(part.installed);
             branch.proposed.extend(part.proposed);
+            branch.replaced_ids.extend(part.replaced_ids);
             (branch.proposed).retain(|proposal| Some(proposal) > branch.installed.as_ref());
         }
         if branches.len() > 1 {
@@ -101,7 +105,7 @@ impl VoterHistory {
     pub fn from_installed(lineage: Lineage, configuration: Arc<Configuration>) -> Self {
         let branch = Branch {
             installed: Some(configuration),
-            proposed: BTreeSet::new(),
+            ..Branch::default()
         };
         Self::from_iter([(lineage, branch)])
     }
@@ -165,6 +169,16 @@ impl VoterHistory {
             return self.clone();
         }
         (self.clone_branches().filter(|it| is_selected(&it.0))).collect()
+    }
+
+    /// The history of the lineages that `other` lacks.
+    pub(crate) fn select_absent_lineages(&self, other: &Self) -> Self {
+        let is_absent = |lineage: &Lineage| !other.branches.contains_key(lineage);
+        // The usual result needs no digest.
+        match self.branches.keys().any(is_absent) {
+            true => self.select_lineages(is_absent),
+            false => Self::default(),
+        }
     }
 
     pub(crate) fn clone_branches(&self) -> impl Iterator<Item = (Lineage, Branch)> {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use lumen_core::ranges::{RangeSet, split_at_boundaries};
+use lumen_core::ranges::{RangeSet, merge_ranges, split_at_boundaries, subtract_ranges};
 use lumen_core::{AddressRange, IdPrefix, PeerId, RingMap, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -39,10 +39,13 @@ pub struct Ledger {
     peer_id: PeerId,
     store_id: StoreId,
     pub(crate) histories: HistoryMap,
-    /// The lineages that are left out of stamps, because they have no quorum while another has one.
+    /// The lineages that are left out of stamps, because a recovery has replaced them and they have no quorum.
     pub(crate) dormant_histories: HistoryMap,
     /// The origins of the lineages in the withdrawn ranges. They are never forgotten.
     pub(crate) former_origins: HistoryMap,
+    /// The same for their latest recoveries, without configurations.
+    pub(crate) former_recoveries: HistoryMap,
+    pub(crate) unspread_ranges: Vec<AddressRange>,
     /// The store gives no vote in a configuration up to this epoch. It is never forgotten.
     pub(crate) vote_floors: EpochMap,
     /// The lost records whose IDs are known, each with the vote floor that holds at its address until it is back.
@@ -61,6 +64,8 @@ impl Ledger {
             histories: HistoryMap::default(),
             dormant_histories: HistoryMap::default(),
             former_origins: HistoryMap::default(),
+            former_recoveries: HistoryMap::default(),
+            unspread_ranges: Vec::new(),
             vote_floors: EpochMap::default(),
             lost_records: BTreeMap::new(),
             reserved_epochs: EpochMap::default(),
@@ -86,6 +91,17 @@ impl Ledger {
     /// The dormant lineages.
     pub fn dormant_histories(&self) -> &HistoryMap {
         &self.dormant_histories
+    }
+
+    /// Where the store may have saved records that the present voters have never collected. It is
+    /// not `complete` there until it has given its records to a quorum.
+    pub fn unspread_ranges(&self) -> &[AddressRange] {
+        &self.unspread_ranges
+    }
+
+    /// Adds `range` to [`Self::unspread_ranges`].
+    pub fn require_spread(&mut self, range: AddressRange) {
+        self.unspread_ranges = merge_ranges(self.unspread_ranges.iter().copied().chain([range]));
     }
 
     /// No own record with a later timestamp has had the store's vote.
@@ -171,12 +187,23 @@ impl Ledger {
             .fold(self.reserved_epochs.get_max_epoch(range), Epoch::max)
     }
 
-    /// Merges `history` into `range`. A dormant lineage stays dormant. Returns whether anything changed.
+    /// Merges `history` into `range`. A dormant lineage stays dormant, and a new one that is already replaced
+    /// starts so. Returns whether anything changed.
     pub(crate) fn merge_history(&mut self, range: AddressRange, history: &VoterHistory) -> bool {
         let mut has_changed = false;
         for (part, previous, dormant) in self.list_parts(range) {
             has_changed |= self.expose_own_image(&previous, history);
-            let is_dormant = |lineage: &Lineage| dormant.branches().contains_key(lineage);
+            let new = (history.select_absent_lineages(&previous)).select_absent_lineages(&dormant);
+            let is_dormant = |lineage: &Lineage| {
+                dormant.branches().contains_key(lineage)
+                    || (new.branches().get(lineage))
+                        .is_some_and(|it| previous.replaces_branch(lineage, it))
+            };
+            if !previous.is_empty()
+                && (new.branches().keys()).any(|it| it.is_recovery() && !is_dormant(it))
+            {
+                self.require_spread(part);
+            }
             let addition = history.select_lineages(is_dormant);
             has_changed |= self.dormant_histories.merge_history(part, &addition);
             let active = history.select_lineages(|lineage| !is_dormant(lineage));
@@ -240,11 +267,14 @@ impl Ledger {
         }
     }
 
-    /// Forgets the histories in `range`, where none names the store, except for their origins. The floor
-    /// keeps it from voting under an earlier history that a stale requester sends.
+    /// Forgets the histories in `range`, where none names the store, except for their origins and recoveries.
+    /// The floor keeps it from voting under an earlier history that a stale requester sends.
     pub(crate) fn forget_range(&mut self, range: AddressRange) {
         for (part, active, dormant) in self.list_parts(range) {
             (self.former_origins).merge_history(part, &active.merge_with(&dormant).list_origins());
+            for (part, former) in self.former_recoveries.clone().iter_parts(part) {
+                (self.former_recoveries).insert(part, former.merge_with(&active).list_recoveries());
+            }
             let epochs = active.iter_installed().map(|it| it.epoch());
             (self.vote_floors).raise_epoch(part, epochs.fold(dormant.get_max_epoch(), Epoch::max));
         }
@@ -253,5 +283,6 @@ impl Ledger {
         self.dormant_histories
             .insert(range, VoterHistory::default());
         self.reserved_epochs.0.remove(range);
+        self.unspread_ranges = subtract_ranges(std::mem::take(&mut self.unspread_ranges), [range]);
     }
 }

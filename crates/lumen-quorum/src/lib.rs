@@ -12,6 +12,7 @@ mod encoding;
 mod history;
 mod ledger;
 mod lineage;
+mod migration;
 mod origins;
 mod selection;
 mod tally;
@@ -23,6 +24,7 @@ pub use configuration::{Configuration, Epoch, Incarnation, MAX_VOTER_COUNT, Stor
 pub use history::{Branch, HistoryMap, VoterHistory};
 pub use ledger::Ledger;
 pub use lineage::Lineage;
+pub use migration::LedgerV1;
 pub use selection::{Candidate, Fitness, choose_voters, rate_seniority};
 pub use tally::{BallotIndex, Rule, Tally};
 pub use voter_state::{OpenBallot, VoterState};

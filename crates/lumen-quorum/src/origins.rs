@@ -7,13 +7,14 @@ use std::collections::BTreeSet;
 
 use lumen_core::{AddressRange, PeerId};
 
-use crate::{Branch, HistoryMap, Ledger, Lineage, Tally, VoterHistory};
+use crate::configuration::FOUNDING_EPOCH;
+use crate::{Branch, HistoryMap, Ledger, Lineage, VoterHistory};
 
 impl Branch {
     /// The founder, if it is still the sole voter of the first configuration.
     fn find_founder(&self, lineage: &Lineage) -> Option<PeerId> {
         let installed = self.installed.as_ref()?;
-        let is_first = !lineage.is_recovery() && installed.epoch() == 1;
+        let is_first = !lineage.is_recovery() && installed.epoch() == FOUNDING_EPOCH;
         (is_first && installed.voters().len() == 1).then(|| installed.voters()[0].peer_id)
     }
 }
@@ -42,13 +43,6 @@ impl VoterHistory {
         origins.select_lineages(|origin| {
             !(self.branches().keys()).any(|lineage| lineage.may_share_origin(origin))
         })
-    }
-}
-
-impl Tally {
-    /// Denies a quorum to the voters of another origin than the one under which `ledger` has held `ranges`.
-    pub fn require_former_origins(&mut self, ledger: &Ledger, ranges: &[AddressRange]) {
-        self.required_origins = ledger.former_origins.clip_to_ranges(ranges);
     }
 }
 

@@ -59,8 +59,7 @@ pub fn rate_seniority(started_at: Timestamp, is_public: bool, peer_id: PeerId) -
 
 /// Chooses the next voters. Those that qualify stay, and the longest uptime fills a vacancy.
 ///
-/// `candidates` has every current voter. The result has at most one peer per machine, and never exactly
-/// 2 peers, which would tolerate no failure and be twice as likely to have one.
+/// `candidates` has every current voter. The result has at most one peer per machine.
 pub fn choose_voters(candidates: &[Candidate]) -> Vec<&Candidate> {
     let is_departing =
         |it: &&Candidate| it.is_voter && matches!(it.fitness, Fitness::Stopping | Fitness::Offline);
@@ -114,8 +113,5 @@ pub fn choose_voters(candidates: &[Candidate]) -> Vec<&Candidate> {
         });
     }
     ranked.truncate(voter_count.clamp(MIN_VOTER_COUNT, MAX_VOTER_COUNT));
-    if ranked.len() == 2 {
-        ranked.truncate(1);
-    }
     ranked
 }

@@ -7,9 +7,10 @@ use lumen_core::ranges::{RangeSet, split_at_boundaries};
 use lumen_core::{Address, AddressRange, PeerId, RingMap};
 
 use crate::history::HistoryDigest;
+use crate::lineage::RequiredLineages;
 use crate::{
-    Ballot, Configuration, Epoch, HistoryMap, Incarnation, KnownHistories, Lineage, StoreId, Voter,
-    VoterHistory,
+    Ballot, Configuration, Epoch, HistoryMap, Incarnation, KnownHistories, Ledger, Lineage,
+    StoreId, Voter, VoterHistory,
 };
 
 /// What an operation needs of a vote's stamp. H is the merge of all stamps.
@@ -46,8 +47,7 @@ pub struct Tally {
     undecided: RangeSet,
     /// Whom to ask first. No result depends on these.
     hints: HistoryMap,
-    /// The origins that the requester has known. Each becomes a part of H where the stamps have only others.
-    pub(crate) required_origins: HistoryMap,
+    required_lineages: RequiredLineages,
     /// What the voters must merge before their work.
     initial: HistoryMap,
     histories: HistoryMap,
@@ -71,13 +71,31 @@ impl Tally {
             ranges,
             known: known.map(|history| (history.digest(), history)).collect(),
             hints,
-            required_origins: HistoryMap::default(),
+            required_lineages: RequiredLineages::default(),
             initial: HistoryMap::default(),
             histories: HistoryMap::default(),
             decided: HistoryMap::default(),
             ballots: Vec::new(),
             vote_ranges: BTreeSet::new(),
             is_founder_accepted: false,
+        }
+    }
+
+    /// Starts an operation of the peer with `ledger`, which needs a quorum of every lineage that this
+    /// peer knows, whatever the stamps show. `hints` count where the ledger has no history.
+    pub fn from_ledger(
+        rule: Rule,
+        ranges: &[AddressRange],
+        ledger: &Ledger,
+        mut hints: HistoryMap,
+    ) -> Self {
+        let required_lineages = RequiredLineages::from_ledger(rule, ranges, ledger);
+        for (range, history) in required_lineages.active.iter() {
+            hints.insert(range, history.clone());
+        }
+        Self {
+            required_lineages,
+            ..Self::new(rule, ranges, hints)
         }
     }
 
@@ -88,6 +106,11 @@ impl Tally {
             initial: initial.clone(),
             ..Self::new(rule, &initial.list_ranges(), initial)
         }
+    }
+
+    /// Makes the ledger of [`Self::from_ledger`] only a hint, for a probe that compares histories.
+    pub fn ignore_own_lineages(&mut self) {
+        self.required_lineages = RequiredLineages::default();
     }
 
     /// Merges `histories` into H, as a stamp would be.
@@ -137,10 +160,15 @@ impl Tally {
             for part in self.ranges.iter_overlaps(*range) {
                 votes.insert(part, (stamp.clone(), vote.vote_floor));
                 self.histories.merge_history(part, stamp);
-                let origins = self.required_origins.iter_parts(part);
-                for (part, origins) in origins.filter(|it| !it.1.is_empty() && !stamp.is_empty()) {
-                    (self.histories).merge_history(part, &stamp.select_foreign_origins(origins));
+                for (part, missing) in self.required_lineages.iter_missing(part, stamp) {
+                    self.histories.merge_history(part, &missing);
                 }
+            }
+        }
+        for (range, dormant) in ballot.dormant_histories.iter().flat_map(|it| it.iter()) {
+            for (part, history) in self.histories.clip_to_ranges(&[range]).iter() {
+                let shared = dormant.select_lineages(|it| history.branches().contains_key(it));
+                self.histories.merge_history(part, &shared);
             }
         }
         let merged = self.histories.iter();
@@ -202,12 +230,13 @@ impl Tally {
             Rule::Read | Rule::Probe => !history.is_founding() || self.is_founder_accepted,
         };
         is_eligible
-            && !history.is_empty()
+            && history.iter_installed().next().is_some()
             && (history.branches().keys())
                 .all(|lineage| self.has_lineage_quorum(address, *lineage, &is_counted))
     }
 
-    /// Whether `lineage` by itself has a quorum at `address`.
+    /// Whether `lineage` by itself has a quorum at `address`. An unfinished recovery needs one of its
+    /// proposals, because it may be installed elsewhere.
     pub fn has_lineage_quorum(
         &self,
         address: Address,
@@ -216,7 +245,7 @@ impl Tally {
     ) -> bool {
         let branch = self.histories.get(address).branches().get(&lineage);
         branch.is_some_and(|branch| {
-            branch.installed.is_some()
+            branch.iter_configurations().next().is_some()
                 && (branch.iter_configurations())
                     .all(|it| self.has_configuration_quorum(address, lineage, it, &is_counted))
         })

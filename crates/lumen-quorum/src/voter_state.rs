@@ -8,7 +8,7 @@ use lumen_core::{AddressRange, IdPrefix, RingMap, Timestamp};
 use crate::ballot::Vote;
 use crate::encoding::{HistoryList, MAX_EPOCH};
 use crate::ledger::EpochMap;
-use crate::{Ballot, Epoch, HistoryMap, Incarnation, KnownHistories, Ledger, Lineage};
+use crate::{Ballot, Epoch, HistoryMap, Incarnation, KnownHistories, Ledger, Lineage, Tally};
 
 /// Each failed recovery leaves a lineage, and a ledger with too many could not be decoded.
 const MAX_LINEAGE_COUNT: usize = 100;
@@ -156,6 +156,17 @@ impl VoterState {
         self.ledger.set_dormant(range, lineage, is_dormant);
     }
 
+    /// Reports that the voters of `tally` have the store's records where it is decided. That counts for
+    /// [`Ledger::unspread_ranges`] only where its histories had every active lineage.
+    pub fn finish_spread(&mut self, tally: &Tally) {
+        for (range, decided) in tally.decided_histories().iter() {
+            let parts = self.ledger.histories.iter_parts(range);
+            let covered = parts.filter(|(_, own)| own.select_absent_lineages(decided).is_empty());
+            self.ledger.unspread_ranges =
+                subtract_ranges(self.ledger.unspread_ranges.clone(), covered.map(|it| it.0));
+        }
+    }
+
     /// Call this before the work on `ranges`: a look-up, an index snapshot, or the storing of records.
     pub fn open_ballot(&self, ranges: &[AddressRange]) -> OpenBallot {
         OpenBallot {
@@ -205,7 +216,16 @@ impl VoterState {
             incarnation: self.incarnation,
             votes: votes.map(|(range, vote)| (range, *vote)).collect(),
             histories: HistoryList(stamps.into_iter().cloned().collect()),
+            dormant_histories: None,
         }
+    }
+
+    /// Adds the dormant lineages in `ranges` to the `ballot` of a probe. Without them, a requester with an
+    /// outdated configuration of such a lineage would take these votes for its quorum.
+    pub fn attach_dormant_histories(&self, ballot: &mut Ballot, ranges: &[AddressRange]) {
+        ballot.dormant_histories = Some(Box::new(
+            self.ledger.dormant_histories.clip_to_ranges(ranges),
+        ));
     }
 
     /// Reserves `epoch` in `ranges` for a probe, and returns [`ProbeReply::used_epoch`](crate::ProbeReply).
@@ -232,11 +252,10 @@ impl VoterState {
                 })
         });
         if is_accepted {
+            // This recovery collects from the store, which thus need not spread its records.
+            let unspread_ranges = self.ledger.unspread_ranges.clone();
             self.merge_histories(proposals);
-            // An earlier try of the same recovery can have become dormant.
-            for (range, history) in proposals.iter() {
-                (history.branches().keys()).for_each(|it| self.set_dormant(range, *it, false));
-            }
+            self.ledger.unspread_ranges = unspread_ranges;
         }
         is_accepted
     }

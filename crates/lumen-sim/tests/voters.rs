@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lumen_core::{Address, AddressRange, PeerId, VerifiedRecord};
+use lumen_core::{Address, AddressRange, ChunkState, PeerId, VerifiedRecord};
 use lumen_peer::PeerConfig;
 use lumen_peer::reads::ReadError;
 use lumen_quorum::HistoryMap;
@@ -612,5 +612,165 @@ fn mistaken_recovery_of_a_small_side_overwrites_nothing() {
             assert_exact_reads(&simulation, peer, &records).await;
         }
         assert_settled(&simulation, 9);
+    });
+}
+
+/// Starts `peer`, and returns at the moment at which it reports `complete`.
+async fn start_until_complete(peer: &SimulatedPeer) {
+    peer.start().await;
+    let completion = async {
+        while peer.peer().get_status().state != ChunkState::Complete {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(SETTLING_DURATION, completion)
+        .await
+        .unwrap();
+}
+
+/// Asserts that there are many `records`, and that the latest voters of each cannot deny it.
+fn assert_majorities_have(
+    simulation: &Simulation,
+    witnesses: &[SimulatedPeer],
+    records: &[VerifiedRecord],
+) {
+    assert!(records.len() >= 10, "{} records", records.len());
+    let mut histories = HistoryMap::default();
+    (witnesses.iter()).for_each(|it| histories.merge_map(&it.peer().get_voter_histories()));
+    for id in records.iter().map(|it| it.id()) {
+        let voters = histories
+            .get(id.address())
+            .iter_installed()
+            .max()
+            .unwrap()
+            .voters();
+        let peers = voters
+            .iter()
+            .map(|it| simulation.find_peer(it.peer_id).unwrap());
+        let copy_count = peers.filter(|it| it.has_record(id)).count();
+        assert!(
+            2 * copy_count > voters.len(),
+            "{copy_count} of {} voters have {id:?}",
+            voters.len()
+        );
+    }
+}
+
+#[test]
+fn holder_that_returns_after_a_recovery_spreads_its_records_before_it_is_complete() {
+    for has_lost_ledger in [false, true] {
+        run_simulation(31, async |simulation| {
+            start_ring(&simulation, 7).await;
+            let peers = simulation.get_peers();
+            let (survivors, lost) = peers.split_at(2);
+            survivors.iter().for_each(SimulatedPeer::kill);
+            let hidden_records = simulation.create_records(30, 100);
+            lost[0].save_records(&hidden_records).await;
+            sleep(SETTLING_DURATION).await;
+            lost.iter().for_each(SimulatedPeer::kill);
+            for peer in survivors {
+                peer.start().await;
+            }
+            sleep(SETTLING_DURATION).await;
+            survivors[0].force_recovery().await;
+            let new_peers = simulation.add_peers(8).await;
+            sleep(SETTLING_DURATION).await;
+            if has_lost_ledger {
+                let file_system = lost[1].disk().mount();
+                file_system.remove_file("voters.state").unwrap();
+                file_system.sync_directory().unwrap();
+            }
+            start_until_complete(&lost[1]).await;
+            assert_majorities_have(&simulation, &new_peers, &hidden_records);
+        });
+    }
+}
+
+#[test]
+fn author_that_returns_after_a_recovery_gives_its_records_to_a_quorum() {
+    run_simulation(32, async |simulation| {
+        let peers = simulation.add_peers(48).await;
+        sleep(SETTLING_DURATION).await;
+        let author = &peers[1];
+        let slice_range = author.peer().get_status().slice;
+        let range = AddressRange::new(slice_range.end().wrapping_add(1 << 30), 1 << 26);
+        let mut records = simulation.create_records(1500, 10);
+        records.retain(|it| range.contains(it.id().address()));
+        author.save_records(&records).await;
+        sleep(SETTLING_DURATION).await;
+        let has_copy = |peer: &&SimulatedPeer| records.iter().any(|it| peer.has_record(it.id()));
+        Vec::from_iter(peers.iter().filter(has_copy))
+            .into_iter()
+            .for_each(SimulatedPeer::kill);
+        sleep(SETTLING_DURATION).await;
+        simulation.get_online_peers()[0].force_recovery().await;
+        // Among fewer voters, the 4 holders of an ordinary delivery are in every quorum.
+        for _ in 0..8 {
+            if list_voters(&simulation, range.start()).len() < 9 {
+                simulation.add_peers(8).await;
+                sleep(2 * SETTLING_DURATION).await;
+            }
+        }
+        let witnesses = simulation.get_online_peers();
+        assert_eq!(list_voters(&simulation, range.start()).len(), 9);
+        start_until_complete(author).await;
+        while author.peer().get_status().repair.is_auditing {
+            sleep(Duration::from_millis(10)).await;
+        }
+        assert_majorities_have(&simulation, &witnesses, &records);
+    });
+}
+
+#[test]
+fn abandoned_voters_do_not_replace_the_recovered_ones() {
+    run_simulation(33, async |simulation| {
+        start_ring(&simulation, 4).await;
+        let peers = simulation.get_peers();
+        let (survivors, lost) = peers.split_at(2);
+        lost.iter().for_each(SimulatedPeer::kill);
+        sleep(SETTLING_DURATION).await;
+        survivors[0].force_recovery().await;
+        let new_peers = simulation.add_peers(4).await;
+        sleep(SETTLING_DURATION).await;
+        survivors[0].kill();
+        let records = simulation.create_records(10, 100);
+        new_peers[0].save_records(&records).await;
+        simulation
+            .get_online_peers()
+            .iter()
+            .for_each(SimulatedPeer::kill);
+        for peer in lost.iter().chain(&survivors[..1]) {
+            peer.start().await;
+        }
+        for record in &records {
+            let result = read_record(&survivors[0], record).await;
+            assert_eq!(result, Err(ReadError::Unavailable));
+            sleep(SETTLING_DURATION / 10).await;
+        }
+        for peer in new_peers.iter().chain(&survivors[1..]) {
+            peer.start().await;
+        }
+        sleep(2 * SETTLING_DURATION).await;
+        assert_exact_reads(&simulation, &lost[0], &records).await;
+    });
+}
+
+#[test]
+fn two_survivors_both_vote_and_may_restart() {
+    run_simulation(34, async |simulation| {
+        let records = start_ring(&simulation, 5).await;
+        let peers = simulation.get_peers();
+        peers[..3].iter().for_each(SimulatedPeer::kill);
+        sleep(SETTLING_DURATION).await;
+        peers[3].force_recovery().await;
+        sleep(SETTLING_DURATION).await;
+        assert_settled(&simulation, 2);
+        peers[3..].iter().for_each(SimulatedPeer::kill);
+        for peer in &peers[3..] {
+            peer.start().await;
+        }
+        sleep(SETTLING_DURATION).await;
+        assert_settled(&simulation, 2);
+        assert_exact_reads(&simulation, &peers[4], &records).await;
     });
 }

@@ -370,6 +370,10 @@ impl Planner {
                 limit_departing_voters(view, &mut chosen, is_ring_stopping);
                 let is_resigning =
                     self.is_resigning && remove_resigning_voter(&mut chosen, ledger.peer_id());
+                // Two voters tolerate no failure, but only the founder can restart as a sole voter.
+                if history.is_founding() && chosen.len() == 2 {
+                    chosen.retain(|it| it.is_voter);
+                }
                 let mut voters =
                     Vec::from_iter(chosen.iter().map(|it| (it.peer_id, it.machine_id.clone())));
                 voters.sort_unstable();
@@ -575,9 +579,6 @@ fn remove_resigning_voter(voters: &mut Vec<&Candidate>, own_id: PeerId) -> bool 
     let is_removed =
         voters.iter().any(|it| it.is_complete) && voters.iter().any(|it| it.peer_id == own_id);
     voters.retain(|it| !is_removed || it.peer_id != own_id);
-    if voters.len() == 2 {
-        voters.truncate(1);
-    }
     is_removed
 }
 
@@ -612,7 +613,7 @@ fn names_voters(
         let record = view.records.get(&voter.peer_id);
         candidate.is_complete && record.is_some_and(|it| it.incarnation != voter.incarnation)
     };
-    // A sole voter has no discount.
+    // A restarted sole voter is the founder, which has no discount, or it has no quorum.
     has_same_peers(current, voters)
         && (voters.len() == 1 || !current.voters().iter().zip(candidates).any(has_restarted))
 }

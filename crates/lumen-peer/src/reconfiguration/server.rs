@@ -26,6 +26,10 @@ pub(crate) async fn handle_stream(
             let reply = voting.answer_probe(&ranges, epoch, &known).await;
             sender.send_message(&reply).await
         }
+        VotingRequest::ProbeLineages { ranges, known } => {
+            let ballot = voting.answer_lineage_probe(&ranges, &known);
+            sender.send_message(&ballot).await
+        }
         VotingRequest::Merge(histories) => {
             let is_stored = voting.answer_merge(&histories).await;
             sender.send_message(&is_stored).await

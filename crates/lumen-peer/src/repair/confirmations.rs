@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::{AddressRange, Chunk, ChunkState, IdPrefix};
+use lumen_quorum::{HistoryMap, Voter};
 use lumen_sync::IndexEntry;
 use tokio::time::Instant;
 
@@ -32,6 +33,8 @@ pub(super) struct Confirmations {
     min_state: ChunkState,
     /// The number of other machines that must confirm a record.
     pub required_count: usize,
+    /// A record also needs a majority of the machines of each configuration at its address.
+    pub required_voters: HistoryMap,
     /// The earliest start of a round in which a confirmation has counted.
     pub first_round_time: Option<EpochTime>,
     /// In ID order.
@@ -49,6 +52,7 @@ impl Confirmations {
             own_machine_id,
             min_state,
             required_count,
+            required_voters: HistoryMap::default(),
             first_round_time: None,
             records: (entries.into_iter().map(|entry| (entry, BTreeSet::new()))).collect(),
         }
@@ -57,15 +61,29 @@ impl Confirmations {
     /// The records in `range` that need further confirmations.
     pub fn list_unconfirmed(&self, range: AddressRange) -> Vec<IndexEntry> {
         let unconfirmed = self.records.iter().filter(|(entry, machine_ids)| {
-            machine_ids.len() < self.required_count && range.contains(entry.id.address())
+            range.contains(entry.id.address()) && !self.is_confirmed(entry, machine_ids)
         });
         unconfirmed.map(|(entry, _)| *entry).collect()
     }
 
     pub fn iter_confirmed(&self) -> impl Iterator<Item = &IndexEntry> {
         (self.records.iter())
-            .filter(|(_, machine_ids)| machine_ids.len() >= self.required_count)
+            .filter(|(entry, machine_ids)| self.is_confirmed(entry, machine_ids))
             .map(|(entry, _)| entry)
+    }
+
+    fn is_confirmed(&self, entry: &IndexEntry, machine_ids: &BTreeSet<Arc<str>>) -> bool {
+        // A voter on this machine gives no confirmation.
+        let has_confirmed = |it: &Voter| {
+            machine_ids.contains(&it.machine_id) || it.machine_id == self.own_machine_id
+        };
+        let mut configurations = self
+            .required_voters
+            .get(entry.id.address())
+            .iter_configurations();
+        machine_ids.len() >= self.required_count
+            && configurations
+                .all(|it| it.has_quorum(|voter| has_confirmed(voter).then_some(voter.incarnation)))
     }
 
     /// Whether a confirmation is too old at `now` to justify a deletion or a departure.

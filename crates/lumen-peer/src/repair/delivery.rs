@@ -9,7 +9,7 @@ use futures::future::join;
 use futures::stream::FuturesUnordered;
 use lumen_core::{AddressRange, ChunkState, IdPrefix, RingMap};
 use lumen_net::Priority;
-use lumen_quorum::Lineage;
+use lumen_quorum::{HistoryMap, Lineage, VoterHistory};
 use lumen_store::{AddressLog, Origin, Store};
 use lumen_sync::{IndexEntry, RegionIndex};
 use tokio::time::{Instant, timeout};
@@ -78,11 +78,13 @@ pub(super) async fn run_delivery_job(repair: &Repair, job: RepairJob) -> JobProg
     };
     let ids = Vec::from_iter(entries.iter().map(|entry| entry.id));
     let (range, peers) = (get_address_span(&ids), order_holders(repair, &holders));
-    let mut lineages = RingMap::default();
+    let (mut histories, mut lineages) = (HistoryMap::default(), RingMap::default());
     if job.task == RepairTask::Audit {
         let checking = check_retractions(repair, peers.clone(), &ids, write_position);
         let is_checked;
-        (is_checked, lineages) = join(checking, fetch_lineages(repair, range)).await;
+        (is_checked, histories) =
+            join(checking, repair.services.voting.refresh_histories(&[range])).await;
+        lineages = list_lineages(&histories);
         progress.has_failed = !is_checked;
         if is_audited(repair, range, &lineages) {
             progress.offered_count = 1;
@@ -102,7 +104,23 @@ pub(super) async fn run_delivery_job(repair: &Repair, job: RepairJob) -> JobProg
     };
     let machine_id = repair.services.config.machine_id.clone();
     let mut confirmations = Confirmations::new(entries, machine_id, min_state, required_count);
-    offer_records(repair, range, peers, &mut confirmations, &mut progress).await;
+    confirmations.required_voters = select_recovered_voters(&histories);
+    offer_records(
+        repair,
+        range,
+        peers.clone(),
+        &mut confirmations,
+        &mut progress,
+    )
+    .await;
+    if job.task == RepairTask::Handoff && progress.has_repaired {
+        // A holder that returns after a recovery can withdraw before its catch-up has spread these records.
+        let histories = repair.services.voting.refresh_histories(&[range]).await;
+        confirmations.required_voters = select_recovered_voters(&histories);
+        if !confirmations.required_voters.is_empty() {
+            offer_records(repair, range, peers, &mut confirmations, &mut progress).await;
+        }
+    }
     let is_confirmed = confirmations.list_unconfirmed(range).is_empty();
     progress.has_failed |= !is_confirmed;
     if confirmations.has_expired(get_epoch_time(&repair.slice)) {
@@ -119,9 +137,22 @@ pub(super) async fn run_delivery_job(repair: &Repair, job: RepairJob) -> JobProg
     progress
 }
 
-/// The lineages of the addresses of `range` whose voter history is known.
-async fn fetch_lineages(repair: &Repair, range: AddressRange) -> RingMap<Vec<Lineage>> {
-    let histories = repair.services.voting.refresh_histories(&[range]).await;
+/// The present voters of the addresses that have had a recovery. They deny a record that it has
+/// abandoned until a quorum of them has it again.
+fn select_recovered_voters(histories: &HistoryMap) -> HistoryMap {
+    let select_present = |history: &VoterHistory| {
+        history.select_lineages(|it| {
+            it.is_recovery() && !history.replaces_branch(it, &history.branches()[it])
+        })
+    };
+    (histories
+        .iter()
+        .map(|(range, history)| (range, select_present(history))))
+    .collect()
+}
+
+/// The lineages of the addresses whose voter history is known.
+fn list_lineages(histories: &HistoryMap) -> RingMap<Vec<Lineage>> {
     (histories
         .iter()
         .map(|(part, it)| (part, it.branches().keys().copied().collect())))

@@ -51,6 +51,8 @@ pub(super) async fn run_driver(repair: Arc<Repair>) {
             // The pending writes of a partition's smaller side are at no voter, so no catch-up fetches them.
             Ok(()) = quorum_changes.changed() => if quorum_changes.borrow().is_empty() && !repair.services.network.is_saturated() {
                 repair.request_task(RepairTask::Gossip);
+                // The other side may have had a recovery, which has abandoned saves of this peer.
+                repair.request_task(RepairTask::Audit);
             },
             // Other holders may lack the same record.
             () = repair.replication.wait_for_gossip_repair() => if !repair.services.network.is_saturated() {

@@ -329,6 +329,18 @@ pub(super) async fn run_voting_loop(slice: Arc<SliceManager>) {
         {
             let mut state = slice.lock_state();
             slice.cover_named_ranges(&mut state);
+            // A complete range that learns of a recovery spreads its records in another catch-up.
+            let incomplete_ranges = subtract_ranges(
+                vec![AddressRange::FULL],
+                state.table.list_ranges(ChunkState::Complete),
+            );
+            for range in subtract_ranges(
+                slice.services.voting.list_unspread_ranges(),
+                incomplete_ranges,
+            ) {
+                state.table.mark_as_lagging(range);
+                slice.publish_slice(&mut state);
+            }
             if missing_ranges != demoted_ranges {
                 for range in subtract_ranges(missing_ranges.clone(), demoted_ranges.iter().copied())
                 {

@@ -122,7 +122,9 @@ impl Voting {
                 .iter()
                 .flat_map(|it| it.intersect(source.slice.range()));
             let shared = Vec::from_iter(shared);
+            // H must be the stamps of `source` alone.
             let mut tally = self.create_tally(Rule::Probe, &shared);
+            tally.ignore_own_lineages();
             let Some(ballot) = self.request_stamps(source.clone(), &tally).await else {
                 return HistoryMap::default();
             };

@@ -40,8 +40,6 @@ struct VotingState {
     damaged_ranges: RangeSet,
     /// The store's count of the findings that `voter` has recorded.
     damage_count: u64,
-    /// When this peer last accepted the proposals of a recovery.
-    recovery_accepted_at: Option<Instant>,
 }
 
 /// Issues this peer's ballots, and collects those of others.
@@ -128,18 +126,11 @@ impl Voting {
         }
     }
 
-    /// Starts an operation on `ranges`, with the own and the cached histories as hints.
+    /// Starts an operation on `ranges` that needs a quorum of every lineage in the own ledger. The cached
+    /// histories are its hints elsewhere.
     pub fn create_tally(&self, rule: Rule, ranges: &[AddressRange]) -> Tally {
-        let mut hints = self.cached_histories.lock().clip_to_ranges(ranges);
-        let own = self.read_state(|state| state.ledger().histories().clip_to_ranges(ranges));
-        for (range, history) in own.iter() {
-            hints.insert(range, history.clone());
-        }
-        let mut tally = Tally::new(rule, ranges, hints);
-        if rule == Rule::Read {
-            self.read_state(|state| tally.require_former_origins(state.ledger(), ranges));
-        }
-        tally
+        let hints = self.cached_histories.lock().clip_to_ranges(ranges);
+        self.read_state(|state| Tally::from_ledger(rule, ranges, state.ledger(), hints))
     }
 
     /// Merges the histories of `tally` into the ledger where it has a use for them, and caches them.
@@ -189,6 +180,11 @@ impl Voting {
     /// The addresses that the slice must cover, because this peer can vote there.
     pub fn list_named_ranges(&self) -> Vec<AddressRange> {
         self.read_state(|state| state.ledger().list_named_ranges())
+    }
+
+    /// See [`Ledger::unspread_ranges`].
+    pub fn list_unspread_ranges(&self) -> Vec<AddressRange> {
+        self.read_state(|state| state.ledger().unspread_ranges().to_vec())
     }
 
     /// Makes `range` the addresses at which this peer votes, and forgets the histories outside it.

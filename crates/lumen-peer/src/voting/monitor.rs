@@ -20,15 +20,13 @@ const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
-/// How long an unfinished recovery is not made dormant.
-const RECOVERY_DURATION: Duration = Duration::from_secs(20);
 const MAX_LISTED_MACHINE_COUNT: usize = 8;
 
 impl Voting {
     /// Asks the voters of `tally` for ballots without work. Returns false if it ran out of time.
     pub async fn probe_voters(self: &Arc<Self>, tally: &mut Tally, duration: Duration) -> bool {
         let ask = |peer: Arc<_>, ranges, known| async move {
-            Some(self.probe_peer(&peer, ranges, 0, known).await?.ballot)
+            self.probe_lineages(&peer, ranges, known).await
         };
         let duration = duration + 2 * compute_saturation_margin(&self.network);
         timeout(duration, self.collect_votes(tally, ask))
@@ -63,8 +61,8 @@ impl Voting {
                 " Run `lumen recover`, which keeps every record that a holder has.".to_owned()
             }
             (true, true) => {
-                " No reachable holder knows its voters. Start the earlier holders. Only if they \
-                are gone for good, run `lumen recover`."
+                " No reachable holder knows its voters, or too many of them have restarted. Start the \
+                earlier holders. Only if they are gone for good, run `lumen recover`."
                     .to_owned()
             }
             (false, _) => format!(
@@ -130,7 +128,7 @@ fn find_doubts(voting: &Voting) -> Doubts {
     };
     let (parts, held_range) =
         voting.read_state(|it| (it.ledger().list_parts(it.held_range()), it.held_range()));
-    for (range, active, dormant) in parts {
+    for (range, active, _) in parts {
         if view.excludes_quorum(&active, &BTreeSet::new()) {
             let voters = active.iter_configurations().flat_map(|it| it.voters());
             let offline_voters = voters.filter(|it| view.is_offline(it.peer_id));
@@ -153,8 +151,16 @@ fn find_doubts(voting: &Voting) -> Doubts {
                 add_partial_ranges(&mut doubts.ranges, record, range);
             }
         }
-        let returned =
-            dormant.select_lineages(|it| view.suggests_branch_quorum(&dormant.branches()[it]));
+    }
+    // Every active lineage is required in this peer's requests, also outside its slice.
+    for (range, active, dormant) in
+        voting.read_state(|it| it.ledger().list_parts(AddressRange::FULL))
+    {
+        let returned = dormant.select_lineages(|lineage| {
+            let branch = &dormant.branches()[lineage];
+            view.suggests_branch_quorum(branch)
+                && !(branch.is_unfinished() && active.replaces_branch(lineage, branch))
+        });
         let installed = BTreeSet::from_iter(active.branches().values().map(|it| &it.installed));
         if installed.len() > 1 || !returned.is_empty() {
             (doubts.competing_histories).insert(range, active.merge_with(&returned));
@@ -252,11 +258,8 @@ async fn settle_lineages(voting: &Arc<Voting>, histories: &HistoryMap) {
     let Some(view) = voting.get_view() else {
         return;
     };
-    let accepted_at = voting.lock_state().recovery_accepted_at;
-    let is_recovering = accepted_at.is_some_and(|time| time.elapsed() < RECOVERY_DURATION);
-    let is_gone = |branch: &Branch| match branch.installed {
-        Some(_) => has_asked_all || !view.suggests_branch_quorum(branch),
-        None => !is_recovering,
+    let is_gone = |branch: &Branch| {
+        has_asked_all || branch.is_unfinished() || !view.suggests_branch_quorum(branch)
     };
     voting.update_state(|state| state.settle_lineages(&tally, is_gone));
 }

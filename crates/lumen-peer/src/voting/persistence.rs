@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use lumen_core::AddressRange;
 use lumen_net::Network;
-use lumen_quorum::{Configuration, HistoryMap, Ledger, Lineage, Voter, VoterHistory, VoterState};
+use lumen_quorum::{
+    Configuration, HistoryMap, Ledger, LedgerV1, Lineage, Voter, VoterHistory, VoterState,
+};
 use lumen_store::{StateFiles, Store, StoreError};
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -16,14 +18,20 @@ use crate::Environment;
 use crate::membership::Membership;
 
 const STATE_FILE: &str = "voters";
-const FORMAT_VERSION: u16 = 1;
+const FORMAT_VERSION: u16 = 2;
 /// How long the changes that concern no vote of this peer wait, so that they share a write.
 const DEFERRAL_DURATION: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_secs(4);
 
 /// `None` if the file is missing or damaged. A read error may be transient, so it is returned.
 pub(crate) async fn read_ledger(environment: &Environment) -> Result<Option<Ledger>, StoreError> {
-    let read_file = |files: StateFiles| files.read_value(STATE_FILE, FORMAT_VERSION);
+    let read_file = |files: StateFiles| match files.read_value(STATE_FILE, FORMAT_VERSION) {
+        // The next change of the ledger replaces the file.
+        Err(StoreError::UnsupportedVersion { version: 1, .. }) => Ok(files
+            .read_value::<LedgerV1>(STATE_FILE, 1)?
+            .map(Ledger::from)),
+        result => result,
+    };
     match environment.run_state_file_job(read_file).await {
         Err(error @ StoreError::DamagedStateFile { .. }) => {
             tracing::warn!(%error, "this peer votes again once it has caught up");
@@ -49,13 +57,20 @@ impl Voting {
     ) -> Arc<Self> {
         let own_record = membership.get_own_record();
         let own_id = own_record.peer_id();
+        let create_ledger = || {
+            let mut ledger = Ledger::new(own_id, environment.with_rng(|rng| rng.random()));
+            // The records may be from a release without voters, or from a lineage that was abandoned since.
+            if store.get_index().count_range(AddressRange::FULL) > 0 {
+                ledger.require_spread(AddressRange::FULL);
+            }
+            ledger
+        };
         let ledger = (stored_ledger.filter(|ledger| ledger.peer_id() == own_id))
-            .unwrap_or_else(|| Ledger::new(own_id, environment.with_rng(|rng| rng.random())));
+            .unwrap_or_else(create_ledger);
         let state = VotingState {
             voter: VoterState::new(ledger, own_record.incarnation),
             damaged_ranges: Default::default(),
             damage_count: 0,
-            recovery_accepted_at: None,
         };
         Arc::new(Self {
             own_id,

@@ -4,10 +4,9 @@ use std::sync::Arc;
 
 use lumen_core::{AddressRange, PeerId};
 use lumen_net::{NetError, Service};
-use lumen_quorum::{Epoch, HistoryMap, KnownHistories, ProbeReply};
+use lumen_quorum::{Ballot, Epoch, HistoryMap, KnownHistories, ProbeReply};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 
 use super::Voting;
 use crate::membership::PeerRecord;
@@ -42,6 +41,13 @@ pub enum VotingRequest {
     LastHolders(AddressRange),
     /// Answered with whether the receiver's own probe finds a quorum for the whole range.
     HasQuorum(AddressRange),
+    /// Like a `Probe` with epoch 0. Answered with a `Ballot` that has the dormant lineages too.
+    ProbeLineages {
+        /// The addresses in question.
+        ranges: Vec<AddressRange>,
+        /// The active histories that the reply can omit.
+        known: KnownHistories,
+    },
 }
 
 /// What `lumen recover` asks of a peer, in this order.
@@ -101,6 +107,22 @@ impl Voting {
         self.send_request(peer, &request).await.ok()?
     }
 
+    /// Sends a [`VotingRequest::ProbeLineages`] to `peer`, which may be this peer.
+    pub(super) async fn probe_lineages(
+        &self,
+        peer: &PeerRecord,
+        mut ranges: Vec<AddressRange>,
+        known: KnownHistories,
+    ) -> Option<Ballot> {
+        if peer.peer_id() == self.own_id {
+            return Some(self.answer_lineage_probe(&ranges, &known));
+        }
+        ranges.truncate(MAX_PROBE_RANGE_COUNT);
+        self.send_request(peer, &VotingRequest::ProbeLineages { ranges, known })
+            .await
+            .ok()
+    }
+
     /// Sends a [`VotingRequest::Merge`] with the parts of `histories` that concern `peer`, which may be this peer.
     pub(crate) async fn send_history_map(
         self: &Arc<Self>,
@@ -138,6 +160,17 @@ impl Voting {
         Some(ProbeReply { ballot, used_epoch })
     }
 
+    pub(crate) fn answer_lineage_probe(
+        &self,
+        ranges: &[AddressRange],
+        known: &KnownHistories,
+    ) -> Ballot {
+        let ranges = &ranges[..ranges.len().min(MAX_PROBE_RANGE_COUNT)];
+        let mut ballot = self.close_ballot(self.open_ballot(ranges), known);
+        self.read_state(|state| state.attach_dormant_histories(&mut ballot, ranges));
+        ballot
+    }
+
     pub(crate) async fn answer_merge(self: &Arc<Self>, histories: &HistoryMap) -> bool {
         if (histories.iter()).any(|(_, history)| history.find_greatest_proposal().is_some()) {
             // A spread follows, which then finds the bound stored.
@@ -147,7 +180,6 @@ impl Voting {
     }
 
     pub(crate) async fn accept_recovery(self: &Arc<Self>, proposals: &HistoryMap) -> bool {
-        self.lock_state().recovery_accepted_at = Some(Instant::now());
         self.update_state(|state| state.accept_recovery(proposals))
             && self.persist_state().await.is_ok()
     }

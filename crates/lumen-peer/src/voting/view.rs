@@ -49,7 +49,7 @@ impl Voting {
 impl VoterView {
     /// Whether the online voters would be a quorum of each configuration of `branch`.
     pub fn suggests_branch_quorum(&self, branch: &Branch) -> bool {
-        branch.installed.is_some()
+        branch.iter_configurations().next().is_some()
             && branch.iter_configurations().all(|configuration| {
                 configuration
                     .has_quorum(|it| self.records.get(&it.peer_id).map(|it| it.incarnation))
@@ -78,7 +78,7 @@ impl VoterView {
 
     /// Like [`Self::suggests_branch_quorum`], for all lineages.
     pub fn suggests_quorum(&self, history: &VoterHistory) -> bool {
-        !history.is_empty()
+        history.iter_installed().next().is_some()
             && (history.branches().values()).all(|it| self.suggests_branch_quorum(it))
     }
 }

@@ -7,6 +7,7 @@
 mod checker;
 mod directed;
 mod exhaustive;
+mod lineages;
 mod operation;
 mod process;
 mod progress;
@@ -87,4 +88,9 @@ fn concurrent_recoveries_lose_no_later_record() {
 #[test]
 fn competing_lineages_keep_their_own_records() {
     check_scenario(Scenario::MistakenRecovery);
+}
+
+#[test]
+fn foreign_ledgers_replace_no_known_lineage() {
+    check_scenario(Scenario::ForeignLedger);
 }

@@ -4,13 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lumen_core::AddressRange;
-use lumen_quorum::{
-    Attempt, Configuration, Epoch, HistoryMap, Lineage, Probe, ProbeReply, Rule, Tally,
-};
+use lumen_quorum::{Attempt, Configuration, HistoryMap, Lineage, Probe, ProbeReply, Rule, Tally};
 
 use crate::checker::{SavedRecords, Verdict};
 use crate::process::{
-    RecordSet, WHOLE_RANGE, get_peer_id, get_record_address, get_records_in, iter_addresses,
+    KnownLineages, RecordSet, WHOLE_RANGE, get_peer_id, get_record_address, get_records_in,
+    iter_addresses,
 };
 use crate::request::{Reply, Request, Stage, Work};
 use crate::world::{PeerSet, World};
@@ -53,8 +52,8 @@ pub struct Recovery {
 #[derive(Clone, Hash)]
 pub enum Phase {
     Write(Tally, usize),
-    /// With the records that were saved before it, and those that it has found.
-    Read(Tally, SavedRecords, RecordSet),
+    /// With the records that were saved before it, what its reader knew then, and the records that it has found.
+    Read(Tally, SavedRecords, KnownLineages, RecordSet),
     Probe(ProbePhase),
     Collect(Attempt),
     /// With the records that the lineage of a recovery inherits.
@@ -127,7 +126,7 @@ impl World {
     ) {
         let process = &self.processes[process_index];
         let histories = process.get_histories(range);
-        let create_tally = |rule| Tally::new(rule, &[range], histories.clone());
+        let create_tally = |rule| process.create_tally(rule, range);
         let create_probe_phase = |voters, holders| {
             let used_epoch = process.state.clone().reserve_epoch(&[range], 0);
             Phase::Probe(ProbePhase {
@@ -147,6 +146,7 @@ impl World {
             OperationKind::Read => Phase::Read(
                 create_tally(Rule::Read),
                 self.checker.saved_records.clone(),
+                process.list_known_lineages(),
                 0,
             ),
             // Only the founder proposes the first configuration after its own.
@@ -206,7 +206,7 @@ impl World {
             Phase::Spread(..) => Work::Store(own_records & get_records_in(operation.range)),
             Phase::Read(..) | Phase::Collect(_) | Phase::RecoveryCollect(..) => Work::Scan,
             Phase::Probe(phase) => Work::Probe(phase.probe.epoch()),
-            Phase::LineageProbe(_) => Work::Probe(0),
+            Phase::LineageProbe(_) => Work::LineageProbe,
             Phase::Acceptance(recovery) => Work::AcceptRecovery(recovery.proposals.clone()),
         };
         let tally = operation.get_tally();
@@ -251,11 +251,11 @@ impl World {
                     self.operations.remove(&request.operation_id);
                 }
             }
-            Phase::Read(tally, saved_records, found_records) => {
+            Phase::Read(tally, saved_records, known_lineages, found_records) => {
                 add_ballot(tally);
                 *found_records |= reply.records;
                 self.checker
-                    .check_read(saved_records, *found_records, tally)?;
+                    .check_read(saved_records, known_lineages, *found_records, tally)?;
             }
             Phase::Probe(phase) => {
                 add_ballot(&mut phase.tally);
@@ -313,7 +313,11 @@ impl World {
         let next_phase = match operation.phase {
             Phase::Write(..) | Phase::Read(..) => None,
             Phase::Probe(phase) => match phase.probe.find_retry_epoch() {
-                Some(epoch) => Some(restart_probe(phase, range, epoch)),
+                Some(epoch) => Some(Phase::Probe(ProbePhase {
+                    tally: self.processes[index].create_tally(Rule::Probe, range),
+                    probe: Probe::new(epoch),
+                    ..phase
+                })),
                 None if phase.holders.is_some() => self.propose_recovery(phase),
                 None => self.propose_voters(index, range, phase),
             },
@@ -375,6 +379,9 @@ impl World {
             return None;
         }
         let lineage_id = self.draw_id();
+        if phase.holders.is_some() {
+            (self.checker).record_recovery(lineage_id, phase.tally.histories());
+        }
         let mut proposals = HistoryMap::default();
         for range in ranges {
             proposals.merge_map(&create_histories(*range, &configuration, lineage_id));
@@ -442,12 +449,4 @@ impl World {
             }
         }
     }
-}
-
-fn restart_probe(phase: ProbePhase, range: AddressRange, epoch: Epoch) -> Phase {
-    Phase::Probe(ProbePhase {
-        tally: Tally::new(Rule::Probe, &[range], phase.histories.clone()),
-        probe: Probe::new(epoch),
-        ..phase
-    })
 }

@@ -1,7 +1,9 @@
 //! One process and its disk. It calls `VoterState` as `lumen-peer` does, one step at a time.
 
+use std::collections::BTreeMap;
+
 use lumen_core::{Address, AddressRange, IdPrefix, PeerId};
-use lumen_quorum::{HistoryMap, Incarnation, Ledger, VoterState};
+use lumen_quorum::{HistoryMap, Incarnation, Ledger, Lineage, Rule, Tally, VoterState};
 
 /// Two adjacent ranges of one address each.
 pub const ADDRESSES: [Address; 2] = [10, 11];
@@ -42,9 +44,20 @@ pub enum Loss {
     Record(usize),
 }
 
+/// For the checker: each lineage that a ledger has had at an address, and whether it has withdrawn since.
+pub type KnownLineages = BTreeMap<(Address, Lineage), KnownLineage>;
+
+#[derive(Clone, Copy, Default, Hash)]
+pub struct KnownLineage {
+    /// Whether the ledger has had an install of it.
+    pub is_installed: bool,
+    pub is_withdrawn: bool,
+}
+
 #[derive(Clone, Hash)]
 pub struct Disk {
     pub ledger: Ledger,
+    known_lineages: KnownLineages,
     pub records: RecordSet,
     /// The losses that `ledger` may lack. The store reports them again at each start.
     unacknowledged_losses: Vec<Loss>,
@@ -54,6 +67,7 @@ impl Disk {
     pub fn new(ledger: Ledger) -> Self {
         Self {
             ledger,
+            known_lineages: KnownLineages::new(),
             records: 0,
             unacknowledged_losses: Vec::new(),
         }
@@ -72,8 +86,9 @@ enum Deletion {
 pub struct Process {
     pub state: VoterState,
     pub disk: Disk,
+    known_lineages: KnownLineages,
     /// The ledger that is being written, and the number of losses that it includes.
-    ledger_write: Option<(Ledger, usize)>,
+    ledger_write: Option<(Ledger, KnownLineages, usize)>,
     deletion: Option<Deletion>,
 }
 
@@ -82,6 +97,7 @@ impl Process {
     pub fn start(disk: Disk, incarnation: Incarnation, held_range: AddressRange) -> Self {
         let mut process = Self {
             state: VoterState::new(disk.ledger.clone(), incarnation),
+            known_lineages: disk.known_lineages.clone(),
             disk,
             ledger_write: None,
             deletion: None,
@@ -104,17 +120,42 @@ impl Process {
         self.state.ledger().histories().clip_to_ranges(&[range])
     }
 
+    pub fn create_tally(&self, rule: Rule, range: AddressRange) -> Tally {
+        Tally::from_ledger(rule, &[range], self.state.ledger(), HistoryMap::default())
+    }
+
+    pub fn list_known_lineages(&self) -> KnownLineages {
+        let (ledger, mut known_lineages) = (self.state.ledger(), self.known_lineages.clone());
+        (known_lineages.values_mut()).for_each(|it| it.is_withdrawn = true);
+        for address in ADDRESSES {
+            let histories =
+                [ledger.histories(), ledger.dormant_histories()].map(|it| it.get(address));
+            for (lineage, branch) in histories.iter().flat_map(|it| it.branches()) {
+                let known = known_lineages.entry((address, *lineage)).or_default();
+                known.is_withdrawn = false;
+                known.is_installed |= (branch.installed.as_ref())
+                    .is_some_and(|it| it.epoch() > 1 || it.voters().len() > 1);
+            }
+        }
+        known_lineages
+    }
+
     /// Starts a write of the ledger, or completes the one that is running.
     pub fn advance_ledger_write(&mut self) {
         match self.ledger_write.take() {
-            Some((ledger, loss_count)) => {
+            Some((ledger, known_lineages, loss_count)) => {
+                self.disk.known_lineages = known_lineages;
                 self.disk.ledger = ledger.clone();
                 self.disk.unacknowledged_losses.drain(..loss_count);
                 self.state.mark_as_stored(ledger);
             }
             None => {
                 let loss_count = self.disk.unacknowledged_losses.len();
-                self.ledger_write = Some((self.state.ledger().clone(), loss_count));
+                self.ledger_write = Some((
+                    self.state.ledger().clone(),
+                    self.list_known_lineages(),
+                    loss_count,
+                ));
             }
         }
     }
@@ -167,6 +208,7 @@ impl Process {
         if is_growth && matches!(self.deletion, Some(Deletion::Running(_))) {
             return;
         }
+        self.known_lineages = self.list_known_lineages();
         if self.state.try_set_held_range(range) && is_growth {
             self.deletion
                 .take_if(|it| matches!(it, Deletion::Planned(_)));

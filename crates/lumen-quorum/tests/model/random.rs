@@ -24,6 +24,8 @@ pub enum Scenario {
     Recovery,
     /// Recoveries omit holders, so that lineages compete, become dormant and are joined.
     MistakenRecovery,
+    /// The same, and peers arrive with the ledgers of other networks.
+    ForeignLedger,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -47,6 +49,7 @@ enum Step {
     Refetch,
     UnknownLoss,
     Wipe,
+    ForeignLedger,
     Revert,
     Clone,
 }
@@ -119,7 +122,10 @@ impl Scheduler {
             ]);
             optional_weights.extend([(Step::Wipe, 1), (Step::Revert, 2), (Step::Clone, 1)]);
         }
-        if matches!(scenario, Scenario::Recovery | Scenario::MistakenRecovery) {
+        if scenario == Scenario::ForeignLedger {
+            weights.push((Step::ForeignLedger, 1));
+        }
+        if !matches!(scenario, Scenario::VoterChanges | Scenario::Founder) {
             weights.push((Step::Recovery, 4));
             optional_weights.push((Step::LineageProbe, 8));
         }
@@ -229,7 +235,7 @@ impl Scheduler {
             Step::Takeover => return self.start_operation(index, OperationKind::Takeover),
             Step::LineageProbe => return self.start_operation(index, OperationKind::LineageProbe),
             Step::Recovery => {
-                let is_mistaken = self.scenario == Scenario::MistakenRecovery;
+                let is_mistaken = self.scenario != Scenario::Recovery;
                 let omitted_peers = if is_mistaken { self.choose_peers() } else { 0 };
                 let index = index % self.setup.peer_count;
                 let voters = self.choose_peers() & !omitted_peers & 0xff;
@@ -281,6 +287,7 @@ impl Scheduler {
             Step::Refetch => LocalAction::RefetchLostRecords,
             Step::UnknownLoss => LocalAction::Lose(Loss::Range(self.choose_range())),
             Step::Wipe => LocalAction::Wipe,
+            Step::ForeignLedger => LocalAction::AdoptForeignLedger(self.rng.random_bool(0.5)),
             Step::Revert | Step::Clone if self.rng.random_bool(0.3) => LocalAction::TakeImage,
             Step::Clone if self.world.processes.len() < self.setup.peer_count + 2 => {
                 LocalAction::Clone

@@ -12,6 +12,7 @@ pub enum Work {
     /// A read, or a collect round.
     Scan,
     Probe(Epoch),
+    LineageProbe,
     AcceptRecovery(HistoryMap),
 }
 
@@ -74,6 +75,7 @@ impl Request {
                 used_epoch: process.state.reserve_epoch(&ranges, *epoch),
                 ..Reply::default()
             }),
+            (Stage::Merged, Work::LineageProbe) => Stage::Answered(Reply::default()),
             (Stage::Merged, Work::AcceptRecovery(proposals)) => Stage::Answered(Reply {
                 is_refusal: !process.state.accept_recovery(proposals),
                 ..Reply::default()
@@ -96,10 +98,13 @@ impl Request {
                     ..Reply::default()
                 })
             }
-            (Stage::Answered(mut reply), _) => {
+            (Stage::Answered(mut reply), work) => {
                 process.store_ledger();
                 let open = process.state.open_ballot(&ranges);
                 reply.ballot = process.state.close_ballot(&open, &self.known);
+                if let Work::LineageProbe = work {
+                    (process.state).attach_dormant_histories(&mut reply.ballot, &ranges);
+                }
                 Stage::Replied(reply)
             }
             (Stage::Replied(reply), _) => return Some(reply),

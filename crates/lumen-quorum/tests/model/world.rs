@@ -5,11 +5,11 @@
 use std::collections::BTreeMap;
 
 use lumen_core::AddressRange;
-use lumen_quorum::{Configuration, HistoryMap, Ledger, Lineage, Voter, VoterHistory};
+use lumen_quorum::{Branch, Configuration, HistoryMap, Ledger, Lineage, Voter, VoterHistory};
 
 use crate::checker::{Checker, Verdict};
 use crate::operation::{Operation, OperationKind};
-use crate::process::{Disk, Loss, Process, WHOLE_RANGE, get_peer_id};
+use crate::process::{Disk, Loss, Process, RecordSet, WHOLE_RANGE, get_peer_id};
 use crate::request::Request;
 
 /// Bit `i` stands for peer `i`.
@@ -59,6 +59,8 @@ pub enum LocalAction {
     /// A crash and a start with this slice. A longer downtime is a delay of messages.
     Restart(AddressRange),
     Wipe,
+    /// Like `Wipe`, with the ledger of another network, whose sole voter is the new process. `true` after a recovery there.
+    AdoptForeignLedger(bool),
     TakeImage,
     Revert,
     /// Starts another process on the image.
@@ -248,6 +250,10 @@ impl World {
                 let disk = Disk::new(Ledger::new(peer_id, self.draw_id()));
                 self.restart_process(index, disk, WHOLE_RANGE);
             }
+            LocalAction::AdoptForeignLedger(is_recovery) => {
+                self.apply_local_action(index, LocalAction::Wipe);
+                self.adopt_foreign_ledger(index, is_recovery);
+            }
             LocalAction::TakeImage => drop(self.images.insert(peer_index, process.disk.clone())),
             LocalAction::Revert | LocalAction::Clone => {
                 let image = self.images[&peer_index].clone();
@@ -267,6 +273,35 @@ impl World {
                 }
             }
         }
+    }
+
+    fn adopt_foreign_ledger(&mut self, index: usize, is_recovery: bool) {
+        let origin_id = self.draw_id();
+        let id = if is_recovery {
+            self.draw_id()
+        } else {
+            origin_id
+        };
+        let process = &mut self.processes[index];
+        let voter = Voter {
+            peer_id: process.peer_id(),
+            machine_id: "".into(),
+            store_id: process.state.ledger().store_id(),
+            incarnation: process.state.incarnation(),
+        };
+        let configuration = Configuration::new(2, vec![voter]);
+        (self.checker).try_add_configuration(&configuration, self.checker.fault_count);
+        let branch = Branch {
+            installed: Some(configuration),
+            replaced_ids: is_recovery.then_some(origin_id).into_iter().collect(),
+            ..Branch::default()
+        };
+        let history = VoterHistory::from_iter([(Lineage { id, origin_id }, branch)]);
+        (process.state).merge_histories(&HistoryMap::from_iter([(WHOLE_RANGE, history)]));
+        process.store_ledger();
+        self.checker.record_histories(process);
+        // A reader that knows only that network cannot find the records of this one.
+        self.checker.abandoned_records = RecordSet::MAX;
     }
 
     fn restart_process(&mut self, index: usize, disk: Disk, held_range: AddressRange) {

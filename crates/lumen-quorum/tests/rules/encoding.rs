@@ -26,7 +26,11 @@ pub fn decode_copy<T: Serialize + DeserializeOwned>(value: &T) -> T {
 }
 
 fn decode_raw_map(range_count: usize, voter: Voter, branch: RawBranch) -> Option<HistoryMap> {
-    let raw = (vec![RANGE; range_count], vec![voter], vec![vec![branch]]);
+    let raw = (
+        vec![RANGE; range_count],
+        vec![voter],
+        vec![vec![(branch, Vec::<u64>::new())]],
+    );
     postcard::from_bytes(&encode_value(&raw)).ok()
 }
 

@@ -1,6 +1,7 @@
 //! Directed tests of the crate's parts. tests/model checks them together.
 
 mod encoding;
+mod migration;
 mod proposer;
 mod quorum;
 mod selection;
@@ -36,7 +37,11 @@ fn create_history(epoch: Epoch, indices: impl IntoIterator<Item = u8>) -> VoterH
 
 /// The first history of a recovery that replaces [`LINEAGE`].
 fn create_recovery(configuration: &Arc<Configuration>, id: u64) -> VoterHistory {
-    VoterHistory::from_recovery(Lineage { id, ..LINEAGE }, configuration)
+    VoterHistory::from_recovery(
+        Lineage { id, ..LINEAGE },
+        configuration,
+        [LINEAGE.id].into(),
+    )
 }
 
 fn create_map(history: &VoterHistory) -> HistoryMap {

@@ -111,7 +111,7 @@ fn the_fourth_voter_is_the_surplus_holder_that_must_stay() {
 fn a_leaving_voter_stays_while_fewer_than_four_would_remain() {
     let choose = |voters, others| choose_indices(&create_candidates(voters, others));
     assert_eq!(choose(&[Leaving], &[Pending]), [0]);
-    assert_eq!(choose(&[Leaving], &[Ready]), [1]);
+    assert_eq!(choose(&[Leaving], &[Ready]), [0, 1]);
     assert_eq!(choose(&[Leaving, Ready, Ready, Ready], &[]), [0, 1, 2, 3]);
     assert_eq!(
         choose(&[Leaving, Ready, Ready, Ready], &[Ready]),
@@ -140,7 +140,7 @@ fn any_choice_has_distinct_machines_and_a_valid_size() {
         }
         let chosen = choose_voters(&candidates);
         assert!(
-            matches!(chosen.len(), 1 | 3..=MAX_VOTER_COUNT),
+            matches!(chosen.len(), 1..=MAX_VOTER_COUNT),
             "{candidates:?}"
         );
         assert!(chosen.iter().all(|it| it.is_voter || it.is_complete));

@@ -1,7 +1,7 @@
 //! The rules of a voter that affect only the time to progress, or the size of its ledger.
 
 use lumen_core::{AddressRange, IdPrefix};
-use lumen_quorum::{Lineage, Rule, Tally, VoterHistory};
+use lumen_quorum::{Branch, Lineage, Rule, Tally, VoterHistory};
 
 use crate::{LINEAGE, RANGE, create_configuration, create_history, create_map, create_state};
 
@@ -95,15 +95,24 @@ fn an_upgrade_supersedes_a_failed_try_but_no_other_origin() {
         id,
         origin_id: id + 1,
     });
-    let live = VoterHistory::from_installed(own, create_configuration(1, [0]));
     let configuration = create_configuration(2, 1..4);
     for (history, is_superseded) in [
-        (VoterHistory::from_recovery(other, &configuration), true),
+        (
+            VoterHistory::from_recovery(other, &configuration, [].into()),
+            true,
+        ),
         (
             VoterHistory::from_installed(other, configuration.clone()),
             false,
         ),
     ] {
+        // Its probe has found the failed try, and no other origin.
+        let branch = Branch {
+            installed: Some(create_configuration(3, [0])),
+            replaced_ids: is_superseded.then_some(other.id).into_iter().collect(),
+            ..Branch::default()
+        };
+        let live = VoterHistory::from_iter([(own, branch)]);
         let mut state = create_state(0, &live.merge_with(&history));
         let mut probe = Tally::new(Rule::Probe, &[RANGE], Default::default());
         probe.add_ballot(

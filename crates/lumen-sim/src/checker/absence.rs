@@ -2,10 +2,12 @@
 //!
 //! The rule compares two times. It is void only where the test itself has left the fault model.
 
-use lumen_core::{Address, ChunkState, PeerId, RecordId, Timestamp};
+use std::time::Duration;
 
-use super::Report;
+use lumen_core::{Address, ChunkState, RecordId, Timestamp};
+
 use super::timeline::{Interval, PeerTimeline, RecordTimeline, Timeline, count_distinct_machines};
+use super::{CONVERGENCE_DEADLINE, Report};
 
 /// A network with fewer machines has a sole voter, and tolerates no reverted disk.
 const MIN_REPLICATED_MACHINE_COUNT: usize = 3;
@@ -36,8 +38,8 @@ pub(super) fn judge_miss(
     match timeline.records.get(id).filter(is_saved) {
         None => AbsenceVerdict::Correct,
         Some(record)
-            if is_abandoned(timeline, id, record, interval.end)
-                || is_revert_bound_exceeded(timeline, id.address(), interval.end) =>
+            if is_abandoned(timeline, id, record, interval)
+                || is_hidden_by_reverts(timeline, id, record, interval) =>
         {
             report.unjudged_miss_count += 1;
             AbsenceVerdict::OutsideFaultModel
@@ -66,32 +68,103 @@ pub(super) fn judge_misses<'a>(
     unjudged_miss
 }
 
-/// Whether a recovery that started by `time` could reach no holder with a copy of the record.
+/// The peers that have the record throughout `interval`.
+fn iter_copies<'a>(
+    timeline: &'a Timeline,
+    id: &'a RecordId,
+    record: &'a RecordTimeline,
+    interval: Interval,
+) -> impl Iterator<Item = &'a PeerTimeline<'a>> {
+    let since_submission = Interval::new(record.submitted_at, interval.end);
+    let original_ids = (record.save.iter())
+        .filter(move |save| save.time < interval.start)
+        .flat_map(|save| save.get_peer_ids())
+        .filter(move |peer_id| {
+            !(timeline.get_peer(peer_id)).has_lost_data_during(since_submission)
+                && !timeline.has_deleted_copy(id, peer_id, interval.end)
+        });
+    let copy_ids = original_ids.chain(timeline.iter_intact_copies(id, interval));
+    copy_ids.map(|peer_id| timeline.get_peer(peer_id))
+}
+
+/// Whether `peer` works, and can reach all others, throughout `interval`.
+fn is_connected(timeline: &Timeline, peer: &PeerTimeline, interval: Interval) -> bool {
+    peer.is_healthy_throughout(interval)
+        && !timeline.is_partitioned_during(interval)
+        && !(timeline.peers.values()).any(|other| peer.is_disconnected_from(other, interval))
+}
+
+/// Whether P2 has given the record to all holders between `start` and `end`.
+fn has_converged(
+    timeline: &Timeline,
+    id: &RecordId,
+    record: &RecordTimeline,
+    start: Timestamp,
+    end: Timestamp,
+) -> bool {
+    let interval = Interval::from_end(end, CONVERGENCE_DEADLINE);
+    start <= interval.start
+        && iter_copies(timeline, id, record, interval)
+            .any(|peer| is_connected(timeline, peer, interval))
+}
+
+/// Whether a recovery could reach no peer with a copy of the record, and no such peer has spread it before `request`.
 fn is_abandoned(
     timeline: &Timeline,
     id: &RecordId,
     record: &RecordTimeline,
-    time: Timestamp,
+    request: Interval,
 ) -> bool {
     timeline.recoveries.iter().any(|(operator_id, recovery)| {
-        let since_submission = Interval::new(record.submitted_at, recovery.end);
-        let original_ids = (record.save.iter())
-            .filter(|save| save.time < recovery.start)
-            .flat_map(|save| save.get_peer_ids())
-            .filter(|peer_id| {
-                !(timeline.get_peer(peer_id)).has_lost_data_during(since_submission)
-                    && !timeline.has_deleted_copy(id, peer_id, recovery.end)
-            });
-        let is_reachable_holder = |peer_id: &PeerId| {
-            let peer = timeline.get_peer(peer_id);
-            peer.is_holder_throughout(id.address(), *recovery)
-                && !timeline.are_separated(timeline.get_peer(operator_id), peer, *recovery)
+        let is_reachable = |peer: &PeerTimeline| {
+            let operator = timeline.get_peer(operator_id);
+            peer.is_online_throughout(*recovery)
+                && !timeline.are_separated(operator, peer, *recovery)
+                && (peer.is_holder_throughout(id.address(), *recovery)
+                    || !operator.is_disconnected_from(peer, *recovery))
         };
-        let mut copy_ids = original_ids.chain(timeline.iter_intact_copies(id, *recovery));
+        // A holder that starts after the recovery spreads its records before it is complete.
+        let has_returned = || {
+            let since_recovery = Interval::new(recovery.end, request.start);
+            iter_copies(timeline, id, record, since_recovery).any(|peer| {
+                let start_time = peer.iter_start_times(since_recovery).last();
+                start_time.is_some_and(|time| {
+                    let completion_time = peer.find_completion_time(time);
+                    completion_time < request.start
+                        && peer.is_holder_throughout(
+                            id.address(),
+                            Interval::from_instant(completion_time),
+                        )
+                        && is_connected(
+                            timeline,
+                            peer,
+                            Interval::new(
+                                time.saturating_add(Duration::from_micros(1)),
+                                completion_time,
+                            ),
+                        )
+                })
+            })
+        };
         record.submitted_at <= recovery.end
-            && recovery.start <= time
-            && !copy_ids.any(is_reachable_holder)
+            && recovery.start <= request.end
+            && !iter_copies(timeline, id, record, *recovery).any(is_reachable)
+            && !(recovery.end < request.start && has_returned())
+            && !has_converged(timeline, id, record, recovery.end, request.start)
     })
+}
+
+/// Whether too many disks were reverted, and the holders have not converged since.
+fn is_hidden_by_reverts(
+    timeline: &Timeline,
+    id: &RecordId,
+    record: &RecordTimeline,
+    request: Interval,
+) -> bool {
+    let revert_times = (timeline.rollbacks.iter()).map(|(_, rollback)| rollback.end);
+    let latest_time = revert_times.filter(|time| *time <= request.end).max();
+    is_revert_bound_exceeded(timeline, id.address(), request.end)
+        && !latest_time.is_some_and(|time| has_converged(timeline, id, record, time, request.start))
 }
 
 /// Whether, by `time`, more machines that held `address` were reverted at once than it tolerates.

@@ -137,6 +137,13 @@ impl PeerTimeline<'_> {
             .map(|(time, _)| *time)
     }
 
+    /// The times within `interval` at which the peer came online.
+    pub fn iter_start_times(&self, interval: Interval) -> impl Iterator<Item = Timestamp> {
+        let starts = self.online.0.iter().filter(|(_, is_online)| *is_online);
+        (starts.map(|(time, _)| *time))
+            .filter(move |time| interval.overlaps(Interval::from_instant(*time)))
+    }
+
     /// When the whole slice first became complete after `start`; [`Timestamp::MAX`] if it never did.
     pub fn find_completion_time(&self, start: Timestamp) -> Timestamp {
         (self.slices.0.iter())

@@ -26,7 +26,7 @@ use crate::membership::PeerRecord;
 use crate::replication::frame::Purpose;
 use crate::replication::sketch_probe::VoterSketch;
 use crate::replication::timing::CatchUpActivity;
-use crate::replication::voting_rounds::VotingRound;
+use crate::replication::voting_rounds::{VotingRound, run_spread_round};
 use crate::replication::{Replication, SyncError};
 use crate::slice::SliceVersion;
 
@@ -133,7 +133,7 @@ impl QuorumCheck {
         let asked_ids = Mutex::new(BTreeSet::new());
         let report_progress = |tally: &Tally| {
             slice.report_catch_up(
-                tally.list_decided_ranges(),
+                subtract_ranges(tally.list_decided_ranges(), voting.list_unspread_ranges()),
                 self.version,
                 ChunkState::Complete,
             );
@@ -151,16 +151,25 @@ impl QuorumCheck {
             };
             if (voting.collect_deferred_votes(&mut tally, ask, stamps, start, report_progress))
                 .await
+                || self.has_transfer_ended()
             {
-                return;
-            }
-            if self.has_transfer_ended() {
                 break tally;
             }
             // The voters may return during the transfer.
             self.wait_for_transfer().await;
         };
         let undecided_ranges = tally.list_undecided_ranges();
+        let unrequested_ranges =
+            subtract_ranges(vec![AddressRange::FULL], tally.list_decided_ranges());
+        let unspread_ranges = subtract_ranges(voting.list_unspread_ranges(), unrequested_ranges);
+        if !unspread_ranges.is_empty() {
+            Box::pin(self.spread_records(&unspread_ranges)).await;
+            report_progress(&tally);
+            slice.report_catch_up(unspread_ranges, self.version, ChunkState::Partial);
+        }
+        if undecided_ranges.is_empty() {
+            return;
+        }
         // Gossip serves the ranges that are `Partial` already.
         let chunks = clip_chunks(slice.get_slice().chunks(), &undecided_ranges);
         let new_chunks = chunks.iter().filter(|it| it.state == ChunkState::Syncing);
@@ -184,6 +193,19 @@ impl QuorumCheck {
             .for_each_concurrent(MAX_SOURCE_COUNT, fetch_records)
             .await;
         slice.report_catch_up(undecided_ranges, self.version, ChunkState::Partial);
+    }
+
+    /// Gives the own records in `ranges` to a quorum of the voters, which would otherwise deny those that
+    /// a recovery has not collected.
+    async fn spread_records(&self, ranges: &[AddressRange]) {
+        let voting = &self.replication.services.voting;
+        let mut tally = voting.create_tally(Rule::Read, ranges);
+        let ask = |peer: Arc<PeerRecord>, ranges, known_histories| async move {
+            let range = self.find_round_range(ranges)?;
+            (run_spread_round(&self.replication, &peer, range, known_histories).await).ok()
+        };
+        voting.collect_votes(&mut tally, ask).await;
+        voting.update_state(|state| state.finish_spread(&tally));
     }
 
     /// Runs one round, because a ballot cannot be joined from several. It uses `speculative_sketch` if

@@ -70,6 +70,53 @@ fn recovery_excuses_only_later_misses_of_the_records_that_no_reachable_holder_ha
 }
 
 #[test]
+fn recovery_excuses_no_miss_of_a_record_whose_author_was_online() {
+    let other_addresses = AddressRange::new(History::new().record.id().address(), 1).complement();
+    let history = (History::new().stop_peers(SAVE_SECONDS + 1, &[1, 2, 3]))
+        .add_slice(SAVE_SECONDS + 1, 0, other_addresses, ChunkState::Complete)
+        .add_recovery(SAVE_SECONDS + 50, None);
+    assert!(is_miss_wrong(history, 100));
+}
+
+#[test]
+fn abandoned_record_is_required_once_a_returned_holder_is_complete_or_has_had_time_to_converge() {
+    let start_holder = || {
+        (History::new().stop_peers(SAVE_SECONDS + 1, &[0, 1, 2, 3]))
+            .add_recovery(SAVE_SECONDS + 50, None)
+            .start_peers(SAVE_SECONDS + 60, &[1])
+            .add_slice(
+                SAVE_SECONDS + 60,
+                1,
+                AddressRange::FULL,
+                ChunkState::Syncing,
+            )
+    };
+    let complete_holder = || {
+        start_holder().add_slice(
+            SAVE_SECONDS + 80,
+            1,
+            AddressRange::FULL,
+            ChunkState::Complete,
+        )
+    };
+    assert!(!is_miss_wrong(complete_holder(), 70));
+    assert!(is_miss_wrong(complete_holder(), 90));
+    assert!(!is_miss_wrong(start_holder(), 600));
+    assert!(is_miss_wrong(start_holder(), 700));
+}
+
+#[test]
+fn reverted_disks_excuse_no_miss_once_the_holders_have_converged() {
+    let revert_disks = || {
+        (1..4).fold(History::new(), |history, index| {
+            history.restore_disk(SAVE_SECONDS + 10, index, 500)
+        })
+    };
+    assert!(!is_miss_wrong(revert_disks(), 600));
+    assert!(is_miss_wrong(revert_disks(), 700));
+}
+
+#[test]
 fn reverted_disks_excuse_a_miss_only_if_two_of_eight_holders_were_reverted_at_once() {
     let revert_first =
         || (History::new().stop_peers(100, &[6, 7])).restore_disk(SAVE_SECONDS + 10, 1, 500);
