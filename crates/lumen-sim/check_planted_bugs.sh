@@ -97,6 +97,12 @@ plant_bug stored-record-refused 'test batch_that_fills_the_disk' \
     lumen-peer/src/ingest.rs 'outcomes.contains(&Ok(true))' false
 plant_bug retraction-not-returned 'random-crash Retraction.* missed saved record' \
     lumen-peer/src/reads/server.rs 'reads.services.store.may_be_withdrawn(&id.prefix())' false
+plant_bug hit-without-quorum 'test complete_holder_that_lags_returns_no_withdrawn_record' \
+    lumen-peer/src/reads/record.rs 'record.retraction().is_none()' false
+plant_bug vote-for-vanished-record 'test record_that_is_withdrawn_during_a_scan_is_replaced' \
+    lumen-peer/src/reads/scan.rs 'AddressRange::new(it, 1)' 'AddressRange::new(it, 0)'
+plant_bug step-ends-inside-address 'test address_that_exceeds_a_step_has_no_withdrawn_record' \
+    lumen-peer/src/reads/listing_step.rs 'scan.last_id < get_last_id(first_address)' 'scan.last_id = scan.last_id.max(get_last_id(first_address)); false'
 
 export CARGO_TARGET_DIR=$copy/target CARGO_PROFILE_RELEASE_LTO=off
 packages=(--quiet --release --package lumen-sim --package lumen-peer)

@@ -15,7 +15,7 @@ pub enum BackupMarker {
         /// The format version.
         version: u32,
     },
-    /// The export had uncovered ranges. With a cursor, a later increment has their records.
+    /// The export was incomplete. With a cursor, a later increment has their records.
     Incomplete {
         /// Whether the export had a cursor file.
         has_cursor: bool,

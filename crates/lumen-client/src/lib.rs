@@ -36,9 +36,9 @@ use self::response::{
     allow_not_found, parse_error, parse_page_headers, parse_record_page, require_success,
 };
 use crate::types::{
-    Coverage, IdSum, Invite, LeaveResult, ListParameters, MAX_PAGE_RECORDS, PageCode, PeerList,
-    RECORD_STREAM_MEDIA_TYPE, RecordPage, RecoveryParameters, SyncRequest, WriteListParameters,
-    WriteResult, WriteSession, decode_id_prefixes,
+    CONFIRMED_HEADER, Coverage, FoundRecord, IdSum, Invite, LeaveResult, ListParameters,
+    MAX_PAGE_RECORDS, PageCode, PeerList, RECORD_STREAM_MEDIA_TYPE, RecordPage, RecoveryParameters,
+    SyncRequest, WriteListParameters, WriteResult, WriteSession, decode_id_prefixes,
 };
 
 /// Shorter than the server's, so that no request is sent on a connection that it is closing.
@@ -162,8 +162,16 @@ impl Client {
 
     /// Reads a record from the network and verifies its hash and signature. `None` is a confirmed
     /// absence; an unconfirmed one is the error `unavailable`, and a retraction gives `withdrawn`.
-    pub async fn read_record(&self, id: RecordId) -> Result<Option<VerifiedRecord>, ClientError> {
+    pub async fn find_record(
+        &self,
+        id: RecordId,
+    ) -> Result<Option<FoundRecord<VerifiedRecord>>, ClientError> {
         self.read_verified_record(id, false).await
+    }
+
+    /// Like [`Client::find_record`], for a caller that also accepts an unconfirmed record.
+    pub async fn read_record(&self, id: RecordId) -> Result<Option<VerifiedRecord>, ClientError> {
+        Ok(self.find_record(id).await?.map(|found| found.record))
     }
 
     /// Reads a record from the peer's own disk and verifies its hash and signature.
@@ -171,7 +179,7 @@ impl Client {
         &self,
         id: RecordId,
     ) -> Result<Option<VerifiedRecord>, ClientError> {
-        self.read_verified_record(id, true).await
+        Ok((self.read_verified_record(id, true).await?).map(|found| found.record))
     }
 
     /// Reads one page of the network's records, which the peer has verified.
@@ -369,21 +377,27 @@ impl Client {
         &self,
         id: RecordId,
         is_local: bool,
-    ) -> Result<Option<VerifiedRecord>, ClientError> {
-        let result = self
-            .get_bytes(&format!("/v1/records/{id}?local={is_local}"))
-            .await;
-        let Some(bytes) = allow_not_found(result)? else {
+    ) -> Result<Option<FoundRecord<VerifiedRecord>>, ClientError> {
+        let request =
+            self.build_request(Method::GET, &format!("/v1/records/{id}?local={is_local}"));
+        let response = self.send_request(request, Bytes::new()).await?;
+        let Some(response) = allow_not_found(require_success(response))? else {
             return Ok(None);
         };
-        let record = VerifiedRecord::verify(bytes).map_err(ClientError::from_invalid_response)?;
+        let is_confirmed =
+            (response.headers().get(CONFIRMED_HEADER)).is_some_and(|it| it == "true");
+        let record = VerifiedRecord::verify(response.into_body())
+            .map_err(ClientError::from_invalid_response)?;
         if record.id() != id {
             return Err(ClientError::InvalidResponse(format!(
                 "expected record {id}, but got {}",
                 record.id()
             )));
         }
-        Ok(Some(record))
+        Ok(Some(FoundRecord {
+            record,
+            is_confirmed,
+        }))
     }
 
     async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {

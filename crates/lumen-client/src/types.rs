@@ -30,6 +30,8 @@ pub const NEXT_CURSOR_HEADER: &str = "lumen-next-cursor";
 pub const UNCOVERED_RANGES_HEADER: &str = "lumen-uncovered-ranges";
 /// The header with `missing_counts` as a JSON object in ASCII, when a page is binary and has a filter.
 pub const MISSING_COUNTS_HEADER: &str = "lumen-missing-counts";
+/// The header of a single record that has [`FoundRecord::is_confirmed`] as `true` or `false`.
+pub const CONFIRMED_HEADER: &str = "lumen-confirmed";
 /// The header with the ID of an import that has been recorded.
 pub const IMPORT_ID_HEADER: &str = "lumen-import-id";
 
@@ -126,6 +128,17 @@ pub struct DecodedRecord {
     /// The record that this one names, if it is a retraction.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub target: Option<RecordId>,
+}
+
+/// A record that was read by its ID.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FoundRecord<R> {
+    /// The record.
+    #[serde(flatten)]
+    #[schema(inline)]
+    pub record: R,
+    /// Whether a quorum of voters has confirmed that the record was not withdrawn before the read started.
+    pub is_confirmed: bool,
 }
 
 /// The fields of a retraction.

@@ -14,7 +14,7 @@ use crate::identity::NetworkParameters;
 use crate::ingest::Ingest;
 use crate::membership::{Membership, MembershipConfig, PeerRecord, try_write_contacts};
 use crate::network_binding::bind_to_network;
-use crate::reads::{self, CoverageRange, ListQuery, ListingPage, ReadError};
+use crate::reads::{self, CoverageRange, FoundRecord, ListQuery, ListingPage, ReadError};
 use crate::reconfiguration::Reconfiguration;
 use crate::repair::{LeaveProgress, Repair};
 use crate::replication::{self, Replication, SyncError, SyncReport};
@@ -177,8 +177,12 @@ impl Peer {
             slice.found_network().await?;
             write_parameters().await?;
         }
-        let reads = Arc::new(reads::Reads::new(services.clone(), slice.clone()));
         let ingest = Arc::new(Ingest::new(services.clone(), slice.clone()));
+        let reads = Arc::new(reads::Reads::new(
+            services.clone(),
+            slice.clone(),
+            ingest.clone(),
+        ));
         let replication = Arc::new(Replication::new(
             services.clone(),
             slice.clone(),
@@ -197,6 +201,7 @@ impl Peer {
         slice::start_tasks(&slice);
         replication::start_tasks(&replication);
         writes::start_tasks(&writes);
+        executor.spawn_detached(reads::record_epoch_starts(reads.clone()));
         executor.spawn_detached(writes::run_refetch_loop(reads.clone(), ingest.clone()));
         executor.spawn_detached(store_maintenance::run_maintenance_loop(services.clone()));
         executor.spawn_detached(store_maintenance::run_scrub_loop(slice.clone()));
@@ -273,9 +278,14 @@ impl Peer {
             .await
     }
 
-    /// Reads a record from this peer or from its holders.
+    /// Reads a record from this peer or from its holders, and asks a quorum whether it was withdrawn.
+    pub async fn find_record(&self, id: RecordId) -> Result<FoundRecord, ReadError> {
+        reads::find_record(&self.reads, id).await
+    }
+
+    /// Like [`Self::find_record`], for a caller that also accepts an unconfirmed record.
     pub async fn read_record(&self, id: RecordId) -> Result<Record, ReadError> {
-        reads::read_record(&self.reads, id).await
+        self.find_record(id).await.map(|found| found.record)
     }
 
     /// Reads a record from this peer's disk only.

@@ -9,6 +9,7 @@ const ERROR_MESSAGES = {
   not_found: "No record has this ID. Check the ID; a record from the last 10 minutes may still appear.",
   unavailable: "The record was not found, but no quorum of voters confirmed that it does not exist. Try again later.",
 };
+const UNCONFIRMED_MESSAGE = "No quorum of voters confirmed this record, so it may have been withdrawn. Try again later.";
 const WRITE_DESCRIPTIONS = {
   saved: "saved: this peer and 3 other machines have confirmed it",
   pending: "pending: on this peer, but not yet on 3 other machines",
@@ -94,6 +95,7 @@ function renderRecord({ record, write }) {
   const withdraw = () => startWithdrawal({ ids: [record.id] }, getElement("record-withdrawal"), clearRecord);
   setChildren(
     "lookup-result",
+    record.is_confirmed ? [] : createNotice("", UNCONFIRMED_MESSAGE),
     createFieldList({}, Object.entries(properties)),
     fields ? createFieldList({ class: "payload-fields" }, fields) : [],
     createElement("pre", { class: "scroll", tabindex: 0 }, text ?? record.payload_base64),

@@ -19,11 +19,11 @@ import httpx
 from .cursor import Cursor, IdList
 from .errors import LumenError, WithdrawnError
 from .record import (
+    RETRACTION_VERSION,
     Record,
-    create_unverified_record,
     decode_record_stream,
+    decode_retraction,
     encode_record_stream,
-    encode_retraction,
 )
 from .ring_walk import walk_ring
 from .selection import Filter, Parameters, Selection, list_texts
@@ -67,7 +67,7 @@ class ListingReport:
 
     # For each filtered field, the records in the scope that have no usable value.
     missing_counts: Counter[str] = field(default_factory=Counter)
-    # The retractions of the cursor's records since the last listing that had a report.
+    # The retractions of the records of earlier listings with the cursor, saved or not.
     retractions: list[Record] = field(default_factory=list)
 
 
@@ -169,12 +169,20 @@ class Client:
     def read_record(self, record_id: str) -> Record | None:
         """Returns `None` for a confirmed absence. An unconfirmed one raises `unavailable`.
 
-        Raises `WithdrawnError` if the record was withdrawn.
+        Raises `WithdrawnError` if the record was withdrawn. If no quorum could be asked about that,
+        the record's `is_confirmed` is false.
         """
-        response = self._get_by_id("/v1/records", record_id)
+        try:
+            response = self._get_by_id("/v1/records", record_id)
+        except WithdrawnError as error:
+            if {retraction.target for retraction in error.retractions} != {record_id.lower()}:
+                message = f"expected retractions of record {record_id}"
+                raise LumenError("invalid_response", message) from None
+            raise
         if response is None:
             return None
-        record = Record(response.content)
+        is_confirmed = response.headers.get("lumen-confirmed") == "true"
+        record = Record(response.content, is_confirmed=is_confirmed)
         if record.id != record_id.lower():
             raise LumenError("invalid_response", f"expected record {record_id}, got {record.id}")
         return record
@@ -199,7 +207,10 @@ class Client:
         with _use_cursor(cursor):
             selection = self._build_selection(since_us, until_us, author, filter)
             for page in self._list_pages(selection, cursor, report, RECORD_STREAM_MEDIA_TYPE, {}):
-                for record in decode_record_stream(page):
+                records = list(decode_record_stream(page))
+                if cursor is not None:
+                    cursor.add_unsaved_ids(it.id for it in records if it.target is None)
+                for record in records:
                     if record.target is not None:
                         _add_retraction(record, cursor, report)
                         continue
@@ -236,11 +247,15 @@ class Client:
             contents = self._list_pages(selection, cursor, report, PARQUET_MEDIA_TYPE, layout)
             pages = [Page(content) for content in contents]
             table = join_pages(pages)
-            for fields in itertools.chain.from_iterable(page.retractions for page in pages):
-                _add_retraction(create_unverified_record(encode_retraction(fields)), cursor, report)
-        if cursor is not None:
-            for record_id in table["record_id"].to_pylist():
-                cursor.add_id(record_id)
+            with _convert_parse_errors():
+                retractions = [decode_retraction(it) for page in pages for it in page.retractions]
+            for retraction in retractions:
+                _add_retraction(retraction, cursor, report)
+            if cursor is not None:
+                record_ids = table["record_id"].to_pylist()
+                cursor.add_unsaved_ids(record_ids)
+                for record_id in record_ids:
+                    cursor.add_id(record_id)
         return table
 
     def _build_selection(
@@ -344,7 +359,7 @@ class Client:
         try:
             api_error = _parse_error(response.json()["error"])
             if api_error.code == "withdrawn":
-                retractions = map(Record, map(encode_retraction, response.json()["retractions"]))
+                retractions = map(decode_retraction, response.json()["retractions"])
                 api_error = WithdrawnError(api_error.message, list(retractions))
         except (ValueError, KeyError, TypeError):
             api_error = LumenError("invalid_response", f"HTTP status {response.status_code}")
@@ -352,12 +367,13 @@ class Client:
 
 
 def _add_retraction(record: Record, cursor: Cursor | None, report: ListingReport | None) -> None:
-    if cursor is None or report is None or record.target is None:
+    is_matched = record.encoded[0] == RETRACTION_VERSION
+    if cursor is None or report is None or record.target is None or not is_matched:
         raise LumenError("invalid_response", f"the retraction {record.id} was not requested")
-    # Each listing receives the others again, so that they mask the targets of holders that lag.
-    if cursor.has_saved_id(record.target):
+    if cursor.was_id_returned(record.target):
         report.retractions.append(record)
         cursor.add_id(record.id)
+        cursor.add_id(record.target)
 
 
 @contextlib.contextmanager

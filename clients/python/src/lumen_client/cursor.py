@@ -8,7 +8,7 @@ import json
 import mmap
 import os
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any, BinaryIO
 
@@ -16,6 +16,7 @@ from blake3 import blake3
 
 from .errors import LumenError
 from .selection import Selection
+from .unsaved_ids import UnsavedIdFile, sync_directory
 
 FORMAT_LINE = b"lumen-cursor 1\n"
 ID_BYTES = 16
@@ -33,6 +34,9 @@ class IdList:
 
     def __getitem__(self, index: int) -> bytes:
         return bytes(self.get_range(index, index + 1))
+
+    def __contains__(self, prefix: bytes) -> bool:
+        return self[bisect.bisect_left(self, prefix)] == prefix
 
     def get_range(self, start_index: int, end_index: int) -> memoryview:
         """Returns the concatenated IDs from `start_index` to before `end_index`."""
@@ -52,6 +56,8 @@ class Cursor:
         self._selection_fields: dict[str, Any] | None = None
         self._new_ids: set[bytes] = set()
         self._saved_ids = IdList(b"")
+        self._unsaved_ids: set[bytes] = set()
+        self._unsaved_path = self.path.with_name(f"{self.path.name}.unsaved")
         self._update_path = self.path.with_name(f"{self.path.name}.next")
         self._lock: tuple[BinaryIO, Callable[[], object]] | None = None
 
@@ -62,28 +68,50 @@ class Cursor:
             self._acquire_lock()
             self._selection_fields = selection.build_cursor_fields()
             self._saved_ids = self._read_ids()
+            with self._open_unsaved_file() as file:
+                self._unsaved_ids = file.read_ids()
             return self._saved_ids
         except BaseException:
             self.close()
             raise
 
-    def has_saved_id(self, record_id: str) -> bool:
-        """Returns whether the file had `record_id` at the start of the latest listing."""
-        prefix = bytes.fromhex(record_id[: 2 * ID_BYTES])
-        return self._saved_ids[bisect.bisect_left(self._saved_ids, prefix)] == prefix
+    def was_id_returned(self, record_id: str) -> bool:
+        """Returns whether a listing before the latest one may have returned `record_id`."""
+        prefix = _get_prefix(record_id)
+        return prefix in self._unsaved_ids or prefix in self._saved_ids
+
+    def add_unsaved_ids(self, record_ids: Iterable[str]) -> None:
+        """Durably notes records before the caller gets them, who may store them and not `save`."""
+        prefixes = [it for it in map(_get_prefix, record_ids) if it not in self._unsaved_ids]
+        if prefixes:
+            self._acquire_lock()
+            with self._open_unsaved_file() as file:
+                file.append_ids(prefixes)
 
     def add_id(self, record_id: str) -> None:
         """Adds a record that the caller has received."""
         # A listing can continue after `save` has released the lock.
         self._acquire_lock()
-        self._new_ids.add(bytes.fromhex(record_id[: 2 * ID_BYTES]))
+        self._new_ids.add(_get_prefix(record_id))
 
     def save(self) -> None:
         """Makes later listings omit the records of the latest one. The update is atomic."""
         if self._selection_fields is None:
             raise LumenError("invalid_request", "the cursor was not used in a listing")
-        try:
+        self._acquire_lock()
+        with self._open_unsaved_file() as file:
+            old_ids = self._read_ids()
+            is_saved = all(it in old_ids for it in file.read_ids() - self._new_ids)
             self._replace_file()
+            if is_saved:
+                file.clear()
+
+    @contextlib.contextmanager
+    def _open_unsaved_file(self) -> Iterator[UnsavedIdFile]:
+        """Converts the `OSError`s of its block too."""
+        try:
+            with contextlib.closing(UnsavedIdFile(self._unsaved_path)) as file:
+                yield file
         except OSError as error:
             raise self._convert_os_error(error) from error
 
@@ -100,15 +128,7 @@ class Cursor:
         os.fsync(file.fileno())
         self._update_path.replace(self.path)
         self.close()
-        directory = os.open(self.path.parent, os.O_RDONLY)
-        try:
-            os.fsync(directory)
-        except OSError as error:
-            # Some network shares cannot sync a directory, and have no other way to do so.
-            if error.errno not in (errno.EINVAL, errno.ENOTSUP):
-                raise
-        finally:
-            os.close(directory)
+        sync_directory(self.path.parent)
 
     def close(self) -> None:
         """Releases the lock, and discards the IDs that are not saved."""
@@ -183,6 +203,10 @@ class Cursor:
 
     def _build_error(self, cause: str, code: str = "invalid_request") -> LumenError:
         return LumenError(code, f"cannot use the cursor {self.path}: {cause}")
+
+
+def _get_prefix(record_id: str) -> bytes:
+    return bytes.fromhex(record_id[: 2 * ID_BYTES])
 
 
 def _close_locked_file(file: BinaryIO, owner_process_id: int) -> None:

@@ -4,7 +4,7 @@ import secrets
 import struct
 import time
 from collections.abc import Iterable, Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 from blake3 import blake3
@@ -38,6 +38,8 @@ class Record:
     """A verified record. Construction raises `LumenError` unless `encoded` is a valid one."""
 
     encoded: bytes
+    # Set by `Client.read_record`: whether a quorum has confirmed that it was not withdrawn.
+    is_confirmed: bool | None = field(default=None, compare=False, repr=False, kw_only=True)
 
     def __post_init__(self) -> None:
         _check_bytes("encoded", self.encoded, "create a record with AuthorKey.sign_record")
@@ -142,11 +144,11 @@ class AuthorKey:
         _check_payload_size(len(content) - HEADER.size)
         signature = self._key.sign(SIGNATURE_PREFIXES[version] + content[1:]).signature
         # Bypasses the constructor, whose verification takes longer than the signing.
-        return create_unverified_record(content + signature)
+        return _create_unverified_record(content + signature)
 
 
-def create_unverified_record(encoded: bytes) -> Record:
-    """Wraps bytes that this package has signed, or that only the peer is to verify."""
+def _create_unverified_record(encoded: bytes) -> Record:
+    """Wraps bytes that this package has signed."""
     record = object.__new__(Record)
     object.__setattr__(record, "encoded", encoded)
     return record
@@ -167,13 +169,13 @@ def _check_payload_size(payload_bytes: int) -> None:
         )
 
 
-def encode_retraction(fields: Mapping[str, Any]) -> bytes:
-    """Returns the bytes of a retraction in the JSON form of the HTTP API."""
+def decode_retraction(fields: Mapping[str, Any]) -> Record:
+    """Verifies and returns a retraction in the JSON form of the HTTP API."""
     header = HEADER.pack(
         RETRACTION_VERSION, bytes.fromhex(fields["author"]), fields["timestamp_us"]
     )
     ids = fields["target"] + (fields["successor"] or "")
-    return header + bytes.fromhex(ids + fields["signature"])
+    return Record(header + bytes.fromhex(ids + fields["signature"]))
 
 
 def encode_record_stream(records: Iterable[Record]) -> bytes:

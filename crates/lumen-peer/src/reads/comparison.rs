@@ -20,6 +20,7 @@ use super::listing_window::TARGET_TRANSFER_DURATION;
 use super::message::{REQUEST_TIMEOUT, ScanScope, SketchMismatch};
 use super::missing_values::MissingValues;
 use super::request_group::{RequestGroup, TRANSFER_HEDGE_DELAY};
+use super::scan::get_last_id;
 use super::scan_source::{ScanSource, SourcePage, StepQuery};
 use crate::holder_selection::get_saturation_margin;
 use crate::membership::PeerRecord;
@@ -52,6 +53,12 @@ impl Scan {
         (self.records).retain(|record| record.id().prefix() <= self.last_id);
         self.records.sort_by_key(|record| record.id());
         self.records.dedup_by_key(|record| record.id());
+    }
+
+    /// Ends the scan with `address`, if it reaches further.
+    pub fn truncate_after(&mut self, address: Address) {
+        self.last_id = self.last_id.min(get_last_id(address));
+        (self.records).retain(|record| record.address() <= address);
     }
 
     /// The ascending IDs that the reader has in the scope of `query`, up to `last_id`.

@@ -9,13 +9,13 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use lumen_core::ranges::RangeSet;
-use lumen_core::{Address, AddressRange, IdPrefix, VerifiedRecord};
+use lumen_core::{Address, AddressRange, IdPrefix};
 use lumen_net::MAX_BATCH_BYTES;
 use tokio::time::Instant;
 
 use super::Reads;
 use super::listing_plan::{StepRange, plan_steps, split_lookup_range};
-use super::listing_step::{StepResult, list_step_records};
+use super::listing_step::{StepResult, count_bytes, list_step_records};
 use super::scan::get_last_id;
 use super::{ListQuery, ListingPage, ReadError};
 use crate::ring_walk::get_inclusive_range;
@@ -66,6 +66,8 @@ struct PageBuilder<'a> {
     started_at: Instant,
     page: ListingPage,
     page_bytes: usize,
+    /// Whether the records of the next address do not fit.
+    is_full: bool,
     /// Keyed by their first IDs, like `results`.
     waiting_ranges: BTreeMap<IdPrefix, StepRange>,
     tasks: FuturesUnordered<BoxFuture<'a, ListingEvent>>,
@@ -96,6 +98,7 @@ impl<'a> PageBuilder<'a> {
                 next_cursor: (range.first_id <= range.last_id).then_some(range.first_id),
             },
             page_bytes: 0,
+            is_full: false,
             waiting_ranges: BTreeMap::from([(range.first_id, range)]),
             tasks: FuturesUnordered::new(),
             results: BTreeMap::new(),
@@ -114,7 +117,8 @@ impl<'a> PageBuilder<'a> {
 
     fn is_finished(&self) -> bool {
         self.page.next_cursor.is_none_or(|cursor| {
-            self.page.records.len() == self.query.max_record_count
+            self.is_full
+                || self.page.records.len() >= self.query.max_record_count
                 || self.page_bytes >= TARGET_PAGE_BYTES
                 || (self.is_closing() && cursor > self.last_started_id)
         })
@@ -188,10 +192,14 @@ impl<'a> PageBuilder<'a> {
             && let Some((range, result)) =
                 (self.page.next_cursor).and_then(|cursor| self.results.remove(&cursor))
         {
-            match self.page.records.len() + result.records.len() <= self.query.max_record_count {
-                true => self.append_result(result),
+            let free_count = self.query.max_record_count - self.page.records.len();
+            match (result.records.get(free_count)).filter(|_| !self.page.records.is_empty()) {
+                None => self.append_result(result),
+                Some(record) if record.address() == result.records[0].address() => {
+                    self.is_full = true
+                }
                 // Only the holders can count the missing values of a shorter step.
-                false => self.add_waiting_ranges([range]),
+                Some(_) => self.add_waiting_ranges([range]),
             }
         }
     }
@@ -214,10 +222,6 @@ impl<'a> PageBuilder<'a> {
 /// The number of IDs from `first_id` to `last_id`, inclusive.
 fn measure_length(first_id: IdPrefix, last_id: IdPrefix) -> f64 {
     (last_id.to_u128() - first_id.to_u128()) as f64 + 1.0
-}
-
-fn count_bytes(records: &[VerifiedRecord]) -> usize {
-    records.iter().map(|record| record.bytes().len()).sum()
 }
 
 /// Appends the addresses of `added_ranges` up to `last_address`, in ascending order.

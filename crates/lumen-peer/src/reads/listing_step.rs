@@ -2,6 +2,8 @@
 //!
 //! One complete holder reads the records. It may still lack a saved one, so the voters then
 //! [compare](super::comparison) their indexes with the result. The union is whole where they are a quorum.
+//!
+//! A retraction has its target's address, so a step has only whole addresses.
 
 use std::collections::BTreeSet;
 use std::pin::pin;
@@ -10,7 +12,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::try_join;
-use lumen_core::{AddressRange, ChunkState, IdPrefix, PeerId, VerifiedRecord};
+use lumen_core::{Address, AddressRange, ChunkState, IdPrefix, PeerId, VerifiedRecord};
 use lumen_net::{MAX_BATCH_BYTES, Priority};
 use lumen_query::MissingCounts;
 use lumen_quorum::{Ballot, KnownHistories, Rule};
@@ -25,7 +27,7 @@ use super::listing_plan::{StepRange, is_offline};
 use super::message::ScanScope;
 use super::replicas::find_possible_replicas;
 use super::request_group::{RequestGroup, TRANSFER_HEDGE_DELAY};
-use super::scan::{get_last_id, plan_local_scan};
+use super::scan::{get_first_id, get_last_id, plan_local_scan};
 use super::scan_source::{ScanSource, SourcePage, StepQuery};
 use super::{ListQuery, Reads};
 use crate::holder_selection::{get_hedge_delay, rank_holders};
@@ -34,6 +36,9 @@ use crate::ring_walk::get_inclusive_range;
 
 /// Under load, a step starts after this long anyway, so that the client's request does not time out.
 const MAX_PERMIT_WAIT: Duration = Duration::from_secs(10);
+/// An address is uncovered if it needs more scans or bytes: about 25,000 retractions on the slowest link.
+const MAX_ADDRESS_SCAN_COUNT: usize = 256;
+const MAX_ADDRESS_BYTES: usize = 16 << 20;
 
 /// The records from the first ID of a step's range to `last_id`, in ID order.
 pub(super) struct StepResult {
@@ -44,7 +49,8 @@ pub(super) struct StepResult {
     pub missing_counts: MissingCounts,
 }
 
-/// Lists the start of `range`. The step is one of `step_count` that share its listing's part of the window.
+/// Lists the start of `range`. Only the first address with records can exceed `max_record_count`.
+/// The step is one of `step_count` that share its listing's part of the window.
 pub(super) async fn list_step_records(
     reads: &Reads,
     query: &ListQuery,
@@ -52,16 +58,17 @@ pub(super) async fn list_step_records(
     max_record_count: usize,
     step_count: usize,
 ) -> StepResult {
+    let first_address = range.first_id.address();
     let mut step_query = StepQuery {
         scope: ScanScope {
-            first_id: range.first_id,
+            first_id: get_first_id(first_address),
             last_id: range.last_id,
             since: query.since,
             until: query.until,
             author: query.author,
         },
         filter: query.filter.as_ref(),
-        lists_incomplete_records: false,
+        lists_incomplete_records: range.first_id != get_first_id(first_address),
         max_record_count,
         target_bytes: MAX_BATCH_BYTES,
         known_ids: &query.known_ids,
@@ -70,25 +77,33 @@ pub(super) async fn list_step_records(
         known_histories: &KnownHistories::default(),
     };
     loop {
-        let (mut scan, undecided_ranges) =
+        let (mut scan, mut undecided_ranges) =
             run_step(reads, range.holders(), step_query, step_count).await;
-        // The author tags of a few other records are equal.
-        (scan.records).retain(|record| query.author.is_none_or(|author| record.author() == author));
-        replace_withdrawn_records(&mut scan, step_query.scope.first_id, &query.known_ids);
-        if scan.records.len() > max_record_count {
-            scan.last_id = scan.records[max_record_count - 1].id().prefix();
-            scan.records.truncate(max_record_count);
+        let rescan =
+            |address| Box::pin(scan_address(reads, range, step_query, address, step_count));
+        if scan.last_id < get_last_id(first_address) {
+            (scan, undecided_ranges) = rescan(first_address).await;
+        } else {
+            let end_address = scan.last_id.address();
+            scan.truncate_after(end_address - u32::from(scan.last_id < get_last_id(end_address)));
+            for address in list_partly_known_addresses(&scan.records, &query.known_ids) {
+                let (address_scan, undecided) = rescan(address).await;
+                scan.add_records(scan.last_id, address_scan.records);
+                undecided_ranges.extend(undecided);
+            }
         }
-        // A retraction has its target's address, and must be in the same step to remove it.
-        let end_address = scan.last_id.address();
-        if scan.last_id < get_last_id(end_address)
-            && (scan.records.last()).is_some_and(|record| record.address() == end_address)
-            && scan.records[0].address() < end_address
-        {
-            scan.last_id = get_last_id(end_address - 1);
-            scan.records.retain(|record| record.address() < end_address);
+        replace_withdrawn_records(&mut scan.records);
+        scan.records.retain(|record| {
+            let id = record.id().prefix();
+            // The author tags of a few other records are equal.
+            query.author.is_none_or(|author| record.author() == author)
+                && id >= range.first_id
+                && query.known_ids.binary_search(&id).is_err()
+        });
+        if let Some(address) = scan.records.get(max_record_count).map(|it| it.address()) {
+            scan.truncate_after(address - u32::from(scan.records[0].address() < address));
         }
-        let ids = step_query.scope.first_id..=scan.last_id;
+        let ids = range.first_id..=scan.last_id;
         let missing_counts = scan.missing_values.count_records(ids, &scan.records);
         if scan.is_count_exact() || step_query.lists_incomplete_records {
             return StepResult {
@@ -102,6 +117,64 @@ pub(super) async fn list_step_records(
         step_query.lists_incomplete_records = true;
         step_query.scope.last_id = scan.last_id;
     }
+}
+
+/// The addresses at which one of the ascending `known_ids`, which no store sends, may be the retraction of
+/// one of `records`, or the target that matches one.
+fn list_partly_known_addresses(
+    records: &[VerifiedRecord],
+    known_ids: &[IdPrefix],
+) -> BTreeSet<Address> {
+    let is_known = |id: IdPrefix| known_ids.binary_search(&id).is_ok();
+    let is_partly_known = |record: &&VerifiedRecord| match record.retraction() {
+        None => (known_ids.binary_search_by_key(&record.address(), IdPrefix::address)).is_ok(),
+        Some(retraction) => {
+            let matched_id = record.id().to_other_form();
+            record.is_unmatched_retraction()
+                && is_known(retraction.target.prefix())
+                && !is_known(matched_id.prefix())
+                && (records.binary_search_by_key(&matched_id, |it| it.id())).is_err()
+        }
+    };
+    let records = records.iter().filter(is_partly_known);
+    records.map(|record| record.address()).collect()
+}
+
+/// Like [`run_step`], for all records at `address`, the known ones included.
+async fn scan_address(
+    reads: &Reads,
+    range: &StepRange,
+    mut query: StepQuery<'_>,
+    address: Address,
+    step_count: usize,
+) -> (Scan, Vec<AddressRange>) {
+    let last_id = get_last_id(address);
+    (query.scope.first_id, query.scope.last_id) = (get_first_id(address), last_id);
+    (query.known_ids, query.max_record_count) = (&[], usize::MAX);
+    query.lists_incomplete_records = true;
+    let (mut scan, mut undecided) = run_step(reads, range.holders(), query, step_count).await;
+    for _ in 1..MAX_ADDRESS_SCAN_COUNT {
+        if scan.last_id == last_id
+            || !undecided.is_empty()
+            || count_bytes(&scan.records) > MAX_ADDRESS_BYTES
+        {
+            break;
+        }
+        query.scope.first_id = IdPrefix::from_u128(scan.last_id.to_u128() + 1);
+        let mut next;
+        (next, undecided) = run_step(reads, range.holders(), query, step_count).await;
+        scan.last_id = next.last_id;
+        scan.records.append(&mut next.records);
+        scan.missing_values.add_listed_records(next.missing_values);
+    }
+    if scan.last_id < last_id {
+        (scan.last_id, undecided) = (last_id, vec![AddressRange::new(address, 1)]);
+    }
+    (scan, undecided)
+}
+
+pub(super) fn count_bytes(records: &[VerifiedRecord]) -> usize {
+    records.iter().map(|record| record.bytes().len()).sum()
 }
 
 /// Scans from `query.scope.first_id` on, and also returns the ranges without a quorum.
@@ -301,30 +374,17 @@ async fn scan_complete_holder(
     Some((peer_id, page))
 }
 
-/// Replaces each withdrawn record with its matched retraction, which no store may have derived yet. The record
-/// stays if that retraction is outside the scan and not among the ascending `known_ids`.
-fn replace_withdrawn_records(scan: &mut Scan, first_id: IdPrefix, known_ids: &[IdPrefix]) {
-    let retractions = RetractionSet::from_iter(scan.records.iter().map(|it| &**it));
-    let mut unmatched_ids = BTreeSet::new();
-    scan.records.retain(|record| {
-        let Some(retraction) = retractions.find_retraction(record) else {
-            return true;
-        };
-        let matched_id = retraction.id().prefix().to_other_form();
-        if !retraction.is_unmatched_retraction() || known_ids.binary_search(&matched_id).is_ok() {
-            return false;
-        }
-        let is_in_scan = (first_id..=scan.last_id).contains(&matched_id);
-        unmatched_ids.extend(is_in_scan.then(|| retraction.id()));
-        !is_in_scan
-    });
-    if !unmatched_ids.is_empty() {
-        let unmatched = scan
-            .records
-            .iter()
-            .filter(|it| unmatched_ids.contains(&it.id()));
+/// Replaces each withdrawn record with its matched retractions, which no store may have derived yet.
+fn replace_withdrawn_records(records: &mut Vec<VerifiedRecord>) {
+    let retractions = RetractionSet::from_iter(records.iter().map(|it| &**it));
+    let withdrawn = records.extract_if(.., |it| retractions.find_retraction(it).is_some());
+    let subjects = BTreeSet::from_iter(withdrawn.map(|it| it.subject()));
+    if !subjects.is_empty() {
+        let unmatched = (records.iter())
+            .filter(|it| it.is_unmatched_retraction() && subjects.contains(&it.subject()));
         let matched = Vec::from_iter(unmatched.map(VerifiedRecord::to_verified_matched_form));
-        scan.records.extend(matched);
-        scan.records.sort_by_key(|record| record.id());
+        records.extend(matched);
+        records.sort_by_key(|record| record.id());
+        records.dedup_by_key(|record| record.id());
     }
 }

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use lumen_core::{AddressRange, IdPrefix, PublicKey, Record, RecordId, Timestamp};
+use lumen_core::{AddressRange, IdPrefix, PublicKey, Record, RecordId, Subject, Timestamp};
 use lumen_net::MAX_BATCH_BYTES;
 use lumen_query::Filter;
 use lumen_quorum::{Ballot, KnownHistories};
@@ -22,8 +22,12 @@ pub(super) const MAX_REQUEST_BYTES: usize = MAX_SUMMARY_BYTES + (16 << 10);
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 /// With this `target_bytes`, a holder sends records of any size.
 pub(super) const LARGE_TARGET_BYTES: usize = 64 << 10;
-/// A larger record takes one more round trip.
-const EXPECTED_RECORD_BYTES: usize = 1500;
+/// A record of 1,500 bytes and a ballot. A larger response takes one more round trip.
+const EXPECTED_RECORD_BYTES: usize = 1600;
+/// What a ballot adds for a reader that does not know its history.
+const EXPECTED_HISTORY_BYTES: usize = 600;
+/// Bounds the ballot for one address, with its history.
+const MAX_BALLOT_BYTES: usize = 64 << 10;
 /// The response to a probe, if the reader knows the histories of its ballot.
 const EXPECTED_PROBE_BYTES: usize = 300;
 
@@ -39,23 +43,29 @@ pub(super) enum ReadRequest {
     RetractionChanges(AddressRange, Option<RetractionCursor>),
     /// Answered by a `RetractionPage` for these targets, which starts at this ID.
     Retractions(Vec<ShortId>, IdPrefix),
+    /// Answered by a [`RetractionVote`].
+    GetRetractions(Subject, KnownHistories),
 }
 
 impl ReadRequest {
     pub fn get_max_response_bytes(&self) -> usize {
         match self {
             Self::Scan(request) if !request.is_probe() => MAX_BATCH_BYTES * 9 / 8,
-            _ => lumen_core::MAX_RECORD_BYTES + 16,
+            _ => lumen_core::MAX_RECORD_BYTES + MAX_BALLOT_BYTES,
         }
     }
 
     /// The usual size of a response that needs no stream.
     pub fn get_short_response_bytes(&self) -> Option<usize> {
         match self {
-            Self::Get(..) => Some(EXPECTED_RECORD_BYTES),
-            Self::ReportedSlice | Self::RetractionChanges(..) | Self::Retractions(..) => {
-                Some(EXPECTED_PROBE_BYTES)
+            Self::Get(_, known) if *known == KnownHistories::default() => {
+                Some(EXPECTED_RECORD_BYTES + EXPECTED_HISTORY_BYTES)
             }
+            Self::Get(..) => Some(EXPECTED_RECORD_BYTES),
+            Self::ReportedSlice
+            | Self::RetractionChanges(..)
+            | Self::Retractions(..)
+            | Self::GetRetractions(..) => Some(EXPECTED_PROBE_BYTES),
             Self::Scan(request) => request.is_probe().then_some(EXPECTED_PROBE_BYTES),
         }
     }
@@ -63,12 +73,22 @@ impl ReadRequest {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum GetResponse {
-    Found(Bytes),
-    /// Like `Found`, from a store that is not complete at the address, and so can lack a retraction.
-    Unconfirmed(Bytes),
-    Absent(Ballot),
-    /// Like `Absent`, with the matched retractions of the record.
-    Retracted(Ballot, Vec<Bytes>),
+    /// The ballot is a vote that the store has no retraction of the record.
+    Found(Ballot, Bytes),
+    Absent {
+        ballot: Ballot,
+        /// The matched retractions of the record.
+        retractions: Vec<Bytes>,
+        /// Whether the store has further retractions, which may be by any key.
+        has_unmatched_retractions: bool,
+    },
+}
+
+/// A store's retractions with one subject, in both forms. Other keys cannot add to them.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct RetractionVote {
+    pub ballot: Ballot,
+    pub retractions: Vec<Bytes>,
 }
 
 /// The part of a query that an index decides. The entries in it are a store's **candidates**.

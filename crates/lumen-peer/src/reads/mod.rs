@@ -13,9 +13,11 @@ mod message;
 mod missing_values;
 mod recent_peers;
 mod record;
+mod record_holders;
 mod replicas;
 mod request_group;
 mod retraction_requests;
+mod retraction_search;
 mod scan;
 mod scan_source;
 mod server;
@@ -31,6 +33,7 @@ use lumen_query::{Filter, MissingCounts};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 pub(crate) use self::coverage::measure_coverage;
 use self::filter_cache::FilterCache;
@@ -40,11 +43,13 @@ use self::listing_window::ListingWindow;
 pub(crate) use self::message::RetractionCursor;
 pub use self::message::{ScanOutcome, ScanPage, ScanRequest, ScanResponse};
 use self::recent_peers::RecentPeers;
-pub(crate) use self::record::read_record;
+pub(crate) use self::record::find_record;
 pub(crate) use self::retraction_requests::{fetch_retractions, poll_retractions};
+pub(crate) use self::retraction_search::record_epoch_starts;
 pub(crate) use self::server::handle_stream;
 use self::trial_limiter::TrialLimiter;
 use crate::byte_budget::ByteBudget;
+use crate::ingest::Ingest;
 use crate::services::Services;
 use crate::slice::SliceManager;
 
@@ -55,13 +60,22 @@ const MAX_LISTING_COUNT: usize = 64;
 /// The most [`ListQuery::known_ids`] that a client should send at once, which take 4 MiB.
 pub const MAX_KNOWN_ID_COUNT: usize = 1 << 18;
 
+/// A record that a read has returned.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FoundRecord {
+    /// It is verified.
+    pub record: Record,
+    /// Whether a quorum of voters has confirmed that no retraction of it was saved before the read started.
+    pub is_confirmed: bool,
+}
+
 /// Why a read returned no record.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReadError {
     /// A quorum of voters has confirmed the absence.
     #[error("the record does not exist")]
     NotFound,
-    /// Like `NotFound`, but the record's author has signed these retractions. They are in ID order.
+    /// The record's author has signed these retractions. They are in ID order.
     #[error("the record was withdrawn")]
     Withdrawn(Vec<Record>),
     /// The record may exist.
@@ -90,7 +104,8 @@ pub struct ListQuery {
     pub cursor: IdPrefix,
     /// The highest address to list, so that a client can walk parts of the ring in parallel.
     pub last_address: Address,
-    /// The most records in the page; 0 counts as 1.
+    /// The most records in the page, unless its first address has more; 0 counts as 1. A page has whole
+    /// addresses, because a record and its retractions have the same.
     pub max_record_count: usize,
 }
 
@@ -146,6 +161,7 @@ pub struct CoverageRange {
 pub(crate) struct Reads {
     pub services: Arc<Services>,
     slice: Arc<SliceManager>,
+    ingest: Arc<Ingest>,
     read_permits: Semaphore,
     listing_permits: Semaphore,
     listing_window: ListingWindow,
@@ -156,6 +172,8 @@ pub(crate) struct Reads {
     retraction_log_id: OnceLock<u64>,
     /// The last epoch in which a listing waited in vain for the neighborhood to become known.
     offline_epoch: Mutex<Option<u64>>,
+    /// The latest epoch of the membership, and when it started.
+    epoch_start: Mutex<Option<(u64, Instant)>>,
     /// Scans run at most one disk job per two cores, and leave the other threads to writes and catch-up.
     disk_job_permits: Semaphore,
     /// The same for their jobs on the compute threads.
@@ -165,11 +183,12 @@ pub(crate) struct Reads {
 }
 
 impl Reads {
-    pub fn new(services: Arc<Services>, slice: Arc<SliceManager>) -> Self {
+    pub fn new(services: Arc<Services>, slice: Arc<SliceManager>, ingest: Arc<Ingest>) -> Self {
         let job_count = (services.executor().compute_thread_count() / 2).max(1);
         Self {
             services,
             slice,
+            ingest,
             read_permits: Semaphore::new(MAX_READ_COUNT),
             listing_permits: Semaphore::new(MAX_LISTING_COUNT),
             listing_window: ListingWindow::default(),
@@ -178,6 +197,7 @@ impl Reads {
             filter_cache: Arc::default(),
             retraction_log_id: OnceLock::new(),
             offline_epoch: Mutex::default(),
+            epoch_start: Mutex::default(),
             disk_job_permits: Semaphore::new(job_count),
             index_job_permits: Semaphore::new(job_count),
             response_budget: ByteBudget::default(),

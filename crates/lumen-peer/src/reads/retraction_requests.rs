@@ -124,7 +124,10 @@ pub(crate) async fn fetch_retractions(
 }
 
 /// Stores those of `encoded` that withdraw a stored record, with the origin of that record.
-async fn store_retractions(ingest: &Ingest, encoded: Vec<Bytes>) -> Result<(), StoreError> {
+pub(super) async fn store_retractions(
+    ingest: &Ingest,
+    encoded: Vec<Bytes>,
+) -> Result<(), StoreError> {
     if encoded.is_empty() {
         return Ok(());
     }

@@ -31,6 +31,19 @@ pub(super) fn get_last_id(address: Address) -> IdPrefix {
     IdPrefix::from_u128(u128::from(address) << 96 | u128::MAX >> 32)
 }
 
+/// The lowest ID with `address`.
+pub(super) fn get_first_id(address: Address) -> IdPrefix {
+    IdPrefix::from_u128(u128::from(address) << 96)
+}
+
+/// Where a scan ends that covers `previous_id` but not `next_id`: with an address, unless both have one.
+pub(super) fn get_end_between(previous_id: IdPrefix, next_id: IdPrefix) -> IdPrefix {
+    match previous_id.address() == next_id.address() {
+        true => IdPrefix::from_u128(next_id.to_u128() - 1),
+        false => get_last_id(next_id.address() - 1),
+    }
+}
+
 fn get_address_range(scope: &ScanScope) -> AddressRange {
     get_inclusive_range(scope.first_id.address(), scope.last_id.address())
 }
@@ -49,9 +62,9 @@ pub(super) async fn scan_local_records(
         .close_ballot(open_ballot, &known_histories);
     match result {
         Ok(Ok((scan, candidates))) => {
-            let missing_ids =
-                (scan.missing_ids.iter()).filter(|id| !reads.services.store.may_be_withdrawn(id));
-            ballot.withhold_votes(missing_ids.map(|id| AddressRange::new(id.address(), 1)));
+            // If such a record was withdrawn, its retraction is not in the snapshot either.
+            let missing_addresses = scan.missing_ids.iter().map(IdPrefix::address);
+            ballot.withhold_votes(missing_addresses.map(|it| AddressRange::new(it, 1)));
             let page = ScanPage {
                 last_id: scan.last_id,
                 ballot,
@@ -172,12 +185,13 @@ impl CandidateSelector {
 
     /// The last covered ID, and the candidates among the entries of `scope` that one scan visits.
     fn list_candidates(&self, index: &RegionIndex, scope: ScanScope) -> (IdPrefix, Vec<IdPrefix>) {
-        let mut ids = Vec::new();
-        for (visited_count, entry) in (1..).zip(iter_entries(index, scope)) {
-            ids.extend(self.is_candidate(&scope, &entry).then_some(entry.id));
+        let (mut ids, mut previous_id) = (Vec::new(), scope.first_id);
+        for (visited_count, entry) in iter_entries(index, scope).enumerate() {
             if visited_count == MAX_VISITED_ENTRY_COUNT {
-                return (entry.id, ids);
+                return (get_end_between(previous_id, entry.id), ids);
             }
+            ids.extend(self.is_candidate(&scope, &entry).then_some(entry.id));
+            previous_id = entry.id;
         }
         (scope.last_id, ids)
     }
@@ -269,7 +283,7 @@ impl StoreScan {
             ..self.scope
         };
         let mut known_ids = scope.select_ids(&self.known_ids).iter().peekable();
-        let (mut entries, mut byte_count) = (Vec::new(), 0);
+        let (mut entries, mut byte_count, mut previous_id) = (Vec::new(), 0, first_id);
         // A selective filter would otherwise need many short reads to fill a small page.
         let max_bytes =
             (self.target_bytes + self.discarded_bytes).min(MAX_BATCH_BYTES) - self.record_bytes;
@@ -291,15 +305,20 @@ impl StoreScan {
             let entry_bytes = usize::from(is_selected) * Store::get_size_bound(&entry)
                 + usize::from(is_listed) * MAX_INCOMPLETE_RECORD_BYTES;
             byte_count += entry_bytes;
+            // The reader can use only whole addresses.
+            let exceeds_count = is_selected
+                && entries.len() >= self.remaining_count
+                && entry.id.address() != previous_id.address();
             if (entry_bytes > 0 && byte_count > max_bytes.max(entry_bytes))
-                || (is_selected && entries.len() == self.remaining_count)
+                || exceeds_count
                 || self.visited_count == MAX_VISITED_ENTRY_COUNT
             {
                 self.next_id = Some(entry.id);
-                self.last_id = IdPrefix::from_u128(entry.id.to_u128() - 1);
+                self.last_id = get_end_between(previous_id, entry.id);
                 return entries;
             }
             self.visited_count += 1;
+            previous_id = entry.id;
             entries.extend(is_selected.then_some(entry));
             if let Some(counts) = cached_counts {
                 self.record_bytes += self.missing_values.add_record(entry.id, counts);
@@ -341,7 +360,7 @@ impl StoreScan {
                 |record: Record| Record::decode(record.bytes().to_vec().into()).unwrap_or(record);
             records = records.into_iter().map(copy_record).collect();
         }
-        self.remaining_count -= records.len();
+        self.remaining_count = self.remaining_count.saturating_sub(records.len());
         self.record_bytes += (records.iter().map(|record| record.bytes().len())).sum::<usize>();
         self.records.append(&mut records);
         Ok(self)

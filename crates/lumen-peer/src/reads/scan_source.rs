@@ -13,7 +13,7 @@ use super::message::{
 };
 use super::missing_values::MissingValues;
 use super::request_group::RequestGroup;
-use super::scan::scan_local_records;
+use super::scan::{get_end_between, scan_local_records};
 use super::{Reads, is_future_record};
 use crate::ingest::verify_records;
 use crate::membership::PeerRecord;
@@ -127,7 +127,7 @@ impl<'a> ScanSource<'a> {
             };
             let (summary, id_count) = query.summarize_known_ids(group.reads, summarize).await;
             if id_count < known_ids.len() {
-                query.scope.last_id = known_ids[id_count - 1];
+                query.scope.last_id = get_end_between(known_ids[id_count - 1], known_ids[id_count]);
             }
             let cell_count = summary.get_cell_count();
             match self.request_page(group, query, summary).await? {

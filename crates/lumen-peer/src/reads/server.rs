@@ -1,6 +1,7 @@
 //! The holder's side of reads and listings.
 
-use lumen_core::{AddressRange, ChunkState, Record, RecordId};
+use bytes::Bytes;
+use lumen_core::{AddressRange, Record, RecordId, Subject};
 use lumen_net::{NetError, Stream, TransferProgress, encode_batch};
 use lumen_quorum::{Ballot, KnownHistories};
 use lumen_store::Store;
@@ -8,8 +9,8 @@ use tokio::time::timeout;
 
 use super::Reads;
 use super::message::{
-    GetResponse, LARGE_TARGET_BYTES, MAX_REQUEST_BYTES, REQUEST_TIMEOUT, ReadRequest, ScanOutcome,
-    ScanResponse,
+    GetResponse, LARGE_TARGET_BYTES, MAX_REQUEST_BYTES, REQUEST_TIMEOUT, ReadRequest,
+    RetractionVote, ScanOutcome, ScanResponse,
 };
 use super::retraction_requests;
 use super::scan::scan_local_records;
@@ -36,24 +37,34 @@ pub(crate) async fn handle_stream(reads: &Reads, mut stream: Stream) -> Result<(
     match request {
         ReadRequest::Get(id, known) => {
             match timeout(REQUEST_TIMEOUT, read_local_record(reads, id, &known)).await? {
-                Ok(record) => {
-                    let response = match can_miss_retraction(reads, &record) {
-                        true => GetResponse::Unconfirmed(record.bytes().clone()),
-                        false => GetResponse::Found(record.bytes().clone()),
-                    };
+                (ballot, Ok(record)) => {
+                    let response = GetResponse::Found(ballot, record.bytes().clone());
                     stream.sender.send_urgent_response(&response).await
                 }
-                Err((ballot, mut retractions)) => {
-                    retractions.retain(|it| !it.is_unmatched_retraction());
-                    retractions.truncate(MAX_RETRACTION_COUNT);
-                    let response =
-                        match Vec::from_iter(retractions.iter().map(|it| it.bytes().clone())) {
-                            encoded if encoded.is_empty() => GetResponse::Absent(ballot),
-                            encoded => GetResponse::Retracted(ballot, encoded),
-                        };
+                (ballot, Err(retractions)) => {
+                    let (unmatched, matched): (Vec<_>, Vec<_>) =
+                        (retractions.into_iter()).partition(Record::is_unmatched_retraction);
+                    let lacks_matched_form = |record: &Record| {
+                        let matched_id = record.id().to_other_form();
+                        !matched.iter().any(|it| it.id() == matched_id)
+                    };
+                    let response = GetResponse::Absent {
+                        ballot,
+                        retractions: encode_retractions(&matched),
+                        has_unmatched_retractions: unmatched.iter().any(lacks_matched_form),
+                    };
                     stream.sender.send_message(&response).await
                 }
             }
+        }
+        ReadRequest::GetRetractions(subject, known) => {
+            let reading = read_local_retractions(reads, subject, &known);
+            let (ballot, retractions) = timeout(REQUEST_TIMEOUT, reading).await?;
+            let response = RetractionVote {
+                ballot,
+                retractions: encode_retractions(&retractions),
+            };
+            stream.sender.send_urgent_response(&response).await
         }
         ReadRequest::ReportedSlice => {
             let slice = reads.slice.watch_reported_slice().borrow().clone();
@@ -104,16 +115,21 @@ pub(crate) async fn handle_stream(reads: &Reads, mut stream: Stream) -> Result<(
     }
 }
 
-/// The record, or else a ballot and the record's retractions in both forms. The ballot has no vote if one of those is
+fn encode_retractions(retractions: &[Record]) -> Vec<Bytes> {
+    let retractions = retractions.iter().take(MAX_RETRACTION_COUNT);
+    retractions.map(|it| it.bytes().clone()).collect()
+}
+
+/// A ballot, and the record or else its retractions in both forms. The ballot has no vote if one of those is
 /// indexed but unreadable.
 pub(super) async fn read_local_record(
     reads: &Reads,
     id: RecordId,
     known: &KnownHistories,
-) -> Result<Record, (Ballot, Vec<Record>)> {
+) -> (Ballot, Result<Record, Vec<Record>>) {
     let range = AddressRange::new(id.address(), 1);
     let open_ballot = reads.services.voting.open_ballot(&[range]);
-    let (mut retractions, mut is_unreadable) = (Vec::new(), false);
+    let (mut found, mut is_unreadable) = (Err(Vec::new()), false);
     // A retraction is indexed before its target is removed, so it is looked up second.
     if reads.services.store.contains_record(&id.prefix())
         || reads.services.store.may_be_withdrawn(&id.prefix())
@@ -129,24 +145,43 @@ pub(super) async fn read_local_record(
             tracing::warn!(%id, %error, "reading a record failed");
             is_unreadable = true;
         }
-        retractions = result.unwrap_or_default();
-        // Otherwise a damaged copy has ended the vote by leaving the index, or only the prefix is equal.
-        if let Ok(Some(record)) = record {
-            retractions.retain(|it| it.withdraws(&record));
-            if retractions.is_empty() {
-                return Ok(record);
+        let mut retractions = result.unwrap_or_default();
+        found = match record {
+            Ok(Some(record)) => {
+                retractions.retain(|it| it.withdraws(&record));
+                match retractions.is_empty() {
+                    true => Ok(record),
+                    false => Err(retractions.iter().map(Record::to_matched_form).collect()),
+                }
             }
-            retractions = retractions.iter().map(Record::to_matched_form).collect();
-        }
+            // A damaged copy has ended the vote by leaving the index, or only the prefix is equal.
+            _ => Err(retractions),
+        };
     }
     let mut ballot = reads.services.voting.close_ballot(open_ballot, known);
     ballot.withhold_votes(is_unreadable.then_some(range));
-    Err((ballot, retractions))
+    (ballot, found)
 }
 
-/// Whether a retraction of the stored `record` may have been saved long ago without reaching this peer.
-pub(super) fn can_miss_retraction(reads: &Reads, record: &Record) -> bool {
-    let slice = reads.slice.watch_reported_slice();
-    record.retraction().is_none()
-        && slice.borrow().get_state_at(record.address()) != Some(ChunkState::Complete)
+/// A ballot, and the retractions with `subject` in both forms. The ballot has no vote if a retraction is
+/// indexed but unreadable. It reads the disk only if the index has a candidate.
+pub(super) async fn read_local_retractions(
+    reads: &Reads,
+    subject: Subject,
+    known: &KnownHistories,
+) -> (Ballot, Vec<Record>) {
+    let (id, range) = (subject.0, AddressRange::new(subject.0.address(), 1));
+    let open_ballot = reads.services.voting.open_ballot(&[range]);
+    let mut result = Ok(Vec::new());
+    let candidate_ids = reads.services.store.list_candidates([id.prefix()]);
+    if candidate_ids.iter().any(|it| *it != id.prefix()) {
+        let read = move |store: &Store| store.read_retractions(&id);
+        result = (reads.services.run_store_job(read).await)
+            .inspect_err(|error| tracing::warn!(%id, %error, "reading a retraction failed"));
+    }
+    let mut ballot = reads.services.voting.close_ballot(open_ballot, known);
+    ballot.withhold_votes(result.is_err().then_some(range));
+    let mut retractions = result.unwrap_or_default();
+    retractions.retain(|it| it.subject() == subject);
+    (ballot, retractions)
 }

@@ -12,7 +12,7 @@ use super::timing::SLOW_SAVE_LATENCY;
 use super::{
     PeerWriteResult, PeerWriteStatus, WITHDRAWN_STATUS, WriteError, Writes, write_records,
 };
-use crate::reads::{ReadError, Reads, read_record};
+use crate::reads::{ReadError, Reads, find_record};
 
 /// The current result of an earlier write; `None` if this peer never took the record.
 pub(crate) async fn get_write_result(
@@ -72,7 +72,7 @@ async fn recover_write(
     is_lost: bool,
 ) -> Result<PeerWriteResult, WriteError> {
     let author = writes.services.identity.author_key.public_key();
-    match read_record(reads, id).await {
+    match find_record(reads, id).await.map(|found| found.record) {
         Ok(record) if is_lost || record.author() == author => {
             let records = vec![record.bytes().clone()];
             let result =

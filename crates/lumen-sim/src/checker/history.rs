@@ -232,7 +232,7 @@ pub enum WriteOutcome {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ReadOutcome {
-    /// The returned bytes.
+    /// The returned bytes, for which a quorum has excluded a withdrawal.
     Found(#[serde(with = "hex")] Vec<u8>),
     /// A confirmed absence.
     NotFound,
@@ -240,6 +240,8 @@ pub enum ReadOutcome {
     Unavailable,
     /// A confirmed absence, with the hashes of the returned retractions.
     Withdrawn(Vec<RecordId>),
+    /// Like `Found`, without that quorum.
+    Unconfirmed(#[serde(with = "hex")] Vec<u8>),
 }
 
 /// Appends `events` to a history in JSON Lines.

@@ -1,11 +1,11 @@
 //! P3: a listing or an export has every saved record outside the ranges that it names as uncovered.
-//! An incremental one has exactly those that its earlier runs have not returned. It may omit a
-//! record whose author has submitted a retraction.
+//! An incremental one has exactly those that its earlier runs have not returned. A retraction by its
+//! author can replace a record, and must if it was saved before.
 
 use lumen_core::RecordId;
 
 use super::absence::{AbsenceVerdict, judge_misses};
-use super::retractions::read_target;
+use super::retractions::{is_withdrawal_missed, read_target};
 use super::timeline::{Interval, RecordTimeline, Timeline};
 use super::{ListingScope, Observation, Property, Report};
 
@@ -23,12 +23,17 @@ pub(super) fn check_listings(timeline: &Timeline, report: &mut Report) {
         };
         report.listing_count += 1;
         report.uncovered_listing_count += u64::from(!uncovered_ranges.is_empty());
+        let is_covered =
+            |id: &RecordId| !(uncovered_ranges.iter()).any(|range| range.contains(id.address()));
+        let is_accounted_for = |id: &RecordId| {
+            ids.binary_search(id).is_ok() || scope.known_ids.binary_search(&id.prefix()).is_ok()
+        };
         let omitted_ids = (timeline.get_saved_records())
             .filter(|(id, record, _)| {
                 is_in_scope(scope, id, record)
                     && ids.binary_search(id).is_err()
-                    && !timeline.retractions.is_submitted(id, event.time)
-                    && !(uncovered_ranges.iter()).any(|range| range.contains(id.address()))
+                    && !timeline.retractions.is_replaced(id, is_accounted_for)
+                    && is_covered(id)
             })
             .map(|(id, ..)| id);
         let interval = Interval::new(*started_at, event.time);
@@ -39,6 +44,11 @@ pub(super) fn check_listings(timeline: &Timeline, report: &mut Report) {
         let description = describe_invalid_ids(timeline, scope, ids).or(match miss {
             Some((AbsenceVerdict::Wrong, id)) => Some(format!("omits saved record {id:?}")),
             _ => None,
+        });
+        let description = description.or_else(|| {
+            let mut confirmed_ids = ids.iter().filter(|id| is_covered(id));
+            let id = confirmed_ids.find(|id| is_withdrawal_missed(timeline, id, interval, report));
+            Some(format!("has withdrawn record {:?}", id?))
         });
         if let Some(description) = description {
             let message = format!("a listing through peer {peer_id:?} {description}");

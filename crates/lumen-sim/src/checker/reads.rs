@@ -22,7 +22,7 @@ pub(super) fn check_reads(timeline: &Timeline, report: &mut Report) {
         match outcome {
             ReadOutcome::Unavailable => report.unavailable_read_count += 1,
             ReadOutcome::Withdrawn(_) => report.withdrawn_read_count += 1,
-            ReadOutcome::Found(bytes) => {
+            ReadOutcome::Found(bytes) | ReadOutcome::Unconfirmed(bytes) => {
                 report.found_read_count += 1;
                 if !is_valid_record(timeline, id, bytes) {
                     let message = format!(

@@ -1,4 +1,4 @@
-//! A withdrawn record reads as itself or as withdrawn, leaves every disk, and does not return.
+//! A withdrawn record is in no confirmed answer, leaves every disk, and does not return.
 //!
 //! A retraction by another key is never matched, and no read returns it. The other predicates judge a history
 //! in which the matched form of an author's retraction counts as a copy of its target.
@@ -123,9 +123,18 @@ impl Retractions {
             .any(|it| it.started_at <= time)
     }
 
+    /// Whether `contains_id` holds for the matched form of a retraction of `target_id` by its author.
+    pub fn is_replaced(
+        &self,
+        target_id: &RecordId,
+        contains_id: impl Fn(&RecordId) -> bool,
+    ) -> bool {
+        self.iter_effective(target_id).any(|it| contains_id(&it.id))
+    }
+
     /// The records for which a store with `contains_id` has the author's retraction in its matched form.
     fn list_targets(&self, contains_id: impl Fn(&RecordId) -> bool) -> Vec<RecordId> {
-        let has_retraction = |id: &RecordId| self.iter_effective(id).any(|it| contains_id(&it.id));
+        let has_retraction = |id: &RecordId| self.is_replaced(id, &contains_id);
         self.0.keys().copied().filter(has_retraction).collect()
     }
 
@@ -302,6 +311,19 @@ pub(super) fn check_retractions(events: &[Event], timeline: &Timeline, report: &
     }
 }
 
+/// Whether a confirmed answer during `interval` is wrong to have the record `id`, because a retraction by
+/// its author, in either form, was saved before.
+pub(super) fn is_withdrawal_missed(
+    timeline: &Timeline,
+    id: &RecordId,
+    interval: Interval,
+    report: &mut Report,
+) -> bool {
+    let ids = (timeline.retractions.iter_effective(id)).flat_map(|it| [&it.id, &it.unmatched_id]);
+    let miss = judge_misses(timeline, ids, interval, report);
+    matches!(miss, Some((AbsenceVerdict::Wrong, _)))
+}
+
 /// A miss names only the author's retractions, and among them each that was saved in its matched form.
 fn describe_wrong_read(
     timeline: &Timeline,
@@ -316,7 +338,11 @@ fn describe_wrong_read(
         }
         ReadOutcome::Withdrawn(ids) => &ids[..],
         ReadOutcome::NotFound => &[],
-        ReadOutcome::Found(_) | ReadOutcome::Unavailable => return None,
+        ReadOutcome::Found(_) => {
+            return is_withdrawal_missed(timeline, id, interval, report)
+                .then(|| format!("confirmed withdrawn record {id:?}"));
+        }
+        ReadOutcome::Unconfirmed(_) | ReadOutcome::Unavailable => return None,
     };
     let submissions =
         (timeline.retractions.iter_effective(id)).filter(|it| it.started_at <= interval.end);

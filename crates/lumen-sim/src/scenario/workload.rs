@@ -186,11 +186,12 @@ pub(super) async fn read_record(
 ) -> Option<Duration> {
     let (peer_id, started_at) = (peer.peer_id(), cluster.simulation.get_true_time());
     let (response, latency) = peer
-        .call_peer(async move |peer| measure_latency(peer.read_record(id)).await)
+        .call_peer(async move |peer| measure_latency(peer.find_record(id)).await)
         .await
         .unzip();
     let outcome = match response {
-        Some(Ok(record)) => ReadOutcome::Found(record.bytes().to_vec()),
+        Some(Ok(found)) if found.is_confirmed => ReadOutcome::Found(found.record.bytes().to_vec()),
+        Some(Ok(found)) => ReadOutcome::Unconfirmed(found.record.bytes().to_vec()),
         Some(Err(ReadError::NotFound)) => ReadOutcome::NotFound,
         Some(Err(ReadError::Withdrawn(records))) => {
             let ids = records

@@ -1,6 +1,8 @@
 //! Withdrawn records: their reads, listings and writes, and the peers that missed the retraction.
 
+mod confirmation;
 mod outside_slice;
+mod whole_addresses;
 
 use std::time::Duration;
 

@@ -162,6 +162,13 @@ async fn read_page(
         );
         if !layout.lists_retractions {
             page.retractions.clear();
+            // Only a client that takes retractions needs whole addresses.
+            if let Some(next) = page.records.get(query.max_record_count)
+                && !layout.lists_unmatched_retractions
+            {
+                page.next_cursor = Some(next.id().prefix());
+                page.records.truncate(query.max_record_count);
+            }
         }
         page.unmatched_retractions.retain(|record| {
             let matched_id = record.id().prefix().to_other_form();
@@ -175,7 +182,9 @@ async fn read_page(
             for (index, record) in page.records.iter().enumerate() {
                 let (payload, timestamp_us) = (record.payload(), record.timestamp().0);
                 // Many columns can repeat one large field, so the size of the records is no bound.
-                if column_bytes >= TARGET_COLUMN_BYTES {
+                if column_bytes >= TARGET_COLUMN_BYTES
+                    && record.address() != page.records[0].address()
+                {
                     return Err(index);
                 }
                 if filter.is_none_or(|filter| filter.matches_payload(payload, timestamp_us)) {

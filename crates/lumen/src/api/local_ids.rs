@@ -61,10 +61,49 @@ fn read_id_lines(
         ids.extend(store.read_records(batch)?.iter().map(|record| record.id()));
     }
     ids.sort_unstable();
+    if ids.len() < entries.len() {
+        // The retraction of a record that was removed since is only in a later snapshot.
+        entries.retain(|entry| {
+            ids.binary_search_by_key(&entry.id, |id| id.prefix())
+                .is_err()
+        });
+        let later_index = store.get_index();
+        for entry in entries {
+            let later_entries = later_index.iter_range(AddressRange::new(entry.id.address(), 1));
+            let records = store.read_records(&Vec::from_iter(later_entries))?;
+            ids.extend(records.iter().map(|record| record.id()));
+        }
+        ids.sort_unstable();
+        ids.dedup();
+    }
     let lines = ids.iter().map(|id| {
         let mut line = [b'\n'; 65];
         hex::encode_to_slice(id.0, &mut line[..64]).expect("an ID has 64 digits");
         line
     });
     Ok(lines.collect::<Vec<_>>().into_flattened())
+}
+
+#[test]
+fn record_that_is_withdrawn_after_the_snapshot_is_replaced_by_its_retraction() -> anyhow::Result<()>
+{
+    use lumen_core::{Retraction, SecretKey, Timestamp, VerifiedRecord};
+    use lumen_store::{Origin, OsFileSystem};
+
+    let directory = tempfile::tempdir()?;
+    let file_system = OsFileSystem::open(directory.path())?;
+    let store = Store::open(file_system, Default::default())?;
+    let key = SecretKey::from_bytes([1; 32]);
+    let record = VerifiedRecord::sign(&key, Timestamp(1), b"orchid")?;
+    let content = Retraction {
+        target: record.id(),
+        successor: None,
+    };
+    let retraction = VerifiedRecord::sign_retraction(&key, Timestamp(1), content);
+    store.append_records(&[record], Origin::Replica)?;
+    let index = store.get_index();
+    store.append_records(std::slice::from_ref(&retraction), Origin::Replica)?;
+    let lines = read_id_lines(&store, &index, AddressRange::FULL)?;
+    assert_eq!(String::from_utf8(lines)?, format!("{}\n", retraction.id()));
+    Ok(())
 }

@@ -12,8 +12,8 @@ use utoipa::IntoParams;
 use super::error::ApiError;
 use super::extract::{IdSegment, Parameters, accepts_media_type};
 use super::{
-    DecodedRecord, ErrorResponse, MISSING_COUNTS_HEADER, NEXT_CURSOR_HEADER,
-    RECORD_STREAM_MEDIA_TYPE, RecordPage, SharedState, UNCOVERED_RANGES_HEADER,
+    CONFIRMED_HEADER, DecodedRecord, ErrorResponse, FoundRecord, MISSING_COUNTS_HEADER,
+    NEXT_CURSOR_HEADER, RECORD_STREAM_MEDIA_TYPE, RecordPage, SharedState, UNCOVERED_RANGES_HEADER,
 };
 
 #[derive(Deserialize, IntoParams)]
@@ -31,7 +31,8 @@ pub(super) struct ReadParameters {
     params(("id" = String, Path, description = "The record ID"), ReadParameters),
     responses(
         (status = 200, description = "The record",
-            content(("application/octet-stream"), (DecodedRecord = "application/json"))),
+            headers(("lumen-confirmed" = bool, description = "Whether a quorum has confirmed that it was not withdrawn")),
+            content(("application/octet-stream"), (FoundRecord<DecodedRecord> = "application/json"))),
         (status = 404, description = "The record does not exist", body = ErrorResponse),
         (status = 410, description = "The record was withdrawn", body = ErrorResponse),
         (status = 503, description = "Not found, but absence is not established", body = ErrorResponse),
@@ -44,17 +45,25 @@ pub(super) async fn read_record(
     Parameters(parameters): Parameters<ReadParameters>,
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
-    let record = if parameters.local {
+    let (record, is_confirmed) = if parameters.local {
         let record = state.peer.read_local_record(id).await?;
-        record.ok_or_else(|| ApiError::NotFound("the record is not stored on this peer".into()))?
+        let create_error = || ApiError::NotFound("the record is not stored on this peer".into());
+        (record.ok_or_else(create_error)?, false)
     } else {
-        state.peer.read_record(id).await?
+        let found = state.peer.find_record(id).await?;
+        (found.record, found.is_confirmed)
     };
-    Ok(if accepts_media_type(&headers, "application/json") {
-        Json(DecodedRecord::from(&record)).into_response()
+    let body = if accepts_media_type(&headers, "application/json") {
+        let record = DecodedRecord::from(&record);
+        Json(FoundRecord {
+            record,
+            is_confirmed,
+        })
+        .into_response()
     } else {
         record.bytes().clone().into_response()
-    })
+    };
+    Ok(([(CONFIRMED_HEADER, is_confirmed.to_string())], body).into_response())
 }
 
 pub(super) fn encode_record_stream<R: Borrow<Record>>(page: &RecordPage<R>) -> Response {

@@ -196,23 +196,27 @@ pub(super) async fn run_command(
             "incomplete: too few holders answered for record {id} of the manifest."
         )?;
     }
+    for id in &report.unconfirmed_ids {
+        writeln!(
+            stderr,
+            "unconfirmed: record {id} was exported, but no quorum of voters answered, so it may have been withdrawn."
+        )?;
+    }
     stderr.flush()?;
     for &range in &report.uncovered_ranges {
         eprintln!(
-            "incomplete: the range {} is uncovered. Too few of its holders answered, or they suspect a partition, so records may be missing.",
+            "incomplete: the range {} is uncovered. Too few of its holders answered, or they suspect a partition, so records may be missing, or may have been withdrawn.",
             format_range(range)
         );
     }
-    if query.cursor_path.is_some() && !report.uncovered_ranges.is_empty() {
+    if query.cursor_path.is_some() && report.is_incomplete() {
         eprintln!("Keep the output. The next export with this cursor writes the missing records.");
     }
-    Ok(
-        if !report.uncovered_ranges.is_empty() || !report.unavailable_ids.is_empty() {
-            Outcome::Incomplete
-        } else if !report.absent_ids.is_empty() {
-            Outcome::NotFound
-        } else {
-            Outcome::Success
-        },
-    )
+    Ok(if report.is_incomplete() {
+        Outcome::Incomplete
+    } else if !report.absent_ids.is_empty() {
+        Outcome::NotFound
+    } else {
+        Outcome::Success
+    })
 }

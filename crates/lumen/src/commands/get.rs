@@ -6,7 +6,7 @@ use lumen_core::RecordId;
 
 use super::context::{Context, Outcome};
 use super::format::escape_control_characters;
-use crate::api::DecodedRecord;
+use crate::api::{DecodedRecord, FoundRecord};
 use crate::client::ClientError;
 
 #[derive(clap::Args)]
@@ -22,13 +22,21 @@ pub(super) async fn run_command(
     context: &Context,
     arguments: GetArguments,
 ) -> anyhow::Result<Outcome> {
-    let result = context.create_client()?.read_record(arguments.id).await;
+    let result = context.create_client()?.find_record(arguments.id).await;
     if let (Err(ClientError::Withdrawn(retractions)), true) = (&result, context.json) {
         context.print_result(&serde_json::json!({"retractions": retractions}), |_| {
             String::new()
         })?;
     }
-    let record = result?.ok_or(ClientError::NotFound(arguments.id))?;
+    let FoundRecord {
+        record,
+        is_confirmed,
+    } = result?.ok_or(ClientError::NotFound(arguments.id))?;
+    if !is_confirmed {
+        eprintln!(
+            "unconfirmed: no quorum of voters answered, so the record may have been withdrawn."
+        );
+    }
     let bytes = if arguments.raw {
         record.bytes()
     } else {
@@ -39,7 +47,10 @@ pub(super) async fn run_command(
         writeln!(
             super::terminal::open_stdout(),
             "{}",
-            serde_json::to_string(&DecodedRecord::from(&*record))?
+            serde_json::to_string(&FoundRecord {
+                record: DecodedRecord::from(&*record),
+                is_confirmed
+            })?
         )?;
     } else if let Some(retraction) = record.retraction().filter(|_| !arguments.raw) {
         let (target, author) = (retraction.target, record.author());

@@ -12,7 +12,8 @@ use lumen_core::IdPrefix;
 use lumen_store::platform::{PositionedReader, rename_file, sync_file, truncate_appended_file};
 
 use super::ExportSelection;
-use super::output_files::{sync_parent_directory, try_lock_at_path};
+use super::output_files::{open_for_appending, sync_parent_directory, try_lock_at_path};
+use super::unsaved_ids::UnsavedIds;
 use crate::ring_walk::merge_ids;
 
 const FORMAT_NAME: &str = "lumen-cursor ";
@@ -31,6 +32,7 @@ pub(super) struct CursorFile {
     /// Becomes the next cursor, and holds the lock.
     update_file: File,
     update_path: PathBuf,
+    pub unsaved_ids: UnsavedIds,
 }
 
 impl CursorFile {
@@ -39,18 +41,14 @@ impl CursorFile {
         // The rename must replace the target of a symbolic link, not the link.
         let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
         let update_path = path.with_added_extension("next");
-        let update_file = File::options()
-            .read(true)
-            .append(true)
-            .create(true)
-            .open(&update_path)
-            .with_context(|| format!("cannot create {}", update_path.display()))?;
+        let update_file = open_for_appending(&update_path)?;
         ensure!(
             try_lock_at_path(&update_file)?,
             "another export is using the cursor {}",
             path.display()
         );
         let mut cursor = Self {
+            unsaved_ids: UnsavedIds::open(&path)?,
             path,
             selection: selection.clone(),
             id_extent: None,
@@ -104,9 +102,13 @@ impl CursorFile {
     }
 
     /// Replaces the cursor by the prepared one. The records of its new IDs must be durable.
-    pub fn commit_update(self) -> anyhow::Result<()> {
+    pub fn commit_update(mut self) -> anyhow::Result<()> {
         rename_file(&self.update_path, &self.path)?;
-        Ok(sync_parent_directory(&self.path)?)
+        sync_parent_directory(&self.path)?;
+        if !self.unsaved_ids.earlier_ids().is_empty() {
+            self.id_extent = Some(verify_file(File::open(&self.path)?, &self.selection)?);
+        }
+        Ok(self.unsaved_ids.remove_saved_ids(self.read_ids()?)?)
     }
 }
 

@@ -104,7 +104,7 @@ impl NewManifest {
     pub fn commit(mut self, report: &ExportReport) -> anyhow::Result<()> {
         self.manifest.record_count = self.manifest.ids.len();
         self.manifest.missing_counts = report.missing_counts.clone();
-        self.manifest.uncovered_ranges = report.uncovered_ranges.clone();
+        self.manifest.uncovered_ranges = report.list_incomplete_ranges();
         let mut output = BufWriter::new(self.create_temporary_file()?);
         serde_json::to_writer_pretty(&mut output, &self.manifest)?;
         writeln!(output)?;

@@ -15,6 +15,7 @@ mod report;
 mod resumed_output;
 mod table;
 mod table_formats;
+mod unsaved_ids;
 mod withdrawals;
 
 use std::io::{BufWriter, Write};
@@ -144,6 +145,7 @@ pub async fn export_to_file(
             ids,
             withdrawals.list_cursor_ids().into_iter().map(Ok),
         ))?;
+        (cursor_file.unsaved_ids).append_ids(read_ids(&file.file, query.format)?)?;
         report.withdrawn_count = withdrawals.write_list(&get_withdrawal_path(path))?;
     }
     if let Some(manifest) = &mut manifest {

@@ -10,6 +10,15 @@ use tempfile::{PathPersistError, TempPath};
 
 use super::table;
 
+pub(super) fn open_for_appending(path: &Path) -> anyhow::Result<File> {
+    let file = File::options()
+        .read(true)
+        .append(true)
+        .create(true)
+        .open(path);
+    file.with_context(|| format!("cannot create {}", path.display()))
+}
+
 /// Whether `file` was locked and is still at its path. Until the lock is taken, another export can
 /// rename the opened file.
 pub(super) fn try_lock_at_path(file: &File) -> anyhow::Result<bool> {

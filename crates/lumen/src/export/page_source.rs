@@ -70,13 +70,15 @@ impl PageSource {
         let Some(expected_ids) = self.expected_ids.as_mut().filter(|_| !self.is_finished) else {
             return Ok(page);
         };
-        let (mut records, next_cursor) = match page {
-            Some(page) => (page.records, page.next_cursor),
-            None => (
-                Vec::new(),
-                expected_ids.get(READS_PER_PAGE).map(|id| id.prefix()),
-            ),
-        };
+        let RecordPage {
+            mut records,
+            uncovered_ranges,
+            next_cursor,
+            ..
+        } = page.unwrap_or_else(|| {
+            let next_id = expected_ids.get(READS_PER_PAGE);
+            RecordPage::new(Vec::new(), next_id.map(|id| id.prefix()))
+        });
         self.is_finished = next_cursor.is_none();
         let is_passed = |id: &RecordId| next_cursor.is_none_or(|cursor| id.prefix() < cursor);
         let mut ids = Vec::from_iter(expected_ids.drain(..expected_ids.partition_point(is_passed)));
@@ -96,15 +98,21 @@ impl PageSource {
         });
         report.withdrawn_count += (expected_count - ids.len()) as u64;
         report.retractions.extend(retractions);
+        let is_uncovered =
+            |id: &RecordId| uncovered_ranges.iter().any(|it| it.contains(id.address()));
+        (report.unconfirmed_ids).extend(records.iter().map(Record::id).filter(is_uncovered));
         ids.retain(|id| records.binary_search_by_key(id, Record::id).is_err());
         let client = &self.client;
-        let read_record = async |id| (id, retry_while_overloaded(|| client.read_record(id)).await);
+        let read_record = async |id| (id, retry_while_overloaded(|| client.find_record(id)).await);
         let mut results = stream::iter(ids)
             .map(read_record)
             .buffered(CONCURRENT_READ_COUNT);
         while let Some((id, result)) = results.next().await {
             match result {
-                Ok(Some(record)) => records.push(Record::clone(&record)),
+                Ok(Some(found)) => {
+                    (report.unconfirmed_ids).extend((!found.is_confirmed).then_some(id));
+                    records.push(found.record.into_record());
+                }
                 Ok(None) => report.absent_ids.push(id),
                 Err(ClientError::Withdrawn(retractions)) => {
                     report.withdrawn_count += 1;

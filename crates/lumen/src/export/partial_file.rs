@@ -15,7 +15,8 @@ use tempfile::TempPath;
 
 use super::cursor_file::{CursorFile, HashingWriter};
 use super::output_files::{
-    read_from_start, replace_locked_file, sync_parent_directory, try_lock_at_path,
+    open_for_appending, read_from_start, replace_locked_file, sync_parent_directory,
+    try_lock_at_path,
 };
 use super::report::ExportReport;
 use super::resumed_output::{ResumedOutput, read_ids};
@@ -264,15 +265,6 @@ impl PartialFile {
         }
         sync_parent_directory(&self.output_path)
     }
-}
-
-fn open_for_appending(path: &Path) -> anyhow::Result<File> {
-    let file = File::options()
-        .read(true)
-        .append(true)
-        .create(true)
-        .open(path);
-    file.with_context(|| format!("cannot create {}", path.display()))
 }
 
 fn check_output_is_absent(output_path: &Path, query: &ExportQuery) -> anyhow::Result<()> {

@@ -148,7 +148,7 @@ impl ExportQuery {
     /// The bytes after the last encoded page.
     pub(super) fn encode_footer(&self, report: &ExportReport) -> Vec<u8> {
         let mut footer = Vec::new();
-        if !report.uncovered_ranges.is_empty() {
+        if report.is_incomplete() {
             let has_cursor = self.cursor_path.is_some();
             footer = self
                 .format
@@ -208,7 +208,11 @@ impl ExportQuery {
         let mut options = HashMap::new();
         for (option, path, extensions) in [
             ("--output", Some(output_path), &output_extensions[..]),
-            ("--cursor", self.cursor_path.as_deref(), &["", "next"]),
+            (
+                "--cursor",
+                self.cursor_path.as_deref(),
+                &["", "next", "unsaved"],
+            ),
             ("--manifest", self.manifest_path.as_deref(), &[""]),
         ] {
             let mut paths =

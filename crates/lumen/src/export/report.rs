@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use lumen_core::ranges::RangeSet;
 use lumen_core::{AddressRange, RecordId};
 use serde::{Deserialize, Serialize};
 
@@ -33,4 +34,22 @@ pub struct ExportReport {
     /// The records of the source manifest for which too few holders answered.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unavailable_ids: Vec<RecordId>,
+    /// The exported records of the source manifest for which no quorum has excluded a withdrawal.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unconfirmed_ids: Vec<RecordId>,
+}
+
+impl ExportReport {
+    /// The addresses at which the output may lack a record, or have a withdrawn one.
+    pub(super) fn list_incomplete_ranges(&self) -> Vec<AddressRange> {
+        let ids = self.unavailable_ids.iter().chain(&self.unconfirmed_ids);
+        let addresses = ids.map(|id| AddressRange::new(id.address(), 1));
+        let ranges = self.uncovered_ranges.iter().copied().chain(addresses);
+        RangeSet::from_iter(ranges).iter().collect()
+    }
+
+    /// Decides the exit code and the marker of a backup.
+    pub fn is_incomplete(&self) -> bool {
+        !self.list_incomplete_ranges().is_empty()
+    }
 }

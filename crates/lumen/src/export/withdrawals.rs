@@ -9,6 +9,7 @@ use lumen_core::{IdPrefix, PublicKey, Record, RecordId};
 use lumen_store::platform::{sync_file, truncate_appended_file};
 
 use super::cursor_file::CursorFile;
+use crate::ring_walk::merge_ids;
 
 const HEADER: &[u8] = b"record_id,successor_id,withdrawn_by\n";
 
@@ -41,12 +42,12 @@ impl Withdrawals {
         }));
     }
 
-    /// Keeps the retractions of the records of `cursor`. Each export lists the others again, so
-    /// that they remove their targets from the pages of holders that lag.
+    /// Keeps the retractions of the records that an earlier run with `cursor` may have written.
     pub fn retain_known_targets(&mut self, cursor: &CursorFile) -> anyhow::Result<()> {
         self.0.sort_by_key(|withdrawal| withdrawal.target);
         let mut remainder = std::mem::take(&mut self.0).into_iter().peekable();
-        let mut ids = cursor.read_ids()?;
+        let unsaved_ids = cursor.unsaved_ids.earlier_ids().iter().copied().map(Ok);
+        let mut ids = merge_ids(cursor.read_ids()?, unsaved_ids);
         while remainder.peek().is_some()
             && let Some(id) = ids.next().transpose()?
         {
@@ -57,10 +58,15 @@ impl Withdrawals {
         Ok(())
     }
 
-    /// The ascending IDs of the retractions.
+    /// The ascending IDs of the retractions and of their targets.
     pub fn list_cursor_ids(&self) -> Vec<IdPrefix> {
-        let mut ids = Vec::from_iter(self.0.iter().map(|it| it.retraction_id));
+        let mut ids = Vec::from_iter(
+            self.0
+                .iter()
+                .flat_map(|it| [it.retraction_id, it.target.prefix()]),
+        );
         ids.sort_unstable();
+        ids.dedup();
         ids
     }
 

@@ -32,3 +32,16 @@ def test_rows_are_corrected_and_withdrawn(page, quorum, tmp_path):
     page.get_by_role("button", name="Withdraw 2 records of “<b>”").click()
     expect(page.locator("#dataset-withdrawal")).to_contain_text("2 records withdrawn.")
     expect(page.locator("#own-records")).not_to_contain_text("Pica")
+
+
+def test_record_without_a_quorum_is_marked(page, quorum, tmp_path):
+    run_lumen(quorum[0], "import", write_file(tmp_path / "birds.csv", "species,site\nOtis,Field\n"))
+    open_page(page, quorum[0])
+    page.locator("#own-records").get_by_role("row", name="Otis").get_by_role("button").click()
+    panel = page.locator("#lookup-panel")
+    expect(panel).to_contain_text("Otis")
+    expect(panel).not_to_contain_text("may have been withdrawn")
+    run_lumen(quorum[0], "pause")
+    panel.get_by_role("button", name="Look up").click()
+    expect(panel).to_contain_text("may have been withdrawn")
+    expect(panel).to_contain_text("Otis")

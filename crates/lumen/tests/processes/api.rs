@@ -87,6 +87,7 @@ async fn record_is_decoded_only_for_clients_that_accept_json() -> Result<()> {
         "timestamp_us": -5,
         "payload_base64": "PGI+",
         "payload_text": "<b>",
+        "is_confirmed": true,
         "signature": hex::encode(&record[record.len() - 64..]),
     });
     assert_eq!(

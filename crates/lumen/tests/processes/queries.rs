@@ -3,6 +3,7 @@
 mod export_resumption;
 mod formats;
 mod requests;
+mod withdrawals;
 
 use std::collections::BTreeSet;
 use std::path::Path;

@@ -1,9 +1,10 @@
 //! False and missed retractions, bytes that stay, and records that return.
 
-use lumen_core::{RecordId, Retraction, SecretKey, VerifiedRecord};
+use lumen_core::{AddressRange, RecordId, Retraction, SecretKey, VerifiedRecord};
 use lumen_sim::checker::{Observation, Property, ReadOutcome, WriteOutcome};
 
 use super::history::{History, LOAD_END_SECONDS, PEER_COUNT, SAVE_SECONDS, get_peer_id};
+use super::listings::WHOLE_RING;
 
 /// Adds a saved retraction, which every disk has at the end. Key seed 1 is the author's, and only
 /// its retraction is matched.
@@ -139,4 +140,41 @@ fn target_must_not_enter_an_index_with_its_retraction() {
     let (history, retraction) = add_retraction(1, false);
     (add_to_index(history, SAVE_SECONDS + 10, &retraction).add_copies(SAVE_SECONDS + 20, &[0]))
         .assert_violations(&[Property::Retraction]);
+}
+
+#[test]
+fn withdrawn_record_fails_only_in_a_confirmed_read_after_the_save() {
+    let bytes = History::new().record.bytes().to_vec();
+    let add_read = |key_seed, age_seconds, outcome| {
+        (add_retraction(key_seed, key_seed != 1).0).add_read(age_seconds, outcome)
+    };
+    add_read(1, 1, ReadOutcome::Found(bytes.clone())).assert_violations(&[Property::Retraction]);
+    add_read(1, 1, ReadOutcome::Unconfirmed(bytes.clone())).assert_violations(&[]);
+    add_read(1, -1, ReadOutcome::Found(bytes.clone())).assert_violations(&[]);
+    add_read(2, 1, ReadOutcome::Found(bytes)).assert_violations(&[]);
+}
+
+#[test]
+fn listing_fails_with_a_withdrawn_record_outside_its_uncovered_ranges() {
+    let (history, retraction) = add_retraction(1, false);
+    let mut ids = [history.record.id(), retraction.id()];
+    ids.sort();
+    let add_listing = |ids: &[RecordId], ranges: &[AddressRange]| {
+        (add_retraction(1, false).0).add_listing(1, &WHOLE_RING, ids, ranges)
+    };
+    add_listing(&[retraction.id()], &[]).assert_violations(&[]);
+    add_listing(&ids, &[]).assert_violations(&[Property::Listing]);
+    add_listing(&ids, &[AddressRange::FULL]).assert_violations(&[]);
+}
+
+#[test]
+fn listing_fails_with_neither_a_record_nor_its_pending_retraction() {
+    let (history, retraction) = add_retraction(1, false);
+    let add_listing = |ids: &[RecordId]| {
+        let history = History::new().add_write(retraction.bytes(), WriteOutcome::Canceled);
+        history.add_listing(1, &WHOLE_RING, ids, &[])
+    };
+    add_listing(&[history.record.id()]).assert_violations(&[]);
+    add_listing(&[retraction.id()]).assert_violations(&[]);
+    add_listing(&[]).assert_violations(&[Property::Listing]);
 }

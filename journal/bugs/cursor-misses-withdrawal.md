@@ -1,0 +1,18 @@
+# A cursor never reported the withdrawals of an interrupted run
+
+**Found by** three testers, all models: with a kill before the cursor's rename, with a full disk at the manifest, and in the Python client's recipe before `save`. The output had the records, and no later run listed their withdrawal.
+
+**Cause.** Both implementations reported a retraction only if the saved cursor had its target.
+
+**Fix.** Before an output appears, or the Python client returns a page, the IDs are appended to `FILE.unsaved` and synced. Later runs write those records again, and report their retractions. The file goes once the cursor has all its IDs.
+It costs 16 bytes per new record until then, and two more syncs per export, or per page of `list_records`.
+
+**Rejected:**
+
+- Reading `FILE.next`: the next run overwrites it and can be interrupted too, and the Python client has none before `save`.
+- Committing `FILE.next` if its output exists: users move their outputs.
+- A second section in the cursor: the Python client would rewrite the whole file for each page.
+
+**Left:** a run that 0.3.0 left interrupted has no such file.
+
+**Tests.** `cursor_reports_the_withdrawals_of_a_run_that_failed_after_its_output`, and `test_cursor_reports_the_withdrawals_of_a_listing_that_was_not_saved` for each pair of a Python listing and a later listing or export.
