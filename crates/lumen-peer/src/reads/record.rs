@@ -281,7 +281,12 @@ impl RecordSearch<'_> {
 }
 
 /// `None` unless `bytes` are the valid record.
-fn verify_copy(reads: &Reads, peer_id: PeerId, id: RecordId, bytes: Bytes) -> Option<VerifiedRecord> {
+fn verify_copy(
+    reads: &Reads,
+    peer_id: PeerId,
+    id: RecordId,
+    bytes: Bytes,
+) -> Option<VerifiedRecord> {
     let Some(record) = VerifiedRecord::verify(bytes)
         .ok()
         .filter(|it| it.id() == id)

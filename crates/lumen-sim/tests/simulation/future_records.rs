@@ -134,3 +134,16 @@ fn voter_leaves_out_no_pending_write_that_has_had_its_vote() {
         });
     }
 }
+
+/// The reader's time may be the wrong one, and a recovery may have left out the holders of the copy.
+#[test]
+fn read_that_has_met_a_future_copy_confirms_no_absence() {
+    run_simulation(1, async |simulation| {
+        let peers = add_voters(&simulation, 9).await;
+        let timestamp = Timestamp(simulation.get_true_time().0 + DAY_US);
+        let record = VerifiedRecord::sign(&simulation.create_key(), timestamp, b"").unwrap();
+        crate::catch_up::append_records(&peers[5..], std::slice::from_ref(&record));
+        let result = peers[0].peer().read_record(record.id()).await;
+        assert_eq!(result, Err(lumen_peer::reads::ReadError::Unavailable));
+    });
+}

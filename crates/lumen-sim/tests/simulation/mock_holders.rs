@@ -107,7 +107,8 @@ fn create_forged_record(key: &SecretKey) -> Record {
 async fn forge_read_response(mut stream: Stream, key: SecretKey) -> Result<(), NetError> {
     if stream.receiver.receive_frame(MAX_FRAME_BYTES).await?[0] == 0 {
         let other = VerifiedRecord::sign(&key, Timestamp(0), b"").unwrap();
-        return stream.sender.send_message(&(0u8, other.bytes())).await;
+        let response = (0u8, lumen_quorum::Ballot::default(), other.bytes());
+        return stream.sender.send_message(&response).await;
     }
     let batch = encode_batch([&create_forged_record(&key)]);
     stream
