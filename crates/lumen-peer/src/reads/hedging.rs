@@ -7,12 +7,10 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lumen_core::PeerId;
-use lumen_net::NetError;
 use tokio::time::{sleep, timeout};
 
 use super::listing_window::TARGET_TRANSFER_DURATION;
 use super::request_group::{RequestGroup, TRANSFER_HEDGE_DELAY};
-use crate::holder_selection::report_failure;
 use crate::membership::PeerRecord;
 
 /// How long a response may be arriving before a trial request goes to another holder.
@@ -120,9 +118,7 @@ async fn ask_in_order<'a, T, F: Future<Output = Option<T>>>(
             continue;
         };
         // Only a holder that a later one overtakes is reported, because the own link may be slow.
-        for overtaken_id in silent_ids.into_iter().take_while(|id| *id != peer_id) {
-            report_failure(&group.reads.services, overtaken_id, &NetError::Timeout);
-        }
+        (group.overtaken_ids.lock()).extend(silent_ids.into_iter().take_while(|id| *id != peer_id));
         return Some((peer_id, answer));
     }
 }

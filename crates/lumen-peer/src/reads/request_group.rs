@@ -32,6 +32,17 @@ pub(super) struct RequestGroup<'a> {
     stream_lock: tokio::sync::Mutex<()>,
     /// The holders whose responses do not wait for `stream_lock`.
     trial_ids: Mutex<BTreeSet<PeerId>>,
+    /// The silent holders that a later one has overtaken. They are reported last, because a report drops the
+    /// cached holders, with which the voters are found.
+    pub overtaken_ids: Mutex<Vec<PeerId>>,
+}
+
+impl Drop for RequestGroup<'_> {
+    fn drop(&mut self) {
+        for peer_id in self.overtaken_ids.get_mut().drain(..) {
+            report_failure(&self.reads.services, peer_id, &NetError::Timeout);
+        }
+    }
 }
 
 impl<'a> RequestGroup<'a> {
@@ -43,6 +54,7 @@ impl<'a> RequestGroup<'a> {
             large_record_found: Notify::new(),
             stream_lock: Default::default(),
             trial_ids: Default::default(),
+            overtaken_ids: Default::default(),
         }
     }
 
