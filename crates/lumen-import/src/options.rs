@@ -106,6 +106,9 @@ pub struct ImportOptions {
     /// Import a Darwin Core Archive without the rows of its extension files
     #[arg(long)]
     pub core_only: bool,
+    /// Read a Darwin Core Archive as its meta.xml declares, although the header lines of a file differ
+    #[arg(long)]
+    pub ignore_headers: bool,
     /// The name of an uploaded file, which tells it from another file with equal rows
     #[arg(skip)]
     pub file_name: Option<PathBuf>,
@@ -220,7 +223,7 @@ impl ImportFormat {
             "private_columns" | "private_rows" if value == "include" => true,
             "cell_labels" => self == Self::Xlsx,
             "separator" => self == Self::Csv,
-            "core_only" => self == Self::Dwca,
+            "core_only" | "ignore_headers" => self == Self::Dwca,
             "quotes" => matches!(self, Self::Csv | Self::Dwca),
             "header_line" => matches!(self, Self::Csv | Self::Xlsx),
             "last_line" | "skip_lines" | "keep_lines" => self.has_lines(),

@@ -53,6 +53,9 @@ pub struct RowCollector<'a> {
     pub has_repeated_names: bool,
     /// What extension rows inherit: the text of the timestamp, and whether the row is private.
     core_rows: foldhash::HashMap<u64, (Box<str>, bool)>,
+    /// The core rows that `--invalid-coordinates skip` omits, and the number of their extension rows.
+    skipped_core_ids: foldhash::HashSet<u64>,
+    skipped_extension_count: usize,
     /// The hashes of the names of the columns that only other tables publish.
     withheld_keys: Vec<u64>,
     /// Has a value while an omitted row is read, which is only hashed.
@@ -77,6 +80,8 @@ impl<'a> RowCollector<'a> {
             row_link: None,
             has_repeated_names: false,
             core_rows: Default::default(),
+            skipped_core_ids: Default::default(),
+            skipped_extension_count: 0,
             withheld_keys: options.withheld_columns.list_table_keys(None),
             omitted_hashes: None,
             selection: Selection::new(options),
@@ -213,6 +218,7 @@ impl<'a> RowCollector<'a> {
         let is_kept = self.privacy.filter_cell(findings, name, value);
         if !self.withheld_keys.is_empty() && self.withheld_keys.contains(&hash_column_name(name)) {
             findings.private_cells.retain(|cell| cell.0 != name);
+            findings.add_dropped_value(value);
             self.privacy.dropped_columns.insert(name.into());
             return false;
         }
@@ -309,6 +315,7 @@ impl<'a> RowCollector<'a> {
             return Ok(());
         }
         self.privacy.resolve_marks(&mut findings);
+        let row_link = self.row_link;
         let timestamp_text = self.link_row(&mut findings.mark, cells)?;
         let (options, details) = (self.options, &mut self.details);
         let describe_row = || self.locations.describe_current_line(line_number);
@@ -318,10 +325,18 @@ impl<'a> RowCollector<'a> {
             (details.dropped_rows).extend(row.map(|row| DroppedRow { is_hidden, ..row }));
             return Ok(());
         }
-        if cells.iter().all(|(_, text)| text.trim().is_empty())
-            || !self.coordinates.check_row(cells, describe_row)
-                && options.invalid_coordinates == Some(InvalidCoordinates::Skip)
+        if cells.iter().all(|(_, text)| text.trim().is_empty()) {
+            return Ok(());
+        } else if !self.coordinates.check_row(cells, describe_row)
+            && options.invalid_coordinates == Some(InvalidCoordinates::Skip)
         {
+            self.skipped_core_ids
+                .extend(row_link.and_then(|(id, is_core)| is_core.then_some(id)));
+            return Ok(());
+        } else if let Some((id, false)) = row_link
+            && self.skipped_core_ids.contains(&id)
+        {
+            self.skipped_extension_count += 1;
             return Ok(());
         }
         let source_cell = options.source.as_deref().map(|name| (SOURCE_COLUMN, name));
@@ -388,6 +403,10 @@ impl<'a> RowCollector<'a> {
         notes.extend(self.selection.check_matches(&table_names)?);
         notes.extend(self.privacy.check_choices()?);
         notes.extend(self.coordinates.check_choice(options.invalid_coordinates)?);
+        if self.skipped_extension_count > 0 {
+            let rows = crate::format_count(self.skipped_extension_count, "extension row");
+            notes.push(format!("Skipped with their core rows: {rows}."));
+        }
         notes.extend(has_rows.then(|| self.timestamps.describe_source()));
         summary.dropped_columns = Vec::from_iter(self.privacy.dropped_columns);
         let timestamps = self.timestamps.into_timestamps(limit, &locations)?;

@@ -483,9 +483,19 @@ impl Comparison<'_> {
 
     /// `name` is the value of `--forget` that publishes the rows.
     fn create_withheld_question(&self, message: String, label: &str, name: &str) -> Question {
-        (QuestionKind::PrivateData.ask(message))
-            .with_input("Omit such rows", "skip_lines", "LINE,...")
-            .with_choice(label, "forget", self.settings.extend_forget_list(name))
+        // A line number must name one row.
+        let has_lines =
+            self.file.summary.format.has_lines() && !self.file.locations.has_several_tables;
+        let question = match has_lines {
+            true => (QuestionKind::PrivateData.ask(message)).with_input(
+                "Omit such rows",
+                "skip_lines",
+                "LINE,...",
+            ),
+            false => QuestionKind::PrivateData
+                .ask(message + ". To omit such a row, delete it from the file"),
+        };
+        question.with_choice(label, "forget", self.settings.extend_forget_list(name))
     }
 
     /// The new rows that an import with unknown options has seemingly read without publishing them:

@@ -28,7 +28,7 @@ use crate::{
 /// A dataset remembers these by their values.
 const REUSED_OPTIONS: &str = "key source timestamp_column date_order time_zone undated_rows \
     private_columns private_rows invalid_coordinates cell_labels table core_only separator quotes \
-    header_line last_line";
+    ignore_headers header_line last_line";
 /// These describe where one table is, so no other table of its file inherits them.
 const LAYOUT_OPTIONS: &str = "table core_only header_line last_line";
 const LINE_LIST_OPTIONS: &str = "skip_lines keep_lines";
@@ -128,6 +128,9 @@ impl Settings {
                     continue;
                 }
                 *question = settings.adapt_question(question.clone());
+                if question.kind != QuestionKind::PrivateData {
+                    *question = settings.offer_header_search(question.clone());
+                }
             }
             let context = match format_options(&settings.reused_options) {
                 text if text.is_empty() => failure,
@@ -397,6 +400,15 @@ impl Settings {
         question
     }
 
+    /// Once a title is added or deleted, the reused `--header-line` names a row that is no header.
+    fn offer_header_search(&self, question: Question) -> Question {
+        let label = "The header has moved to another line, so find it again";
+        match self.is_reused("header_line") {
+            true => question.with_choice(label, "forget", self.extend_forget_list("header-line")),
+            false => question,
+        }
+    }
+
     /// The note that names the dataset, and what this import takes from it.
     pub fn describe_dataset(&self) -> Option<String> {
         let dataset = self.dataset.as_ref()?;
@@ -449,7 +461,7 @@ impl Settings {
             format_names(&names)
         );
         let question = self.create_column_question(message, &names);
-        (!names.is_empty()).then(|| question.with_separate_dataset())
+        (!names.is_empty()).then(|| self.offer_header_search(question).with_separate_dataset())
     }
 
     /// Offers to drop or to publish the columns `names`.

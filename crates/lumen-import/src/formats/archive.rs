@@ -264,7 +264,17 @@ fn read_table_file(
     if collector.options.quotes.is_none() {
         (file.check_quotes(&file.header)).and(file.check_quotes(first_row))?;
     }
-    file.check_header(first_row, tables)?;
+    // The text guide gives header lines no meaning, so an archive can be valid despite them.
+    if !collector.options.ignore_headers {
+        file.check_header(first_row, tables).map_err(|error| {
+            let label = format!("{DESCRIPTOR_NAME} is right");
+            (QuestionKind::Layout.ask(error.to_string())).with_choice(
+                &label,
+                "ignore_headers",
+                true,
+            )
+        })?;
+    }
     for row in file.ignored_rows.iter().filter(|row| row.get_width() == 1) {
         collector.check_title(row.get_text(0));
     }

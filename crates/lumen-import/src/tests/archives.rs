@@ -116,6 +116,29 @@ fn file_that_contradicts_the_descriptor_is_refused() {
 }
 
 #[test]
+fn descriptor_can_overrule_the_header_but_not_its_private_names() {
+    let cases = r#"ignoreHeaderLines="1" & id\tDATE\tNAME\na\tx\t2024\n ~ ignoreHeaderLines="1" & 1\t2\t3\na\tx\t2024\n
+            | | choices ignore_headers
+            | --ignore-headers | payloads {"id":"a","name":"x","date":"2024"}
+        ignoreHeaderLines="1" & id\tDATE\tsensitive\na\tx\tyes\n | --ignore-headers | error is marked private"#;
+    assert_files(create_core_archive, cases);
+}
+
+#[test]
+fn extension_rows_are_skipped_with_their_core_row() {
+    let extension = create_extension("Media", "m.txt", "value");
+    let rows = "a\t950\t2024\nb\t50\t2024\n";
+    let archive = create_extended_archive("", rows, &extension, &[("m.txt", b"a,1\nb,2\n")]);
+    let cases =
+        "| --invalid-coordinates skip | cells b,50,2024 / ,,,b,2,Media | note 1 extension row
+        | --invalid-coordinates publish | rows 4";
+    assert_file(
+        replace_xml(&archive, "dwc/name", "dwc/decimalLatitude"),
+        cases,
+    );
+}
+
+#[test]
 fn date_format_decides_an_ambiguous_order() {
     let create_file = |input: &str| {
         let [format, date] = split_input(input);

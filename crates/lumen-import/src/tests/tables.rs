@@ -161,3 +161,17 @@ fn coordinate_out_of_range_needs_a_decision() {
         species,verbatimLatitude,lat_utm,longitud\nOwl,5012,5612345,350\n | | rows 1"#;
     assert_texts(cases);
 }
+
+#[test]
+#[should_panic(expected = "the median is published")]
+fn known_issue_summary_under_an_unknown_label_is_published() {
+    let result = validate_content("laji,määrä\nA,1\nB,4\nC,9\nKeskiluku,4\n", "");
+    assert!(result.is_err(), "the median is published");
+}
+
+#[test]
+#[should_panic(expected = "the cut latitude is published")]
+fn known_issue_table_that_is_cut_within_its_last_cell_is_published() {
+    let result = validate_content("species,lat\nOwl,51.25\nTit,51.75\nJay,5", "");
+    assert!(result.is_err(), "the cut latitude is published");
+}

@@ -80,6 +80,27 @@ def test_answer_about_withdrawn_rows_covers_no_later_withdrawal(page, quorum, pa
     expect(result).to_contain_text("line 3")
 
 
+@pytest.mark.parametrize(
+    ("content", "options"),
+    [
+        (ROWS.replace("Pond,1", "Pond,7"), {}),
+        (ROWS, {"Source": "second visit"}),
+        (ROWS, {"Drop columns": "site", "Replace": "true"}),
+        ("species,site,count,sex\nArdea,Pond,1,f\nOtis,Field,2,\n", {"Add columns": "sex"}),
+    ],
+    ids=["edited", "source", "dropped_column", "added_column"],
+)
+def test_changed_form_of_a_withdrawn_row_causes_the_question(page, quorum, path, content, options):
+    run_lumen(quorum[0], "withdraw", export_ids(quorum[1])["Ardea"])
+    choose_file(page, write_file(path, content))
+    page.get_by_text("More options").click()
+    for label, value in options.items():
+        control = page.get_by_label(label, exact=True)
+        control.select_option(value) if label == "Replace" else control.fill(value)
+    expect(preview_file(page)).to_contain_text("have withdrawn")
+    expect(get_publish_button(page)).to_have_count(0)
+
+
 def test_answer_covers_no_other_dataset(page, path):
     choose_file(page, write_file(path, ROWS.replace("Ardea", "Egretta")))
     result = preview_file(page)

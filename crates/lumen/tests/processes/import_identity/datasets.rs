@@ -524,3 +524,21 @@ async fn row_that_an_import_with_unknown_options_has_passed_causes_a_question() 
     importer.assert_new_count("a.csv --skip-lines 3,5", &table, 1);
     Ok(())
 }
+
+#[tokio::test]
+async fn question_offers_to_find_a_moved_header_and_no_line_of_a_json_array() -> Result<()> {
+    let importer = Importer::start().await?;
+    let table = "species,site\nHeron,Pond\nCoot,Lake\n";
+    importer.assert_new_count("a.csv --header-line 2", &format!("Spring\n{table}"), 2);
+    importer.assert_question("a.csv", table, &["pass --forget header-line"]);
+    importer.assert_new_count("a.csv --forget header-line", table, 0);
+    let document = r#"[{"species":"Owl"}]"#;
+    importer.assert_new_count("b.json", document, 1);
+    get_json(
+        &mut importer
+            .cluster
+            .build_command(0, &["withdraw", "--dataset", "b"]),
+    );
+    importer.assert_question("b.json", document, &["delete it from the file"]);
+    Ok(())
+}
