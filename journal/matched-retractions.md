@@ -31,7 +31,7 @@ All but the last were judged on paper.
 
 The peer that takes a retraction compares its target, author and timestamp with its own store. An author's peer always has the target, or an earlier retraction. Otherwise it stores the unmatched form,
 which travels like any record. A store that has both it and a proof commits the matched form **before** it removes or drops the target. Every store derives the same bytes, so peers converge, and the quorum argument holds
-with "the record or its matched retraction". Peers trust the matched form from each other, as they trust each other's ballots, and never from a client or a backup.
+with "the record or its matched retraction". Peers trust the matched form from each other, as they trust each other's ballots, and never from a client, except in the restore of an empty network.
 
 - The two IDs are complements after the address. So the scan for leftover targets sees a pair without a disk read, and the sketch tags differ.
 - A matched retraction proves later ones with the same target, author and timestamp, so an author can add a successor after the erasure.
@@ -61,7 +61,7 @@ A round between agreeing peers still took one round trip and 394 B, against 375 
 
 ## What remains
 
-- In a network that is restored from a backup, the retraction of a record that is gone has the same bytes as a forgery. So the read is `not_found`, and a cursor does not list it. The retraction still withdraws the record if an older backup brings it.
+- In a backup, the retraction of a record that is gone has the same bytes as a forgery. [A network without records trusts it](bugs/restored-network-forgets-withdrawals.md). In any other, the read is `not_found`, and a cursor does not list it. The retraction still withdraws the record if an older backup brings it.
 - A second retraction, published through a peer without a proof, can be missing from a `withdrawn` until it meets the first at the holders.
 - Foreign retractions still take space, also in backups, as any record of a member does.
 

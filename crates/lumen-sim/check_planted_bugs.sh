@@ -95,6 +95,8 @@ plant_bug retraction-needs-room 'test full_holders_accept_the_retractions' \
     lumen-store/src/writes.rs 'exempt_flags[index]' false
 plant_bug stored-record-refused 'test batch_that_fills_the_disk' \
     lumen-peer/src/ingest.rs 'outcomes.contains(&Ok(true))' false
+plant_bug restore-beside-records 'test retractions_are_restored_only' \
+    lumen-peer/src/writes/restoration.rs '!page.records.is_empty()' false
 plant_bug retraction-not-returned 'random-crash Retraction.* missed saved record' \
     lumen-peer/src/reads/server.rs 'reads.services.store.may_be_withdrawn(&id.prefix())' false
 plant_bug hit-without-quorum 'test complete_holder_that_lags_returns_no_withdrawn_record' \

@@ -19,4 +19,4 @@ Those bytes can belong to records that are withdrawn later, so maintenance remov
 
 **What remains.** An append rewrites the last page of the log too. On a disk that garbles sectors, the previous commit's records in it are reported as damage, and fetched again.
 
-**Tests.** `power_loss_that_garbles_the_pages_of_an_erasure_loses_no_neighbor`, and `torn_erasure_of_an_earlier_release_is_finished` for version 1.
+**Tests.** `power_loss_that_garbles_the_pages_of_an_erasure_loses_no_neighbor`, and `torn_erasure_of_an_earlier_release_is_finished_also_after_a_write_error` for version 1.

@@ -135,10 +135,6 @@ impl Client {
         timeout: impl Into<lumen_peer::writes::WriteTimeout>,
     ) -> Result<Vec<WriteResult>, ClientError> {
         let timeout = timeout.into();
-        let mut stream = Vec::new();
-        for record in records {
-            append_to_record_stream(&mut stream, record);
-        }
         let mut path = format!("/v1/records/batch?timeout_ms={}", timeout.total.as_millis());
         if timeout.without_quorum < timeout.total {
             path += &format!("&quorum_timeout_ms={}", timeout.without_quorum.as_millis());
@@ -146,8 +142,30 @@ impl Client {
         if let Some(WriteSession { session }) = session {
             path += &format!("&session={session}");
         }
+        self.send_batch(&path, records).await
+    }
+
+    /// Stores the matched retractions of a backup, and does not wait for their saves. It is `forbidden`
+    /// once the network has a record.
+    pub async fn restore_retractions(
+        &self,
+        records: &[Bytes],
+    ) -> Result<Vec<WriteResult>, ClientError> {
+        self.send_batch("/v1/records/batch?timeout_ms=100&restore=true", records)
+            .await
+    }
+
+    async fn send_batch(
+        &self,
+        path: &str,
+        records: &[Bytes],
+    ) -> Result<Vec<WriteResult>, ClientError> {
+        let mut stream = Vec::new();
+        for record in records {
+            append_to_record_stream(&mut stream, record);
+        }
         let response = self
-            .send_request(self.build_request(Method::POST, &path), stream.into())
+            .send_request(self.build_request(Method::POST, path), stream.into())
             .await?;
         let results = serde_json::Deserializer::from_slice(response.body()).into_iter();
         results

@@ -1,5 +1,7 @@
 //! Publishes the new rows of a validated file.
 
+mod withdrawals;
+
 use std::fs::TryLockError;
 use std::io::BufReader;
 use std::path::Path;
@@ -141,15 +143,18 @@ async fn restore_backup(
     let mut report = ImportReport::default();
     report.new_count = check_disk_quota(client, file, measure_record).await?;
     report.duplicate_count = file.summary.row_count - report.new_count;
+    let mut summary = file.summary.clone();
     if let Some((submitter, recorder)) = publisher {
         start_phase(submitter.progress, "Saving", file.summary.row_count as u64);
         recorder.start_publication(file, report, None, None).await?;
+        let note = withdrawals::restore_withdrawals(client, file).await?;
+        summary.notes.extend(note.map(String::from));
         let batches = iter_batches(BufReader::new(file.entries.try_clone()?));
         let submission = submitter.submit_batches(batches.map(|records| Ok(records?)));
         submission.await.context(INCOMPLETE_IMPORT)?;
         submitter.update_report(&mut report, Vec::new()).await?;
     }
-    Ok((file.summary.clone(), report))
+    Ok((summary, report))
 }
 
 /// Signs and saves the rows that the author has not published, and the retractions of `--replace`.

@@ -34,6 +34,9 @@ pub struct FileSummary {
     /// The retractions among the records of a backup.
     #[serde(skip)]
     pub retraction_count: usize,
+    /// Whether the records have a backup's markers, so that a peer has chosen the forms of their retractions.
+    #[serde(skip)]
+    pub has_backup_markers: bool,
     /// Sentences that state what a restore lacks. With any, the import fails after its publication.
     #[serde(default)]
     pub omissions: Vec<String>,

@@ -162,13 +162,24 @@ impl Ingest {
             self.services.membership.wait_for_network_time().await;
         }
         let mut timestamp_limit = self.services.membership.get_timestamp_limit();
+        // A retraction has its target's timestamp, which the store may have accepted under a fast clock.
+        let store = &self.services.store;
+        let has_known_target = |record: &VerifiedRecord| {
+            let target_id = record.retraction().map(|it| it.target.prefix());
+            source == IngestSource::Client
+                && !record.is_unmatched_retraction()
+                && target_id
+                    .is_some_and(|id| store.contains_record(&id) || store.is_known_write(&id))
+        };
         if source == IngestSource::Client
             && (verified.iter().flatten()).any(|record| record.timestamp() > timestamp_limit)
         {
             timestamp_limit = self.services.membership.verify_timestamp_limit().await;
         }
-        let accept =
-            |record: VerifiedRecord| record.check_timestamp(timestamp_limit).map(|()| record);
+        let accept = |record: VerifiedRecord| match record.check_timestamp(timestamp_limit) {
+            Err(error) if !has_known_target(&record) => Err(error),
+            _ => Ok(record),
+        };
         let results: Vec<_> = verified
             .into_iter()
             .map(|result| result.and_then(accept))

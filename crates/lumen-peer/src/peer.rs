@@ -248,6 +248,15 @@ impl Peer {
         writes::write_records(&self.writes, records, timeout.into()).await
     }
 
+    /// Like [`Self::write_records`] for the matched retractions of a backup, in a network without records.
+    pub async fn restore_retractions(
+        &self,
+        records: Vec<Bytes>,
+        timeout: impl Into<writes::WriteTimeout>,
+    ) -> Result<Vec<PeerWriteResult>, writes::RestoreError> {
+        writes::restore_retractions(&self.writes, &self.reads, records, timeout.into()).await
+    }
+
     /// Waits until a write that has failed with `StoreError::Stalled` can no longer take effect.
     pub async fn wait_for_earlier_writes(&self) {
         self.ingest.disk.wait_for_earlier_writes().await

@@ -1,9 +1,10 @@
 //! Schedules the store's snapshots, compaction and scrub.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_store::{LogCursor, ScrubReport, StateFiles, StoreError};
+use lumen_store::{LogCursor, ScrubReport, StateFiles, Store, StoreError};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::services::Services;
@@ -38,6 +39,21 @@ pub(crate) async fn run_maintenance_loop(services: Arc<Services>) {
         }
         is_failing = result.is_err();
         (services.membership).set_allowance(get_allowance_bytes(&services.store));
+        resolve_withdrawn_losses(&services).await;
+    }
+}
+
+/// A withdrawn record is never stored again, so its matched retraction ends its loss in the ledger.
+async fn resolve_withdrawn_losses(services: &Services) {
+    let voting = &services.voting;
+    let lost_ids = voting.read_state(|state| BTreeSet::from_iter(state.ledger().iter_lost_ids()));
+    if (services.store.list_candidates(lost_ids.iter().copied())).is_empty() {
+        return;
+    }
+    let find_withdrawn_ids = move |store: &Store| store.find_withdrawn_ids(&lost_ids);
+    // The next call repeats a failed read.
+    if let Ok(withdrawn) = services.run_store_job(find_withdrawn_ids).await {
+        voting.update_state(|state| withdrawn.into_keys().for_each(|id| state.record_return(id)));
     }
 }
 

@@ -62,6 +62,14 @@ pub(crate) fn remove_file_if_present(file_system: &dyn FileSystem, name: &str) -
     }
 }
 
+/// Durably removes the file `name`. Changes nothing, and needs no fsync, if it is absent.
+pub(crate) fn remove_existing_file(file_system: &dyn FileSystem, name: &str) -> io::Result<()> {
+    match file_system.open_file(name) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        _ => (file_system.remove_file(name)).and_then(|()| file_system.sync_directory()),
+    }
+}
+
 /// The name under which [`replace_file`] writes the new content of `name`.
 pub(crate) fn format_temporary_name(name: &str) -> String {
     format!("{name}.tmp")

@@ -36,6 +36,7 @@ mod quota;
 mod read_retry;
 mod reads;
 mod recovery;
+mod replay_inputs;
 mod replay_items;
 mod reserve;
 mod retraction_log;

@@ -73,18 +73,15 @@ impl LogEnd {
         }
     }
 
-    /// The default if the file is absent or invalid. An unreadable file may have the damage flag.
-    pub fn read_file(file_system: &dyn FileSystem) -> Self {
+    /// The default if the file is absent or invalid.
+    pub fn read_file(file_system: &dyn FileSystem) -> io::Result<Self> {
         let mut content = [0; 2 * COPY_BYTES];
         let file = file_system.open_file(LOG_END_NAME);
         match file.and_then(|file| file.read_exact_at(&mut content, 0)) {
-            Ok(()) => (content.chunks(COPY_BYTES).find_map(Self::decode)).unwrap_or_default(),
-            Err(error) => Self {
-                has_unacknowledged_damage: !matches!(
-                    error.kind(),
-                    io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof
-                ),
-                ..Self::default()
+            Ok(()) => Ok((content.chunks(COPY_BYTES).find_map(Self::decode)).unwrap_or_default()),
+            Err(error) => match error.kind() {
+                io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => Ok(Self::default()),
+                kind => Err(io::Error::new(kind, format!("{LOG_END_NAME}: {error}"))),
             },
         }
     }

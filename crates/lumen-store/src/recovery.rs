@@ -74,7 +74,7 @@ pub fn read_stored_records(file_system: Arc<dyn FileSystem>) -> Result<Vec<Recor
     let log_files = LogFiles::new(file_system);
     let mut catalog = Catalog::default();
     catalog.min_tombstone_position =
-        LogEnd::read_file(&*log_files.file_system).min_tombstone_position;
+        LogEnd::read_file(&*log_files.file_system)?.min_tombstone_position;
     for file_number in log_files.list_file_numbers()? {
         let file_length = log_files.open_file(file_number)?.get_length()?;
         let items = read_items(&log_files, file_number, 0..file_length);
@@ -98,10 +98,9 @@ pub fn read_stored_records(file_system: Arc<dyn FileSystem>) -> Result<Vec<Recor
 /// See [`Store::open_from_earlier_release`](crate::Store::open_from_earlier_release) for the flag.
 pub(crate) fn recover_store(
     log_files: &LogFiles,
+    stored_end: LogEnd,
     is_from_earlier_release: bool,
 ) -> Result<Recovery, StoreError> {
-    // Read first, so that it is a lower bound even for an inspection beside a running peer.
-    let stored_end = LogEnd::read_file(&*log_files.file_system);
     let last_file_number = match stored_end.total_length {
         // Any file but the first may be left over, and so is `log.end`.
         _ if is_from_earlier_release => 0,

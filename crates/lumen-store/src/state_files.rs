@@ -11,7 +11,9 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::file_system::{format_temporary_name, remove_file_if_present, replace_file};
+use crate::file_system::{
+    format_temporary_name, remove_existing_file, remove_file_if_present, replace_file,
+};
 use crate::log_files::PAGE_BYTES;
 use crate::reserve::retry_with_reserve;
 use crate::{File, FileSystem, StoreError};
@@ -111,11 +113,7 @@ impl StateFiles {
     /// Blocks. Removes what an interrupted [`Self::write_value`] has left.
     pub(crate) fn remove_temporary_file(&self, name: &str) -> io::Result<()> {
         let name = format_temporary_name(&format_file_name(name));
-        match self.file_system.open_file(&name) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            _ => (self.file_system.remove_file(&name))
-                .and_then(|()| self.file_system.sync_directory()),
-        }
+        remove_existing_file(&*self.file_system, &name)
     }
 
     fn write_copies(&self, file_name: &str, copy: &[u8]) -> io::Result<()> {

@@ -9,7 +9,6 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Catalog;
-use crate::erasure::finish_erasure;
 use crate::id_locks::IdLocks;
 use crate::indexing::IndexingBacklog;
 use crate::location::Location;
@@ -17,6 +16,7 @@ use crate::log_files::LogFiles;
 use crate::maintenance::MaintenanceState;
 use crate::quota::measure_other_files;
 use crate::recovery::recover_store;
+use crate::replay_inputs::prepare_replay;
 use crate::reserve::{ReserveState, reallocate_reserve};
 use crate::sharded_index::ShardedIndex;
 use crate::withdrawal::WITHDRAWAL_TIME;
@@ -150,11 +150,8 @@ impl Store {
         let log_files = LogFiles::new(file_system.clone());
         // A store opens without its reserve.
         let _ = reallocate_reserve(&*file_system);
-        let erasure_result = finish_erasure(&log_files);
-        if let Err(error) = &erasure_result {
-            tracing::warn!(%error, "an interrupted erasure was not finished");
-        }
-        let mut recovery = recover_store(&log_files, is_from_earlier_release)?;
+        let inputs = prepare_replay(&log_files)?;
+        let mut recovery = recover_store(&log_files, inputs.stored_end, is_from_earlier_release)?;
         recovery.catalog.count_withdrawn_writes();
         let store = Self {
             is_new: recovery.catalog.files.next_file_number() == 0,
@@ -178,7 +175,7 @@ impl Store {
             append_failure: Mutex::default(),
             compacted_file: Mutex::default(),
             reserve: ReserveState::default(),
-            has_unfinished_erasure: erasure_result.is_err().into(),
+            has_unfinished_erasure: inputs.has_unfinished_erasure.into(),
             own_allowance_bytes: AtomicU64::default(),
             log_files,
             options,

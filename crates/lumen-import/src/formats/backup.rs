@@ -134,6 +134,7 @@ pub fn read_backup(input: &InputFile, collector: &mut RowCollector) -> anyhow::R
              {future_record_count}). Check the clock, or import the file again after their time."
         ));
     }
+    summary.has_backup_markers = markers.has_marker;
     let (omissions, notes) = (&mut summary.omissions, &mut summary.notes);
     omissions.extend(markers.incomplete_export.map(String::from));
     notes.extend(markers.incomplete_increment.map(String::from));

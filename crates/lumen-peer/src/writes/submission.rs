@@ -57,7 +57,25 @@ pub(crate) async fn write_records(
     records: Vec<Bytes>,
     timeout: WriteTimeout,
 ) -> Result<Vec<PeerWriteResult>, WriteError> {
-    let saving = Box::pin(save_records(writes, records, timeout));
+    submit_records(writes, records, timeout, RetractionProof::Store).await
+}
+
+/// What shows that a submitted retraction is by its target's author.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum RetractionProof {
+    /// The target or a matched retraction in the store.
+    Store,
+    /// Its form; see `restoration`.
+    Backup,
+}
+
+pub(super) async fn submit_records(
+    writes: &Arc<Writes>,
+    records: Vec<Bytes>,
+    timeout: WriteTimeout,
+    proof: RetractionProof,
+) -> Result<Vec<PeerWriteResult>, WriteError> {
+    let saving = Box::pin(save_records(writes, records, timeout, proof));
     writes.ingest.disk.limit_stall(timeout.total, saving).await
 }
 
@@ -65,6 +83,7 @@ async fn save_records(
     writes: &Arc<Writes>,
     records: Vec<Bytes>,
     timeout: WriteTimeout,
+    proof: RetractionProof,
 ) -> Result<Vec<PeerWriteResult>, WriteError> {
     let started_at = Instant::now();
     let record_bytes: usize = records
@@ -95,7 +114,9 @@ async fn save_records(
         return Err(FULL_QUEUE_ERROR);
     }
     let mut verified = verify_records(&writes.services, records.clone()).await;
-    if (verified.iter().flatten()).any(|record| record.retraction().is_some()) {
+    if proof == RetractionProof::Store
+        && (verified.iter().flatten()).any(|record| record.retraction().is_some())
+    {
         let match_retractions = move |store: &lumen_store::Store| {
             let result =
                 store.match_retractions(&mut Vec::from_iter(verified.iter_mut().flatten()));

@@ -56,6 +56,18 @@ pub(super) fn get_timestamp_limit_bounds(
     )
 }
 
+/// Whether `id` is the author's retraction of a record that a peer has accepted, maybe under a fast clock.
+fn withdraws_accepted_record(timeline: &Timeline, id: &RecordId) -> bool {
+    let get_content = |id: &RecordId| {
+        let record = timeline.records.get(id).filter(|it| !it.is_always_refused);
+        record?.content.as_ref()
+    };
+    get_content(id).is_some_and(|record| {
+        let target = record.retraction().and_then(|it| get_content(&it.target));
+        target.is_some_and(|target| record.withdraws(target))
+    })
+}
+
 /// A write is refused if and only if its record is invalid or in the future, with the right code.
 pub(super) fn check_write_outcomes(timeline: &Timeline, report: &mut Report) {
     for event in &timeline.events {
@@ -90,7 +102,7 @@ pub(super) fn check_write_outcomes(timeline: &Timeline, report: &mut Report) {
                 continue;
             }
             (Ok(timestamp), WriteOutcome::Saved(_) | WriteOutcome::Pending(_))
-                if *timestamp <= bounds.end =>
+                if *timestamp <= bounds.end || withdraws_accepted_record(timeline, &id) =>
             {
                 continue;
             }
@@ -137,7 +149,9 @@ pub(super) fn check_stored_records(timeline: &Timeline, report: &mut Report) {
                             )
                             .end
                 });
-                if record.is_always_refused || is_in_future {
+                if record.is_always_refused
+                    || is_in_future && !withdraws_accepted_record(timeline, id)
+                {
                     report.add_violation(
                         Property::Admission,
                         time,

@@ -1,7 +1,9 @@
 //! Withdrawn records: their reads, listings and writes, and the peers that missed the retraction.
 
 mod confirmation;
+mod full_stores;
 mod outside_slice;
+mod recovery;
 mod whole_addresses;
 
 use std::time::Duration;

@@ -2,7 +2,7 @@
 
 use lumen_core::VerifiedRecord;
 use lumen_sim::disk::{CrashKind, SimulatedDisk};
-use lumen_store::{LogItem, Origin, StateFiles, parse_log_file};
+use lumen_store::{LogItem, Origin, StateFiles, Store, parse_log_file};
 
 use crate::retractions::{create_distinct_records, has_payload, sign_retractions};
 use crate::support::*;
@@ -83,7 +83,7 @@ fn power_loss_that_garbles_the_pages_of_an_erasure_loses_no_neighbor() {
 }
 
 #[test]
-fn torn_erasure_of_an_earlier_release_is_finished() {
+fn torn_erasure_of_an_earlier_release_is_finished_also_after_a_write_error() {
     let (disk, records) = (SimulatedDisk::new(0), create_distinct_records(5));
     let store = open_store(&disk, LOG_FILE_BYTES);
     store.append_records(&records, Origin::Replica).unwrap();
@@ -102,6 +102,10 @@ fn torn_erasure_of_an_earlier_release_is_finished() {
         records[0].id().prefix(),
     )];
     (StateFiles::new(disk.mount()).write_value("erasure", 1, &(0u32, frames))).unwrap();
+    // A replay without the repair would take the torn frame for damage.
+    disk.set_unwritable_range(FIRST_LOG_NAME, 300..301);
+    assert!(Store::open(disk.mount(), create_options(LOG_FILE_BYTES)).is_err());
+    disk.set_unwritable_range(FIRST_LOG_NAME, 0..0);
     let store = open_store(&disk, LOG_FILE_BYTES);
     assert!(!has_payload(&disk, &records[0]));
     assert_eq!(store.take_damaged_ranges(), []);

@@ -62,3 +62,18 @@ fn crash_or_failed_fsync_at_a_rotation_does_not_lower_the_log_end() {
         }
     }
 }
+
+#[test]
+fn read_error_of_log_end_is_damage_only_if_it_outlasts_two_starts() {
+    let disk = SimulatedDisk::new(0);
+    let store = open_store(&disk, LOG_FILE_BYTES);
+    (store.append_records(&create_records(0..2, 100), Origin::Replica)).unwrap();
+    let open_store = || lumen_store::Store::open(disk.mount(), create_options(LOG_FILE_BYTES));
+    for is_lasting in [false, false, true] {
+        disk.set_unreadable_range(LOG_END_NAME, 0..1);
+        assert!(open_store().is_err() && open_store().is_err());
+        disk.set_unreadable_range(LOG_END_NAME, 0..usize::from(is_lasting));
+        let damaged_ranges = open_store().unwrap().take_damaged_ranges();
+        assert_eq!(damaged_ranges.len(), usize::from(is_lasting));
+    }
+}

@@ -245,3 +245,13 @@ fn receipt_after_a_truncation_survives_a_restart() {
     let statistics = open_store(&disk.clone_durable_image(), LOG_FILE_BYTES).get_statistics();
     assert_eq!(statistics.pending_write_count, 0);
 }
+
+#[test]
+#[should_panic(expected = "a read error ends the votes")]
+fn known_issue_read_error_during_replay_counts_as_damage_at_the_first_start() {
+    let (disk, ..) = create_pending_writes();
+    disk.set_unreadable_range(FIRST_LOG_NAME, 0..1);
+    let result = Store::open(disk.mount(), create_options(LOG_FILE_BYTES));
+    let has_damage = result.is_ok_and(|store| !store.take_damaged_ranges().is_empty());
+    assert!(!has_damage, "a read error ends the votes");
+}

@@ -55,6 +55,9 @@ pub(super) struct BatchParameters {
     quorum_timeout_ms: Option<u32>,
     /// Refuse the batch unless this is the current write session.
     session: Option<u32>,
+    /// Take the retractions of a backup as their authors' own. Forbidden once the network has a record.
+    #[serde(default)]
+    restore: bool,
 }
 
 /// Sign a payload with the peer's author key and save it.
@@ -116,6 +119,7 @@ pub(super) async fn write_batch(
         timeout_ms,
         quorum_timeout_ms,
         session,
+        restore,
     } = parameters;
     let (records, total) = (
         split_batch(stream)?,
@@ -126,6 +130,11 @@ pub(super) async fn write_batch(
         without_quorum: quorum_timeout_ms.map_or(total, |it| Duration::from_millis(it.into())),
     };
     let results = match session {
+        None if restore => state.peer.restore_retractions(records, timeout).await?,
+        Some(_) if restore => {
+            let message = "`restore` and `session` exclude each other";
+            return Err(ApiError::InvalidRequest(message.into()));
+        }
         None => state.peer.write_records(records, timeout).await?,
         Some(session) => write_session_batch(state.clone(), session, records, timeout).await?,
     };
@@ -147,6 +156,18 @@ pub(super) async fn write_batch(
         .run_compute_job(move || encode_results(results))
         .await;
     Ok((status, [(header::CONTENT_TYPE, "application/jsonl")], lines))
+}
+
+impl From<writes::RestoreError> for ApiError {
+    fn from(error: writes::RestoreError) -> Self {
+        match error {
+            writes::RestoreError::NetworkHasRecords => {
+                Self::Forbidden("`restore` is only for a network without records")
+            }
+            writes::RestoreError::Unavailable => Self::Unavailable(error.to_string()),
+            writes::RestoreError::Write(error) => error.into(),
+        }
+    }
 }
 
 async fn write_session_batch(

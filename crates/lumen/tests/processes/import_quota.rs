@@ -3,10 +3,14 @@
 use std::path::Path;
 
 use anyhow::Result;
-use lumen_core::{append_to_record_stream, split_record_stream};
+use lumen_client::ClientError;
+use lumen_core::{
+    Retraction, Timestamp, VerifiedRecord, append_to_record_stream, split_record_stream,
+};
 
 use crate::support::{
-    TestCluster, assert_failure, create_records_of_size, get_stdout, save_records, sign_record,
+    TestCluster, assert_failure, compute_id, create_author_key, create_records_of_size, get_stdout,
+    save_records, sign_record,
 };
 
 /// Peer 0 has a quota of 8 MB.
@@ -219,5 +223,66 @@ async fn restore_over_replicas_waits_for_compaction() -> Result<()> {
         get_stdout(cluster.build_command(peer_index, &["import"]).arg(&path));
     }
     assert_eq!(count_own_records(&cluster).await?, 90);
+    Ok(())
+}
+
+#[tokio::test]
+async fn restored_network_keeps_the_withdrawals_of_its_backup_only() -> Result<()> {
+    let (source, directory) = (TestCluster::start(4).await?, tempfile::tempdir()?);
+    let records = [b"kept", b"gone", b"none"].map(|payload| sign_record(1, 5, payload));
+    let sign_retraction = |author_index, record| {
+        let retraction = Retraction {
+            target: compute_id(record),
+            successor: None,
+        };
+        let key = create_author_key(author_index);
+        VerifiedRecord::sign_retraction(&key, Timestamp(5), retraction)
+            .bytes()
+            .clone()
+    };
+    let [backup_path, cursor_path, first_path, second_path] =
+        ["a.backup", "cursor", "1.jsonl", "2.jsonl"].map(|name| directory.path().join(name));
+    let export_increment = |cluster: &TestCluster, path: &Path| {
+        let mut command = cluster.build_command(0, &["export", "--cursor"]);
+        get_stdout(command.arg(&cursor_path).arg("--output").arg(path));
+    };
+    save_records(source.get_client(0), &records[..2]).await?;
+    export_increment(&source, &first_path);
+    let retractions = [(2, 0), (1, 1), (2, 2)].map(|(key, it)| sign_retraction(key, &records[it]));
+    save_records(source.get_client(0), &retractions).await?;
+    get_stdout(
+        source
+            .build_command(0, &["export", "--output"])
+            .arg(&backup_path),
+    );
+    drop(source);
+
+    let restored = TestCluster::start(4).await?;
+    // The repetition meets a network with records.
+    for _ in 0..2 {
+        let output = get_stdout(restored.build_command(1, &["import"]).arg(&backup_path));
+        assert!(!output.contains("had records before"), "{output}");
+    }
+    let client = restored.get_client(2);
+    let error = client.restore_retractions(&retractions).await.unwrap_err();
+    assert_eq!(error.code(), Some("forbidden"));
+    assert!(client.read_record(compute_id(&records[0])).await?.is_some());
+    let error = client.read_record(compute_id(&records[1])).await;
+    assert!(matches!(error, Err(ClientError::Withdrawn(_))), "{error:?}");
+    assert!(client.read_record(compute_id(&records[2])).await?.is_none());
+    export_increment(&restored, &second_path);
+    let withdrawn = std::fs::read_to_string(directory.path().join("2.jsonl.withdrawn"))?;
+    assert_eq!(withdrawn.lines().skip(1).count(), 1);
+    assert!(withdrawn.contains(&compute_id(&records[1]).to_string()));
+    let results = client
+        .write_records(&records[1..2], crate::support::TIMEOUT)
+        .await?;
+    assert_eq!(results[0].error.as_ref().unwrap().code, "withdrawn");
+    drop(restored);
+
+    let other = TestCluster::start(4).await?;
+    save_records(other.get_client(0), &records[2..]).await?;
+    let output = get_stdout(other.build_command(1, &["import"]).arg(&backup_path));
+    assert!(output.contains("had records before"), "{output}");
     Ok(())
 }
