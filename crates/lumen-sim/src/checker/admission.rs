@@ -68,7 +68,7 @@ fn withdraws_accepted_record(timeline: &Timeline, id: &RecordId) -> bool {
     })
 }
 
-/// A write is refused if and only if its record is invalid or in the future, with the right code.
+/// A write is refused if and only if its record is invalid, in the future or finds no space, with the right code.
 pub(super) fn check_write_outcomes(timeline: &Timeline, report: &mut Report) {
     for event in &timeline.events {
         let Observation::Write {
@@ -96,6 +96,8 @@ pub(super) fn check_write_outcomes(timeline: &Timeline, report: &mut Report) {
             (_, WriteOutcome::Failed | WriteOutcome::Canceled) => continue,
             (Err(error), WriteOutcome::Refused(code)) if code == error.code() => continue,
             (Err(_), _) => Property::Integrity,
+            // Like a failed request, but `check_stored_records` also requires that no disk has it.
+            (Ok(_), WriteOutcome::Refused(code)) if code == "disk_full" => continue,
             (Ok(timestamp), WriteOutcome::Refused(code))
                 if code == "future_timestamp" && *timestamp > bounds.start =>
             {
